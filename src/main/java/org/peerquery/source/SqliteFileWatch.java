@@ -1,20 +1,17 @@
 package org.peerquery.source;
 
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells, without a lock, whether an SQLite file has changed. Thread-safe.
+ * Tells, without taking a lock, whether an SQLite file has changed or is locked. Thread-safe.
  *
  * <p>In the rollback journal modes each commit raises the change counter in the file's header
- * before it completes. The file's identity, size and time show a replacement or an overwrite.
+ * before it completes. The file's identity, size and times show a replacement or an overwrite.
  * Commits in WAL mode leave the header alone, so such a file has no version.
  */
 final class SqliteFileWatch {
@@ -23,83 +20,98 @@ final class SqliteFileWatch {
       Set.of(
           "ext2", "ext3", "ext4", "xfs", "btrfs", "zfs", "f2fs", "tmpfs", "overlay", "apfs", "hfs");
 
-  private static final int HEADER_BYTES = 32;
-  private static final int WRITE_VERSION_OFFSET = 18;
+  /** Header byte 18, the write version, is 1 in the rollback journal modes and 2 in WAL mode. */
+  private static final int WRITE_VERSION_WORD = NativeFile.STATUS_WORD_COUNT + 2;
+
+  private static final int WRITE_VERSION_SHIFT = 16;
   private static final int ROLLBACK_JOURNAL_VERSION = 1;
 
-  /** {@code header} holds the change counter. */
-  @SuppressWarnings("ArrayRecordComponent") // Compared only by isCurrent.
-  record Version(BasicFileAttributes attributes, byte[] header) {}
+  // The bytes that SQLite locks. A RESERVED lock still admits readers.
+  private static final long PENDING_BYTE = 1L << 30;
+  private static final long RESERVED_BYTE = PENDING_BYTE + 1;
+  private static final long LOCK_BYTE_COUNT = 512;
 
-  private final Path file;
-  private final byte[] buffer = new byte[HEADER_BYTES];
+  /** {@code words} hold the file's status, and its header with the change counter. */
+  @SuppressWarnings("ArrayRecordComponent") // Compared only by checkVersion.
+  record Version(long[] words) {}
+
+  /** The state of the file relative to a version. */
+  enum Status {
+    CURRENT,
+    /** Unchanged so far, but a writer's lock excludes readers. */
+    LOCKED,
+    /** Written, replaced, missing or unreadable. */
+    CHANGED
+  }
+
+  private final Path path;
 
   /**
    * Closing it drops this process's locks on the file, so it stays open until the file is replaced.
    */
-  private @Nullable RandomAccessFile openFile;
+  private final NativeFile file;
 
-  private @Nullable Object openFileKey;
+  private final long[] words =
+      new long[NativeFile.STATUS_WORD_COUNT + NativeFile.CONTENT_WORD_COUNT];
 
-  SqliteFileWatch(Path file) {
-    this.file = file;
-  }
+  /** The status just before the file was opened, or null while it is closed. */
+  private long @Nullable [] openedStatus;
 
-  static boolean isSameFile(BasicFileAttributes left, BasicFileAttributes right) {
-    return left.size() == right.size()
-        && left.lastModifiedTime().equals(right.lastModifiedTime())
-        && Objects.equals(left.fileKey(), right.fileKey());
+  SqliteFileWatch(Path path) {
+    this.path = path;
+    this.file = new NativeFile(path);
   }
 
   /** Returns null if changes of this file cannot be watched. */
   @Nullable Version readVersion() throws IOException {
-    if (!LOCAL_FILE_SYSTEMS.contains(Files.getFileStore(file).type())) {
+    if (!LOCAL_FILE_SYSTEMS.contains(Files.getFileStore(path).type())
+        || !NativeFile.isSupported()) {
       return null;
     }
     synchronized (this) {
-      BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
-      if (attributes.fileKey() == null) {
-        return null;
-      }
-      if (openFile == null || !attributes.fileKey().equals(openFileKey)) {
+      file.readStatus(words);
+      if (openedStatus == null || !NativeFile.isSameInode(words, openedStatus)) {
         closeFile();
-        openFile = new RandomAccessFile(file.toFile(), "r");
-        // If the file was replaced in between, the key is stale: no version is current, and the
+        file.openDescriptor();
+        // If the file was replaced in between, the status is stale: no version is current, and the
         // next call reopens.
-        openFileKey = attributes.fileKey();
+        openedStatus = words.clone();
       }
-      readHeader(openFile);
-      return buffer[WRITE_VERSION_OFFSET] == ROLLBACK_JOURNAL_VERSION
-          ? new Version(attributes, buffer.clone())
+      file.readContent(words, NativeFile.STATUS_WORD_COUNT);
+      return (byte) (words[WRITE_VERSION_WORD] >>> WRITE_VERSION_SHIFT) == ROLLBACK_JOURNAL_VERSION
+          ? new Version(words.clone())
           : null;
     }
   }
 
-  /** Returns true only if nothing was committed between {@code version} and this call. */
-  synchronized boolean isCurrent(Version version) {
+  /**
+   * Returns true only if nothing was committed between {@code version} and this call, and a reader
+   * could lock the file.
+   */
+  boolean isCurrent(Version version) {
+    return checkVersion(version) == Status.CURRENT;
+  }
+
+  /** Takes three system calls. */
+  synchronized Status checkVersion(Version version) {
+    if (openedStatus == null) {
+      return Status.CHANGED;
+    }
     try {
-      if (openFile == null
-          || !isSameFile(
-              version.attributes(), Files.readAttributes(file, BasicFileAttributes.class))) {
-        return false;
+      boolean locked = file.isWriteLocked(PENDING_BYTE, LOCK_BYTE_COUNT, RESERVED_BYTE);
+      file.readStatus(words);
+      file.readContent(words, NativeFile.STATUS_WORD_COUNT);
+      if (!Arrays.equals(words, version.words())) {
+        return Status.CHANGED;
       }
-      readHeader(openFile);
-      return Arrays.equals(buffer, version.header());
+      return locked ? Status.LOCKED : Status.CURRENT;
     } catch (IOException unreadable) {
-      return false;
+      return Status.CHANGED;
     }
   }
 
   synchronized void closeFile() throws IOException {
-    RandomAccessFile closing = openFile;
-    openFile = null;
-    if (closing != null) {
-      closing.close();
-    }
-  }
-
-  private void readHeader(RandomAccessFile input) throws IOException {
-    input.seek(0);
-    input.readFully(buffer);
+    openedStatus = null;
+    file.closeDescriptor();
   }
 }

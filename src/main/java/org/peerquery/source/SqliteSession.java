@@ -58,7 +58,7 @@ final class SqliteSession implements Session {
     BasicFileAttributes attributes = readAttributes();
     // A file that was overwritten in place can have the change counter of the old one, and SQLite
     // would keep its cached pages.
-    if (openedAttributes == null || !SqliteFileWatch.isSameFile(attributes, openedAttributes)) {
+    if (openedAttributes == null || !isSameFile(attributes, openedAttributes)) {
       close();
       openConnection();
       openedAttributes = attributes;
@@ -148,6 +148,12 @@ final class SqliteSession implements Session {
     openedAttributes = null;
     statements.clear();
     Jdbc.closeConnection(closing);
+  }
+
+  private static boolean isSameFile(BasicFileAttributes left, BasicFileAttributes right) {
+    return left.size() == right.size()
+        && left.lastModifiedTime().equals(right.lastModifiedTime())
+        && Objects.equals(left.fileKey(), right.fileKey());
   }
 
   private BasicFileAttributes readAttributes() throws SQLException {

@@ -138,14 +138,18 @@ final class VersionedCache {
   }
 
   /**
-   * Returns whether the database is still as {@code contents} describe it, and drops them if not.
+   * Returns whether the database is unlocked and still as {@code contents} describe it. Drops them
+   * if it has changed.
    */
   boolean confirmContents(Contents contents) {
-    if (contents.version != null && watch.isCurrent(contents.version)) {
-      return true;
+    SqliteFileWatch.Status status =
+        contents.version == null
+            ? SqliteFileWatch.Status.CHANGED
+            : watch.checkVersion(contents.version);
+    if (status == SqliteFileWatch.Status.CHANGED) {
+      dropContents(contents);
     }
-    dropContents(contents);
-    return false;
+    return status == SqliteFileWatch.Status.CURRENT;
   }
 
   synchronized void closeCache() {

@@ -193,6 +193,22 @@ class VersionedCacheTest {
   }
 
   @Test
+  void reportsAnExclusiveLockAndKeepsTheCacheOfTheUnchangedFile() throws Exception {
+    long executionCount = evaluator.getCounters().getTotal(Counter.SQL_EXECUTIONS);
+    try (Connection writer = SqliteFixture.openWriter(directory)) {
+      Jdbc.executeSql(writer, "BEGIN EXCLUSIVE");
+      for (String name : List.of("Herder", "Kant")) {
+        assertThat(findName(name).failure()).isEqualTo(UnreachedReason.DATABASE_ERROR);
+      }
+      Jdbc.executeSql(writer, "ROLLBACK");
+      Jdbc.executeSql(writer, "BEGIN IMMEDIATE");
+      assertThat(findName("Herder")).isEqualTo(SubqueryResult.EMPTY);
+      assertThat(formatRows(findName("Kant"))).containsExactly("[Kant]");
+    }
+    assertThat(evaluator.getCounters().getTotal(Counter.SQL_EXECUTIONS)).isEqualTo(executionCount);
+  }
+
+  @Test
   void seesEveryCommitWhileFiltersAreRebuilt() throws Exception {
     try (Connection writer = SqliteFixture.openWriter(directory)) {
       Jdbc.executeSql(writer, "PRAGMA synchronous = OFF");
