@@ -58,14 +58,7 @@ class ClusterLifecycleTest {
     assertThat(answer.path("unreached").findValuesAsText("peer")).containsExactly("prague");
     assertThat(answer.path("rows").toString()).contains("Vienna").doesNotContain("Prague");
     CommandResult csv =
-        runAt(
-            "bonn",
-            "query",
-            "--timeout-ms",
-            TestCluster.TIMEOUT_MILLIS,
-            "--format",
-            "csv",
-            "SELECT title FROM document WHERE year = 1811");
+        runAt("bonn", "query", "--format", "csv", "SELECT title FROM document WHERE year = 1811");
     assertThat(csv.exitStatus()).as(csv.err()).isEqualTo(3);
     assertThat(csv.out()).isEqualTo("\"title\"\r\n\"On music for Egmont\"\r\n");
     assertThat(csv.err()).contains("status: partial", "version: ", "prague (unreachable)");
