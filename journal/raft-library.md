@@ -62,10 +62,46 @@ violation. Planted bugs:
 
 Power loss is imitated by killing processes and by cutting files. No test here cuts real power.
 
-## Known limits
+## A vote that is lost with its disk
 
-- A voter that lost its disk abstains in the highest term that the others report. It could vote twice in a later term
-  only if a candidate that it voted for stayed paused and unseen through the voter's whole restart.
-- A disk from a time when the member was the only voter starts alone, since it knows nobody to compare with.
-- A layout that mends a broken mapping is always accepted, even if that mapping now closes a refused cycle. The
-  planner's budget then applies.
+A recovering voter abstains in the highest term that the others report. That misses a candidate in a later term which
+only this voter has heard. With the forgotten vote, that candidate can win although the voter has since voted again, or
+has helped to commit an entry that the candidate lacks.
+
+| Option | Finding |
+| --- | --- |
+| Also abstain in the next term | MicroRaft raises a candidate's term on each timeout without a new pre-vote, so there is no bound. |
+| Let votes expire, and wait that long at a start | Safety would depend on the clock of a paused machine. |
+| Give each term to one candidate | It prevents two leaders, but not the lost entry. |
+| Always recover from all voters | One dead voter would block every restart. |
+| **The candidate rereads the votes once it has a majority** | Chosen: `VoteVerifier`. It adds one round trip to an election. |
+
+## A disk from a time of one or two voters
+
+It cannot always be detected. A voter whose disk lists only itself, or whose listed members all missed the later
+changes, receives exactly the trusted input of a plain restart, after which it must start. The directories of the other
+members narrow it to those two cases. Waiting for all members would let any dead member block a small network, and
+would still not close the first case. The voter does not adopt a newer directory that it finds this way, since an
+ordinary member could then replace the voters' keys. The price is that a sole voter with members does not restart while
+all of them are down.
+
+## A layout that closes a refused cycle
+
+The layout cannot be refused, since the database has changed. The leader checks the member's mappings, and saves a
+suspension for each offending one in the same version. Deriving that in `GraphCompiler` would cost every follower a cycle
+check for each version, and two releases could disagree. A suspension is a key of its own, so a mapping's history and
+`If-Match` show only its target's edits. Earlier builds cannot read a log that holds one.
+
+## Full disks
+
+Seven peer processes, five of them voters, each on a 16 MiB tmpfs that was then filled. One run of each build.
+
+| Full | Check at the leader only | Check at a majority (`DiskSpaceCheck`) |
+| --- | --- | --- |
+| The leader | Changes refused, although four voters had space | Saved in 0.6 s, under a new leader |
+| Three followers | `outcome_unknown` after 30 s, blaming a missing leader; the change appeared after space was freed | Refused within 0.1 s, with the three named |
+| An ordinary peer | Its `members` file stayed old after space was freed | Stored by a retry |
+| All voters, then killed and restarted | Not run; recovery needed space for a copy of the log | Queries complete, since recovery appends in place |
+
+MicroRaft only logs a failed write. `LogStore` now stops the node at the first one, so that it cannot acknowledge an
+entry that it holds only in memory.

@@ -46,6 +46,16 @@ public final class MappingChecker {
   }
 
   /**
+   * Returns cycles that {@link #checkCycles} would refuse. Each finding names one of {@code
+   * mappings}.
+   */
+  public static List<Finding> findUnboundedCycles(MappingGraph graph, Set<String> mappings) {
+    return mappings.isEmpty()
+        ? List.of()
+        : CycleCheck.findUnboundedCycles(new ColumnGraph(graph), mappings::contains);
+  }
+
+  /**
    * Returns the warnings for saving the mapping {@code name}, which {@code graph} already holds.
    * They include those that it newly causes in the mappings that read its target.
    *

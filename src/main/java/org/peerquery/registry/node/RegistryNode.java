@@ -7,6 +7,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,7 @@ public final class RegistryNode implements Registry, AutoCloseable {
   private static final long REFRESH_TIMEOUT_MILLIS = 3_000;
   private static final long DIRECTORY_TIMEOUT_MILLIS = 10_000;
   private static final long GRAPH_PROBE_MILLIS = 200;
+  private static final long DIRECTORY_RETRY_MILLIS = 1_000;
 
   private final MemberDirectory directory;
   private final Transport transport;
@@ -63,6 +65,9 @@ public final class RegistryNode implements Registry, AutoCloseable {
 
   // One waiting task is enough, since it acts on the newest directory.
   private final ExecutorService directoryThread = Tasks.createPool("registry-directory", 1, 1);
+  private final AtomicBoolean isDirectoryRetryScheduled = new AtomicBoolean();
+  // Confined to directoryThread.
+  private long failedDirectoryVersion;
 
   /**
    * Registers the registry's handlers with {@code transport}.
@@ -84,7 +89,7 @@ public final class RegistryNode implements Registry, AutoCloseable {
             reply -> {
               var _ = fetchMissingData(reply);
             });
-    confirmer = new VersionConfirmer(quorumReader, timer);
+    confirmer = new VersionConfirmer(quorumReader, timer, directory::getVersion);
     watcher = new Watcher(transport, timer, directory, follower, this::fetchMissingData);
     service =
         new RegistryService(directory, transport, timer, quorumReader, this::handleVoterState);
@@ -97,10 +102,7 @@ public final class RegistryNode implements Registry, AutoCloseable {
 
   /** Takes up this member's roles. It reads a voter's log, but waits for no other member. */
   public void start() throws IOException {
-    directory.addChangeListener(
-        () -> {
-          var _ = Tasks.submitTask(directoryThread, this::applyDirectory);
-        });
+    directory.addChangeListener(this::submitDirectoryTask);
     applyRoles();
     watcher.start();
   }
@@ -307,7 +309,11 @@ public final class RegistryNode implements Registry, AutoCloseable {
         .thenAccept(reply -> directory.offerDirectory(Directory.readFrom(new ByteReader(reply))));
   }
 
-  /** Returns whether the directory was stored and its roles taken up. */
+  private void submitDirectoryTask() {
+    var _ = Tasks.submitTask(directoryThread, this::applyDirectory);
+  }
+
+  /** Returns whether the directory was stored and its roles taken up. A failure is retried. */
   private boolean applyDirectory() {
     try {
       try {
@@ -317,10 +323,23 @@ public final class RegistryNode implements Registry, AutoCloseable {
       }
       return true;
     } catch (IOException | RuntimeException e) {
-      LOGGER.error(
-          "cannot store or apply version {} of the member directory: {}",
-          directory.getVersion(),
-          e.toString());
+      if (failedDirectoryVersion != directory.getVersion()) {
+        failedDirectoryVersion = directory.getVersion();
+        LOGGER.error(
+            "cannot store or apply version {} of the member directory; retrying. {}",
+            failedDirectoryVersion,
+            e.toString());
+      }
+      if (!isDirectoryRetryScheduled.getAndSet(true)) {
+        Tasks.scheduleUnlessDone(
+            new CompletableFuture<>(),
+            timer,
+            DIRECTORY_RETRY_MILLIS,
+            () -> {
+              isDirectoryRetryScheduled.set(false);
+              submitDirectoryTask();
+            });
+      }
       return false;
     }
   }

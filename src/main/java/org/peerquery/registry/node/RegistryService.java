@@ -98,7 +98,7 @@ final class RegistryService implements AutoCloseable {
               directory.getStateDirectory(),
               transport,
               quorumReader,
-              directory::listVoterNames,
+              directory::getDirectory,
               this::handleState);
       voter = created;
       created.start();

@@ -4,9 +4,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
+import org.peerquery.registry.protocol.NodeStatus;
 import org.peerquery.registry.protocol.QuorumReader;
 import org.peerquery.registry.protocol.Tasks;
 
@@ -21,12 +23,15 @@ final class VersionConfirmer {
 
   private final QuorumReader quorumReader;
   private final ScheduledExecutorService timer;
+  private final LongSupplier directoryVersion;
   private int runningReadCount;
   private List<CompletableFuture<QuorumReader.Reply>> waitingCallers = new ArrayList<>();
 
-  VersionConfirmer(QuorumReader quorumReader, ScheduledExecutorService timer) {
+  VersionConfirmer(
+      QuorumReader quorumReader, ScheduledExecutorService timer, LongSupplier directoryVersion) {
     this.quorumReader = quorumReader;
     this.timer = timer;
+    this.directoryVersion = directoryVersion;
   }
 
   /** Returns the reply of the most advanced voter in a majority. */
@@ -50,8 +55,14 @@ final class VersionConfirmer {
     }
     var _ =
         quorumReader
-            .readMajority(status -> true, READ_TIMEOUT_MILLIS)
+            .readMajority(this::isPlausible, READ_TIMEOUT_MILLIS)
             .whenComplete((reply, failure) -> finishRead(callers, reply, failure));
+  }
+
+  /** Rejects a voter that runs on an old disk, as the only voter or one of two. */
+  private boolean isPlausible(NodeStatus status) {
+    return !status.configuration().canBeRolledBack()
+        || status.version() >= directoryVersion.getAsLong();
   }
 
   private void finishRead(

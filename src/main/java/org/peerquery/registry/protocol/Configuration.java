@@ -10,6 +10,9 @@ public record Configuration(long logIndex, List<String> voters) {
   /** The size at which a network keeps its Raft group, if it has that many members. */
   public static final int TARGET_VOTER_COUNT = 5;
 
+  /** The registry promises to survive the loss of this many voters' disks. */
+  public static final int MAX_LOST_DISK_COUNT = 2;
+
   public static final Configuration UNKNOWN = new Configuration(-1, List.of());
 
   public Configuration {
@@ -27,6 +30,11 @@ public record Configuration(long logIndex, List<String> voters) {
 
   public int getMajority() {
     return voters.size() / 2 + 1;
+  }
+
+  /** Returns whether the tolerated number of old disks can bring back all of these voters. */
+  public boolean canBeRolledBack() {
+    return voters.size() <= MAX_LOST_DISK_COUNT;
   }
 
   public boolean isMajorityIn(Collection<String> names) {

@@ -17,7 +17,8 @@ public sealed interface Change {
     MEMBER,
     LAYOUT,
     MAPPING,
-    INVITATION
+    INVITATION,
+    SUSPENSION
   }
 
   record Key(Kind kind, String name) {}
@@ -62,6 +63,19 @@ public sealed interface Change {
 
     public MappingChange createDeletion(OptionalLong deletionIfMatch) {
       return new MappingChange(name, source, target, null, deletionIfMatch);
+    }
+  }
+
+  /** Makes {@code mapping} count as broken, since a layout change let it close a refused cycle. */
+  record SuspensionChange(String mapping, @Nullable String problem) implements Change {
+    @Override
+    public Key getKey() {
+      return new Key(Kind.SUSPENSION, mapping);
+    }
+
+    @Override
+    public boolean isDeletion() {
+      return problem == null;
     }
   }
 

@@ -38,15 +38,21 @@ public final class GraphCompiler {
     return mappings;
   }
 
-  /** Compiles {@code version}. A mapping that no longer fits becomes a {@link BrokenMapping}. */
+  /**
+   * Compiles {@code version}. A mapping that no longer fits, or is suspended, becomes a {@link
+   * BrokenMapping}.
+   */
   public MappingGraph compileGraph(RegistryState state, long version) {
     NavigableMap<String, Layout> layouts = new TreeMap<>();
     List<Change.MappingChange> changes = new ArrayList<>();
+    Map<String, String> suspensions = new HashMap<>();
     for (Revision revision : state.listRevisionsInForce(version)) {
       if (revision.change() instanceof Change.LayoutChange change) {
         layouts.put(change.peer(), Objects.requireNonNull(change.layout()));
       } else if (revision.change() instanceof Change.MappingChange change) {
         changes.add(change);
+      } else if (revision.change() instanceof Change.SuspensionChange change) {
+        suspensions.put(change.mapping(), Objects.requireNonNull(change.problem()));
       }
     }
     Map<String, CompiledMapping> compiledByName = HashMap.newHashMap(changes.size());
@@ -75,16 +81,16 @@ public final class GraphCompiler {
     SortedMap<String, BrokenMapping> brokenMappings = new TreeMap<>();
     for (Change.MappingChange change : changes) {
       CompiledMapping compiled = Objects.requireNonNull(compiledByName.get(change.name()));
-      if (compiled.failure == null) {
+      String problem =
+          compiled.failure == null
+              ? suspensions.get(change.name())
+              : String.valueOf(compiled.failure.getMessage());
+      if (problem == null) {
         mappings.put(change.name(), compiled.getMapping());
       } else {
         brokenMappings.put(
             change.name(),
-            new BrokenMapping(
-                change.name(),
-                change.source(),
-                change.target(),
-                String.valueOf(compiled.failure.getMessage())));
+            new BrokenMapping(change.name(), change.source(), change.target(), problem));
       }
     }
     return new MappingGraph(version, layouts, mappings, brokenMappings);

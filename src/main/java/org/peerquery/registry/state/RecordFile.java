@@ -20,13 +20,14 @@ public record RecordFile(List<byte[]> records, boolean damaged) {
   private static final int FILE_HEADER_BYTES = 2 * Integer.BYTES;
   private static final int RECORD_HEADER_BYTES = 3 * Integer.BYTES;
 
+  /** Returns the length of a file that holds {@code payloads}. */
+  public static int countBytes(List<byte[]> payloads) {
+    return FILE_HEADER_BYTES
+        + payloads.stream().mapToInt(payload -> RECORD_HEADER_BYTES + payload.length).sum();
+  }
+
   public static byte[] encodeFile(List<byte[]> payloads) {
-    ByteBuffer file =
-        ByteBuffer.allocate(
-            FILE_HEADER_BYTES
-                + payloads.stream()
-                    .mapToInt(payload -> RECORD_HEADER_BYTES + payload.length)
-                    .sum());
+    ByteBuffer file = ByteBuffer.allocate(countBytes(payloads));
     file.putInt(MAGIC).putInt(FORMAT_VERSION);
     payloads.forEach(payload -> putRecord(file, payload));
     return file.array();

@@ -119,6 +119,8 @@ public final class StateCodec {
         writeNullable(writer, mapping.sql(), writer::writeString);
         writeOptionalVersion(writer, mapping.ifMatch());
       }
+      case Change.SuspensionChange suspension ->
+          writeNullable(writer, suspension.problem(), writer::writeString);
       case Change.InvitationChange invitation -> {
         writeNullable(writer, invitation.peer(), writer::writeString);
         writer.writeBoolean(invitation.replacesKey());
@@ -139,6 +141,8 @@ public final class StateCodec {
               readName(reader),
               readNullable(reader, ByteReader::readString),
               readOptionalVersion(reader));
+      case SUSPENSION ->
+          new Change.SuspensionChange(key.name(), readNullable(reader, ByteReader::readString));
       case INVITATION ->
           new Change.InvitationChange(
               key.name(), readNullable(reader, ByteReader::readString), reader.readBoolean());

@@ -1,6 +1,7 @@
 package org.peerquery.registry.voter;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -8,7 +9,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
@@ -41,14 +41,10 @@ final class ChangeProcessor {
   private static final long BATCH_MILLIS = 100;
   private static final long IDLE_POLL_MILLIS = 1_000;
 
-  /** Free space that is kept, beyond that for two snapshots, so that elections can be logged. */
-  private static final long DISK_RESERVE_BYTES =
-      Long.getLong("peerquery.registry.diskReserveBytes", 8L << 20);
-
   private final AppliedState applied;
   private final Supplier<@Nullable Leadership> leaderships;
   private final Function<Boolean, ChangeReply> redirects;
-  private final LongSupplier usableByteCount;
+  private final DiskSpaceCheck diskSpaceCheck;
   private final BlockingQueue<PendingChange> queue = new LinkedBlockingQueue<>(MAX_QUEUED_COUNT);
   private final AtomicLong queuedByteCount = new AtomicLong();
   private @Nullable ChangeValidator validator;
@@ -64,11 +60,11 @@ final class ChangeProcessor {
       AppliedState applied,
       Supplier<@Nullable Leadership> leaderships,
       Function<Boolean, ChangeReply> redirects,
-      LongSupplier usableByteCount) {
+      DiskSpaceCheck diskSpaceCheck) {
     this.applied = applied;
     this.leaderships = leaderships;
     this.redirects = redirects;
-    this.usableByteCount = usableByteCount;
+    this.diskSpaceCheck = diskSpaceCheck;
   }
 
   CompletableFuture<ChangeReply> submitChange(Message message) {
@@ -161,11 +157,23 @@ final class ChangeProcessor {
       }
     }
     if (draft.getVersion() > saved.getVersion()) {
-      leadership.saveDelta(ChangeValidator.createEntry(saved, draft));
-    } else {
-      // A deposed leader must not refuse a change or call it redundant on an outdated state.
-      leadership.confirmState();
+      ChangeReply refusal = diskSpaceCheck.findRefusal(leadership, draft);
+      if (refusal == null) {
+        leadership.saveDelta(ChangeValidator.createEntry(saved, draft));
+        return replies;
+      }
+      if (refusal instanceof ChangeReply.Retry) {
+        return Collections.nCopies(replies.size(), refusal);
+      }
+      replies.replaceAll(
+          reply ->
+              reply instanceof ChangeReply.Saved earlier
+                      && earlier.change().version() <= saved.getVersion()
+                  ? reply
+                  : refusal);
     }
+    // A deposed leader must not refuse a change or call it redundant on an outdated state.
+    leadership.confirmState();
     return replies;
   }
 
@@ -174,20 +182,7 @@ final class ChangeProcessor {
       return new ChangeValidator.Outcome(
           draft, new ChangeReply.Retry(null, false, "the request expired in the leader's queue"));
     }
-    ChangeValidator.Outcome outcome =
-        getValidator().applyRequest(draft, change, System.currentTimeMillis());
-    long neededByteCount = 2 * outcome.draft().getTotalByteCount() + DISK_RESERVE_BYTES;
-    if (outcome.draft().getVersion() > draft.getVersion()
-        && usableByteCount.getAsLong() < neededByteCount) {
-      return new ChangeValidator.Outcome(
-          draft,
-          new ChangeReply.Refused(
-              ErrorCode.UNAVAILABLE,
-              "the disk of the registry's leader is full; the change was not saved, and needs "
-                  + neededByteCount
-                  + " free bytes there"));
-    }
-    return outcome;
+    return getValidator().applyRequest(draft, change, System.currentTimeMillis());
   }
 
   private static boolean changesGroup(PendingChange change) {
@@ -205,7 +200,12 @@ final class ChangeProcessor {
             ? set.peer()
             : ((ChangeCommand.RemoveMember) change.getCommand()).peer();
     RegistryState state = applied.getState();
-    if (validateChange(state, change).draft().getVersion() > state.getVersion()) {
+    RegistryState draft = validateChange(state, change).draft();
+    if (draft.getVersion() > state.getVersion()) {
+      ChangeReply refusal = diskSpaceCheck.findRefusal(leadership, draft);
+      if (refusal != null) {
+        return refusal;
+      }
       String problem = grants ? leadership.findAdditionProblem(peer) : null;
       if (problem != null) {
         return new ChangeReply.Refused(ErrorCode.UNAVAILABLE, problem);

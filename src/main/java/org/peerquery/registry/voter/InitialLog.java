@@ -110,6 +110,17 @@ public final class InitialLog {
         index);
   }
 
+  /**
+   * Returns whether {@link #createForSoleSurvivor} wrote {@code image}, and no leader has added to
+   * it.
+   */
+  static boolean isUnusedSurvivorLog(LogImage image) {
+    long index = image.snapshot().getIndex();
+    return image.entries().isEmpty()
+        && index % RESTART_GAP == 0
+        && image.getLastMembers().getLogIndex() == index;
+  }
+
   /** Returns the version that all entries in a voter's log make, committed or not. */
   public static long readLastVersion(Path stateDirectory) throws IOException {
     return loadImage(stateDirectory).computeState(Long.MAX_VALUE).getVersion();

@@ -134,14 +134,22 @@ final class Leadership {
               + " would be up; remove the stopped voters first");
     }
     if (endpoint.equals(replica.getEndpoint())) {
-      Tasks.awaitResult(
-          node.transferLeadership(
-              Objects.requireNonNull(
-                  Endpoint.findByName(members.getMembers(), liveVoters.getFirst()))));
+      transferTo(liveVoters.getFirst());
       return false;
     }
     changeGroup(endpoint, MembershipChangeMode.REMOVE_MEMBER);
     return true;
+  }
+
+  Configuration getConfiguration() {
+    return Replica.convertMembers(node.getEffectiveMembers());
+  }
+
+  void transferTo(String voter) {
+    Tasks.awaitResult(
+        node.transferLeadership(
+            Objects.requireNonNull(
+                Endpoint.findByName(node.getCommittedMembers().getMembers(), voter))));
   }
 
   private void changeGroup(Endpoint endpoint, MembershipChangeMode mode) {

@@ -30,12 +30,20 @@ import org.slf4j.LoggerFactory;
  * #replaceImage} has rewritten the file, so a partial record can only be the last. Thread-safe.
  */
 final class LogStore implements RaftStore, AutoCloseable {
+  /** Free space that changes leave unused, so that elections can be logged. */
+  static final long RESERVE_BYTES = Long.getLong("peerquery.registry.diskReserveBytes", 8L << 20);
+
   private static final Logger LOGGER = LoggerFactory.getLogger(LogStore.class);
 
   private final Path file;
   private volatile @Nullable LogImage image;
   private volatile boolean damaged;
   private @Nullable FileChannel channel;
+  private Runnable failureListener = () -> {};
+
+  /** Whether the file is as this process found it, and ends with a complete record. */
+  private boolean isResumable;
+
   private long fileId = ThreadLocalRandom.current().nextLong();
 
   /**
@@ -53,6 +61,7 @@ final class LogStore implements RaftStore, AutoCloseable {
       RecordFile content = RecordFile.decodeFile(Files.readAllBytes(file), file.toString());
       image = LogImage.replayFile(content);
       damaged = content.damaged() || image == null;
+      isResumable = !damaged && RecordFile.countBytes(content.records()) == Files.size(file);
       if (damaged) {
         LOGGER.error(
             "{} fails its checksum after {} records; the rest must come from other voters",
@@ -80,8 +89,36 @@ final class LogStore implements RaftStore, AutoCloseable {
     return image != null && !damaged;
   }
 
-  long getUsableByteCount() {
-    return file.toFile().getUsableSpace();
+  long getSpareByteCount() {
+    return getUsableByteCount() - RESERVE_BYTES;
+  }
+
+  private long getUsableByteCount() {
+    return file.resolveSibling(".").toFile().getUsableSpace();
+  }
+
+  /** Sets what runs after a failed write, on the writing thread. It must not block. */
+  synchronized void setFailureListener(Runnable listener) {
+    failureListener = listener;
+  }
+
+  /**
+   * Opens the file for appending, with {@code recovered} and {@code vote} as its durable content.
+   * It rewrites the file, since an earlier sync may have failed, unless the disk is too full for
+   * that.
+   */
+  @SuppressWarnings("ReferenceEquality") // Only this file's own image can be continued.
+  synchronized void openLog(LogImage recovered, LogRecord.Vote vote) throws IOException {
+    if (isResumable
+        && recovered == image
+        && getUsableByteCount() < Files.size(file) + Protocol.PAGE_BYTES) {
+      isResumable = false;
+      channel = FileChannel.open(file, StandardOpenOption.APPEND);
+      appendRecord(vote);
+      flush();
+    } else {
+      replaceImage(recovered.applyRecord(vote));
+    }
   }
 
   /** Replaces the whole file durably. A damaged file is kept beside the new one. */
@@ -92,7 +129,12 @@ final class LogStore implements RaftStore, AutoCloseable {
           file, file.resolveSibling("raft.log.damaged"), StandardCopyOption.REPLACE_EXISTING);
     }
     fileId++;
-    DurableFiles.replaceFile(file, nextImage.encodeFile());
+    isResumable = false;
+    try {
+      DurableFiles.replaceFile(file, nextImage.encodeFile());
+    } catch (IOException e) {
+      throw closeAfterFailure(e);
+    }
     image = nextImage;
     damaged = false;
     channel = FileChannel.open(file, StandardOpenOption.APPEND);
@@ -154,7 +196,11 @@ final class LogStore implements RaftStore, AutoCloseable {
 
   @Override
   public synchronized void flush() throws IOException {
-    getChannel().force(false);
+    try {
+      getChannel().force(false);
+    } catch (IOException e) {
+      throw closeAfterFailure(e);
+    }
   }
 
   @Override
@@ -171,10 +217,15 @@ final class LogStore implements RaftStore, AutoCloseable {
     try {
       DurableFiles.writeFully(getChannel(), RecordFile.encodeRecord(record.encodeRecord()));
     } catch (IOException e) {
-      close();
-      throw e;
+      throw closeAfterFailure(e);
     }
     image = nextImage;
+  }
+
+  private IOException closeAfterFailure(IOException cause) throws IOException {
+    failureListener.run();
+    close();
+    return new IOException("cannot write " + file + ": " + cause.getMessage(), cause);
   }
 
   private FileChannel getChannel() throws IOException {

@@ -1,11 +1,16 @@
 package org.peerquery.registry.voter;
 
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.lint.Finding;
 import org.peerquery.lint.MappingChecker;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Layout;
@@ -51,6 +56,7 @@ final class MappingValidator {
           || !Objects.equals(((Change.MappingChange) last.change()).sql(), change.sql())) {
         changes.add(change);
       }
+      changes.addAll(deleteSuspension(state, change.name()));
     }
     MappingGraph graph = compileWithChanges(state, changes);
     if (!put.reportsWarnings()) {
@@ -82,21 +88,36 @@ final class MappingValidator {
       checkTarget(author, deletion);
     }
     checkPrecondition(last, deletion);
-    return last.change().isDeletion()
-        ? Proposal.NO_CHANGE
-        : Proposal.createWithoutWarnings(List.of(deletion));
+    if (last.change().isDeletion()) {
+      return Proposal.NO_CHANGE;
+    }
+    List<Change> changes = new ArrayList<>(deleteSuspension(state, delete.name()));
+    changes.add(deletion);
+    return Proposal.createWithoutWarnings(changes);
   }
 
-  /** Accepts every layout, since the member's database has already changed. */
+  /** Returns the change that ends the suspension of {@code mapping}, if it has one. */
+  static List<Change> deleteSuspension(RegistryState state, String mapping) {
+    Revision last = state.findLastRevision(new Change.Key(Change.Kind.SUSPENSION, mapping));
+    return last == null || last.change().isDeletion()
+        ? List.of()
+        : List.of(new Change.SuspensionChange(mapping, null));
+  }
+
+  /**
+   * Accepts every layout, since the member's database has already changed. It suspends those of the
+   * member's mappings that would now close a refused cycle, and resumes the others.
+   */
   Proposal validateLayout(RegistryState state, String author, Layout layout) {
     Layout saved = state.findLayout(author);
     if (layout.equals(saved)) {
       return Proposal.NO_CHANGE;
     }
-    List<Change> changes = List.of(new Change.LayoutChange(author, layout));
+    List<Change> changes = new ArrayList<>(List.of(new Change.LayoutChange(author, layout)));
     if (saved == null) {
       return Proposal.createWithoutWarnings(changes);
     }
+    changes.addAll(reviseSuspensions(state, author, changes.getFirst()));
     return new Proposal(
         changes,
         compileWithChanges(state, changes).brokenMappings().values().stream()
@@ -110,6 +131,39 @@ final class MappingValidator {
                         + "' must update it: "
                         + broken.problem())
             .toList());
+  }
+
+  private Collection<Change> reviseSuspensions(
+      RegistryState state, String peer, Change layoutChange) {
+    Set<String> peerMappings = new HashSet<>();
+    Map<String, Change> changesByMapping = new TreeMap<>();
+    for (Revision revision : state.listRevisionsInForce(state.getVersion())) {
+      if (revision.change() instanceof Change.MappingChange mapping
+          && (mapping.source().equals(peer) || mapping.target().equals(peer))) {
+        peerMappings.add(mapping.name());
+        deleteSuspension(state, mapping.name())
+            .forEach(deletion -> changesByMapping.put(mapping.name(), deletion));
+      }
+    }
+    Set<String> brokenBefore = new HashSet<>(peerMappings);
+    brokenBefore.retainAll(
+        compiler.compileGraph(state, state.getVersion()).brokenMappings().keySet());
+    RegistryState draft = state.appendVersion("", 0, 0, List.of(layoutChange));
+    // A mapping that worked is suspended only if suspending the broken ones leaves a cycle.
+    for (Set<String> candidates : List.of(brokenBefore, peerMappings)) {
+      List<Finding> cycles;
+      do {
+        cycles =
+            MappingChecker.findUnboundedCycles(
+                compileWithChanges(draft, List.copyOf(changesByMapping.values())), candidates);
+        cycles.forEach(
+            cycle ->
+                changesByMapping.put(
+                    cycle.mapping(),
+                    new Change.SuspensionChange(cycle.mapping(), cycle.message())));
+      } while (!cycles.isEmpty());
+    }
+    return changesByMapping.values();
   }
 
   private List<Change.MappingChange> parseChanges(

@@ -158,6 +158,7 @@ final class MemberValidator {
       if (revision.change() instanceof Change.MappingChange mapping
           && (mapping.source().equals(peer) || mapping.target().equals(peer))) {
         changes.add(mapping.createDeletion(OptionalLong.empty()));
+        changes.addAll(MappingValidator.deleteSuspension(state, mapping.name()));
       }
     }
     changes.add(new Change.LayoutChange(peer, null));

@@ -2,6 +2,7 @@ package org.peerquery.registry.voter;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -11,13 +12,17 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.registry.protocol.Configuration;
 import org.peerquery.registry.protocol.Protocol;
+import org.peerquery.registry.protocol.QuorumReader;
 import org.peerquery.registry.protocol.Tasks;
+import org.peerquery.registry.state.Directory;
 import org.peerquery.registry.state.RecordFile;
+import org.peerquery.transport.Member;
 import org.peerquery.transport.Transport;
 import org.peerquery.wire.ByteReader;
 
@@ -29,26 +34,39 @@ import org.peerquery.wire.ByteReader;
  * all the others. Either set holds every committed entry in its most advanced log, unless a
  * majority lost their disks. The voter copies that log if its own is behind. The leader's log also
  * covers all that this voter ever acknowledged, which MicroRaft requires of a follower.
+ *
+ * <p>Old disks from a time of one or two voters know no voter that could contradict them. They are
+ * compared with the directories of the other members too, whose versions are all committed.
  */
 final class Recovery {
   private static final long STATUS_TIMEOUT_MILLIS = 2_000;
   private static final long RANGE_TIMEOUT_MILLIS = 30_000;
+  private static final int MAX_ASKED_MEMBER_COUNT = 32;
 
   private final Transport transport;
   private final LogStore store;
-  private final Supplier<List<String>> listedVoters;
+  private final QuorumReader quorumReader;
+  private final Supplier<Directory> directories;
   private final String localName;
+  private boolean hasRecovered;
+  private QuorumReader.@Nullable Reply newestMemberReply;
 
-  Recovery(Transport transport, LogStore store, Supplier<List<String>> listedVoters) {
+  Recovery(
+      Transport transport,
+      LogStore store,
+      QuorumReader quorumReader,
+      Supplier<Directory> directories) {
     this.transport = transport;
     this.store = store;
-    this.listedVoters = listedVoters;
+    this.quorumReader = quorumReader;
+    this.directories = directories;
     this.localName = transport.getLocalName();
   }
 
   /** Makes one attempt. It returns the endpoint to start as, or throws with what is missing. */
   Endpoint recoverLog() throws IOException {
-    Map<String, ReplicaStatus> statuses = collectStatuses();
+    Directory directory = directories.get();
+    Map<String, ReplicaStatus> statuses = collectStatuses(directory);
     String source = chooseSource(localName, statuses);
     ReplicaStatus sourceStatus = Objects.requireNonNull(statuses.get(source));
     LogImage image = source.equals(localName) ? store.getImage() : copyLog(source);
@@ -56,9 +74,19 @@ final class Recovery {
     if (endpoint == null || image.getLastPosition().compareTo(sourceStatus.lastPosition()) < 0) {
       throw createWaitError("the log of " + source + " changed while it was copied");
     }
+    long logVersion = image.computeState(Long.MAX_VALUE).getVersion();
+    checkLogVersion(logVersion, localName, directory.version());
+    if (!hasRecovered
+        && sourceStatus.configuration().canBeRolledBack()
+        && selectVoters(statuses, ReplicaStatus::running).isEmpty()
+        && !InitialLog.isUnusedSurvivorLog(image)) {
+      compareWithMembers(logVersion, directory, sourceStatus.configuration());
+    }
     // A lost disk may have held a vote in the newest term, so this voter casts no other in it.
+    // A vote in a later term is not counted; see VoteVerifier.
     int term = Math.max(image.vote().term(), findHighestTerm(statuses));
-    store.replaceImage(image.applyRecord(new LogRecord.Vote(term, endpoint)));
+    store.openLog(image, new LogRecord.Vote(term, endpoint));
+    hasRecovered = true;
     return endpoint;
   }
 
@@ -116,20 +144,56 @@ final class Recovery {
     }
   }
 
-  private Map<String, ReplicaStatus> collectStatuses() {
+  /** Takes no directory from these members, since only voters are trusted with the membership. */
+  private void compareWithMembers(
+      long logVersion, Directory directory, Configuration configuration) {
+    List<String> members = new ArrayList<>(directory.members().stream().map(Member::name).toList());
+    members.removeAll(configuration.voters());
+    if (members.isEmpty()) {
+      return;
+    }
+    Collections.shuffle(members);
+    Deadline deadline = Deadline.afterMillis(STATUS_TIMEOUT_MILLIS);
+    Tasks.collectReplies(
+            members.stream().limit(MAX_ASKED_MEMBER_COUNT).toList(),
+            member -> quorumReader.readStatus(member, deadline))
+        .forEach(
+            (member, status) -> {
+              if (newestMemberReply == null
+                  || status.directoryVersion() > newestMemberReply.status().directoryVersion()) {
+                newestMemberReply = new QuorumReader.Reply(member, status);
+              }
+            });
+    if (newestMemberReply == null) {
+      throw createWaitError(
+          "the voters "
+              + configuration.voters()
+              + " are too few to detect an old disk, and no other member answered; start one, or see 'peerquery peer recover --help'");
+    }
+    checkLogVersion(
+        logVersion, newestMemberReply.voter(), newestMemberReply.status().directoryVersion());
+  }
+
+  private static void checkLogVersion(long logVersion, String member, long directoryVersion) {
+    if (logVersion < directoryVersion) {
+      throw createWaitError(
+          "the log ends at version "
+              + logVersion
+              + ", but peer '"
+              + member
+              + "' has seen version "
+              + directoryVersion
+              + "; start the current voters and restart this peer with a current copy of registry/members, or see 'peerquery peer recover --help'");
+    }
+  }
+
+  private Map<String, ReplicaStatus> collectStatuses(Directory directory) {
     ReplicaStatus localStatus = ReplicaStatus.describeStore(store, false, false);
-    Set<String> voters = new TreeSet<>(listedVoters.get());
+    Set<String> voters = new TreeSet<>(directory.listVoters().stream().map(Member::name).toList());
 
     voters.remove(localName);
-    Deadline deadline = Deadline.afterMillis(STATUS_TIMEOUT_MILLIS);
     Map<String, ReplicaStatus> statuses =
-        Tasks.collectReplies(
-            voters,
-            voter ->
-                transport
-                    .sendRequest(
-                        voter, Protocol.REPLICA_STATUS, Protocol.encodeEmptyRequest(), deadline)
-                    .thenApply(ReplicaStatus::decodeStatus));
+        Tasks.collectReplies(voters, voter -> ReplicaStatus.fetchStatus(transport, voter));
     statuses.put(localName, localStatus);
     return statuses;
   }

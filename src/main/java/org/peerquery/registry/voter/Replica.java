@@ -5,6 +5,7 @@ import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
 import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.VoteResponse;
 import io.microraft.report.RaftGroupMembers;
 import io.microraft.report.RaftNodeReport;
 import io.microraft.report.RaftTerm;
@@ -64,6 +65,7 @@ final class Replica implements StateMachine {
   private final LogPosition recoveredPosition;
   private final RaftExecutor executor = new RaftExecutor();
   private final RaftNode node;
+  private final VoteVerifier voteVerifier;
   private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
   private volatile int appliedTerm;
   private long appliedIndex;
@@ -89,6 +91,14 @@ final class Replica implements StateMachine {
             .setClock(createMonotonicClock())
             .setRaftNodeReportListener(this::handleReport)
             .build();
+    voteVerifier =
+        new VoteVerifier(
+            transport,
+            this::submitTask,
+            () -> convertMembers(node.getEffectiveMembers()),
+            node::handle);
+    // MicroRaft only logs a failed write, and would go on with a log that it cannot append to.
+    store.setFailureListener(() -> termination.complete(true));
   }
 
   /** Runs the node until it is stopped, is removed from the group, or fails to write its log. */
@@ -138,7 +148,13 @@ final class Replica implements StateMachine {
             RaftMessageCodec.Envelope envelope =
                 RaftMessageCodec.decodeMessage(message.sender(), message.payload());
             if (envelope.targetIncarnation() == endpoint.incarnation()) {
-              node.handle(envelope.message());
+              if (envelope.message() instanceof VoteResponse vote
+                  && vote.isGranted()
+                  && vote.getTerm() == getTerm()) {
+                voteVerifier.addVote(message.sender(), vote);
+              } else {
+                node.handle(envelope.message());
+              }
             } else if (envelope.targetIncarnation() > endpoint.incarnation()) {
               // This member was removed and added again while it was cut off.
               termination.complete(true);
@@ -191,8 +207,7 @@ final class Replica implements StateMachine {
   /** Runs as a task of its own, when the node's configuration and state agree. */
   private void publishProgress() {
     RaftGroupMembers members = node.getCommittedMembers();
-    applied.offerConfiguration(
-        new Configuration(members.getLogIndex(), Endpoint.listNames(members.getVotingMembers())));
+    applied.offerConfiguration(convertMembers(members));
     long index = Math.max(appliedIndex, members.getLogIndex());
     appliedTerm = store.getImage().findTerm(index);
     // The recovered log held every entry committed before. Its tail may be discarded, but then an
@@ -203,9 +218,12 @@ final class Replica implements StateMachine {
     try {
       store.markCommitted(index);
     } catch (IOException e) {
-      LOGGER.error("cannot append to the registry's log: {}", e.toString());
-      termination.complete(true);
+      LOGGER.debug("the failure listener stops the Raft node", e);
     }
+  }
+
+  static Configuration convertMembers(RaftGroupMembers members) {
+    return new Configuration(members.getLogIndex(), Endpoint.listNames(members.getVotingMembers()));
   }
 
   private void submitTask(Runnable task) {

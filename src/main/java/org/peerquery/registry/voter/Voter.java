@@ -20,6 +20,7 @@ import org.peerquery.registry.protocol.Protocol;
 import org.peerquery.registry.protocol.QuorumReader;
 import org.peerquery.registry.protocol.StateReads;
 import org.peerquery.registry.protocol.Tasks;
+import org.peerquery.registry.state.Directory;
 import org.peerquery.registry.state.RegistryState;
 import org.peerquery.transport.Message;
 import org.peerquery.transport.Transport;
@@ -43,7 +44,7 @@ public final class Voter implements AutoCloseable {
 
   private final Transport transport;
   private final QuorumReader quorumReader;
-  private final Supplier<List<String>> listedVoters;
+  private final Supplier<Directory> directories;
   private final LogStore store;
   private final AppliedState applied;
   private final ChangeProcessor processor;
@@ -55,24 +56,27 @@ public final class Voter implements AutoCloseable {
   /**
    * Loads the log in {@code stateDirectory}, if there is one.
    *
-   * @param listedVoters the members with the voter role in this process's directory
+   * @param directories returns this process's current directory
    * @param stateListener receives each newer committed state, and must not block
    */
   public Voter(
       Path stateDirectory,
       Transport transport,
       QuorumReader quorumReader,
-      Supplier<List<String>> listedVoters,
+      Supplier<Directory> directories,
       Consumer<RegistryState> stateListener)
       throws IOException {
     this.transport = transport;
     this.quorumReader = quorumReader;
-    this.listedVoters = listedVoters;
+    this.directories = directories;
     store = new LogStore(stateDirectory);
     applied = new AppliedState(stateListener);
     processor =
         new ChangeProcessor(
-            applied, this::findLeadership, this::createRedirect, store::getUsableByteCount);
+            applied,
+            this::findLeadership,
+            this::createRedirect,
+            new DiskSpaceCheck(transport, store::getSpareByteCount));
     threads =
         List.of(
             Thread.ofPlatform().daemon().name("registry-voter").unstarted(this::superviseReplica),
@@ -139,7 +143,9 @@ public final class Voter implements AutoCloseable {
   /** Drops a message from a member that is no voter, which could otherwise pose as a leader. */
   public void handleRaftMessage(Message message) {
     Replica running = replica;
-    if (running != null && listedVoters.get().contains(message.sender())) {
+    if (running != null
+        && directories.get().listVoters().stream()
+            .anyMatch(voter -> voter.name().equals(message.sender()))) {
       running.handleMessage(message);
     }
   }
@@ -160,7 +166,7 @@ public final class Voter implements AutoCloseable {
 
   private void superviseReplica() {
     offerCommittedState();
-    Recovery recovery = new Recovery(transport, store, listedVoters);
+    Recovery recovery = new Recovery(transport, store, quorumReader, directories);
     String lastProblem = "";
     Deadline quietPeriod = Deadline.afterMillis(QUIET_RECOVERY_MILLIS);
     while (!Thread.currentThread().isInterrupted()) {

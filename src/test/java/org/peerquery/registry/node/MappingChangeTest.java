@@ -9,7 +9,9 @@ import static org.peerquery.registry.node.RegistryNetwork.createDeadline;
 import static org.peerquery.registry.node.RegistryNetwork.createSql;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,8 +23,11 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.peerquery.model.Column;
 import org.peerquery.model.ErrorCode;
+import org.peerquery.model.Layout;
 import org.peerquery.model.MappingGraph;
+import org.peerquery.model.Table;
 import org.peerquery.registry.MappingRevision;
 import org.peerquery.registry.NetworkListing;
 import org.peerquery.registry.Registry;
@@ -32,6 +37,7 @@ import org.peerquery.registry.protocol.ChangeReply;
 import org.peerquery.registry.protocol.ChangeRequest;
 import org.peerquery.registry.protocol.Protocol;
 import org.peerquery.registry.protocol.Tasks;
+import org.peerquery.transport.Role;
 
 class MappingChangeTest {
   private static final String COPY_SQL = createSql("bonn", "jena", "l.title");
@@ -201,6 +207,48 @@ class MappingChangeTest {
 
     bonn.publishLayout(RegistryNetwork.LAYOUT, createDeadline()).join();
     assertThat(jena.getCurrentGraph(createDeadline()).join().mappings()).containsOnlyKeys("link");
+  }
+
+  @Test
+  void suspendsMendedMappingThatClosesRefusedCycle() {
+    String growingSql = createSql("bonn", "jena", "l.title || 'x'") + " WHERE l.kind = 'a'";
+    List<Column> columns = new ArrayList<>(RegistryNetwork.LAYOUT.tables().getFirst().columns());
+    columns.addAll(RegistryNetwork.createLayout("kind").tables().getFirst().columns());
+    Layout layoutWithKind = new Layout(List.of(new Table("letter", columns)));
+    bonn.publishLayout(layoutWithKind, createDeadline()).join();
+    putAtJena(growingSql, NO_VERSION).join();
+    bonn.publishLayout(RegistryNetwork.LAYOUT, createDeadline()).join();
+    network.putEdit("jena", "bonn", 0);
+
+    SavedChange mended = bonn.publishLayout(layoutWithKind, createDeadline()).join();
+    assertThat(mended.warnings()).singleElement().asString().contains("'link'", "cycle");
+    assertFails(putAtJena(growingSql, NO_VERSION), ErrorCode.INVALID_MAPPING);
+
+    bonn.deleteMapping("jena_to_bonn", NO_VERSION, createDeadline()).join();
+    putAtJena(growingSql, NO_VERSION).join();
+    assertThat(jena.getCurrentGraph(createDeadline()).join().mappings()).containsOnlyKeys("link");
+    MappingGraph suspended = jena.getGraph(mended.version(), createDeadline()).join();
+    assertThat(suspended.getLayout("bonn")).isEqualTo(layoutWithKind);
+    assertThat(suspended.mappings()).containsOnlyKeys("jena_to_bonn");
+    assertThat(suspended.brokenMappings().get("link").problem()).contains("jena_to_bonn");
+  }
+
+  @Test
+  void storesDirectoryOnceWritesSucceedAgain() throws IOException {
+    Path state = network.resolveState("jena");
+    // A non-empty directory at the temporary file's path makes each write fail.
+    Path obstacle = Files.createDirectories(state.resolve("registry/members.tmp/entry"));
+    long version =
+        network
+            .getNode("voter")
+            .setRole("jena", Role.COORDINATOR, true, createDeadline())
+            .join()
+            .version();
+    waitUntil("jena has tried to store its role", () -> jena.getLatestGraph() != null);
+    assertThat(MemberDirectory.load(state).getVersion()).isLessThan(version);
+
+    Files.delete(obstacle);
+    waitUntil("the directory is stored", () -> MemberDirectory.load(state).getVersion() == version);
   }
 
   @Test

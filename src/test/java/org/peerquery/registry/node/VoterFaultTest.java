@@ -127,6 +127,27 @@ class VoterFaultTest {
   }
 
   @Test
+  void followerResumesAfterFailedWrite() throws IOException {
+    try (RegistryNetwork network =
+        new RegistryNetwork(directory, "a b c", "jena").startNodes("a b c jena")) {
+      String follower = network.awaitLeader().equals("c") ? "b" : "c";
+      // A non-empty directory at the temporary file's path makes the next snapshot fail.
+      Path obstacle =
+          Files.createDirectories(
+              network.resolveLog(follower).resolveSibling("raft.log.tmp/entry"));
+      long version = 0;
+      for (int editIndex = 0; editIndex < 135; editIndex++) {
+        version = network.putEdit("a", "jena", editIndex);
+      }
+      assertThat(network.readStatus("jena", follower).join().version()).isLessThan(version);
+      assertThat(network.confirmVersion(follower)).isEqualTo(version);
+
+      Files.delete(obstacle);
+      network.awaitVersion(follower, version);
+    }
+  }
+
+  @Test
   void confirmsWithoutLeaderButNotWithoutMajority() throws IOException {
     try (RegistryNetwork network =
         new RegistryNetwork(directory, "a b c", "jena").startNodes("a b c jena")) {
@@ -164,6 +185,35 @@ class VoterFaultTest {
       network.awaitVersion(
           "b",
           network.getNode("a").setRole("b", Role.VOTER, true, createDeadline()).join().version());
+    }
+  }
+
+  @Test
+  void doesNotStartAloneFromDiskOfFormerSoleVoter() throws IOException {
+    try (RegistryNetwork network = new RegistryNetwork(directory, "a", "b c").startNodes("a b c")) {
+      Path membersFile = network.resolveLog("a").resolveSibling("members");
+      byte[] oldLog = Files.readAllBytes(network.resolveLog("a"));
+      byte[] oldMembers = Files.readAllBytes(membersFile);
+      network.getNode("a").setRole("b", Role.VOTER, true, createDeadline()).join();
+      network.getNode("a").setRole("c", Role.VOTER, true, createDeadline()).join();
+      long version = network.putEdit("a", "b", 0);
+      network.stopNodes("a");
+      Files.write(network.resolveLog("a"), oldLog);
+      Files.write(membersFile, oldMembers);
+      List<List<String>> linksFromA = List.of(List.of("a", "b"), List.of("a", "c"));
+
+      network.getCutLinks().addAll(linksFromA);
+      assertUnconfirmed(network.startNodes("a").getNode("a"));
+      network.getCutLinks().clear();
+      assertUnconfirmed(network.getNode("a"));
+
+      network.stopNodes("a");
+      MemberDirectory.copy(network.resolveState("b"), network.resolveState("a"));
+      network.getCutLinks().addAll(linksFromA);
+      assertUnconfirmed(network.startNodes("a").getNode("a"));
+      assertThat(network.resolveLog("a")).hasBinaryContent(oldLog);
+      network.getCutLinks().clear();
+      network.awaitVersion("a", version);
     }
   }
 

@@ -28,6 +28,8 @@ import org.peerquery.registry.protocol.Tasks;
 /** Faults that need voters in processes of their own. */
 class VoterProcessTest {
   private static final int PAUSE_TRIAL_COUNT = Integer.getInteger("pauseTrialCount", 1);
+  private static final String FULL_DISK_OPTION =
+      "-Dpeerquery.registry.diskReserveBytes=" + Long.MAX_VALUE / 2;
 
   @TempDir Path directory;
   private final Map<String, NodeProcess> processes = new TreeMap<>();
@@ -102,16 +104,30 @@ class VoterProcessTest {
   void refusesChangeOnFullDiskAndKeepsConfirming() throws IOException {
     try (RegistryNetwork network =
         new RegistryNetwork(directory, "voter", "jena").startNodes("jena")) {
-      processes.put(
-          "voter",
-          new NodeProcess(
-              network,
-              "voter",
-              "true",
-              "-Dpeerquery.registry.diskReserveBytes=" + Long.MAX_VALUE / 2));
+      processes.put("voter", new NodeProcess(network, "voter", "true", FULL_DISK_OPTION));
       assertThatThrownBy(() -> network.putEdit("voter", "jena", 0))
           .hasMessageContaining("is full; the change was not saved");
       assertThat(network.confirmVersion("jena")).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void refusesChangeOnlyWhileMajorityLacksSpace() throws IOException {
+    try (RegistryNetwork network =
+        new RegistryNetwork(directory, "a b c", "jena").startNodes("a jena")) {
+      for (String voter : List.of("b", "c")) {
+        processes.put(voter, new NodeProcess(network, voter, "true", FULL_DISK_OPTION));
+      }
+      List.of("a", "b", "c").forEach(voter -> network.awaitVersion("jena", voter, 1));
+      assertThatThrownBy(() -> network.putEdit("a", "jena", 0))
+          .hasMessageContaining("[b, c] is full; the change was not saved");
+      assertThat(network.confirmVersion("jena")).isEqualTo(1);
+
+      // A leader without space stays, so that it has to hand over.
+      String follower = "b".equals(network.getNode("a").getStatus().leader()) ? "c" : "b";
+      processes.remove(follower).close();
+      network.startNodes(follower).awaitVersion(follower, 1);
+      assertThat(network.putEdit("a", "jena", 0)).isEqualTo(2);
     }
   }
 
