@@ -34,6 +34,7 @@ final class ChangeVerifier {
                 operation ->
                     operation.request() instanceof Request.Edit
                         || operation.request() instanceof Request.Leave
+                        || operation.request() instanceof Request.SetRole
                         || operation.request() instanceof Request.Join)
             .toList();
     newestFirst =
@@ -110,6 +111,8 @@ final class ChangeVerifier {
               Objects.equals(edit.sql(), snapshot.sqlByMapping().get(edit.mapping()));
           case Request.Leave leave -> !snapshot.columnsByPeer().containsKey(leave.peer());
           case Request.Join join -> snapshot.columnsByPeer().containsKey(join.peer());
+          // Earlier versions do not list roles, so only the version itself must have survived.
+          case Request.SetRole _ -> true;
           default -> throw new IllegalArgumentException(change + " is not a change");
         };
   }

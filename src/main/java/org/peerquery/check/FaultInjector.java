@@ -19,6 +19,7 @@ import org.peerquery.cluster.Cluster;
 import org.peerquery.cluster.ClusterFile;
 import org.peerquery.cluster.DemoNetwork;
 import org.peerquery.cluster.PeerProcesses;
+import org.peerquery.registry.protocol.Configuration;
 
 /**
  * Disturbs this host's peers. A call returns once its peers run again, and a peer has one fault at
@@ -26,9 +27,6 @@ import org.peerquery.cluster.PeerProcesses;
  */
 final class FaultInjector implements AutoCloseable {
   private static final int MAX_OUTAGE_MILLIS = 3000;
-
-  /** The registry promises to survive the loss of this many voters' disks. */
-  private static final int MAX_LOST_VOTER_COUNT = 2;
 
   private enum Kind {
     KILL,
@@ -47,13 +45,16 @@ final class FaultInjector implements AutoCloseable {
   private final RecordingClient client;
   private final Path stateDirectory;
   private final Cluster cluster;
+  private final boolean votersChange;
   private final Set<String> busyPeers = new HashSet<>();
 
   /** The files of each local peer's registry directory when recording began. */
   private final Map<String, Map<Path, byte[]>> backups = new HashMap<>();
 
-  FaultInjector(RecordingClient client, Path stateDirectory) throws IOException {
+  FaultInjector(RecordingClient client, Path stateDirectory, boolean votersChange)
+      throws IOException {
     this.client = client;
+    this.votersChange = votersChange;
     this.stateDirectory = stateDirectory;
     cluster = new Cluster(stateDirectory, _ -> {});
     for (ClusterFile.Peer peer : client.listLocalPeers()) {
@@ -77,8 +78,9 @@ final class FaultInjector implements AutoCloseable {
 
   void injectFault(Random random) throws InterruptedException {
     Kind kind = Recorder.pickElement(List.of(Kind.values()), random);
+    List<String> voters = listVoters(kind);
     List<ClusterFile.Peer> candidates =
-        client.listLocalPeers().stream().filter(peer -> isCandidate(kind, peer)).toList();
+        client.listLocalPeers().stream().filter(peer -> isCandidate(kind, peer, voters)).toList();
     if (candidates.isEmpty()) {
       return;
     }
@@ -110,22 +112,35 @@ final class FaultInjector implements AutoCloseable {
     cluster.close();
   }
 
-  private boolean isCandidate(Kind kind, ClusterFile.Peer peer) {
-    List<ClusterFile.Peer> voters =
-        client.cluster.peers().stream().filter(ClusterFile.Peer::voter).toList();
+  private List<String> listVoters(Kind kind) {
+    return votersChange
+            && Set.of(Kind.KILL_VOTERS, Kind.KILL_LEADER, Kind.PAUSE_LEADER).contains(kind)
+        ? client.listRoleHolders(RoleChanger.VOTER)
+        : client.cluster.peers().stream()
+            .filter(ClusterFile.Peer::voter)
+            .map(ClusterFile.Peer::name)
+            .toList();
+  }
+
+  private boolean isCandidate(Kind kind, ClusterFile.Peer peer, List<String> voters) {
     return switch (kind) {
       case KILL, STOP, PAUSE, REORDER_COLUMNS, RENAME_COLUMN -> true;
-      case KILL_VOTERS -> peer.voter();
+      case KILL_VOTERS -> voters.contains(peer.name());
       case KILL_LEADER, PAUSE_LEADER ->
-          peer.voter()
+          voters.contains(peer.name())
               && client
                   .readResource(peer, "/metrics")
                   .body()
                   .contains("\npeerquery_registry_leader 1");
       // Recorders do not coordinate, so all of them spare the same majority of the voters.
+      // If any peer can become a voter, they spare all but the first peers.
       case EMPTY_DISK, OLD_DISK ->
-          voters.indexOf(peer) < Math.min(MAX_LOST_VOTER_COUNT, (voters.size() - 1) / 2);
-      case LEAVE -> !peer.voter() && !peer.relay() && !peer.coordinator();
+          (votersChange ? client.cluster.peers().indexOf(peer) : voters.indexOf(peer.name()))
+              < Math.min(Configuration.MAX_LOST_DISK_COUNT, (voters.size() - 1) / 2);
+      case LEAVE ->
+          votersChange
+              ? peer.equals(client.cluster.peers().getLast())
+              : !peer.voter() && !peer.relay() && !peer.coordinator();
     };
   }
 

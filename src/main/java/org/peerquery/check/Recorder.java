@@ -28,7 +28,8 @@ public final class Recorder {
   private static final int WARM_UP_CONNECTION_COUNT = 8;
 
   /** The mean rates, for each second and for this host. A rate of 0 turns that activity off. */
-  public record Rates(double queries, double writes, double edits, double faults) {}
+  public record Rates(
+      double queries, double writes, double edits, double faults, double roleChanges) {}
 
   private interface Step {
     void runStep(Random random) throws Exception;
@@ -55,7 +56,7 @@ public final class Recorder {
       Path stateDirectory, Path historyDirectory, Duration duration, Rates rates, long seed)
       throws IOException, InterruptedException, ExecutionException {
     try (RecordingClient client = new RecordingClient(stateDirectory, historyDirectory);
-        FaultInjector faults = new FaultInjector(client, stateDirectory)) {
+        FaultInjector faults = new FaultInjector(client, stateDirectory, rates.roleChanges() > 0)) {
       faults.restoreAll();
       try (ExecutorService executor = Executors.newCachedThreadPool()) {
         Recorder recorder = new Recorder(client, executor);
@@ -69,7 +70,10 @@ public final class Recorder {
                 recorder.startLoop(rates.edits(), deadline, seeds, recorder::editMapping),
                 // Two loops let faults overlap.
                 recorder.startLoop(rates.faults() / 2, deadline, seeds, faults::injectFault),
-                recorder.startLoop(rates.faults() / 2, deadline, seeds, faults::injectFault));
+                recorder.startLoop(rates.faults() / 2, deadline, seeds, faults::injectFault),
+                // This loop draws its seed last, so that it does not change those of the others.
+                recorder.startLoop(
+                    rates.roleChanges(), deadline, seeds, new RoleChanger(client)::changeRole));
         for (Future<?> loop : loops) {
           loop.get();
         }

@@ -1,5 +1,6 @@
 package org.peerquery.check;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
@@ -64,6 +65,34 @@ final class RecordingClient implements AutoCloseable {
     } catch (IOException | PeerQueryException exception) {
       return new Response(0, exception.toString());
     }
+  }
+
+  /**
+   * Returns the members that have {@code role} now, or none if the first local peer that answers
+   * cannot confirm them.
+   */
+  List<String> listRoleHolders(String role) {
+    for (ClusterFile.Peer peer : listLocalPeers()) {
+      Response response = readResource(peer, "/v1/members");
+      if (response.status() == 200) {
+        JsonNode listing = response.parseBody();
+        return !listing.path("confirmed").asBoolean()
+            ? List.of()
+            : listing
+                .path("members")
+                .valueStream()
+                .filter(
+                    member ->
+                        member
+                            .path("roles")
+                            .valueStream()
+                            .map(JsonNode::asText)
+                            .anyMatch(role::equals))
+                .map(member -> member.path("name").asText())
+                .toList();
+      }
+    }
+    return List.of();
   }
 
   @Override

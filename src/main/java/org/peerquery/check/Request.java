@@ -8,13 +8,18 @@ import org.jspecify.annotations.Nullable;
 /** What an {@link Operation} tried to do. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
 @JsonSubTypes({
-  @JsonSubTypes.Type(Request.Ask.class), @JsonSubTypes.Type(Request.Insert.class),
-      @JsonSubTypes.Type(Request.Delete.class),
-  @JsonSubTypes.Type(Request.Rollback.class), @JsonSubTypes.Type(Request.Edit.class),
-      @JsonSubTypes.Type(Request.Leave.class),
-  @JsonSubTypes.Type(Request.Join.class), @JsonSubTypes.Type(Request.ChangeLayout.class),
-      @JsonSubTypes.Type(Request.Fault.class),
-  @JsonSubTypes.Type(Request.ReadVersion.class), @JsonSubTypes.Type(Request.AwaitRecovery.class)
+  @JsonSubTypes.Type(Request.Ask.class),
+  @JsonSubTypes.Type(Request.Insert.class),
+  @JsonSubTypes.Type(Request.Delete.class),
+  @JsonSubTypes.Type(Request.Rollback.class),
+  @JsonSubTypes.Type(Request.Edit.class),
+  @JsonSubTypes.Type(Request.Leave.class),
+  @JsonSubTypes.Type(Request.Join.class),
+  @JsonSubTypes.Type(Request.ChangeLayout.class),
+  @JsonSubTypes.Type(Request.Fault.class),
+  @JsonSubTypes.Type(Request.SetRole.class),
+  @JsonSubTypes.Type(Request.ReadVersion.class),
+  @JsonSubTypes.Type(Request.AwaitRecovery.class)
 })
 sealed interface Request {
   /**
@@ -46,6 +51,8 @@ sealed interface Request {
 
   /** Its response is a listing of the network that was requested after {@code peer} had joined. */
   record Join(String peer) implements Request {}
+
+  record SetRole(String peer, String role, boolean granted) implements Request {}
 
   record ChangeLayout(String peer, List<String> columns) implements Request {}
 

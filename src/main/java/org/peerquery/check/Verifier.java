@@ -93,7 +93,12 @@ public final class Verifier {
     addCount(
         request instanceof Request.Fault fault
             ? "Fault " + fault.kind()
-            : request.getClass().getSimpleName() + " status " + operation.response().status());
+            : request.getClass().getSimpleName()
+                + (request instanceof Request.SetRole set
+                    ? " " + set.role() + " " + set.granted()
+                    : "")
+                + " status "
+                + operation.response().status());
     if (request instanceof Request.AwaitRecovery(String peer) && !operation.hasSucceeded()) {
       return List.of(
           new Violation(

@@ -98,6 +98,13 @@ final class HistoryCommand {
         description = "Faults a second, of which two run at once. Default: ${DEFAULT-VALUE}.")
     double faultRate = 0.3;
 
+    @Option(
+        names = "--role-changes",
+        paramLabel = "RATE",
+        description =
+            "Voter replacements and changes of relay and coordinator roles a second. Use it on all hosts or on none. Default: ${DEFAULT-VALUE}.")
+    double roleChangeRate = 0;
+
     @Option(names = "--seed", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
     long seed = 1;
 
@@ -107,7 +114,7 @@ final class HistoryCommand {
           stateDirectory,
           historyDirectory,
           Duration.ofSeconds(seconds),
-          new Recorder.Rates(queryRate, writeRate, editRate, faultRate),
+          new Recorder.Rates(queryRate, writeRate, editRate, faultRate, roleChangeRate),
           seed);
       return Main.EXIT_SUCCESS;
     }

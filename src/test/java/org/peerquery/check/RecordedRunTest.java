@@ -26,7 +26,7 @@ class RecordedRunTest {
             state,
             new RoleCounts(3, 1, 1))) {
       Recorder.recordHistory(
-          state, history, Duration.ofSeconds(20), new Recorder.Rates(15, 4, 1, 0.4), SEED);
+          state, history, Duration.ofSeconds(20), new Recorder.Rates(15, 4, 1, 0.4, 0), SEED);
       Auditor.auditCluster(state, history);
     }
     Verifier.Report report = Verifier.verifyHistory(history, Duration.ofMillis(1), DEADLINE_SLACK);
