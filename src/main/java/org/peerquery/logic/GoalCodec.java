@@ -12,7 +12,7 @@ public final class GoalCodec {
   /** The deepest nesting of function calls in a term. */
   public static final int MAX_TERM_DEPTH = 128;
 
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
   private static final int MAX_INDEX = 1 << 16;
   private static final int CONSTANT_TAG = 0;
   private static final int CALL_TAG = 1;
@@ -106,7 +106,11 @@ public final class GoalCodec {
     DomainCodec.writeDomain(writer, member.domain());
   }
 
-  private static void writeTerm(ByteWriter writer, Term term) {
+  static Term readTerm(ByteReader reader, int variableCount) {
+    return new GoalReader(reader, variableCount, 0).readTerm(0);
+  }
+
+  static void writeTerm(ByteWriter writer, Term term) {
     switch (term) {
       case Term.Variable variable ->
           writer.writeVarint((long) FIRST_VARIABLE_TAG + variable.index());

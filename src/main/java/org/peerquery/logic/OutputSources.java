@@ -1,22 +1,33 @@
 package org.peerquery.logic;
 
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ValueFunction;
 import org.peerquery.wire.ByteReader;
 import org.peerquery.wire.ByteWriter;
 
 /**
  * The header of an encoded subquery that names, for each result column, the stored columns that all
- * its values are copied from. A peer that has a filter's value in none of them can reply without
- * decoding the goals. A false header only costs its sender rows.
+ * its values are copied or reversibly converted from. A peer that has the preimage of a filter's
+ * value in none of them can reply without decoding the goals. A false header only costs its sender
+ * rows.
  *
- * <p>For each column it holds 0 if some value is computed, and otherwise one more than the number
- * of sources, followed by them.
+ * <p>For each column it holds 0 if some value is computed in another way, and otherwise one more
+ * than the number of sources, followed by them.
  */
 public final class OutputSources {
-  private static final int COLUMN_BITS = 16;
+  private static final int MAX_INDEX = 1 << 16;
+  private static final int CONVERTED_TAG = 1;
+  private static final int CONVERSION_VARIABLE_COUNT = 2;
   private static final int MAX_SOURCES = 4;
   private static final int COMPUTED = -1;
+
+  /**
+   * @param conversion the output as a term in which variable 0 is this column and variable 1 is any
+   *     other, or null for a copy
+   */
+  private record Source(int tableIndex, int column, @Nullable Term conversion) {}
 
   /** Tests stored columns against a domain. */
   public interface SourceTest {
@@ -42,19 +53,27 @@ public final class OutputSources {
     int sourceCount = reader.readIndex(MAX_SOURCES + 2) - 1;
     boolean excluded = sourceCount >= 0;
     for (int index = 0; index < sourceCount; index++) {
-      excluded &=
-          test.excludesDomain(
-              reader.readIndex(1 << COLUMN_BITS),
-              reader.readIndex(1 << COLUMN_BITS),
-              filter.domain());
+      excluded &= excludesSource(reader, filter.domain(), test);
     }
     return excluded;
+  }
+
+  private static boolean excludesSource(ByteReader reader, Domain domain, SourceTest test) {
+    int tableIndex = reader.readIndex(MAX_INDEX);
+    int taggedColumn = reader.readIndex(2 * MAX_INDEX);
+    if ((taggedColumn & CONVERTED_TAG) == 0) {
+      return test.excludesDomain(tableIndex, taggedColumn >> 1, domain);
+    }
+    @Nullable Domain[] preimages = new Domain[CONVERSION_VARIABLE_COUNT];
+    DomainPushdown.pushDomain(GoalCodec.readTerm(reader, preimages.length), domain, preimages);
+    Domain preimage = preimages[0];
+    return preimage != null && test.excludesDomain(tableIndex, taggedColumn >> 1, preimage);
   }
 
   static void writeSources(ByteWriter writer, List<Goal> goals) {
     int columnCount = goals.isEmpty() ? 0 : goals.get(0).columnCount();
     int[] counts = new int[columnCount];
-    long[] sources = new long[columnCount * MAX_SOURCES];
+    Source[] sources = new Source[columnCount * MAX_SOURCES];
     for (Goal goal : goals) {
       addSources(goal.required(), goal.required(), counts, sources);
       for (Conjunction[] group : goal.getGroupArrays()) {
@@ -67,9 +86,13 @@ public final class OutputSources {
     for (int column = 0; column < columnCount; column++) {
       writer.writeVarint(counts[column] + 1L);
       for (int index = 0; index < counts[column]; index++) {
-        long source = sources[column * MAX_SOURCES + index];
-        writer.writeVarint(source >>> COLUMN_BITS);
-        writer.writeVarint(source & ((1 << COLUMN_BITS) - 1));
+        Source source = sources[column * MAX_SOURCES + index];
+        Term conversion = source.conversion();
+        writer.writeVarint(source.tableIndex());
+        writer.writeVarint(2L * source.column() + (conversion == null ? 0 : CONVERTED_TAG));
+        if (conversion != null) {
+          GoalCodec.writeTerm(writer, conversion);
+        }
       }
     }
   }
@@ -80,28 +103,29 @@ public final class OutputSources {
 
   private static void skipColumns(ByteReader reader, int columnCount) {
     for (int column = 0; column < columnCount; column++) {
-      for (int remaining = 2 * (reader.readIndex(MAX_SOURCES + 2) - 1);
-          remaining > 0;
-          remaining--) {
+      for (int remaining = reader.readIndex(MAX_SOURCES + 2) - 1; remaining > 0; remaining--) {
         reader.readVarint();
+        if ((reader.readVarint() & CONVERTED_TAG) != 0) {
+          GoalCodec.readTerm(reader, CONVERSION_VARIABLE_COUNT);
+        }
       }
     }
   }
 
   private static void addSources(
-      Conjunction part, Conjunction required, int[] counts, long[] sources) {
-    for (Output output : part.outputs()) {
+      Conjunction part, Conjunction required, int[] counts, Source[] sources) {
+    for (Output output : part.getOutputArray()) {
       int column = output.column();
       if (column >= counts.length || counts[column] == COMPUTED) {
         continue;
       }
-      long source = findSource(output.term(), part);
-      source = source == COMPUTED ? findSource(output.term(), required) : source;
+      Source source = findSource(output.term(), part);
+      source = source == null ? findSource(output.term(), required) : source;
       int index = 0;
-      while (index < counts[column] && sources[column * MAX_SOURCES + index] != source) {
+      while (index < counts[column] && !sources[column * MAX_SOURCES + index].equals(source)) {
         index++;
       }
-      if (source == COMPUTED || index == MAX_SOURCES) {
+      if (source == null || index == MAX_SOURCES) {
         counts[column] = COMPUTED;
       } else if (index == counts[column]) {
         sources[column * MAX_SOURCES + counts[column]++] = source;
@@ -109,19 +133,41 @@ public final class OutputSources {
     }
   }
 
-  private static long findSource(Term term, Conjunction part) {
+  private static @Nullable Source findSource(Term term, Conjunction part) {
     if (term instanceof Term.Call call && call.function() instanceof ValueFunction.NullIf) {
-      return findSource(call.arguments().get(0), part);
+      return findSource(call.getArgument(0), part);
     }
-    if (term instanceof Term.Variable variable) {
-      for (Atom atom : part.atoms()) {
+    Term innermost = term;
+    // A code list is long, and a column of codes has nearly every value that a filter asks for.
+    while (innermost instanceof Term.Call call
+        && !(call.function() instanceof ValueFunction.OneWay)
+        && !(call.function() instanceof ValueFunction.CodeList)) {
+      innermost = call.getArgument(0);
+    }
+    if (innermost instanceof Term.Variable variable) {
+      for (Atom atom : part.getAtomArray()) {
         for (int column = 0; column < atom.getWidth(); column++) {
           if (atom.getVariable(column) == variable.index()) {
-            return (long) atom.getTableIndex() << COLUMN_BITS | column;
+            return new Source(
+                atom.getTableIndex(),
+                column,
+                term instanceof Term.Call ? renameVariables(term, variable.index()) : null);
           }
         }
       }
     }
-    return COMPUTED;
+    return null;
+  }
+
+  private static Term renameVariables(Term term, int sourceVariable) {
+    return switch (term) {
+      case Term.Variable variable -> new Term.Variable(variable.index() == sourceVariable ? 0 : 1);
+      case Term.Constant constant -> constant;
+      case Term.Call call -> {
+        List<Term> arguments = new ArrayList<>(call.arguments());
+        arguments.replaceAll(argument -> renameVariables(argument, sourceVariable));
+        yield new Term.Call(call.function(), arguments);
+      }
+    };
   }
 }

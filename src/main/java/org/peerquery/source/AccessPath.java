@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Interval;
+import org.peerquery.logic.Prefixes;
 
 /**
  * A way to find the rows of an atom: probe {@code column} for {@code domain}.

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Conjunction;
 import org.peerquery.logic.Constraint;
 import org.peerquery.logic.Domain;
+import org.peerquery.logic.DomainPushdown;
 import org.peerquery.logic.Goal;
 import org.peerquery.logic.Output;
 

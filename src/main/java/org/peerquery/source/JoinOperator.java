@@ -11,6 +11,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Atom;
 import org.peerquery.logic.Domain;
+import org.peerquery.logic.DomainPushdown;
 import org.peerquery.logic.Terms;
 import org.peerquery.model.Row;
 import org.peerquery.source.JoinSequence.JoinKey;

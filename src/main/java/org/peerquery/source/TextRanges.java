@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.Prefixes;
 
 /**
  * Covers a range of NFC text with ranges of SQLite text as it is stored.

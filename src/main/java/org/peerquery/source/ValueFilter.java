@@ -5,6 +5,7 @@ import java.util.List;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Interval;
 import org.peerquery.logic.LikePattern;
+import org.peerquery.logic.Prefixes;
 
 /**
  * A Bloom filter of one column's values. For text it also holds each value's first word and first
@@ -60,7 +61,10 @@ final class ValueFilter {
     for (int index = 0; index < intervals.size(); index++) {
       Interval interval = intervals.get(index);
       Object value = interval.low();
-      if (value == null || !interval.isPoint() || mayContain(value.hashCode())) {
+      String prefix = Prefixes.findPrefix(interval);
+      if (prefix != null
+          ? !excludesPrefix(prefix)
+          : (value == null || !interval.isPoint() || mayContain(value.hashCode()))) {
         return false;
       }
     }
@@ -70,7 +74,9 @@ final class ValueFilter {
   /** Returns whether a filter could exclude {@code domain}. */
   static boolean appliesTo(Domain domain) {
     return !domain.patterns().isEmpty()
-        || (!domain.intervals().isEmpty() && domain.intervals().get(0).isPoint());
+        || (!domain.intervals().isEmpty()
+            && (domain.intervals().get(0).isPoint()
+                || Prefixes.findPrefix(domain.intervals().get(0)) != null));
   }
 
   private boolean excludesPrefix(String prefix) {

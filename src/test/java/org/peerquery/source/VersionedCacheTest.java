@@ -150,6 +150,47 @@ class VersionedCacheTest {
         .containsExactly("[Sage]");
   }
 
+  @Test
+  void invertsFiltersThroughReversibleFunctions() {
+    Goal parenthesized = createReformattingGoal(List.of("", " (", ")"), 0, 1);
+    Goal swapped = createReformattingGoal(List.of("", " ", ""), 1, 0);
+    long executionCount = evaluator.getCounters().getTotal(Counter.SQL_EXECUTIONS);
+    assertThat(
+            List.of(
+                runGoals(selectValue(0, "Müller (K.)"), parenthesized, NAMES),
+                runGoals(selectPattern("Herder (%"), parenthesized),
+                runGoals(selectValue(0, "K. Müller"), swapped)))
+        .containsOnly(SubqueryResult.EMPTY);
+    assertThat(evaluator.getCounters().getTotal(Counter.SQL_EXECUTIONS)).isEqualTo(executionCount);
+    assertThat(formatRows(runGoals(selectValue(0, "J. Müller"), NAMES, parenthesized, swapped)))
+        .containsExactly("[J. Müller]");
+    String name = "Müller (J.)";
+    for (int length = 0; length <= name.length(); length++) {
+      assertThat(
+              formatRows(runGoals(selectPattern(name.substring(0, length) + "%"), parenthesized)))
+          .containsExactly("[" + name + "]");
+    }
+  }
+
+  private static Selection selectPattern(String pattern) {
+    return Subqueries.selectDomain(0, Domain.ofPattern(new LikePattern(pattern, false, false)));
+  }
+
+  private static Goal createReformattingGoal(List<String> segments, int... partIndexes) {
+    List<Term> parts =
+        Arrays.stream(partIndexes)
+            .<Term>mapToObj(
+                index ->
+                    new Term.Call(
+                        new ValueFunction.ParseText(List.of("", ", ", ""), index),
+                        List.of(new Term.Variable(0))))
+            .toList();
+    return createGoal(
+        List.of(createAtom(0, 0)),
+        List.of(),
+        List.of(new Term.Call(new ValueFunction.FormatText(segments), parts)));
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"DELETE", "PERSIST", "OFF", "WAL"})
   void seesACommitThatKeepsTheFilesSizeAndTime(String journalMode) throws Exception {

@@ -1,30 +1,25 @@
-package org.peerquery.source;
+package org.peerquery.logic;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
-import org.peerquery.logic.Domain;
-import org.peerquery.logic.Functions;
-import org.peerquery.logic.Interval;
-import org.peerquery.logic.LikePattern;
-import org.peerquery.logic.Templates;
-import org.peerquery.logic.Term;
 import org.peerquery.model.ValueFunction;
 
 /**
  * Derives, from a domain that a term lies in, domains that its variables lie in. They can be wider
  * than the exact preimage: they choose probes, and the original condition is tested on every row.
  */
-final class DomainPushdown {
+public final class DomainPushdown {
   private static final int MAX_CASE_VARIANTS = 16;
   private static final char LONG_S = 0x17F;
 
   private DomainPushdown() {}
 
   /** Narrows {@code variableDomains}, in which null allows every value. */
-  static void pushDomain(Term term, Domain domain, @Nullable Domain[] variableDomains) {
+  public static void pushDomain(Term term, Domain domain, @Nullable Domain[] variableDomains) {
     if (isUnrestricted(domain)) {
       return;
     }
@@ -33,7 +28,8 @@ final class DomainPushdown {
       Domain previous = variableDomains[variable.index()];
       variableDomains[variable.index()] =
           previous == null ? narrowed : previous.intersect(narrowed);
-    } else if (term instanceof Term.Call call) {
+    } else if (term instanceof Term.Call call
+        && !pushReformattedPoints(call, narrowed, variableDomains)) {
       for (int index = 0; index < call.arguments().size(); index++) {
         Domain preimage = findArgumentDomain(call.function(), index, narrowed);
         if (preimage != null) {
@@ -41,6 +37,53 @@ final class DomainPushdown {
         }
       }
     }
+  }
+
+  /**
+   * Inverts a call that fills a template with all parts of one text, as from {@code Kant, I.} to
+   * {@code I. Kant}. Its arguments, taken one by one, would yield at most a prefix. Returns false
+   * if {@code call} has another form or {@code domain} has a range.
+   */
+  private static boolean pushReformattedPoints(
+      Term.Call call, Domain domain, @Nullable Domain[] variableDomains) {
+    if (!(call.function() instanceof ValueFunction.FormatText format
+        && call.getArgument(0) instanceof Term.Call first
+        && first.function() instanceof ValueFunction.ParseText source)) {
+      return false;
+    }
+    int[] argumentIndexes = new int[source.segments().size() - 1];
+    BitSet usedParts = new BitSet();
+    for (int index = 0; index < call.getArgumentCount(); index++) {
+      if (call.getArgument(index) instanceof Term.Call argument
+          && argument.function() instanceof ValueFunction.ParseText parse
+          && parse.segments().equals(source.segments())
+          && argument.getArgument(0).equals(first.getArgument(0))) {
+        argumentIndexes[parse.placeholderIndex()] = index;
+        usedParts.set(parse.placeholderIndex());
+      }
+    }
+    List<Object> points = domain.getPoints();
+    if (points == null || usedParts.cardinality() < argumentIndexes.length) {
+      return false;
+    }
+    List<String> sourceTexts = new ArrayList<>(points.size());
+    for (Object point : points) {
+      List<String> arguments =
+          point instanceof String text ? Templates.parseText(format.segments(), text) : null;
+      if (arguments == null) {
+        continue;
+      }
+      List<String> parts = new ArrayList<>(argumentIndexes.length);
+      for (int argumentIndex : argumentIndexes) {
+        parts.add(arguments.get(argumentIndex));
+      }
+      String sourceText = Templates.formatText(source.segments(), parts);
+      if (sourceText != null) {
+        sourceTexts.add(sourceText);
+      }
+    }
+    pushDomain(first.getArgument(0), Domain.ofPoints(sourceTexts), variableDomains);
+    return true;
   }
 
   private static boolean isUnrestricted(Domain domain) {

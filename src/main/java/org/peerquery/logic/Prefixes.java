@@ -1,20 +1,19 @@
-package org.peerquery.source;
+package org.peerquery.logic;
 
 import org.jspecify.annotations.Nullable;
-import org.peerquery.logic.Interval;
 
 /**
  * Represents "starts with" as an interval, so that one {@link Domain} can hold several prefixes.
  */
-final class Prefixes {
+public final class Prefixes {
   private Prefixes() {}
 
-  static Interval toInterval(String prefix) {
+  public static Interval toInterval(String prefix) {
     return new Interval(prefix, true, findSuccessor(prefix), false);
   }
 
   /** Returns the prefix that {@code interval} stands for, or null if it is another range. */
-  static @Nullable String findPrefix(Interval interval) {
+  public static @Nullable String findPrefix(Interval interval) {
     return interval.low() instanceof String low
             && interval.lowInclusive()
             && !interval.highInclusive()
@@ -25,7 +24,7 @@ final class Prefixes {
   }
 
   /** Returns the least text above all that start with {@code prefix}, or null if there is none. */
-  static @Nullable String findSuccessor(String prefix) {
+  public static @Nullable String findSuccessor(String prefix) {
     for (int end = prefix.length(); end > 0; ) {
       int last = prefix.codePointBefore(end);
       end -= Character.charCount(last);
