@@ -1,5 +1,7 @@
 package org.peerquery.coordinate;
 
+import com.github.benmanes.caffeine.cache.AsyncCache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -41,6 +43,8 @@ final class QueryPipeline {
   private final QueryExecutor executor;
   private final QueryCounters counters;
   private final QueryLog log = new QueryLog();
+  private final AsyncCache<MappingGraph, List<String>> limitExplanations =
+      Caffeine.newBuilder().weakKeys().buildAsync();
   private volatile boolean hasAnswered;
   private final AnswerWriter answerWriter = new AnswerWriter();
   private final AtomicInteger planningCount = new AtomicInteger();
@@ -89,7 +93,7 @@ final class QueryPipeline {
       Query query =
           parser.parseQuery(call.body().sql(), call.body().params(), asker, graph.getLayout(asker));
       QueryPlan plan = planQuery(graph, asker, query, deadline);
-      List<String> warnings = listWarnings(graph, asker, query, plan);
+      List<String> warnings = listWarnings(graph, asker, query, plan, deadline);
       long plannedNanos = counters.addElapsed(Counter.PLANNING_MICROSECONDS, startNanos);
       if (call.request().kind() == QueryRequest.Kind.EXPLAIN) {
         return new Outcome(
@@ -146,17 +150,32 @@ final class QueryPipeline {
     }
   }
 
-  private static List<String> listWarnings(
-      MappingGraph graph, String asker, Query query, QueryPlan plan) {
+  private List<String> listWarnings(
+      MappingGraph graph, String asker, Query query, QueryPlan plan, Deadline deadline) {
     Set<String> warnings = new LinkedHashSet<>(MappingChecker.checkQuery(graph, asker, query));
+    boolean hasReachedLimit = false;
     for (GoalPlan goalPlan : plan.goalPlans().values()) {
       warnings.addAll(goalPlan.warnings());
-      if (goalPlan.unplanned().stream()
-          .anyMatch(peer -> peer.reason() == UnreachedReason.REWRITING_LIMIT)) {
-        warnings.addAll(MappingChecker.explainRewritingLimit(graph));
-      }
+      hasReachedLimit |=
+          goalPlan.unplanned().stream()
+              .anyMatch(peer -> peer.reason() == UnreachedReason.REWRITING_LIMIT);
+    }
+    if (hasReachedLimit) {
+      warnings.addAll(explainRewritingLimit(graph, deadline));
     }
     return List.copyOf(warnings);
+  }
+
+  /**
+   * The analysis reads the whole graph and cannot be interrupted, so it has its own thread, and a
+   * query waits for it for at most a quarter of its remaining time.
+   */
+  private List<String> explainRewritingLimit(MappingGraph graph, Deadline deadline) {
+    return limitExplanations
+        .get(graph, MappingChecker::explainRewritingLimit)
+        .copy()
+        .completeOnTimeout(List.of(), deadline.getRemainingMillis() / 4, TimeUnit.MILLISECONDS)
+        .join();
   }
 
   private void recordAnswer(QueryCall call, MappingGraph graph, Answer answer) {

@@ -1,7 +1,5 @@
 package org.peerquery.lint;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -29,9 +27,6 @@ import org.peerquery.model.Select;
  */
 public final class MappingChecker {
   private static final int MAX_WARNING_COUNT = 50;
-
-  private static final Cache<MappingGraph, List<String>> IDENTIFIER_WARNINGS =
-      Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
 
   private MappingChecker() {}
 
@@ -144,19 +139,13 @@ public final class MappingChecker {
     return List.copyOf(warnings);
   }
 
-  /**
-   * Returns the warnings that explain {@code rewriting_limit}. The first call for a graph takes
-   * milliseconds; later calls are cached.
-   */
+  /** Returns the warnings that explain {@code rewriting_limit}. It analyzes the whole graph. */
   public static List<String> explainRewritingLimit(MappingGraph graph) {
-    return IDENTIFIER_WARNINGS.get(
-        graph,
-        key ->
-            IdentifierCheck.findConflicts(new ColumnGraph(key)).stream()
-                .map(IdentifierCheck.Conflict::summary)
-                .distinct()
-                .limit(MAX_WARNING_COUNT)
-                .toList());
+    return IdentifierCheck.findConflicts(new ColumnGraph(graph)).stream()
+        .map(IdentifierCheck.Conflict::summary)
+        .distinct()
+        .limit(MAX_WARNING_COUNT)
+        .toList();
   }
 
   private static void refuseUnboundedCycles(ColumnGraph columns, Set<String> changedMappings) {

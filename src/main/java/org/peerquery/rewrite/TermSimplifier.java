@@ -27,8 +27,8 @@ import org.peerquery.model.ValueType;
  * Brings function calls into a normal form in which cycles of mappings close.
  *
  * <p>A function that undoes another cancels it and leaves a guard: the cancelled term is not NULL.
- * Code lists compose into one, and so do templates with one placeholder. After a round trip a term
- * is therefore the same as before with more guards, and containment prunes it.
+ * Code lists compose into one, and so do integer shifts and templates with one placeholder. After a
+ * round trip a term is therefore the same as before with more guards, and containment prunes it.
  */
 final class TermSimplifier {
   private TermSimplifier() {}
@@ -98,10 +98,7 @@ final class TermSimplifier {
       case FormatText format when isReassembly(format, arguments) ->
           addGuard(getFirstArgument(first), first, guards);
       case Cast cast -> simplifyCast(cast, first, guards);
-      case Arithmetic _ -> {
-        Term input = findRestoredInput(call);
-        yield input == null ? call : addGuard(input, call, guards);
-      }
+      case Arithmetic arithmetic -> simplifyArithmetic(arithmetic, first, guards);
       default -> call;
     };
   }
@@ -119,7 +116,11 @@ final class TermSimplifier {
       return !domain.isEmpty();
     }
     Domain values = domain.intersect(Domain.VALUES);
-    Domain preimage = Functions.findPreimage(call.function(), values);
+    IntegerShift shift = IntegerShift.ofFunction(call.function());
+    Domain preimage =
+        shift != null
+            ? shift.findPreimage(values)
+            : Functions.findPreimage(call.function(), values);
     if (preimage != null) {
       return simplifyMember(call.arguments().getFirst(), preimage, members);
     }
@@ -232,6 +233,23 @@ final class TermSimplifier {
 
   private static boolean isNumeric(ValueType type) {
     return type == ValueType.INTEGER || type == ValueType.DECIMAL;
+  }
+
+  private static @Nullable Term simplifyArithmetic(
+      Arithmetic arithmetic, Term argument, List<Constraint.Member> guards) {
+    IntegerShift shift = IntegerShift.ofFunction(arithmetic);
+    if (shift != null && argument instanceof Term.Call inner) {
+      IntegerShift innerShift = IntegerShift.ofFunction(inner.function());
+      IntegerShift sum = innerShift == null ? null : innerShift.composeWith(shift);
+      if (sum != null) {
+        // The intermediate result must not overflow, although it is no longer computed.
+        Term input = addGuard(getFirstArgument(inner), inner, guards);
+        return input == null ? null : simplifyArithmetic(sum.toFunction(), input, guards);
+      }
+    }
+    Term call = new Term.Call(shift != null ? shift.toFunction() : arithmetic, List.of(argument));
+    Term input = findRestoredInput(call);
+    return input == null ? call : addGuard(input, call, guards);
   }
 
   /** Returns the inner term that a chain of arithmetic maps to itself, if there is one. */

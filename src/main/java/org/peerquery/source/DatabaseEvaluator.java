@@ -24,6 +24,10 @@ import org.peerquery.source.EvaluatorCounters.Counter;
 public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable {
   private static final int MAX_QUEUED_TASKS = 8192;
   private static final long MAX_INLINE_FILE_BYTES = 256 << 20;
+
+  /** Decoding and compiling a subquery cannot be interrupted, and take time by its size. */
+  static final int MAX_INLINE_SUBQUERY_BYTES = 16 << 10;
+
   private static final long MAX_QUEUE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long SCHEMA_POLL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -52,10 +56,11 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
   private final boolean embedded;
   private final boolean inline;
 
-  /** Guards {@code worker} and {@code overrunNanos}. */
+  /** Guards {@code worker}, {@code inlineBudget} and {@code overrunNanos}. */
   private final ReentrantLock workerLock = new ReentrantLock();
 
   private final Worker worker;
+  private final InlineBudget inlineBudget = new InlineBudget(System.nanoTime());
   private long overrunNanos = System.nanoTime() - SLICE_REDUCTION_NANOS;
   private volatile boolean closed;
 
@@ -160,7 +165,11 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
       batch.failTasks(UnreachedReason.OVERLOADED);
       return;
     }
-    queuedTaskCount.addAndGet(tasks.size());
+    enqueueBatch(batch);
+  }
+
+  private void enqueueBatch(Batch batch) {
+    queuedTaskCount.addAndGet(batch.tasks().size());
     queue.add(batch);
     if (closed) {
       failQueuedBatches();
@@ -188,13 +197,16 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
     if (workerLock.isHeldByCurrentThread() || !workerLock.tryLock()) {
       return false;
     }
+    long startNanos = System.nanoTime();
+    inlineBudget.beginEvaluation(startNanos);
     try {
-      if (closed || !worker.tryBeginBatch()) {
+      if (closed || !inlineBudget.hasCredit(startNanos) || !worker.tryBeginBatch()) {
         return false;
       }
-      runBatch(batch);
+      runBatch(batch, /* isInline= */ true);
       return true;
     } finally {
+      inlineBudget.endEvaluation(System.nanoTime());
       workerLock.unlock();
     }
   }
@@ -214,7 +226,7 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
       workerLock.lock();
       try {
         if (batch != null) {
-          runBatch(batch);
+          runBatch(batch, /* isInline= */ false);
         } else if (worker.tryBeginBatch()) {
           worker.endBatch();
         }
@@ -231,11 +243,22 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
     }
   }
 
-  private void runBatch(Batch batch) {
+  private boolean mayRunInline(Task task) {
+    return worker.hasSnapshot()
+        && task.subquery().getBytes().length <= MAX_INLINE_SUBQUERY_BYTES
+        && inlineBudget.hasCredit(System.nanoTime());
+  }
+
+  /** If {@code isInline}, queues the tasks that could block the caller for long. */
+  private void runBatch(Batch batch, boolean isInline) {
     List<Task> tasks = batch.tasks();
     List<Completion> completions = batch.earlyCompletions();
     for (int index = 0; index < tasks.size(); index++) {
       Task task = tasks.get(index);
+      if (isInline && !mayRunInline(task)) {
+        enqueueBatch(batch.skipTasks(index));
+        break;
+      }
       boolean reduced = batch.arrivalNanos() - overrunNanos < SLICE_REDUCTION_NANOS;
       SubqueryResult result =
           worker.runTask(

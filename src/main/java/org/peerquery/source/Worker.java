@@ -91,6 +91,11 @@ final class Worker implements AutoCloseable {
     return SubqueryResult.ofFailure(UnreachedReason.DATABASE_ERROR);
   }
 
+  /** Returns whether the next task can start without waiting for a lock. */
+  boolean hasSnapshot() {
+    return inSnapshot;
+  }
+
   void endBatch() {
     endSnapshot();
     unavailable = false;

@@ -161,6 +161,14 @@ final class QueryRouterTest {
   }
 
   @Test
+  void forwardedQueryEndsAtItsDeadlineAlthoughTheCoordinatorNeverReplies() {
+    startCoordinators().forEach(node -> node.graphs.confirmation = new CompletableFuture<>());
+    CompletableFuture<QueryResponse> response = submitBody(BODY.replace("60000", "100"));
+    waitUntil("the query has ended", response::isDone);
+    assertFailure(response, ErrorCode.DEADLINE_EXCEEDED);
+  }
+
+  @Test
   void invalidQueryIsNotRerouted() {
     startCoordinators();
     assertFailure(submitBody("{\"sql\": \"SELECT nothing FROM letter\"}"), ErrorCode.INVALID_SQL);

@@ -155,6 +155,39 @@ class DatabaseEvaluatorTest {
   }
 
   @Test
+  void largeSubqueryIsNotCompiledInTheCallersThread() {
+    Goal[] goals = new Goal[DatabaseEvaluator.MAX_INLINE_SUBQUERY_BYTES / 8];
+    Arrays.fill(goals, BY_PERSON);
+    assertThat(countInlineCompletions(List.of(createTask(selectValue(0, "Kant"), goals)))).isZero();
+  }
+
+  @Test
+  void longBatchOfQuickTasksLeavesTheCallersThread() {
+    Goal[] goals = new Goal[50];
+    Arrays.fill(goals, BY_PERSON);
+    List<Task> tasks = Collections.nCopies(3_000, createTask(selectValue(0, "Kant"), goals));
+    assertThat(countInlineCompletions(tasks)).isLessThan(tasks.size());
+  }
+
+  /** Waits until all {@code tasks} have rows, and returns how many completed in this thread. */
+  private int countInlineCompletions(List<Task> tasks) {
+    Thread caller = Thread.currentThread();
+    AtomicInteger inlineCount = new AtomicInteger();
+    List<Completion> all = new CopyOnWriteArrayList<>();
+    evaluator.submitBatch(
+        tasks,
+        completions -> {
+          if (Thread.currentThread().equals(caller)) {
+            inlineCount.addAndGet(completions.size());
+          }
+          all.addAll(completions);
+        });
+    waitUntil("all tasks have completed", () -> all.size() == tasks.size());
+    assertThat(all).noneMatch(completion -> completion.result().rows().isEmpty());
+    return inlineCount.get();
+  }
+
+  @Test
   void goalsShareOneEmptyProbeAndABatchSharesOneReply() {
     CompletableFuture<List<Completion>> reply = new CompletableFuture<>();
     Goal otherGoal =
