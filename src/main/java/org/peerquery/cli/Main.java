@@ -1,7 +1,6 @@
 package org.peerquery.cli;
 
 import java.io.IOException;
-import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -9,6 +8,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.peerquery.model.PeerQueryException;
@@ -57,11 +57,16 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(
-        runCommand(
-            new PrintWriter(new OutputStreamWriter(System.out, StandardCharsets.UTF_8), true),
-            new PrintWriter(new OutputStreamWriter(System.err, StandardCharsets.UTF_8), true),
-            arguments));
+    // Otherwise picocli searches every jar file for Groovy.
+    System.setProperty("picocli.disable.closures", "true");
+    StandardOutput output = new StandardOutput();
+    PrintWriter err = new PrintWriter(System.err, true, StandardCharsets.UTF_8);
+    int exitStatus =
+        runCommand(new PrintWriter(output, true, StandardCharsets.UTF_8), err, arguments);
+    Optional<IOException> failure = output.findFailure();
+    failure.ifPresent(
+        cause -> err.println("peerquery: cannot write to standard output: " + cause.getMessage()));
+    System.exit(failure.isPresent() ? EXIT_ERROR : exitStatus);
   }
 
   /** Runs one command in this process and returns its exit status. */

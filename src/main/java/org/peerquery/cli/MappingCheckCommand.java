@@ -2,24 +2,19 @@ package org.peerquery.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.client.PeerClient;
-import org.peerquery.reference.NetworkDirectory;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 @Command(
     name = "check",
     description =
         "Checks a mapping and runs it on a sample of its source's rows, without saving it. Exit status 3 if the source gave no sample.")
 final class MappingCheckCommand extends ClientCommand {
-  @Parameters(
-      paramLabel = "FILE",
-      description = "The SQL file. Its name without .sql names the mapping.")
-  Path file = Path.of("");
+  @Mixin MappingFileOption file = new MappingFileOption();
 
   @Option(
       names = "--rows",
@@ -29,12 +24,12 @@ final class MappingCheckCommand extends ClientCommand {
 
   @Override
   int callPeer(PeerClient client) throws IOException {
-    String sql = NetworkDirectory.readText(file);
+    String sql = file.readSql();
     JsonNode report =
         client.requestJson(
             "POST",
             "/v1/mappings/"
-                + PeerClient.encodeSegment(MappingPutCommand.getMappingName(file))
+                + PeerClient.encodeSegment(file.getMappingName())
                 + "/check"
                 + (rowLimit == null ? "" : "?rows=" + rowLimit),
             sql);

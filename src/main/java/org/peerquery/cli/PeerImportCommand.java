@@ -8,29 +8,22 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ValueType;
 import org.peerquery.source.PeerConfig;
 import org.peerquery.spreadsheet.CsvImporter;
 import org.peerquery.spreadsheet.ImportOptions;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 @Command(
     name = "import",
     description = "Turns CSV files into a new SQLite catalog, with one table for each file.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
-final class PeerImportCommand implements Callable<Integer> {
+final class PeerImportCommand extends ReportingCommand {
   private static final int BAR_WIDTH = 40;
-
-  @Spec private CommandSpec spec;
 
   @Parameters(
       index = "0",
@@ -94,16 +87,13 @@ final class PeerImportCommand implements Callable<Integer> {
   @SuppressWarnings("SystemConsoleNull") // JDK 25 again returns null without a terminal.
   public Integer call() throws IOException {
     if (decimalSeparator != null && ".,".indexOf(decimalSeparator) < 0) {
-      throw new ParameterException(
-          spec.commandLine(), "--decimal-separator must be a point or a comma.");
+      throw createUsageError("--decimal-separator must be a point or a comma.");
     }
     if (delimiter != null && "\"\r\n".indexOf(delimiter) >= 0) {
-      throw new ParameterException(
-          spec.commandLine(), "--delimiter cannot be a quote or a line break.");
+      throw createUsageError("--delimiter cannot be a quote or a line break.");
     }
     if (Files.isRegularFile(directory)) {
-      throw new ParameterException(
-          spec.commandLine(),
+      throw createUsageError(
           directory + " is a file. Name the peer's directory first, then the CSV files.");
     }
     Console console = System.console();
@@ -118,19 +108,21 @@ final class PeerImportCommand implements Callable<Integer> {
       tables = importer.importFiles(files, directory.resolve(PeerConfig.DEFAULT_DATABASE));
     } finally {
       if (drawnPercent >= 0) {
-        spec.commandLine().getErr().println();
+        getErr().println();
       }
     }
     tables.forEach(this::printTable);
     if (!Files.exists(directory.resolve(PeerConfig.FILE_NAME))) {
       PeerInitCommand.writeDraft(
-          spec, directory, new PeerConfig.Database(PeerConfig.DEFAULT_DATABASE, null, null, null));
+          getOut(),
+          directory,
+          new PeerConfig.Database(PeerConfig.DEFAULT_DATABASE, null, null, null));
     }
     return Main.EXIT_SUCCESS;
   }
 
   private void printTable(CsvImporter.ImportedTable table) {
-    PrintWriter out = spec.commandLine().getOut();
+    PrintWriter out = getOut();
     out.printf(
         "%s: %d rows from %s%s%n",
         table.name(),
@@ -143,7 +135,7 @@ final class PeerImportCommand implements Callable<Integer> {
       out.printf(
           "  %s %s%s%n",
           column.name(),
-          column.type().name().toLowerCase(Locale.ROOT),
+          column.type().getWireName(),
           column.note().isEmpty() ? "" : " (" + column.note() + ")");
     }
   }
@@ -153,8 +145,7 @@ final class PeerImportCommand implements Callable<Integer> {
     if (percent != drawnPercent) {
       drawnPercent = percent;
       int filled = percent * BAR_WIDTH / 100;
-      spec.commandLine()
-          .getErr()
+      getErr()
           .printf("\r[%s%s] %3d%%", "#".repeat(filled), " ".repeat(BAR_WIDTH - filled), percent)
           .flush();
     }

@@ -1,26 +1,22 @@
 package org.peerquery.cli;
 
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.source.ConfigDraft;
 import org.peerquery.source.PeerConfig;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 @Command(
     name = "init",
     description =
         "Reads a database and drafts peer.yaml, which publishes nothing until you list tables.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
-final class PeerInitCommand implements Callable<Integer> {
-  @Spec private CommandSpec spec;
+final class PeerInitCommand extends ReportingCommand {
 
   @Parameters(paramLabel = "DIRECTORY", description = "The directory to write peer.yaml in.")
   private Path directory;
@@ -50,8 +46,7 @@ final class PeerInitCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     if (passwordVariable != null && passwordFile != null) {
-      throw new ParameterException(
-          spec.commandLine(), "Use only one of --password-env and --password-file.");
+      throw createUsageError("Use only one of --password-env and --password-file.");
     }
     String location =
         database == null
@@ -60,7 +55,7 @@ final class PeerInitCommand implements Callable<Integer> {
                 ? database
                 : resolvePath(Path.of(database));
     writeDraft(
-        spec,
+        getOut(),
         directory,
         new PeerConfig.Database(
             location,
@@ -70,17 +65,15 @@ final class PeerInitCommand implements Callable<Integer> {
     return Main.EXIT_SUCCESS;
   }
 
-  static void writeDraft(CommandSpec spec, Path directory, PeerConfig.Database database)
+  static void writeDraft(PrintWriter out, Path directory, PeerConfig.Database database)
       throws IOException {
     Path file = directory.resolve(PeerConfig.FILE_NAME);
     List<String> tableNames = ConfigDraft.writeDraft(file, database);
-    spec.commandLine()
-        .getOut()
-        .println(
-            "Wrote "
-                + file
-                + ". Nothing is published until you list tables in it. The database has: "
-                + String.join(", ", tableNames));
+    out.println(
+        "Wrote "
+            + file
+            + ". Nothing is published until you list tables in it. The database has: "
+            + String.join(", ", tableNames));
   }
 
   /** Paths in peer.yaml are relative to its directory. */

@@ -10,7 +10,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "role",
     description =
-        "Grants or revokes a role. Needs a voter's URL and admin token, except to give up one's own role.")
+        "Grants or revokes a role. Needs a voter's URL and admin token, except to revoke one's own role.")
 final class PeerRoleCommand extends ClientCommand {
   enum Action {
     GRANT,

@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** A command with access to the output streams that {@link Main} was given. */
@@ -17,5 +18,9 @@ abstract class ReportingCommand implements Callable<Integer> {
 
   final PrintWriter getErr() {
     return Objects.requireNonNull(spec).commandLine().getErr();
+  }
+
+  final ParameterException createUsageError(String message) {
+    return new ParameterException(Objects.requireNonNull(spec).commandLine(), message);
   }
 }

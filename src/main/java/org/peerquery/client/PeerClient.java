@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
+import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
@@ -40,7 +41,7 @@ public final class PeerClient implements AutoCloseable {
   private final Duration timeout;
 
   public PeerClient(String url, String token, @Nullable Path caFile) throws IOException {
-    this(createHttpClient(caFile), url, token, DEFAULT_TIMEOUT);
+    this(createHttpClient(url, caFile), url, token, DEFAULT_TIMEOUT);
   }
 
   private PeerClient(HttpClient httpClient, String url, String token, Duration timeout) {
@@ -166,12 +167,18 @@ public final class PeerClient implements AutoCloseable {
             + " without a known error code; check that it is a peer's HTTP address");
   }
 
-  private static HttpClient createHttpClient(@Nullable Path caFile) throws IOException {
+  private static HttpClient createHttpClient(String url, @Nullable Path caFile) throws IOException {
     HttpClient.Builder builder =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
             .connectTimeout(Duration.ofSeconds(10));
-    return (caFile == null ? builder : builder.sslContext(createSslContext(caFile))).build();
+    if (caFile != null) {
+      builder.sslContext(createSslContext(caFile));
+    } else if (url.startsWith("http:")) {
+      // The default context would parse the JDK's CA certificates, which plain HTTP never uses.
+      builder.sslContext(createSslContext(new TrustManager[0]));
+    }
+    return builder.build();
   }
 
   /** Returns a context that trusts the certificates in the PEM file {@code caFile} alone. */
@@ -186,14 +193,22 @@ public final class PeerClient implements AutoCloseable {
       TrustManagerFactory factory =
           TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
       factory.init(trustStore);
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, factory.getTrustManagers(), null);
-      return context;
+      return createSslContext(factory.getTrustManagers());
     } catch (GeneralSecurityException exception) {
       throw new PeerQueryException(
           ErrorCode.INVALID_CONFIGURATION,
           caFile + " is not a PEM certificate: " + exception.getMessage(),
           exception);
+    }
+  }
+
+  private static SSLContext createSslContext(TrustManager[] trustManagers) {
+    try {
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, trustManagers, null);
+      return context;
+    } catch (GeneralSecurityException exception) {
+      throw new IllegalStateException("every JDK provides TLS", exception);
     }
   }
 }

@@ -1,7 +1,7 @@
 package org.peerquery.reference;
 
 /**
- * Where a chase gives up, which leaves its answers sound but not provably final.
+ * The limits at which a chase stops. Its answers are then sound but not provably final.
  *
  * @param instanceCount the most instances that one start of a path may yield at one peer
  * @param rowCount the most rows, duplicates included, of one application of a mapping

@@ -27,7 +27,7 @@ public record ApiResponse(
     void writeFields(JsonGenerator json) throws IOException;
   }
 
-  /** Streams a JSON object, which spares an ordinary peer the memory of the object mapper. */
+  /** Streams a JSON object, so that an ordinary peer does not load the object mapper. */
   public static ApiResponse ofFields(int status, FieldWriter writer) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (JsonGenerator json = JSON_FACTORY.createGenerator(bytes)) {

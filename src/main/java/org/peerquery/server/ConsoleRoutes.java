@@ -1,5 +1,8 @@
 package org.peerquery.server;
 
+import static org.peerquery.server.JsonArrays.writeObjects;
+import static org.peerquery.server.JsonArrays.writeStrings;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -79,20 +82,15 @@ final class ConsoleRoutes {
   private static ApiResponse encodeSearches(List<SavedSearch> searches) {
     return ApiResponse.ofFields(
         200,
-        json -> {
-          json.writeArrayFieldStart("searches");
-          for (SavedSearch search : searches) {
-            json.writeStartObject();
-            json.writeStringField("title", search.title());
-            json.writeStringField("sql", search.sql());
-            json.writeArrayFieldStart("parameters");
-            for (String label : search.parameterLabels()) {
-              json.writeString(label);
-            }
-            json.writeEndArray();
-            json.writeEndObject();
-          }
-          json.writeEndArray();
-        });
+        json ->
+            writeObjects(
+                json,
+                "searches",
+                searches,
+                search -> {
+                  json.writeStringField("title", search.title());
+                  json.writeStringField("sql", search.sql());
+                  writeStrings(json, "parameters", search.parameterLabels());
+                }));
   }
 }

@@ -1,9 +1,9 @@
 package org.peerquery.server;
 
-import com.fasterxml.jackson.core.JsonGenerator;
-import java.io.IOException;
+import static org.peerquery.server.JsonArrays.writeObjects;
+import static org.peerquery.server.JsonArrays.writeStrings;
+
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -110,11 +110,7 @@ final class GraphRoutes {
         200,
         json -> {
           json.writeNumberField("version", change.version());
-          json.writeArrayFieldStart("warnings");
-          for (String warning : change.warnings()) {
-            json.writeString(warning);
-          }
-          json.writeEndArray();
+          writeStrings(json, "warnings", change.warnings());
         });
   }
 
@@ -166,7 +162,7 @@ final class GraphRoutes {
                     table.columns(),
                     column -> {
                       json.writeStringField("name", column.name());
-                      json.writeStringField("type", column.type().name().toLowerCase(Locale.ROOT));
+                      json.writeStringField("type", column.type().getWireName());
                       json.writeBooleanField("local", column.local());
                       json.writeBooleanField("indexed", column.indexed());
                       json.writeStringField("references", column.referencedTable());
@@ -191,21 +187,5 @@ final class GraphRoutes {
                   json.writeStringField("saved_at", revision.savedAt().toString());
                   json.writeStringField("sql", revision.sql());
                 }));
-  }
-
-  private interface ElementWriter<T> {
-    void writeFields(T element) throws IOException;
-  }
-
-  private static <T> void writeObjects(
-      JsonGenerator json, String fieldName, List<T> elements, ElementWriter<T> writer)
-      throws IOException {
-    json.writeArrayFieldStart(fieldName);
-    for (T element : elements) {
-      json.writeStartObject();
-      writer.writeFields(element);
-      json.writeEndObject();
-    }
-    json.writeEndArray();
   }
 }

@@ -1,10 +1,12 @@
 package org.peerquery.server;
 
+import static org.peerquery.server.JsonArrays.writeObjects;
+import static org.peerquery.server.JsonArrays.writeStrings;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
@@ -74,22 +76,22 @@ final class MembershipRoutes {
         200,
         json -> {
           json.writeBooleanField("confirmed", confirmed);
-          json.writeArrayFieldStart("members");
-          for (Member member : members) {
-            json.writeStartObject();
-            json.writeStringField("name", member.name());
-            json.writeStringField("host", member.host());
-            json.writeNumberField("port", member.port());
-            json.writeArrayFieldStart("roles");
-            for (Role role : new TreeSet<>(member.roles())) {
-              json.writeString(formatRole(role));
-            }
-            json.writeEndArray();
-            json.writeStringField("fingerprint", member.fingerprint());
-            json.writeEndObject();
-          }
-          json.writeEndArray();
+          writeObjects(
+              json,
+              "members",
+              members,
+              member -> {
+                json.writeStringField("name", member.name());
+                json.writeStringField("host", member.host());
+                json.writeNumberField("port", member.port());
+                writeStrings(json, "roles", listRoleNames(member));
+                json.writeStringField("fingerprint", member.fingerprint());
+              });
         });
+  }
+
+  static List<String> listRoleNames(Member member) {
+    return member.roles().stream().sorted().map(MembershipRoutes::formatRole).toList();
   }
 
   private static String formatRole(Role role) {

@@ -1,5 +1,8 @@
 package org.peerquery.server;
 
+import static org.peerquery.server.JsonArrays.writeStrings;
+
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -9,7 +12,6 @@ import org.peerquery.model.ErrorCode;
 import org.peerquery.registry.Registry;
 import org.peerquery.registry.RegistryStatus;
 import org.peerquery.transport.Member;
-import org.peerquery.transport.Role;
 import org.peerquery.transport.Transport;
 import org.peerquery.transport.TransportCounters;
 
@@ -71,13 +73,8 @@ final class StatusRoutes {
           json.writeStringField("name", transport.getLocalName());
           json.writeBooleanField("ready", current == PeerPhase.READY);
           json.writeStringField("phase", current.getWireName());
-          json.writeArrayFieldStart("roles");
-          for (Role role : Role.values()) {
-            if (member != null && member.hasRole(role)) {
-              json.writeString(formatName(role));
-            }
-          }
-          json.writeEndArray();
+          writeStrings(
+              json, "roles", member == null ? List.of() : MembershipRoutes.listRoleNames(member));
           json.writeNumberField("member_count", registry.getAddressBook().listMembers().size());
           json.writeNumberField("highest_version", status.highestVersion());
           json.writeStringField("voter_state", formatName(status.voterState()));

@@ -27,9 +27,10 @@ import org.peerquery.model.Values;
 record CellFormat(ValueType type, String option, Function<String, @Nullable Object> parser) {
   static final CellFormat TEXT = new CellFormat(ValueType.TEXT, "", cell -> cell);
 
+  private static final String ISO_DATE_PATTERN = "yyyy-M-d";
   private static final List<String> DATE_PATTERNS =
       List.of(
-          "yyyy-M-d",
+          ISO_DATE_PATTERN,
           "yyyy-MM-dd' 00:00:00'",
           "yyyy-MM-dd'T00:00:00'",
           "yyyy/M/d",
@@ -60,7 +61,7 @@ record CellFormat(ValueType type, String option, Function<String, @Nullable Obje
     }
     for (String pattern :
         options.datePattern() != null
-            ? List.of(options.datePattern(), DATE_PATTERNS.getFirst())
+            ? List.of(options.datePattern(), ISO_DATE_PATTERN)
             : DATE_PATTERNS) {
       formats.add(createDateFormat(pattern));
     }
@@ -85,6 +86,9 @@ record CellFormat(ValueType type, String option, Function<String, @Nullable Obje
         type,
         "--decimal-separator " + separator,
         cell -> {
+          if (isPlainInteger(cell)) {
+            return Long.valueOf(cell);
+          }
           if (!numeral.matcher(cell).matches()) {
             return null;
           }
@@ -98,6 +102,16 @@ record CellFormat(ValueType type, String option, Function<String, @Nullable Obje
               ? null
               : number;
         });
+  }
+
+  /** Returns whether {@code cell} is 1 to 18 digits without a leading zero, and so fits a long. */
+  private static boolean isPlainInteger(String cell) {
+    for (int index = 0; index < cell.length(); index++) {
+      if (cell.charAt(index) < (index == 0 ? '1' : '0') || cell.charAt(index) > '9') {
+        return false;
+      }
+    }
+    return !cell.isEmpty() && cell.length() <= 18;
   }
 
   private static CellFormat createDateFormat(String pattern) {
@@ -129,6 +143,10 @@ record CellFormat(ValueType type, String option, Function<String, @Nullable Obje
         ValueType.DATE,
         "--date-format " + pattern,
         cell -> {
+          if (pattern.equals(ISO_DATE_PATTERN)
+              && Values.parseCanonical(ValueType.DATE, cell) instanceof LocalDate date) {
+            return date;
+          }
           try {
             return Values.parseCanonical(
                 ValueType.DATE, LocalDate.parse(cell, formatter).toString());

@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -86,7 +85,7 @@ final class ColumnProfile {
       throw file.createError(
           firstRejected.line(),
           "`%s` in %s is not a valid %s. Correct it, or remove --type."
-              .formatted(firstRejected.text(), name, formatType(declaredType)));
+              .formatted(firstRejected.text(), name, declaredType.getWireName()));
     }
     if (formats.isEmpty() || (declaredType == null && (valueCount == 0 || hasSignificantZeros()))) {
       return CellFormat.TEXT;
@@ -110,7 +109,7 @@ final class ColumnProfile {
           .formatted(
               firstRejected.text().lines().findFirst().orElse(""),
               firstRejected.line(),
-              formatType(rejectedType));
+              rejectedType.getWireName());
     }
     if (formats.isEmpty()) {
       return "";
@@ -122,10 +121,6 @@ final class ColumnProfile {
 
   boolean isWorthIndexing() {
     return valueCount > 0 && maxLength <= MAX_INDEXED_LENGTH;
-  }
-
-  static String formatType(ValueType type) {
-    return type.name().toLowerCase(Locale.ROOT);
   }
 
   /** The shelfmarks 1.1 and 1.10 differ, while the prices 1.10 and 2.25 are numbers. */

@@ -40,7 +40,7 @@ final class CsvFile {
     }
   }
 
-  /** Returns whether to go on reading. */
+  /** Returns whether to continue reading. */
   interface RowVisitor {
     boolean visitRow(CsvRow row) throws SQLException;
   }

@@ -36,6 +36,9 @@ public final class CsvImporter {
   /** The passes over a file's bytes that progress counts: types, rows and indexes. */
   private static final int PASS_COUNT = 3;
 
+  /** The extra threads on which SQLite sorts the keys of a new index. */
+  private static final int SORTER_THREAD_COUNT = 3;
+
   /** {@code note} says why a column is text although it looks like another type, or is empty. */
   public record ImportedColumn(String name, ValueType type, String note) {}
 
@@ -166,6 +169,7 @@ public final class CsvImporter {
                       .map(column -> "\"" + column.name() + "\" " + column.type())
                       .collect(Collectors.joining(", "))));
       long rowCount = insertRows(connection, table, file, formats);
+      statement.execute("PRAGMA threads = " + SORTER_THREAD_COUNT);
       long fileBytes = Files.size(file.getPath());
       for (int column = 0; column < names.size(); column++) {
         if (profiles.get(column).isWorthIndexing()) {

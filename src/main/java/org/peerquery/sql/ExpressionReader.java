@@ -1,30 +1,26 @@
 package org.peerquery.sql;
 
-import static org.peerquery.sql.Identifier.parseIdentifier;
-import static org.peerquery.sql.SqlErrors.createInvalid;
+import static org.peerquery.sql.ParserNodes.createUnsupportedNode;
+import static org.peerquery.sql.ParserNodes.findLine;
+import static org.peerquery.sql.ParserNodes.requireSameSql;
 import static org.peerquery.sql.SqlErrors.createUncertain;
 import static org.peerquery.sql.SqlErrors.createUnsupported;
 import static org.peerquery.sql.SqlErrors.quoteExcerpt;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import net.sf.jsqlparser.expression.BinaryExpression;
-import net.sf.jsqlparser.expression.BooleanValue;
 import net.sf.jsqlparser.expression.CaseExpression;
 import net.sf.jsqlparser.expression.CastExpression;
-import net.sf.jsqlparser.expression.DateTimeLiteralExpression;
 import net.sf.jsqlparser.expression.DoubleValue;
 import net.sf.jsqlparser.expression.Expression;
 import net.sf.jsqlparser.expression.Function;
-import net.sf.jsqlparser.expression.JdbcParameter;
 import net.sf.jsqlparser.expression.LongValue;
 import net.sf.jsqlparser.expression.NotExpression;
 import net.sf.jsqlparser.expression.NullValue;
 import net.sf.jsqlparser.expression.SignedExpression;
-import net.sf.jsqlparser.expression.StringValue;
 import net.sf.jsqlparser.expression.TrimFunction;
 import net.sf.jsqlparser.expression.WhenClause;
 import net.sf.jsqlparser.expression.operators.relational.Between;
@@ -33,15 +29,8 @@ import net.sf.jsqlparser.expression.operators.relational.IsNullExpression;
 import net.sf.jsqlparser.expression.operators.relational.LikeExpression;
 import net.sf.jsqlparser.expression.operators.relational.ParenthesedExpressionList;
 import net.sf.jsqlparser.expression.operators.relational.SupportsOldOracleJoinSyntax;
-import net.sf.jsqlparser.parser.ASTNodeAccess;
-import net.sf.jsqlparser.schema.Column;
-import net.sf.jsqlparser.schema.Table;
-import net.sf.jsqlparser.statement.select.AllColumns;
-import net.sf.jsqlparser.statement.select.AllTableColumns;
 import net.sf.jsqlparser.statement.select.Select;
-import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.ValueType;
-import org.peerquery.model.Values;
 
 /**
  * Translates JSqlParser's expressions to {@link Syntax}, and refuses every other node or modifier.
@@ -69,37 +58,6 @@ final class ExpressionReader {
 
   private ExpressionReader() {}
 
-  /** Returns the line on which {@code node} starts, or {@code enclosingLine} if it has none. */
-  static int findLine(Object node, int enclosingLine) {
-    if (node instanceof BinaryExpression binary) {
-      return findLine(binary.getLeftExpression(), enclosingLine);
-    }
-    return node instanceof ASTNodeAccess access
-            && access.getASTNode() != null
-            && access.getASTNode().jjtGetFirstToken() != null
-        ? access.getASTNode().jjtGetFirstToken().beginLine
-        : enclosingLine;
-  }
-
-  /**
-   * Refuses {@code parsed} unless it prints as {@code understood}, a copy that holds only the parts
-   * that the caller translates. So no clause of JSqlParser's many dialects is ever ignored.
-   */
-  static void requireUnderstood(Object parsed, Object understood, int line, String expectedForm) {
-    String actual = parsed.toString();
-    String expected = understood.toString();
-    if (!actual.equalsIgnoreCase(expected)) {
-      int mismatch = Arrays.mismatch(actual.toCharArray(), expected.toCharArray());
-      int wordStart =
-          mismatch < actual.length() && actual.charAt(mismatch) == ' '
-              ? mismatch + 1
-              : actual.lastIndexOf(' ', mismatch) + 1;
-      throw createUnsupported(
-          line,
-          quoteExcerpt(actual.substring(wordStart)) + " is not supported; write " + expectedForm);
-    }
-  }
-
   static Syntax readExpression(Expression node, int enclosingLine) {
     return new ExpressionReader().readOperand(node, enclosingLine);
   }
@@ -121,20 +79,6 @@ final class ExpressionReader {
       throw createUnsupportedNode(node, line);
     }
     return switch (node) {
-      case Column column -> readColumn(column, line);
-      case AllColumns star -> readStar(star, line);
-      case StringValue text when text.getPrefix() == null ->
-          new Syntax.Constant(
-              SqlStatement.unquoteToken("'" + text.getValue() + "'"), ValueType.TEXT, line);
-      case LongValue _, DoubleValue _ -> readNumber(node, "", line);
-      case BooleanValue truth -> new Syntax.Constant(truth.getValue(), ValueType.BOOLEAN, line);
-      case NullValue _ -> new Syntax.Constant(null, ValueType.TEXT, line);
-      case DateTimeLiteralExpression date
-          when date.getType() == DateTimeLiteralExpression.DateTime.DATE
-              && date.getValue().startsWith("'") ->
-          readDate(SqlStatement.unquoteToken(date.getValue()), line);
-      case JdbcParameter parameter when !parameter.isUseFixedIndex() ->
-          new Syntax.Parameter(parameter.getIndex() - 1, line);
       case SignedExpression signed -> readSigned(signed, line);
       case ParenthesedExpressionList<?> list when list.size() == 1 ->
           readOperand(list.getFirst(), line);
@@ -173,15 +117,8 @@ final class ExpressionReader {
       case Select _ ->
           throw createUnsupported(
               line, "subqueries are not supported; write a JOIN, or a view in peer.yaml");
-      default -> throw createUnsupportedNode(node, line);
+      default -> LeafReader.readLeaf(node, line);
     };
-  }
-
-  private static PeerQueryException createUnsupportedNode(Expression node, int line) {
-    return createUnsupported(
-        line,
-        quoteExcerpt(node)
-            + " is not supported; use the subset in docs/sql.md, or a view in peer.yaml");
   }
 
   private Syntax createCall(String name, List<? extends Expression> arguments, int line) {
@@ -213,55 +150,11 @@ final class ExpressionReader {
     return createCall(operator.equals("!=") ? "<>" : operator, operands.reversed(), line);
   }
 
-  private static Syntax readColumn(Column column, int line) {
-    Table table = column.getTable();
-    String qualifier = table == null ? null : table.getName();
-    requireUnderstood(
-        column,
-        (qualifier == null ? "" : qualifier + ".") + column.getColumnName(),
-        line,
-        "column or alias.column");
-    return new Syntax.ColumnName(
-        qualifier == null ? null : parseIdentifier(qualifier),
-        parseIdentifier(column.getColumnName()),
-        line);
-  }
-
-  private static Syntax readStar(AllColumns star, int line) {
-    String qualifier =
-        star instanceof AllTableColumns qualified ? qualified.getTable().getName() : null;
-    requireUnderstood(star, qualifier == null ? "*" : qualifier + ".*", line, "* or alias.*");
-    return new Syntax.Star(qualifier == null ? null : parseIdentifier(qualifier), line);
-  }
-
-  private static Syntax readNumber(Expression literal, String sign, int line) {
-    Object value = ValueConverter.convertValue(sign + literal, ValueType.DECIMAL);
-    if (value == null) {
-      throw createInvalid(
-          line,
-          "the number "
-              + quoteExcerpt(literal)
-              + " is out of range; use at most "
-              + Values.MAX_DECIMAL_DIGITS
-              + " digits on either side of the point");
-    }
-    return new Syntax.Constant(
-        value, literal instanceof LongValue ? Values.getType(value) : ValueType.DECIMAL, line);
-  }
-
-  private static Syntax readDate(String text, int line) {
-    Object date = Values.parseCanonical(ValueType.DATE, text);
-    if (date == null) {
-      throw createInvalid(line, quoteExcerpt(text) + " is not a date; write it as '1793-07-23'");
-    }
-    return new Syntax.Constant(date, ValueType.DATE, line);
-  }
-
   private Syntax readSigned(SignedExpression signed, int line) {
     Expression operand = signed.getExpression();
     String sign = String.valueOf(signed.getSign());
     return operand instanceof LongValue || operand instanceof DoubleValue
-        ? readNumber(operand, sign, line)
+        ? LeafReader.readNumber(operand, sign, line)
         : new Syntax.Call(
             sign,
             List.of(new Syntax.Constant(0L, ValueType.INTEGER, line), readOperand(operand, line)),
@@ -275,7 +168,7 @@ final class ExpressionReader {
     }
     List<? extends Expression> arguments =
         function.getParameters() == null ? List.of() : function.getParameters();
-    requireUnderstood(
+    requireSameSql(
         function,
         new Function().withName(function.getName()).withParameters(function.getParameters()),
         line,

@@ -191,7 +191,7 @@ public final class MappingParser {
           "ORDER BY, LIMIT and OFFSET are allowed in queries, not in rules; remove them, or use a view in peer.yaml");
     }
     insert.setSelect(null);
-    ExpressionReader.requireUnderstood(
+    ParserNodes.requireSameSql(
         insert,
         new Insert().withTable(insert.getTable()).withColumns(insert.getColumns()),
         line,

@@ -2,11 +2,12 @@ package org.peerquery.sql;
 
 import static org.peerquery.sql.SqlErrors.createError;
 import static org.peerquery.sql.SqlErrors.createInvalid;
-import static org.peerquery.sql.SqlErrors.formatType;
 import static org.peerquery.sql.SqlErrors.quoteExcerpt;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.Functions;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Expression;
 import org.peerquery.model.PeerQueryException;
@@ -32,6 +33,37 @@ record Operand(
   static Operand createLiteral(@Nullable Object value, ValueType type, int line) {
     return new Operand(
         new Expression.Literal(value), type, false, Origin.LITERAL, "the literal", line);
+  }
+
+  /** Returns a literal if an argument is NULL or all arguments are literals. */
+  static Operand createCall(
+      String name, ValueFunction function, List<Expression> arguments, ValueType type, int line) {
+    List<Object> constants = new ArrayList<>();
+    for (Expression argument : arguments) {
+      if (argument instanceof Expression.Literal literal) {
+        Object value = literal.value();
+        if (value == null) {
+          return createLiteral(null, type, line);
+        }
+        constants.add(value);
+      }
+    }
+    return constants.size() == arguments.size()
+        ? createLiteral(Functions.applyFunction(function, constants), type, line)
+        : new Operand(
+            new Expression.Call(function, arguments), type, false, Origin.FUNCTION, name, line);
+  }
+
+  static Operand createCall(
+      Syntax.Call call, ValueFunction function, List<Expression> arguments, ValueType type) {
+    return createCall(
+        Character.isLetter(call.name().charAt(0))
+            ? call.name() + "(...)"
+            : "(... " + call.name() + " ...)",
+        function,
+        arguments,
+        type,
+        call.line());
   }
 
   boolean isConstant() {
@@ -82,7 +114,7 @@ record Operand(
               + " "
               + quoteExcerpt(Values.formatValue(value))
               + " does not convert to "
-              + formatType(targetType)
+              + targetType.getWireName()
               + ", the type of "
               + targetName
               + "; write a value such as "
@@ -95,7 +127,7 @@ record Operand(
     Object value = convertConstant(targetType, targetName);
     if (value == null) {
       throw createInvalid(
-          line, targetName + " cannot be NULL; write a value of type " + formatType(targetType));
+          line, targetName + " cannot be NULL; write a value of type " + targetType.getWireName());
     }
     return value;
   }
@@ -115,16 +147,49 @@ record Operand(
     throw createTypeMismatch(targetType, targetName);
   }
 
+  /** Returns {@code CAST(this AS targetType)}. */
+  Operand castTo(ValueType targetType) {
+    if (type == targetType) {
+      // A value function turns a key into NULL, and does so even when the type stays the same.
+      return type == ValueType.TEXT
+          ? createCall(
+              "CAST(...)",
+              new ValueFunction.FormatText(List.of("", "")),
+              List.of(expression),
+              type,
+              line)
+          : castTo(ValueType.TEXT).castTo(type);
+    }
+    boolean isNumericCast =
+        isNumeric() && (targetType == ValueType.INTEGER || targetType == ValueType.DECIMAL);
+    if (!isNumericCast && type != ValueType.TEXT && targetType != ValueType.TEXT) {
+      throw SqlErrors.createUnsupported(
+          line,
+          name
+              + " cannot be cast from "
+              + type.getWireName()
+              + " to "
+              + targetType.getWireName()
+              + "; use CASE, or cast to TEXT first");
+    }
+    return createCall(
+        "CAST(...)",
+        new ValueFunction.Cast(type, targetType),
+        List.of(expression),
+        targetType,
+        line);
+  }
+
   PeerQueryException createTypeMismatch(ValueType targetType, String targetName) {
     return createInvalid(
         line,
         name
             + " has type "
-            + formatType(type)
+            + type.getWireName()
             + ", but "
             + targetName
             + " has type "
-            + formatType(targetType)
+            + targetType.getWireName()
             + "; write CAST("
             + name
             + " AS "

@@ -1,7 +1,6 @@
 package org.peerquery.sql;
 
 import static org.peerquery.sql.SqlErrors.createInvalid;
-import static org.peerquery.sql.SqlErrors.formatType;
 import static org.peerquery.sql.SqlErrors.quoteExcerpt;
 
 import java.util.ArrayList;
@@ -158,7 +157,7 @@ final class RuleBinder {
           return operand.expression();
         }
         arguments.add(operand.expression());
-        kinds.add((operand.local() ? "local " : "shared ") + formatType(operand.type()));
+        kinds.add((operand.local() ? "local " : "shared ") + operand.type().getWireName());
       }
     }
     LabelUse first = firstLabelUses.computeIfAbsent(label, _ -> new LabelUse(kinds, call.line()));

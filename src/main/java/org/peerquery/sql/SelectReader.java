@@ -1,9 +1,9 @@
 package org.peerquery.sql;
 
-import static org.peerquery.sql.ExpressionReader.findLine;
 import static org.peerquery.sql.ExpressionReader.readExpression;
-import static org.peerquery.sql.ExpressionReader.requireUnderstood;
 import static org.peerquery.sql.Identifier.parseIdentifier;
+import static org.peerquery.sql.ParserNodes.findLine;
+import static org.peerquery.sql.ParserNodes.requireSameSql;
 import static org.peerquery.sql.SqlErrors.createInvalid;
 import static org.peerquery.sql.SqlErrors.createLimitExceeded;
 import static org.peerquery.sql.SqlErrors.createUnsupported;
@@ -61,7 +61,7 @@ final class SelectReader {
     }
     Limit limit = select.getLimit();
     if (limit != null) {
-      requireUnderstood(
+      requireSameSql(
           limit,
           new Limit().withRowCount(limit.getRowCount()),
           findLine(limit, line),
@@ -99,7 +99,7 @@ final class SelectReader {
       Table table, @Nullable Alias alias, int enclosingLine) {
     int line = findLine(table, enclosingLine);
     String peer = table.getSchemaName();
-    requireUnderstood(
+    requireSameSql(
         table,
         (peer == null ? "" : peer + ".") + table.getName() + Objects.toString(alias, ""),
         line,
@@ -111,7 +111,7 @@ final class SelectReader {
   private static SelectSyntax.Order readOrder(OrderByElement element, int enclosingLine) {
     int line = findLine(element.getExpression(), enclosingLine);
     String direction = element.isAsc() ? (element.isAscDescPresent() ? " ASC" : "") : " DESC";
-    requireUnderstood(
+    requireSameSql(
         element,
         element.getExpression()
             + direction
@@ -127,7 +127,7 @@ final class SelectReader {
       case PlainSelect plain -> branches.add(readBranch(plain, line));
       case ParenthesedSelect parenthesized -> {
         readBranches(parenthesized.getSelect());
-        requireUnderstood(select, "(" + parenthesized.getSelect() + ")", line, SELECT_FORM);
+        requireSameSql(select, "(" + parenthesized.getSelect() + ")", line, SELECT_FORM);
       }
       case SetOperationList union -> {
         for (int index = 0; index < union.getSelects().size(); index++) {
@@ -136,7 +136,7 @@ final class SelectReader {
           }
           readBranches(union.getSelect(index));
         }
-        requireUnderstood(
+        requireSameSql(
             select,
             new SetOperationList()
                 .withSelects(union.getSelects())
@@ -186,14 +186,14 @@ final class SelectReader {
           "join some of them in a view in peer.yaml");
     }
     Syntax where = select.getWhere() == null ? null : readExpression(select.getWhere(), line);
-    PlainSelect understood =
+    PlainSelect supportedCopy =
         new PlainSelect()
             .withSelectItems(select.getSelectItems())
             .withFromItem(select.getFromItem())
             .withJoins(select.getJoins())
             .withWhere(select.getWhere())
             .withDistinct(select.getDistinct() == null ? null : new Distinct());
-    requireUnderstood(select, understood, line, SELECT_FORM);
+    requireSameSql(select, supportedCopy, line, SELECT_FORM);
     return new SelectSyntax.Branch(
         List.copyOf(items), List.copyOf(from), where, screen.isStoredOnly(branches.size()), line);
   }
@@ -211,7 +211,7 @@ final class SelectReader {
                 : join.isLeft()
                     ? (join.isOuter() ? "LEFT OUTER JOIN " : "LEFT JOIN ")
                     : join.toString().startsWith("INNER") ? "INNER JOIN " : "JOIN ";
-    requireUnderstood(
+    requireSameSql(
         join,
         keywords + join.getFromItem() + (on == null || !needsCondition ? "" : " ON " + on),
         line,

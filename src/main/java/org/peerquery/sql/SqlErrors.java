@@ -1,11 +1,9 @@
 package org.peerquery.sql;
 
 import java.util.List;
-import java.util.Locale;
 import java.util.stream.Stream;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
-import org.peerquery.model.ValueType;
 
 /** Builds the errors of this package. Each message starts with the line at fault. */
 final class SqlErrors {
@@ -56,9 +54,5 @@ final class SqlErrors {
         : all.size() <= MAX_LISTED_NAMES
             ? String.join(", ", all)
             : String.join(", ", all.subList(0, MAX_LISTED_NAMES)) + ", ...";
-  }
-
-  static String formatType(ValueType type) {
-    return type.name().toLowerCase(Locale.ROOT);
   }
 }

@@ -26,7 +26,22 @@ sealed interface Syntax {
    * A function or operator, named in upper case. The arguments of {@code CASE} are the operand, the
    * {@code WHEN} and {@code THEN} pairs, and the {@code ELSE} value.
    */
-  record Call(String name, List<Syntax> arguments, int line) implements Syntax {}
+  record Call(String name, List<Syntax> arguments, int line) implements Syntax {
+    void requireArgumentCount(int expectedCount, String signature) {
+      if (arguments.size() != expectedCount) {
+        throw SqlErrors.createInvalid(
+            line,
+            name
+                + " has "
+                + arguments.size()
+                + " arguments but needs "
+                + expectedCount
+                + "; write "
+                + name
+                + signature);
+      }
+    }
+  }
 
   record Cast(Syntax operand, ValueType type, int line) implements Syntax {}
 }

@@ -26,10 +26,8 @@ class DocumentationTest {
   private static final Pattern CODE_BLOCK = Pattern.compile("(?ms)^```(sh|python)\n(.*?)^```$");
   private static final Pattern RELATIVE_LINK = Pattern.compile("]\\((?!http|#)([^)#]+)");
 
-  /**
-   * Spares short-lived JVMs the optimizing compiler. The README runs without it, with the defaults.
-   */
-  private static final String QUICK_START = "export JAVA_TOOL_OPTIONS=-XX:TieredStopAtLevel=1\n";
+  /** Disables the optimizing compiler in short-lived JVMs. The README runs with the defaults. */
+  private static final String C1_ONLY_EXPORT = "export JAVA_TOOL_OPTIONS=-XX:TieredStopAtLevel=1\n";
 
   @TempDir static Path directory;
   private static Path installation;
@@ -39,7 +37,7 @@ class DocumentationTest {
     installation = Files.createDirectory(directory.resolve("unpacked release"));
     runScript(
         Path.of("."),
-        QUICK_START
+        C1_ONLY_EXPORT
             + """
         mkdir '%1$s/checkout'
         cp -R .mvn pom.xml bin src docs examples packaging *.md LICENSE NOTICE '%1$s/checkout'
@@ -96,6 +94,28 @@ class DocumentationTest {
   }
 
   @Test
+  void failedWriteOfTheOutputIsAnError() throws Exception {
+    assertThat(
+            runScript(installation, "bin/peerquery --version > /dev/full || echo exit status $?"))
+        .contains("cannot write to standard output", "exit status 1");
+  }
+
+  @Test
+  void firstCommandCreatesTheCacheThatLaterCommandsLoad() throws Exception {
+    String script =
+        """
+        bin/peerquery --help > /dev/null
+        until compgen -G 'lib/cache/commands-*.aot'; do
+          if cat lib/cache/*.failed 2> /dev/null; then exit 1; fi
+          sleep 0.1
+        done
+        PEERQUERY_JAVA_OPTIONS=-Xlog:class+load bin/peerquery --help | grep 'cli.QueryCommand '
+        """;
+    assertThat(runScript(installation, script))
+        .contains("QueryCommand source: shared objects file");
+  }
+
+  @Test
   void linksResolve() throws IOException {
     try (Stream<Path> pages = Files.list(Path.of("docs"))) {
       for (Path page :
@@ -143,7 +163,7 @@ class DocumentationTest {
             .replace("17401", String.valueOf(port + 1));
     return runScript(
         installation,
-        (page.equals("README.md") ? "" : QUICK_START)
+        (page.equals("README.md") ? "" : C1_ONLY_EXPORT)
             + CODE_BLOCK
                 .matcher(text)
                 .results()

@@ -1,0 +1,21 @@
+package org.peerquery.cli;
+
+import java.nio.file.Path;
+import org.peerquery.reference.NetworkDirectory;
+import picocli.CommandLine.Parameters;
+
+/** The mixin of the commands that send a mapping's file. */
+final class MappingFileOption {
+  @Parameters(
+      paramLabel = "FILE",
+      description = "The SQL file. Its name without .sql names the mapping.")
+  Path file = Path.of("");
+
+  String readSql() {
+    return NetworkDirectory.readText(file);
+  }
+
+  String getMappingName() {
+    return String.valueOf(file.getFileName()).replaceFirst("(?i)\\.sql$", "");
+  }
+}
