@@ -18,27 +18,26 @@ import org.peerquery.wire.ByteWriter;
  * the stream on demand. Confined to the event loop.
  *
  * <p>A message is a timestamp and a sequence of entries. Each entry begins with twice the call's
- * id, plus 1 if it cancels the call. A reply echoes the last timestamp, advanced by the time that
- * the other end worked on it, or 0. Each of its entries begins with the call's id.
+ * id, plus 1 if it cancels the call. Each entry of a reply begins with the call's id. The id 0
+ * echoes the last timestamp, advanced by the time that the other end worked on it.
  */
 abstract class CallChannel<T> implements MessageStream.Listener {
   static final int MAX_CALL_COUNT = 4_096;
+  static final long ECHO_ID = 0;
 
   /** Slow calls also leave messages unanswered, so they delay others by at most these intervals. */
   private static final int MAX_SKIPPED_FLUSHES = 2;
 
   /** One request. It is written when it is sent, so it carries the time that remains then. */
   abstract static class Call<T> {
-    private final RequestHeader callHeader;
     private long id;
     private boolean wasRetried;
 
-    Call(RequestHeader header) {
-      this.callHeader = header;
-    }
+    abstract boolean isExpired();
 
-    /** Writes what follows the header. */
-    abstract void writeRequest(ByteWriter writer, StreamDictionary<T> dictionary);
+    /** Writes what follows the id, in a message that was stamped at {@code messageNanos}. */
+    abstract void writeRequest(
+        ByteWriter writer, StreamDictionary<T> dictionary, long messageNanos);
 
     /** Reads one entry of a reply, and returns whether it was the last. */
     abstract boolean readReply(ByteReader reader);
@@ -104,16 +103,19 @@ abstract class CallChannel<T> implements MessageStream.Listener {
   @Override
   public final void handleData(byte[] payload) {
     ByteReader reader = new ByteReader(payload);
-    recordEcho(reader.readVarint());
+    long echo = 0;
     while (reader.hasRemaining()) {
       Long callId = reader.readVarint();
       Call<T> call = sentCalls.get(callId);
-      if (call == null) {
+      if (callId == ECHO_ID) {
+        echo = reader.readVarint();
+      } else if (call == null) {
         skipReply(reader);
       } else if (call.readReply(reader)) {
         sentCalls.remove(callId);
       }
     }
+    recordEcho(echo);
   }
 
   @Override
@@ -143,7 +145,8 @@ abstract class CallChannel<T> implements MessageStream.Listener {
     flushCalls();
   }
 
-  private void requestFlush(FlushScheduler scheduler) {
+  /** Sends the queued calls with the next flush of {@code scheduler}, at the latest. */
+  final void requestFlush(FlushScheduler scheduler) {
     if (!scheduler.equals(pendingScheduler)) {
       pendingScheduler = scheduler;
       interval = scheduler.getInterval();
@@ -176,7 +179,7 @@ abstract class CallChannel<T> implements MessageStream.Listener {
 
   private void flushCalls() {
     // Calls queue in the order of arrival, so those that have expired are mostly at the head.
-    while (!queuedCalls.isEmpty() && queuedCalls.getFirst().callHeader.deadline().isExpired()) {
+    while (!queuedCalls.isEmpty() && queuedCalls.getFirst().isExpired()) {
       queuedCalls.remove().handleFailure(UnreachedReason.TIMEOUT);
     }
     if (stream == null && !queuedCalls.isEmpty()) {
@@ -195,7 +198,8 @@ abstract class CallChannel<T> implements MessageStream.Listener {
 
   private byte[] encodeMessage() {
     ByteWriter writer = new ByteWriter();
-    writer.writeVarint(System.nanoTime() - startNanos);
+    long messageNanos = System.nanoTime();
+    writer.writeVarint(messageNanos - startNanos);
     for (long callId : cancelledIds) {
       writer.writeVarint(2 * callId + 1);
     }
@@ -205,8 +209,7 @@ abstract class CallChannel<T> implements MessageStream.Listener {
       call.id = ++lastCallId;
       sentCalls.put(call.id, call);
       writer.writeVarint(2 * call.id);
-      call.callHeader.writeTo(writer);
-      call.writeRequest(writer, dictionary);
+      call.writeRequest(writer, dictionary, messageNanos);
     }
     return writer.toByteArray();
   }

@@ -15,7 +15,7 @@ import org.peerquery.wire.ByteWriter;
  */
 abstract class CallSession implements MessageStream.Listener {
   /** Such results pass a full queue, so that one heavy query does not fail the light ones. */
-  private static final int SMALL_RESULT_BYTES = 16 << 10;
+  static final int SMALL_RESULT_BYTES = 16 << 10;
 
   private final MessageStream stream;
   private final Map<Long, Deadline> runningCalls = new HashMap<>();
@@ -30,21 +30,25 @@ abstract class CallSession implements MessageStream.Listener {
     this.stream = stream;
   }
 
-  /** Reads the rest of a request, after its header. */
-  abstract void readCall(long callId, RequestHeader header, ByteReader reader);
+  /** Reads a request, after its id. */
+  abstract void readCall(long callId, ByteReader reader);
+
+  /** Called before the calls of a message are read, with the caller's clock and this one's. */
+  void recordArrival(long timestamp, long localNanos) {}
 
   @Override
   public void handleData(byte[] payload) {
     ByteReader reader = new ByteReader(payload);
-    clockOffsetNanos = reader.readVarint() - System.nanoTime();
+    long timestamp = reader.readVarint();
+    long localNanos = System.nanoTime();
+    recordArrival(timestamp, localNanos);
+    clockOffsetNanos = timestamp - localNanos;
     isEchoPending = true;
     while (reader.hasRemaining()) {
       long tag = reader.readVarint();
       long callId = tag >>> 1;
       if ((tag & 1) == 0) {
-        RequestHeader header = RequestHeader.readFrom(reader);
-        runningCalls.put(callId, header.deadline());
-        readCall(callId, header, reader);
+        readCall(callId, reader);
       } else {
         Deadline deadline = runningCalls.remove(callId);
         if (deadline != null) {
@@ -61,6 +65,13 @@ abstract class CallSession implements MessageStream.Listener {
     deadlines.forEach(Deadline::cancel);
   }
 
+  /** Reads the header of a call, which then runs until it is finished or cancelled. */
+  final RequestHeader beginCall(long callId, ByteReader reader) {
+    RequestHeader header = RequestHeader.readFrom(reader);
+    runningCalls.put(callId, header.deadline());
+    return header;
+  }
+
   /** Returns whether the call was still running. */
   final boolean finishCall(long callId) {
     return runningCalls.remove(callId) != null;
@@ -70,10 +81,6 @@ abstract class CallSession implements MessageStream.Listener {
   final ByteWriter beginReply(long callId) {
     if (replies.size() >= Results.FLUSH_BYTES) {
       flushReplies();
-    }
-    if (replies.size() == 0) {
-      replies.writeVarint(isEchoPending ? System.nanoTime() + clockOffsetNanos : 0);
-      isEchoPending = false;
     }
     replies.writeVarint(callId);
     return replies;
@@ -88,6 +95,11 @@ abstract class CallSession implements MessageStream.Listener {
 
   final void flushReplies() {
     if (replies.size() > 0) {
+      if (isEchoPending) {
+        isEchoPending = false;
+        replies.writeVarint(CallChannel.ECHO_ID);
+        replies.writeVarint(System.nanoTime() + clockOffsetNanos);
+      }
       byte[] payload = replies.toByteArray();
       replies = new ByteWriter();
       stream.sendData(payload);

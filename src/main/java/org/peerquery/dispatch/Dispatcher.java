@@ -10,7 +10,8 @@ import org.peerquery.model.Deadline;
 /** Carries subqueries to their peers and the replies back. The route is independent of mappings. */
 public interface Dispatcher {
   /**
-   * Evaluates each subquery on its peer, on a snapshot taken after this call began.
+   * Evaluates each subquery on its peer, on a snapshot that holds every commit before {@link
+   * Deadline#getStartNanos the start} of {@code deadline}.
    *
    * <p>Cancelling {@code deadline} cancels the work on every peer. Once the replies together exceed
    * the bound on buffered rows, further peers fail with {@code ROW_LIMIT}.

@@ -16,6 +16,7 @@ final class FlushScheduler {
 
   private final EventLoop eventLoop;
   private final BatchInterval interval;
+  private final int flushesPerInterval;
   private Set<Runnable> pendingFlushes = new LinkedHashSet<>();
 
   /** The time from which the bucket holds a token. */
@@ -23,6 +24,11 @@ final class FlushScheduler {
 
   /** Creates a scheduler. With an interval of 0, it flushes after the current batch of events. */
   FlushScheduler(EventLoop eventLoop, BatchInterval interval) {
+    this(eventLoop, interval, 1);
+  }
+
+  FlushScheduler(EventLoop eventLoop, BatchInterval interval, int flushesPerInterval) {
+    this.flushesPerInterval = flushesPerInterval;
     this.eventLoop = eventLoop;
     this.interval = interval;
     this.nextFlushNanos = System.nanoTime() - BURST_COUNT * interval.getNanos();
@@ -34,7 +40,7 @@ final class FlushScheduler {
 
   /** Requests {@code flush} after one interval, even if the bucket holds a token. */
   void deferFlush(Runnable flush) {
-    long earliestNanos = System.nanoTime() + interval.getNanos();
+    long earliestNanos = System.nanoTime() + interval.getNanos() / flushesPerInterval;
     if (pendingFlushes.isEmpty() && earliestNanos - nextFlushNanos > 0) {
       nextFlushNanos = earliestNanos;
     }
@@ -55,7 +61,7 @@ final class FlushScheduler {
   }
 
   private void runFlushes() {
-    long intervalNanos = interval.getNanos();
+    long intervalNanos = interval.getNanos() / flushesPerInterval;
     long creditNanos =
         Math.min(System.nanoTime() - nextFlushNanos, (BURST_COUNT - 1) * intervalNanos);
     nextFlushNanos = System.nanoTime() - creditNanos + intervalNanos;

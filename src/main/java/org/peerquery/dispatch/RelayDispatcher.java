@@ -26,10 +26,7 @@ import org.peerquery.wire.ByteWriter;
  */
 final class RelayDispatcher implements Dispatcher {
   /** Batches the calls to one relay under load, as {@link Relay} batches those to one peer. */
-  private static final long MIN_INTERVAL_MILLIS = 4;
-
-  private static final long MAX_INTERVAL_MILLIS = 20;
-  private static final long INTERVAL_GAIN = 4;
+  private static final long INTERVAL_MILLIS = 2;
 
   private final NettyTransport transport;
   private final Relay localRelay;
@@ -42,9 +39,7 @@ final class RelayDispatcher implements Dispatcher {
     this.localRelay = localRelay;
     this.groupSupplier = groupSupplier;
     this.scheduler =
-        new FlushScheduler(
-            transport.getEventLoop(),
-            new BatchInterval(MIN_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS, INTERVAL_GAIN));
+        new FlushScheduler(transport.getEventLoop(), BatchInterval.ofFixedMillis(INTERVAL_MILLIS));
   }
 
   @Override
@@ -118,13 +113,13 @@ final class RelayDispatcher implements Dispatcher {
           continue;
         }
         if (relay == relays.size() || relays.get(relay).equals(transport.getLocalName())) {
+          Relay.ResultListener listener =
+              (targetIndex, result) -> collector.addResult(group.indexes[targetIndex], result);
           collector.addCancellation(
-              localRelay.startCalls(
-                  header,
-                  group.targets,
-                  !relays.isEmpty(),
-                  (targetIndex, result) ->
-                      collector.addResult(group.indexes[targetIndex], result)));
+              relays.isEmpty()
+                  ? localRelay.startImmediateCalls(header, group.targets, listener)
+                  : localRelay.startBatchedCalls(
+                      header, group.targets, header.deadline().getStartNanos(), listener));
         } else {
           RelayChannel channel =
               channels.computeIfAbsent(
@@ -147,14 +142,20 @@ final class RelayDispatcher implements Dispatcher {
       private int pendingCount;
 
       RelayCall(int relay, Group group) {
-        super(header);
         this.relay = relay;
         this.group = group;
         this.pendingCount = group.targets.size();
       }
 
       @Override
-      void writeRequest(ByteWriter writer, StreamDictionary<Target> dictionary) {
+      boolean isExpired() {
+        return header.deadline().isExpired();
+      }
+
+      @Override
+      void writeRequest(ByteWriter writer, StreamDictionary<Target> dictionary, long messageNanos) {
+        header.writeTo(writer);
+        writer.writeVarint(messageNanos - header.deadline().getStartNanos());
         pendingCount = group.targets.size();
 
         writer.writeList(group.targets, target -> dictionary.writeValue(writer, target));

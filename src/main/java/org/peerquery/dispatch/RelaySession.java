@@ -23,6 +23,7 @@ final class RelaySession extends CallSession {
   private final EventLoop eventLoop;
   private final Relay relay;
   private final StreamDictionary<Target> dictionary = StreamDictionary.createForTargets();
+  private final ArrivalLog arrivals = new ArrivalLog();
   private final FlushScheduler replyScheduler;
   private final FlushScheduler lateReplyScheduler;
   private final Runnable flushTask = this::flushReplies;
@@ -37,9 +38,16 @@ final class RelaySession extends CallSession {
   }
 
   @Override
-  void readCall(long callId, RequestHeader header, ByteReader reader) {
+  void recordArrival(long timestamp, long localNanos) {
+    arrivals.recordArrival(timestamp, localNanos);
+  }
+
+  @Override
+  void readCall(long callId, ByteReader reader) {
+    RequestHeader header = beginCall(callId, reader);
+    long startNanos = arrivals.findFirstArrivalAfter(reader.readVarint());
     List<Target> targets = reader.readList(() -> dictionary.readValue(reader));
-    new RelayedCall(callId, header, targets.size()).startCalls(targets);
+    new RelayedCall(callId, header, targets.size()).startCalls(targets, startNanos);
   }
 
   private final class RelayedCall implements Relay.ResultListener, Runnable {
@@ -63,7 +71,7 @@ final class RelaySession extends CallSession {
               TimeUnit.MILLISECONDS);
     }
 
-    void startCalls(List<Target> targets) {
+    void startCalls(List<Target> targets, long startNanos) {
       if (!MemoryBudget.SHARED.tryReserve(header.selection().length)) {
         for (int index = 0; index < targets.size(); index++) {
           reply.addResult(index, Results.encodeFailure(UnreachedReason.OVERLOADED));
@@ -72,7 +80,7 @@ final class RelaySession extends CallSession {
         endCall();
         return;
       }
-      Runnable cancellation = relay.startCalls(header, targets, true, this);
+      Runnable cancellation = relay.startBatchedCalls(header, targets, startNanos, this);
       // Every call ends by cancelling its deadline, on the event loop.
       header
           .deadline()

@@ -10,7 +10,7 @@ import org.peerquery.wire.ByteReader;
 import org.peerquery.wire.ByteWriter;
 
 /**
- * What all subqueries of one dispatch share. Relays pass the selection on without decoding it.
+ * What all subqueries of one dispatch share. Relays pass the selection on as they received it.
  *
  * @param asker the name of the asking peer in UTF-8
  */
@@ -38,12 +38,12 @@ record RequestHeader(byte[] asker, byte[] selection, Deadline deadline) {
     writer.writeVarint(Math.min(deadline.getRemainingMillis(), MAX_TIMEOUT_MILLIS));
   }
 
+  Selection decodeSelection() {
+    return SelectionCodec.readSelection(new ByteReader(selection));
+  }
+
   SubqueryEvaluator.Task createTask(long taskId, EncodedSubquery subquery) {
     return new SubqueryEvaluator.Task(
-        taskId,
-        new String(asker, StandardCharsets.UTF_8),
-        subquery,
-        SelectionCodec.readSelection(new ByteReader(selection)),
-        deadline);
+        taskId, new String(asker, StandardCharsets.UTF_8), subquery, decodeSelection(), deadline);
   }
 }

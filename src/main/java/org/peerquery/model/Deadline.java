@@ -9,24 +9,33 @@ import org.jspecify.annotations.Nullable;
  * milliseconds, so no two clocks need to agree. Thread-safe.
  */
 public final class Deadline {
+  private final long startNanos;
   private final long expiryNanos;
   private final CompletableFuture<@Nullable Void> cancellation = new CompletableFuture<>();
 
-  private Deadline(long expiryNanos) {
+  private Deadline(long startNanos, long expiryNanos) {
+    this.startNanos = startNanos;
     this.expiryNanos = expiryNanos;
   }
 
   public static Deadline afterMillis(long timeoutMillis) {
-    return new Deadline(System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis));
+    long nowNanos = System.nanoTime();
+    return new Deadline(nowNanos, nowNanos + TimeUnit.MILLISECONDS.toNanos(timeoutMillis));
   }
 
   /**
    * Returns a deadline that expires {@code marginMillis} earlier and is cancelled with this one.
    */
   public Deadline shortenBy(long marginMillis) {
-    Deadline shortened = new Deadline(expiryNanos - TimeUnit.MILLISECONDS.toNanos(marginMillis));
+    Deadline shortened =
+        new Deadline(startNanos, expiryNanos - TimeUnit.MILLISECONDS.toNanos(marginMillis));
     addCancelListener(shortened::cancel);
     return shortened;
+  }
+
+  /** Returns the {@link System#nanoTime} at which the time limit began. Shortening keeps it. */
+  public long getStartNanos() {
+    return startNanos;
   }
 
   /** Returns 0 once the deadline has passed or was cancelled. */

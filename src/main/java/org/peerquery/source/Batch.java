@@ -3,7 +3,6 @@ package org.peerquery.source;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.source.SubqueryEvaluator.Completion;
@@ -14,13 +13,11 @@ import org.slf4j.LoggerFactory;
  * Tasks that wait for a connection, and the receiver of their results.
  *
  * @param earlyCompletions the results of other tasks, which are delivered with the first of these
- * @param contents the cache as it was when the tasks arrived
  */
 record Batch(
     List<Task> tasks,
     Consumer<List<Completion>> listener,
     List<Completion> earlyCompletions,
-    VersionedCache.@Nullable Contents contents,
     long arrivalNanos) {
   /** A failing listener must not end the thread that all tasks depend on. */
   void deliverCompletions(List<Completion> completions) {
@@ -34,11 +31,7 @@ record Batch(
   /** Returns the batch of all but the first {@code taskCount} tasks, with no completions. */
   Batch skipTasks(int taskCount) {
     return new Batch(
-        tasks.subList(taskCount, tasks.size()),
-        listener,
-        new ArrayList<>(),
-        contents,
-        arrivalNanos);
+        tasks.subList(taskCount, tasks.size()), listener, new ArrayList<>(), arrivalNanos);
   }
 
   void failTasks(UnreachedReason reason) {

@@ -127,6 +127,12 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
     }
   }
 
+  @Override
+  public @Nullable DataSummary findCurrentSummary() {
+    active = true;
+    return cache == null ? null : cache.findCurrentSummary();
+  }
+
   /** Completes the tasks that need no SQL. */
   private Batch createBatch(List<Task> tasks, Consumer<List<Completion>> listener) {
     List<Completion> completions = new ArrayList<>(tasks.size());
@@ -134,9 +140,9 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
     VersionedCache.Contents contents = cache == null ? null : cache.getContents();
     for (int index = 0; index < tasks.size(); index++) {
       Task task = tasks.get(index);
-      SubqueryResult result = contents == null ? null : contents.findResult(task);
-      if (result != null) {
-        completions.add(new Completion(task.id(), result));
+      if (contents != null
+          && contents.summary().excludesRequest(task.subquery(), task.selection())) {
+        completions.add(new Completion(task.id(), SubqueryResult.EMPTY));
       } else {
         remaining.add(task);
       }
@@ -149,7 +155,7 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
       remaining = new ArrayList<>(tasks);
     }
     counters.addCount(Counter.CACHED_SUBQUERIES, completions.size());
-    return new Batch(remaining, listener, completions, contents, System.nanoTime());
+    return new Batch(remaining, listener, completions, System.nanoTime());
   }
 
   private void scheduleBatch(Batch batch) {
@@ -268,9 +274,6 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
                   : reduced ? QUICK_SLICE_NANOS / SLICE_REDUCTION : QUICK_SLICE_NANOS);
       if (result != null) {
         completions.add(new Completion(task.id(), result));
-        if (batch.contents() != null) {
-          batch.contents().offerResult(task, result);
-        }
       } else {
         overrunNanos = System.nanoTime();
         slowLane.submitTask(task, batch.listener());

@@ -11,7 +11,7 @@ public final class EvaluatorCounters {
     SNAPSHOTS,
     SQL_EXECUTIONS,
     COMPILATIONS,
-    /** Subqueries that a value filter or a cached result answered without SQL. */
+    /** Subqueries that a value filter answered without SQL. */
     CACHED_SUBQUERIES,
     FILTER_BUILDS,
     /** Moves of a task that used up its time slice to a slower lane. */

@@ -56,8 +56,7 @@ final class SlowLane {
   void submitTask(Task task, Consumer<List<Completion>> listener) {
     List<Batch> expired = new ArrayList<>();
     Batch refused =
-        enqueueBatch(
-            new Batch(List.of(task), listener, List.of(), null, System.nanoTime()), expired);
+        enqueueBatch(new Batch(List.of(task), listener, List.of(), System.nanoTime()), expired);
     expired.forEach(batch -> batch.failTasks(UnreachedReason.TIMEOUT));
     if (refused != null) {
       counters.addCount(EvaluatorCounters.Counter.REFUSALS, 1);

@@ -2,6 +2,7 @@ package org.peerquery.source;
 
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.SubqueryResult;
@@ -17,6 +18,14 @@ public interface SubqueryEvaluator {
    * call, so that their replies share a message, and a slow task does not delay them.
    */
   void submitBatch(List<Task> tasks, Consumer<List<Completion>> listener);
+
+  /**
+   * Returns a summary of the database as it is during this call, or null if there is none. An
+   * instance is returned again only if nothing was committed in between. Does not block.
+   */
+  default @Nullable DataSummary findCurrentSummary() {
+    return null;
+  }
 
   /** A request for rows. Cancellation or expiry of {@code deadline} interrupts its SQL. */
   record Task(

@@ -1,11 +1,15 @@
 package org.peerquery.source;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Interval;
 import org.peerquery.logic.LikePattern;
 import org.peerquery.logic.Prefixes;
+import org.peerquery.model.Values;
+import org.peerquery.wire.ByteReader;
+import org.peerquery.wire.ByteWriter;
 
 /**
  * A Bloom filter of one column's values. For text it also holds each value's first word and first
@@ -21,12 +25,42 @@ final class ValueFilter {
 
   private static final int MAX_BITS_PER_WORD = 28;
 
-  private long[] words = new long[MAX_WORDS];
+  private long[] words;
   private int setBitCount;
+
+  ValueFilter() {
+    this(MAX_WORDS);
+  }
+
+  private ValueFilter(int wordCount) {
+    this.words = new long[wordCount];
+  }
+
+  static ValueFilter readFrom(ByteReader reader) {
+    byte[] bytes = reader.readBytes();
+    if (bytes.length < Long.BYTES
+        || bytes.length > MAX_WORDS * Long.BYTES
+        || Integer.bitCount(bytes.length) != 1) {
+      throw reader.createError("invalid value filter length " + bytes.length);
+    }
+    ValueFilter filter = new ValueFilter(bytes.length / Long.BYTES);
+    ByteBuffer.wrap(bytes).asLongBuffer().get(filter.words);
+    return filter;
+  }
+
+  void writeTo(ByteWriter writer) {
+    byte[] bytes = new byte[getByteCount()];
+    ByteBuffer.wrap(bytes).asLongBuffer().put(words);
+    writer.writeBytes(bytes);
+  }
+
+  int getByteCount() {
+    return words.length * Long.BYTES;
+  }
 
   /** Returns false once the filter is too full to be of use. */
   boolean addValue(Object value) {
-    addHash(value.hashCode());
+    addHash(hashValue(value));
     if (value instanceof String text) {
       addHash(hashPrefix(text, findWordEnd(text)));
       addHash(hashPrefix(text, Math.min(text.length(), SHORT_PREFIX_LENGTH)));
@@ -64,7 +98,7 @@ final class ValueFilter {
       String prefix = Prefixes.findPrefix(interval);
       if (prefix != null
           ? !excludesPrefix(prefix)
-          : (value == null || !interval.isPoint() || mayContain(value.hashCode()))) {
+          : (value == null || !interval.isPoint() || mayContain(hashValue(value)))) {
         return false;
       }
     }
@@ -93,6 +127,13 @@ final class ValueFilter {
       end++;
     }
     return end;
+  }
+
+  /** Another JVM tests the filter, so only hash codes that the JDK specifies are used. */
+  private static int hashValue(Object value) {
+    return value instanceof String || value instanceof Long
+        ? value.hashCode()
+        : Values.formatValue(value).hashCode();
   }
 
   private static int hashPrefix(String text, int length) {

@@ -2,35 +2,27 @@ package org.peerquery.source;
 
 import java.io.IOException;
 import java.sql.SQLException;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.peerquery.logic.Domain;
-import org.peerquery.logic.OutputSources;
-import org.peerquery.logic.Selection;
-import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Deadline;
-import org.peerquery.model.PeerQueryException;
 import org.peerquery.source.EvaluatorCounters.Counter;
-import org.peerquery.source.SubqueryEvaluator.Task;
 import org.slf4j.LoggerFactory;
 
 /**
  * Answers tasks without SQL while an SQLite file is unchanged. Thread-safe.
  *
  * <p>An indexed column that requests often filter on gets a {@link ValueFilter}, built in the
- * background, which proves most tasks empty. Repeated small results are kept beside the filters. An
- * answer counts only if {@link #confirmContents}, called after the task arrived, finds the version
- * of the contents still current. Versions never recur, so that one was also current for everything
- * that was read into the contents, and no commit can be missed.
+ * background, which proves most tasks empty. An answer counts only if {@link #confirmContents},
+ * called after the task arrived, finds the version of the contents still current. Versions never
+ * recur, so that one was also current for everything that was read into the contents, and no commit
+ * can be missed.
  */
 final class VersionedCache {
   private static final int LOOKUPS_BEFORE_BUILD = 32;
-  private static final int MAX_FILTERS = 8;
   private static final int MAX_TRACKED_COLUMNS = 256;
   private static final long BUILD_TIMEOUT_MILLIS = 20_000;
   private static final long BUILD_WORK_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -51,69 +43,7 @@ final class VersionedCache {
   }
 
   /** What is known about one version of the file. */
-  final class Contents implements OutputSources.SourceTest {
-    private final SqliteFileWatch.@Nullable Version version;
-    private final long fingerprint;
-    private final long[] keys;
-    private final ValueFilter[] filters;
-    private final @Nullable ResultCache results;
-
-    private Contents(
-        SqliteFileWatch.@Nullable Version version,
-        long fingerprint,
-        long[] keys,
-        ValueFilter[] filters,
-        @Nullable ResultCache results) {
-      this.results = results;
-      this.version = version;
-      this.fingerprint = fingerprint;
-      this.keys = keys;
-      this.filters = filters;
-    }
-
-    @Nullable SubqueryResult findResult(Task task) {
-      return excludesTask(task)
-          ? SubqueryResult.EMPTY
-          : results == null ? null : results.findResult(task);
-    }
-
-    /** The snapshot of {@code result} must have begun after these contents were obtained. */
-    void offerResult(Task task, SubqueryResult result) {
-      if (results != null) {
-        results.offerResult(task, result);
-      }
-    }
-
-    private boolean excludesTask(Task task) {
-      List<Selection.Filter> conditions = task.selection().filters();
-      try {
-        for (int index = 0; index < conditions.size(); index++) {
-          if (OutputSources.excludesFilter(
-              task.subquery(), fingerprint, conditions.get(index), this)) {
-            return true;
-          }
-        }
-        return false;
-      } catch (PeerQueryException malformed) {
-        // The worker decodes the subquery and reports it.
-        return false;
-      }
-    }
-
-    @Override
-    public boolean excludesDomain(int tableIndex, int column, Domain domain) {
-      long key = (long) tableIndex << Integer.SIZE | column;
-      for (int index = 0; index < keys.length; index++) {
-        if (keys[index] == key) {
-          return filters[index].excludesDomain(domain);
-        }
-      }
-      if (keys.length < MAX_FILTERS && ValueFilter.appliesTo(domain)) {
-        recordLookup(key);
-      }
-      return false;
-    }
-  }
+  record Contents(SqliteFileWatch.@Nullable Version version, DataSummary summary) {}
 
   private final Catalog catalog;
   private final EvaluatorCounters counters;
@@ -132,7 +62,7 @@ final class VersionedCache {
 
   Contents getContents() {
     Contents contents = current;
-    return contents.fingerprint == catalog.getSchema().fingerprint()
+    return contents.summary.getFingerprint() == catalog.getSchema().fingerprint()
         ? contents
         : dropContents(contents);
   }
@@ -152,6 +82,12 @@ final class VersionedCache {
     return status == SqliteFileWatch.Status.CURRENT;
   }
 
+  /** Returns the summary if it has a filter and describes the database as it is now. */
+  @Nullable DataSummary findCurrentSummary() {
+    Contents contents = getContents();
+    return contents.version != null && confirmContents(contents) ? contents.summary : null;
+  }
+
   synchronized void closeCache() {
     closed = true;
     if (builder != null) {
@@ -162,15 +98,14 @@ final class VersionedCache {
   }
 
   private synchronized Contents dropContents(Contents stale) {
-    if (current == stale) {
+    if (current.summary == stale.summary) {
       current = createEmptyContents();
     }
     return current;
   }
 
   private Contents createEmptyContents() {
-    return new Contents(
-        null, catalog.getSchema().fingerprint(), new long[0], new ValueFilter[0], null);
+    return new Contents(null, DataSummary.createEmpty(catalog.getSchema(), this::recordLookup));
   }
 
   private synchronized void recordLookup(long key) {
@@ -244,21 +179,12 @@ final class VersionedCache {
   private synchronized void addFilter(
       SqliteFileWatch.Version version, Schema schema, long key, ValueFilter filter) {
     Contents previous = current;
-    int count =
-        previous.version != null && watch.isCurrent(previous.version) ? previous.keys.length : 0;
+    DataSummary summary =
+        previous.version != null && watch.isCurrent(previous.version)
+            ? previous.summary
+            : DataSummary.createEmpty(schema, this::recordLookup);
     if (watch.isCurrent(version)) {
-      long[] keys = Arrays.copyOf(previous.keys, count + 1);
-      ValueFilter[] filters = Arrays.copyOf(previous.filters, count + 1);
-      keys[count] = key;
-      filters[count] = filter;
-      boolean hasViews = schema.tables().stream().anyMatch(PublishedTable::view);
-      current =
-          new Contents(
-              version,
-              schema.fingerprint(),
-              keys,
-              filters,
-              count > 0 ? previous.results : hasViews ? null : new ResultCache());
+      current = new Contents(version, summary.withFilter(key, filter));
       counters.addCount(Counter.FILTER_BUILDS, 1);
     }
   }

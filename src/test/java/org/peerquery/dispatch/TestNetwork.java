@@ -13,6 +13,7 @@ import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.MappingPath;
 import org.peerquery.security.Identity;
+import org.peerquery.source.SubqueryEvaluator;
 import org.peerquery.transport.Role;
 import org.peerquery.transport.StaticAddressBook;
 import org.peerquery.transport.TestPeer;
@@ -49,6 +50,16 @@ final class TestNetwork implements AutoCloseable {
     startPeer(index, peers[index].getIdentity(), peers[index].getPort());
   }
 
+  /** Restarts a peer with {@code evaluator} instead of its scripted one. */
+  void replaceEvaluator(int index, SubqueryEvaluator evaluator) {
+    peers[index].close();
+    startPeer(index, peers[index].getIdentity(), peers[index].getPort(), evaluator);
+  }
+
+  Dispatcher getDispatcher() {
+    return dispatchers[0];
+  }
+
   /** Sends each peer the command for its index, with {@code rowLimit} as the selection. */
   CompletableFuture<List<SubqueryResult>> dispatchCommands(
       IntFunction<String> commands, int rowLimit, Deadline deadline) {
@@ -72,10 +83,14 @@ final class TestNetwork implements AutoCloseable {
   }
 
   private void startPeer(int index, Identity identity, int port) {
-    peers[index] = new TestPeer(identity, addressBook);
     evaluators[index] = new ScriptedEvaluator(identity.getName());
+    startPeer(index, identity, port, evaluators[index]);
+  }
+
+  private void startPeer(int index, Identity identity, int port, SubqueryEvaluator evaluator) {
+    peers[index] = new TestPeer(identity, addressBook);
     dispatchers[index] =
-        Dispatchers.start(mode, peers[index].getTransport(), addressBook, evaluators[index]);
+        Dispatchers.start(mode, peers[index].getTransport(), addressBook, evaluator);
     addressBook.putMember(
         index >= 1 && index <= relayCount
             ? peers[index].listen(port, Role.RELAY)

@@ -65,24 +65,6 @@ class VersionedCacheTest {
     watch.closeFile();
     assumeTrue(watchable, "the temporary directory is not on a local file system");
     waitForFilter("Herder");
-    for (int count = 0; count < 2; count++) {
-      assertThat(formatRows(findName("Kant"))).hasSize(1);
-    }
-  }
-
-  @Test
-  void repeatedRequestNeedsNoSqlUntilACommit() throws Exception {
-    long executionCount = evaluator.getCounters().getTotal(Counter.SQL_EXECUTIONS);
-    assertThat(formatRows(findName("Kant"))).containsExactly("[Kant]");
-    assertThat(evaluator.getCounters().getTotal(Counter.SQL_EXECUTIONS)).isEqualTo(executionCount);
-    assertThat(
-            formatRows(
-                runGoals(
-                    Subqueries.selectDomain(0, Domain.ofPoints(List.of("Kant", "Müller, J."))),
-                    NAMES)))
-        .hasSize(2);
-    SqliteFixture.executeSql(directory, "DELETE FROM person WHERE alias = 'Sage'");
-    assertThat(findName("Kant")).isEqualTo(SubqueryResult.EMPTY);
   }
 
   @AfterEach
@@ -244,9 +226,10 @@ class VersionedCacheTest {
       Jdbc.executeSql(writer, "ROLLBACK");
       Jdbc.executeSql(writer, "BEGIN IMMEDIATE");
       assertThat(findName("Herder")).isEqualTo(SubqueryResult.EMPTY);
+      assertThat(evaluator.getCounters().getTotal(Counter.SQL_EXECUTIONS))
+          .isEqualTo(executionCount);
       assertThat(formatRows(findName("Kant"))).containsExactly("[Kant]");
     }
-    assertThat(evaluator.getCounters().getTotal(Counter.SQL_EXECUTIONS)).isEqualTo(executionCount);
   }
 
   @Test
