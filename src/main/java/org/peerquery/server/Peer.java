@@ -45,6 +45,7 @@ public final class Peer implements AutoCloseable {
 
   private final PeerSettings settings;
   private final MemberDirectory members;
+  private final RegistryNode registry;
   private final RegistryPublisher publisher;
   private final Routes routes = new Routes();
   private volatile PeerPhase phase = PeerPhase.WAITING_FOR_REGISTRY;
@@ -64,7 +65,7 @@ public final class Peer implements AutoCloseable {
       NettyTransport transport =
           addComponent(
               new NettyTransport(Identity.load(state.getIdentityFile()), members, eventLoops));
-      RegistryNode registry = addComponent(new RegistryNode(members, transport, eventLoops));
+      registry = addComponent(new RegistryNode(members, transport, eventLoops));
       Catalog catalog = awaitCatalog(catalogOpening);
       DatabaseEvaluator evaluator = addComponent(new DatabaseEvaluator(catalog));
       evaluator.warmUp();
@@ -117,7 +118,10 @@ public final class Peer implements AutoCloseable {
   }
 
   public PeerPhase getPhase() {
-    return hasLeft || publisher.isRefused() || members.findMember(settings.name()) == null
+    return hasLeft
+            || registry.isLockedOut()
+            || publisher.isRefused()
+            || members.findMember(settings.name()) == null
         ? PeerPhase.NOT_MEMBER
         : phase;
   }

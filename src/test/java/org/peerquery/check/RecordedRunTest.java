@@ -28,12 +28,16 @@ class RecordedRunTest {
       Recorder.recordHistory(
           state, history, Duration.ofSeconds(20), new Recorder.Rates(15, 4, 1, 0.4, 0), SEED);
       Auditor.auditCluster(state, history);
+      Recorder.recordHistory(
+          state, history, Duration.ofSeconds(3), new Recorder.Rates(15, 0, 1, 0, 4), SEED);
+      Auditor.auditCluster(state, history);
     }
     Verifier.Report report = Verifier.verifyHistory(history, Duration.ofMillis(1), DEADLINE_SLACK);
     System.out.println("seed " + SEED + ": " + report.counts());
     assertThat(report.violations()).isEmpty();
     assertThat(report.counts()).containsKeys("Answer complete", "Delete status 200");
     assertThat(report.counts().keySet())
+        .anyMatch(name -> name.startsWith("SetRole") && name.endsWith("status 200"))
         .anyMatch(name -> name.startsWith("Fault") && !name.equals("Fault start"));
   }
 }

@@ -89,8 +89,9 @@ public final class RegistryNode implements Registry, AutoCloseable {
             reply -> {
               var _ = fetchMissingData(reply);
             });
-    confirmer = new VersionConfirmer(quorumReader, timer, directory::getVersion);
     watcher = new Watcher(transport, timer, directory, follower, this::fetchMissingData);
+    confirmer =
+        new VersionConfirmer(quorumReader, timer, directory::getVersion, watcher::isLockedOut);
     service =
         new RegistryService(directory, transport, timer, quorumReader, this::handleVoterState);
     reads = new RemoteReads(transport, directory, confirmer, highestVersion::get);
@@ -234,6 +235,11 @@ public final class RegistryNode implements Registry, AutoCloseable {
   @Override
   public RegistryStatus getStatus() {
     return service.describeVoter(highestVersion.get());
+  }
+
+  /** Returns whether the voters no longer accept this peer's key. */
+  public boolean isLockedOut() {
+    return watcher.isLockedOut();
   }
 
   private CompletableFuture<SavedChange> submitChange(ChangeCommand command, Deadline deadline) {

@@ -4,10 +4,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
+import org.peerquery.model.PeerQueryException;
 import org.peerquery.registry.protocol.NodeStatus;
 import org.peerquery.registry.protocol.QuorumReader;
 import org.peerquery.registry.protocol.Tasks;
@@ -24,18 +26,29 @@ final class VersionConfirmer {
   private final QuorumReader quorumReader;
   private final ScheduledExecutorService timer;
   private final LongSupplier directoryVersion;
+  private final BooleanSupplier isLockedOut;
   private int runningReadCount;
   private List<CompletableFuture<QuorumReader.Reply>> waitingCallers = new ArrayList<>();
 
   VersionConfirmer(
-      QuorumReader quorumReader, ScheduledExecutorService timer, LongSupplier directoryVersion) {
+      QuorumReader quorumReader,
+      ScheduledExecutorService timer,
+      LongSupplier directoryVersion,
+      BooleanSupplier isLockedOut) {
     this.quorumReader = quorumReader;
     this.timer = timer;
     this.directoryVersion = directoryVersion;
+    this.isLockedOut = isLockedOut;
   }
 
   /** Returns the reply of the most advanced voter in a majority. */
   CompletableFuture<QuorumReader.Reply> confirmStatus(Deadline deadline) {
+    if (isLockedOut.getAsBoolean()) {
+      return CompletableFuture.failedFuture(
+          new PeerQueryException(
+              ErrorCode.FORBIDDEN,
+              "this peer has left, was expelled, or has had its key replaced; join with an invitation"));
+    }
     CompletableFuture<QuorumReader.Reply> caller = new CompletableFuture<>();
     enqueueCallers(List.of(caller));
     Tasks.failAtDeadline(caller, deadline, timer, QuorumReader::createUnconfirmedError);

@@ -1,12 +1,18 @@
 package org.peerquery.registry.node;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.registry.protocol.Configuration;
 import org.peerquery.registry.protocol.NodeStatus;
 import org.peerquery.registry.protocol.Protocol;
 import org.peerquery.registry.protocol.QuorumReader;
@@ -30,6 +36,8 @@ final class Watcher implements AutoCloseable {
   private final Function<QuorumReader.Reply, CompletableFuture<?>> replyHandler;
   private final AtomicInteger voterIndex =
       new AtomicInteger(ThreadLocalRandom.current().nextInt(Short.MAX_VALUE));
+  private final Set<String> refusingVoters = ConcurrentHashMap.newKeySet();
+  private volatile boolean lockedOut;
   private volatile Deadline runningPoll = Deadline.afterMillis(0);
   private volatile boolean closed;
 
@@ -56,10 +64,29 @@ final class Watcher implements AutoCloseable {
     runningPoll.cancel();
   }
 
+  /**
+   * Returns whether most other voters refuse this key. A removed member learns of its removal in no
+   * other way.
+   */
+  boolean isLockedOut() {
+    return lockedOut;
+  }
+
   @Override
   public void close() {
     closed = true;
     runningPoll.cancel();
+  }
+
+  private void recordOutcome(String voter, @Nullable Throwable failure) {
+    List<String> otherVoters = new ArrayList<>(directory.listVoterNames());
+    otherVoters.remove(transport.getLocalName());
+    if (failure == null && otherVoters.contains(voter)) {
+      refusingVoters.clear();
+    } else if (failure != null && Tasks.convertFailure(failure).getCode() == ErrorCode.FORBIDDEN) {
+      refusingVoters.add(voter);
+    }
+    lockedOut = new Configuration(0, otherVoters).isMajorityIn(refusingVoters);
   }
 
   private void pollVoter(long retryMillis) {
@@ -87,6 +114,7 @@ final class Watcher implements AutoCloseable {
                         .thenApply(fetched -> status))
             .whenComplete(
                 (status, failure) -> {
+                  recordOutcome(voter, failure);
                   if (failure == null && status.hasLeader()) {
                     pollVoter(MIN_RETRY_MILLIS);
                   } else {

@@ -234,6 +234,15 @@ class MappingChangeTest {
   }
 
   @Test
+  void expelledMemberLearnsThatItIsLockedOut() {
+    network.getNode("voter").removePeer("jena", createDeadline()).join();
+
+    waitUntil("jena is locked out", network.getNode("jena")::isLockedOut);
+    assertFails(jena.listNetwork(NO_VERSION, createDeadline()), ErrorCode.FORBIDDEN);
+    assertThat(network.getNode("bonn").isLockedOut()).isFalse();
+  }
+
+  @Test
   void storesDirectoryOnceWritesSucceedAgain() throws IOException {
     Path state = network.resolveState("jena");
     // A non-empty directory at the temporary file's path makes each write fail.
