@@ -21,7 +21,8 @@ final class Minimizer {
   private final Premises premises = new Premises();
   private final ConjunctionBuilder builder = new ConjunctionBuilder();
   private final CanonicalForm canonicalForm = new CanonicalForm();
-  private final VariableSet remainingVariables = new VariableSet();
+  private final NullTests nullTests = new NullTests();
+private final VariableSet remainingVariables = new VariableSet();
   private final IntConsumer pinning = this::pinVariable;
   private final Homomorphism homomorphism;
   private final OutputCover cover;
@@ -42,7 +43,7 @@ final class Minimizer {
     }
     Output[] outputs = required.getOutputArray();
     for (Conjunction[] group : goal.getGroupArrays()) {
-      Conjunction[] kept = minimizeGroup(group);
+      Conjunction[] kept = minimizeGroup(group, required);
       if (kept.length == 1
           && kept[0].getAtomArray().length
                   + kept[0].getDomains().length
@@ -69,13 +70,13 @@ final class Minimizer {
             groups.toArray(new Conjunction[groups.size()][])));
   }
 
-  private Conjunction[] minimizeGroup(Conjunction[] group) {
+  private Conjunction[] minimizeGroup(Conjunction[] group, Conjunction required) {
     if (group.length == 1) {
-      return new Conjunction[] {minimizeConjunction(group[0])};
+      return new Conjunction[] {minimizeAlternative(group[0], required)};
     }
     List<Conjunction> kept = new ArrayList<>(group.length);
     for (Conjunction candidate : group) {
-      Conjunction alternative = minimizeConjunction(candidate);
+      Conjunction alternative = minimizeAlternative(candidate, required);
       homomorphism.resetWorkLimit();
       if (kept.stream().noneMatch(other -> subsumesAlternative(other, alternative))) {
         kept.removeIf(other -> subsumesAlternative(alternative, other));
@@ -85,7 +86,11 @@ final class Minimizer {
     return kept.toArray(new Conjunction[kept.size()]);
   }
 
-  private boolean subsumesAlternative(Conjunction alternative, Conjunction other) {
+  private Conjunction minimizeAlternative(Conjunction alternative, Conjunction required) {
+ return nullTests.removeRedundantTests(minimizeConjunction(alternative), required);
+}
+
+private boolean subsumesAlternative(Conjunction alternative, Conjunction other) {
     premises.push(other);
     boolean subsumes = cover.findCoveringExtension(alternative, other.getOutputArray());
     premises.pop(other);
