@@ -62,17 +62,15 @@ final class QueryPipeline {
     this.counters = counters;
   }
 
-  /** Returns a pipeline that shares this one's planner, and none of its counters. */
+  /**
+   * Returns a pipeline that shares this one's compiled graphs, and none of its plans or counters.
+   */
   QueryPipeline withDispatcher(Dispatcher dispatcher) {
-    return new QueryPipeline(parser, planner, dispatcher, new QueryCounters());
+    return new QueryPipeline(parser, planner.withEmptyCaches(), dispatcher, new QueryCounters());
   }
 
   void prepareGraph(MappingGraph graph) {
     planner.prepareGraph(graph);
-  }
-
-  void discardPlans() {
-    planner.discardPlans();
   }
 
   boolean hasAnsweredQueries() {

@@ -124,7 +124,7 @@ final class WarmUp {
 
   private void runQueries(MappingGraph graph) {
     try {
-      QueryPipeline offline = pipeline.get().withDispatcher(EMPTY_DISPATCHER);
+
       Random random = new Random(graph.version());
       List<Mapping> mappings = new ArrayList<>(graph.mappings().values());
       Collections.shuffle(mappings, random);
@@ -144,10 +144,12 @@ final class WarmUp {
                   mapping.rules().get(random.nextInt(mapping.rules().size())),
                   random);
           if (sql != null) {
-            runQuery(offline, graph, mapping.target(), sql, random.nextBoolean());
-            if (!pipeline.get().hasAnsweredQueries()) {
-              offline.discardPlans();
-            }
+            runQuery(
+                pipeline.get().withDispatcher(EMPTY_DISPATCHER),
+                graph,
+                mapping.target(),
+                sql,
+                random.nextBoolean());
           }
         }
       }

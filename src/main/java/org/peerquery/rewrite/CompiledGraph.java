@@ -22,6 +22,7 @@ final class CompiledGraph {
   private final Map<String, Integer> peerIndexes = new HashMap<>();
   private final Map<String, CompiledMapping> mappings = new HashMap<>();
   private final List<List<Edge>> incomingEdges = new ArrayList<>();
+  private final List<List<Mapping>> incidentMappings = new ArrayList<>();
   private final Map<String, Set<Object>> codesByPeer = new ConcurrentHashMap<>();
   private final KeyColumns keyColumns;
 
@@ -43,6 +44,7 @@ final class CompiledGraph {
                       ? known
                       : new CompiledPeer(name, layout));
               incomingEdges.add(new ArrayList<>(4));
+              incidentMappings.add(new ArrayList<>());
             });
     for (Mapping mapping : graph.mappings().values()) {
       CompiledPeer source = getPeer(getPeerIndex(mapping.source()));
@@ -56,6 +58,8 @@ final class CompiledGraph {
       CompiledMapping compiled =
           known != null && unchanged ? known : new CompiledMapping(mapping, source, target);
       mappings.put(mapping.name(), compiled);
+      incidentMappings.get(getPeerIndex(mapping.source())).add(mapping);
+      incidentMappings.get(getPeerIndex(mapping.target())).add(mapping);
       incomingEdges
           .get(getPeerIndex(mapping.target()))
           .add(new Edge(mapping.name(), getPeerIndex(mapping.source()), compiled));
@@ -95,12 +99,6 @@ final class CompiledGraph {
   /** Returns the literals that the mappings of {@code peer} write or test, such as role codes. */
   Set<Object> getCodes(String peer) {
     return codesByPeer.computeIfAbsent(
-        peer,
-        _ ->
-            MappingCodes.collectCodes(
-                graph.mappings().values().stream()
-                    .filter(
-                        mapping -> mapping.source().equals(peer) || mapping.target().equals(peer))
-                    .toList()));
+        peer, _ -> MappingCodes.collectCodes(incidentMappings.get(getPeerIndex(peer))));
   }
 }

@@ -35,17 +35,36 @@ final class GoalPlanner {
   private final CompiledGraph graph;
   private final GoalTable goalTable;
   private final Deadline deadline;
+  private final long workBudget;
 
-  GoalPlanner(CompiledGraph graph, GoalTable goalTable, Deadline deadline) {
+  private GoalPlanner(
+      CompiledGraph graph, GoalTable goalTable, Deadline deadline, long workBudget) {
     this.graph = graph;
     this.goalTable = goalTable;
     this.deadline = deadline;
+    this.workBudget = workBudget;
+  }
+
+  static GoalPlanner createPlanner(CompiledGraph graph, GoalTable goalTable, Deadline deadline) {
+    return new GoalPlanner(
+        graph, goalTable, deadline, BASE_WORK_BUDGET + WORK_BUDGET_PER_PEER * graph.getPeerCount());
+  }
+
+  /** Returns a planner that gives up early, for a plan that the query can do without. */
+  static GoalPlanner createSpeculative(
+      CompiledGraph graph, GoalTable goalTable, Deadline deadline) {
+    return new GoalPlanner(
+        graph, goalTable, deadline, WORK_BUDGET_PER_PEER / 2 * graph.getPeerCount());
+  }
+
+  long getWorkBudget() {
+    return workBudget;
   }
 
   Result planGoal(RootGoal root) {
     int rootIndex = graph.getPeerIndex(root.peer());
     GoalNode node = goalTable.internGoal(root.goal(), graph.getPeer(rootIndex));
-    long remainingWork = BASE_WORK_BUDGET + WORK_BUDGET_PER_PEER * graph.getPeerCount();
+    long remainingWork = workBudget;
     RewritingSearch search = runSearch(node, rootIndex, 0, remainingWork);
     boolean timedOut = search.isTimedOut();
     remainingWork = Math.min(remainingWork - search.getSpentWork(), BASE_WORK_BUDGET);

@@ -67,9 +67,34 @@ final class GoalSplitter {
     }
     joins.add(
         new JoinBuilder(
-                goal, peer.getName(), componentVariables, graph.getCodes(peer.getName()), workspace)
+                excludeImpossibleKeys(goal, pathVariables),
+                peer.getName(),
+                componentVariables,
+                graph.getCodes(peer.getName()),
+                workspace)
             .buildJoin(components, groupComponents));
     return true;
+  }
+
+  /**
+   * Narrows {@code IS NOT NULL} to values where no mapping writes a key, so that a filter on a cell
+   * can express it.
+   */
+  private Goal excludeImpossibleKeys(Goal goal, BitSet pathVariables) {
+    Conjunction required = goal.required();
+    List<Constraint> constraints = new ArrayList<>(required.constraints());
+    constraints.replaceAll(
+        constraint ->
+            constraint instanceof Constraint.Member(Term.Variable variable, Domain domain)
+                    && !pathVariables.get(variable.index())
+                    && !canHoldKeys(required.atoms(), variable.index())
+                ? new Constraint.Member(variable, domain.intersect(Domain.VALUES))
+                : constraint);
+    return new Goal(
+        goal.variableCount(),
+        goal.columnCount(),
+        new Conjunction(required.atoms(), constraints, required.outputs()),
+        goal.getGroupArrays());
   }
 
   private boolean splitGroup(Goal goal, int groupIndex) {
@@ -114,7 +139,7 @@ final class GoalSplitter {
   }
 
   /** Numbers the connected components from 0, in order of their first atoms. */
-  private static int[] findComponents(List<Atom> atoms, BitSet pathVariables) {
+  static int[] findComponents(List<Atom> atoms, BitSet pathVariables) {
     int[] components = new int[atoms.size()];
     Arrays.fill(components, -1);
     int componentCount = 0;

@@ -22,7 +22,7 @@ final class Minimizer {
   private final ConjunctionBuilder builder = new ConjunctionBuilder();
   private final CanonicalForm canonicalForm = new CanonicalForm();
   private final NullTests nullTests = new NullTests();
-private final VariableSet remainingVariables = new VariableSet();
+  private final VariableSet remainingVariables = new VariableSet();
   private final IntConsumer pinning = this::pinVariable;
   private final Homomorphism homomorphism;
   private final OutputCover cover;
@@ -87,10 +87,10 @@ private final VariableSet remainingVariables = new VariableSet();
   }
 
   private Conjunction minimizeAlternative(Conjunction alternative, Conjunction required) {
- return nullTests.removeRedundantTests(minimizeConjunction(alternative), required);
-}
+    return nullTests.removeRedundantTests(minimizeConjunction(alternative), required);
+  }
 
-private boolean subsumesAlternative(Conjunction alternative, Conjunction other) {
+  private boolean subsumesAlternative(Conjunction alternative, Conjunction other) {
     premises.push(other);
     boolean subsumes = cover.findCoveringExtension(alternative, other.getOutputArray());
     premises.pop(other);

@@ -33,7 +33,8 @@ final class NullTests {
     }
     Output[] outputs = alternative.getOutputArray();
     for (Constraint constraint : alternative.getOtherConstraints()) {
-      if (!(constraint instanceof Constraint.Member(Term term, Domain domain) && isRedundant(term, domain, outputs))) {
+      if (!(constraint instanceof Constraint.Member(Term term, Domain domain)
+          && isRedundant(term, domain, outputs))) {
         builder.addConstraint(constraint);
         Terms.visitVariables(constraint, constrainedVariables);
       }
@@ -65,7 +66,9 @@ final class NullTests {
     List<Constraint.Member> guards = output.guards();
     boolean needed = TermSimplifier.isDefinedBy(term, output.term());
     for (int index = 0; !needed && index < guards.size(); index++) {
-      needed = !guards.get(index).domain().allowsKeys() && TermSimplifier.isDefinedBy(term, guards.get(index).term());
+      needed =
+          !guards.get(index).domain().allowsKeys()
+              && TermSimplifier.isDefinedBy(term, guards.get(index).term());
     }
     return needed;
   }

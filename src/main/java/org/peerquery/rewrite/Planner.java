@@ -5,7 +5,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Atom;
 import org.peerquery.logic.Conjunction;
 import org.peerquery.logic.Goal;
@@ -25,10 +24,48 @@ public final class Planner {
   /** The most root goals that network-scoped mappings may add to one query. */
   private static final int MAX_DERIVED_GOAL_COUNT = 256;
 
+  /**
+   * In a graph with fewer mappings a search takes a few milliseconds, so wide plans gain nothing.
+   */
+  private static final int MIN_WIDE_PLAN_MAPPING_COUNT = 100;
+
+  private static final int MAX_SEARCH_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 2, 4);
+
+  private final GraphCompiler compiler;
+  private final int minWidePlanMappingCount;
   private final GoalTable goalTable = new GoalTable();
-  private final PlanCache planCache = new PlanCache(Runtime.getRuntime().maxMemory() / 3);
-  private volatile @Nullable CompiledGraph newestGraph;
-  private volatile @Nullable CompiledGraph earlierGraph;
+  private final PlanCache planCache;
+  private final WidePlanner widePlanner;
+
+  public Planner() {
+    this(MIN_WIDE_PLAN_MAPPING_COUNT);
+  }
+
+  /**
+   * Creates a planner that projects wide plans in graphs of at least {@code
+   * minWidePlanMappingCount} mappings.
+   */
+  public Planner(int minWidePlanMappingCount) {
+    this(new GraphCompiler(), minWidePlanMappingCount);
+  }
+
+  private Planner(GraphCompiler compiler, int minWidePlanMappingCount) {
+    this.compiler = compiler;
+    this.minWidePlanMappingCount = minWidePlanMappingCount;
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    SearchGate newSearchGate = new SearchGate(MAX_SEARCH_COUNT, 8 * MAX_SEARCH_COUNT);
+    SearchGate repairGate = new SearchGate(MAX_SEARCH_COUNT, Integer.MAX_VALUE);
+    planCache = new PlanCache(heapBytes / 5, newSearchGate, repairGate);
+    widePlanner =
+        new WidePlanner(
+            goalTable, new PlanCache(heapBytes / 6, newSearchGate, repairGate), heapBytes / 16);
+  }
+
+  /** Returns a planner that shares only the compiled graphs with this one. */
+  public Planner withEmptyCaches() {
+    return new Planner(compiler, minWidePlanMappingCount);
+  }
 
   /**
    * Plans {@code query}. Rewriting gets half of the time that {@code deadline} leaves. If it needs
@@ -37,12 +74,12 @@ public final class Planner {
   public QueryPlan planQuery(MappingGraph graph, String peer, Query query, Deadline deadline) {
     graph.getLayout(peer); // Rejects a peer that is no member.
 
-    CompiledGraph compiled = compileGraph(graph);
+    CompiledGraph compiled = compiler.compileGraph(graph);
     List<JoinPlan> joins =
         splitQuery(query, compiled, compiled.getPeer(compiled.getPeerIndex(peer)));
 
     Deadline planningDeadline = deadline.shortenBy(deadline.getRemainingMillis() / 2);
-    GoalPlanner planner = new GoalPlanner(compiled, goalTable, planningDeadline);
+    GoalPlanner planner = GoalPlanner.createPlanner(compiled, goalTable, planningDeadline);
     Map<RootGoal, GoalPlan> goalPlans = new LinkedHashMap<>();
     List<JoinPlan> pending = new ArrayList<>(joins);
     int derivedGoalCount = 0;
@@ -58,7 +95,7 @@ public final class Planner {
           GoalPlan plan =
               abandoned
                   ? planner.abandonGoal(root)
-                  : planCache.getPlan(root, compiled, planner, planningDeadline);
+                  : planRoot(root, compiled, planner, planningDeadline);
           goalPlans.put(root, plan);
           plan.derivations().forEach(derivation -> pending.add(derivation.join()));
         }
@@ -69,12 +106,16 @@ public final class Planner {
 
   /** Compiles {@code graph} ahead of the first query that needs it. */
   public void prepareGraph(MappingGraph graph) {
-    compileGraph(graph);
+    compiler.compileGraph(graph);
   }
 
-  /** Empties the plan cache. */
-  public void discardPlans() {
-    planCache.discardPlans();
+  private GoalPlan planRoot(
+      RootGoal root, CompiledGraph graph, GoalPlanner planner, Deadline deadline) {
+    GoalPlan projected =
+        graph.getGraph().mappings().size() < minWidePlanMappingCount || planCache.hasPlan(root)
+            ? null
+            : widePlanner.findPlan(root, graph, deadline);
+    return projected != null ? projected : planCache.getPlan(root, graph, planner, deadline);
   }
 
   /** A query is a rule that reads the union of all paths, so it unfolds and splits like one. */
@@ -108,32 +149,5 @@ public final class Planner {
           "the query has too many combinations of UNION, OR and LEFT JOIN on shared columns; split it into several queries");
     }
     return splitter.getJoins();
-  }
-
-  private CompiledGraph compileGraph(MappingGraph graph) {
-    CompiledGraph compiled = findCompiledGraph(graph);
-    if (compiled != null) {
-      return compiled;
-    }
-    synchronized (goalTable) {
-      compiled = findCompiledGraph(graph);
-      if (compiled == null) {
-        CompiledGraph newest = newestGraph;
-        compiled = new CompiledGraph(graph, newest);
-        boolean isNewest = newest == null || newest.getGraph().version() <= graph.version();
-        earlierGraph = isNewest ? newest : compiled;
-        newestGraph = isNewest ? compiled : newest;
-      }
-      return compiled;
-    }
-  }
-
-  @SuppressWarnings("ReferenceEquality") // Comparing the content would take longer than planning.
-  private @Nullable CompiledGraph findCompiledGraph(MappingGraph graph) {
-    CompiledGraph newest = newestGraph;
-    CompiledGraph earlier = earlierGraph;
-    return newest != null && newest.getGraph() == graph
-        ? newest
-        : earlier != null && earlier.getGraph() == graph ? earlier : null;
   }
 }

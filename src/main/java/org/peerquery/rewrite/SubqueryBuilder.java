@@ -6,9 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.Goal;
-import org.peerquery.logic.GoalCodec;
 import org.peerquery.logic.PeerSubquery;
-import org.peerquery.logic.Subquery;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.MappingPath;
 
@@ -20,7 +18,6 @@ import org.peerquery.model.MappingPath;
  * to be equivalent. Of equivalent goals, the one with the shortest path stays.
  */
 final class SubqueryBuilder {
-  private record StoredGoal(Goal goal, int rewritingIndex) {}
 
   /** The most work for one peer, past which its goals are sent as they are. */
   private static final int WORK_LIMIT = 100_000;
@@ -57,50 +54,29 @@ final class SubqueryBuilder {
     }
     List<MappingPath> paths = new ArrayList<>(memo.usedIndexes().length);
     for (int index : memo.usedIndexes()) {
-      if (!paths.contains(rewritings.get(index).getPath())) {
-        paths.add(rewritings.get(index).getPath());
-      }
+      paths.add(rewritings.get(index).getPath());
     }
     return new PeerSubquery(peer.getName(), subquery, List.copyOf(paths));
   }
 
   private GoalNode.SubqueryMemo compileSubquery(
       CompiledPeer peer, List<Rewriting> rewritings, long[] nodeIds) {
-    List<StoredGoal> stored = new ArrayList<>(2);
+    GoalUnion stored = new GoalUnion(workspace);
     long workLimit =
         workspace.getSpentWork() + (deadline.isExpired() ? LATE_WORK_LIMIT : WORK_LIMIT);
     RuleSet rules = peer.getIdentityRules(RowMerging.UNIQUE_COLUMN);
     for (int index = 0; index < rewritings.size(); index++) {
       Goal original = rewritings.get(index).getGoal();
       if (workspace.getSpentWork() > workLimit) {
-        stored.add(new StoredGoal(original, index));
+        stored.addGoal(original, index);
         continue;
       }
       Unfolder.Unfolding unfolding = workspace.unfoldGoal(original, rules);
       for (Goal raw : unfolding.complete() ? unfolding.goals() : List.of(original)) {
-        if (!isContained(raw, stored)) {
-          Goal goal = workspace.minimizeGoal(raw);
-          stored.removeIf(other -> workspace.containsGoal(goal, other.goal()));
-          stored.add(new StoredGoal(goal, index));
-        }
+        stored.mergeGoal(raw, index);
       }
     }
-    EncodedSubquery subquery =
-        stored.isEmpty()
-            ? null
-            : GoalCodec.encodeSubquery(
-                new Subquery(
-                    peer.getLayoutFingerprint(), stored.stream().map(StoredGoal::goal).toList()));
     return new GoalNode.SubqueryMemo(
-        nodeIds, subquery, stored.stream().mapToInt(StoredGoal::rewritingIndex).toArray());
-  }
-
-  private boolean isContained(Goal goal, List<StoredGoal> stored) {
-    for (StoredGoal other : stored) {
-      if (workspace.containsGoal(other.goal(), goal)) {
-        return true;
-      }
-    }
-    return false;
+        nodeIds, stored.encodeSubquery(peer.getLayoutFingerprint()), stored.listOriginIndexes());
   }
 }

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.peerquery.conformance.CaseRunner.Counter;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.reference.CaseFile;
@@ -24,11 +27,14 @@ import org.peerquery.rewrite.Planner;
  * random cyclic networks. {@code -Dseed=} sets the first seed and {@code -DnetworkCount=} their
  * number. Each failure is shrunk and saved as a case file, which {@code -Dcase=FILE} replays.
  */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 final class RandomNetworkTest {
   private static final Path COUNTEREXAMPLE_DIRECTORY = Path.of("target/counterexamples");
   private static final int MIN_NETWORK_COUNT_FOR_SHARES = 500;
 
   @TempDir Path scratchDirectory;
+  @Parameter boolean usesWidePlans;
 
   private record Failure(CaseFile caseFile, CaseRunner.Violation violation) {}
 
@@ -85,7 +91,8 @@ final class RandomNetworkTest {
   }
 
   private CaseRunner createRunner() {
-    return new CaseRunner(scratchDirectory, () -> new Planner()::planQuery);
+    return new CaseRunner(
+        scratchDirectory, () -> (usesWidePlans ? new Planner(0) : new Planner())::planQuery);
   }
 
   private static @Nullable Failure runSeed(CaseRunner runner, long seed) {

@@ -50,6 +50,7 @@ public final class PlannerBenchmark {
             Integer.parseInt(arguments[1]),
             Double.parseDouble(arguments[2]));
 
+    benchmark.measureMix();
     benchmark.measurePlanning("warm-up", QueryKind.NEW_SHAPE, 60, false);
     for (QueryKind kind : QueryKind.values()) {
       benchmark.measurePlanning(kind + " with an empty memo", kind, 40, false);
@@ -75,9 +76,9 @@ public final class PlannerBenchmark {
     long hopCount = 0;
     int limitedCount = 0;
     Random random = new Random(1);
-    Planner planner = new Planner();
+    Planner planner = new Planner(Integer.MAX_VALUE);
     for (int index = 0; index < queryCount; index++) {
-      planner = sharedMemo ? planner : new Planner();
+      planner = sharedMemo ? planner : planner.withEmptyCaches();
       planner.prepareGraph(graph);
       LetterQuery query =
           workload.createQuery(kind, random.nextInt(layouts.size()), workload.drawPerson());
@@ -110,6 +111,43 @@ public final class PlannerBenchmark {
         limitedCount);
   }
 
+  /** Plans one of eight coordinators' share of the benchmark's queries, with an edit every 30 s. */
+  private void measureMix() {
+    Planner planner = new Planner();
+    AnswerOracle oracle = new AnswerOracle(network);
+    Random random = new Random(3);
+    for (int minute = 0; minute < 4; minute++) {
+      List<Double> newShapeMillis = new ArrayList<>();
+      List<Double> allMillis = new ArrayList<>();
+      for (int index = 0; index < 24_000; index++) {
+        if (index % 12_000 == 6_000) {
+          editMapping(planner, oracle, random);
+        }
+        LetterQuery query = workload.drawQuery();
+        if (query.asker() % 8 == 0) {
+          long start = System.nanoTime();
+          planQuery(planner, query);
+          allMillis.add((System.nanoTime() - start) / 1e6);
+          if (query.kind() == QueryKind.NEW_SHAPE) {
+            newShapeMillis.add(allMillis.getLast());
+          }
+        }
+      }
+      System.out.printf(
+          "mix, minute %d: %d queries: %s; NEW_SHAPE: %s%n",
+          minute + 1,
+          allMillis.size(),
+          formatMillis(allMillis.stream().mapToDouble(Double::doubleValue).toArray()),
+          formatMillis(newShapeMillis.stream().mapToDouble(Double::doubleValue).toArray()));
+    }
+  }
+
+  private void editMapping(Planner planner, AnswerOracle oracle, Random random) {
+    putMapping(oracle.drawEdit(random).mapping());
+    graph = new MappingGraph(graph.version() + 1, layouts, mappings, new TreeMap<>());
+    planner.prepareGraph(graph);
+  }
+
   private void measureRepair() {
     Planner planner = new Planner();
     AnswerOracle oracle = new AnswerOracle(network);
@@ -123,9 +161,7 @@ public final class PlannerBenchmark {
     queries.forEach(query -> planQuery(planner, query));
     for (int index = 0; index < millis.length; index++) {
       if (index % queries.size() == 0) {
-        putMapping(oracle.drawEdit(random).mapping());
-        graph = new MappingGraph(graph.version() + 1, layouts, mappings, new TreeMap<>());
-        planner.prepareGraph(graph);
+        editMapping(planner, oracle, random);
       }
       long start = System.nanoTime();
       planQuery(planner, queries.get(index % queries.size()));
@@ -149,10 +185,11 @@ public final class PlannerBenchmark {
     Arrays.sort(millis);
     return String.format(
         Locale.ROOT,
-        "mean %.1f ms, p50 %.1f, p90 %.1f, max %.1f",
+        "mean %.1f ms, p50 %.1f, p90 %.1f, p99 %.1f, max %.1f",
         Arrays.stream(millis).average().orElseThrow(),
         millis[millis.length / 2],
         millis[millis.length * 9 / 10],
+        millis[millis.length * 99 / 100],
         millis[millis.length - 1]);
   }
 }
