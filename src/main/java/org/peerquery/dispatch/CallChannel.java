@@ -58,8 +58,12 @@ abstract class CallChannel<T> implements MessageStream.Listener {
   private final long startNanos = System.nanoTime() - 1;
   private @Nullable FlushScheduler pendingScheduler;
   private @Nullable BatchInterval interval;
-  private long minRoundTripNanos = Long.MAX_VALUE;
+  private BaseRoundTrip baseRoundTrip = new BaseRoundTrip();
   private int unansweredMessageCount;
+
+  /** When {@code unansweredMessageCount} reached {@code maxUnansweredMessages}. */
+  private long limitReachedNanos;
+
   private int skippedFlushCount;
   private long lastCallId;
 
@@ -121,7 +125,7 @@ abstract class CallChannel<T> implements MessageStream.Listener {
   @Override
   public final void handleClose(MessageStream.CloseReason reason) {
     stream = null;
-    minRoundTripNanos = Long.MAX_VALUE;
+    baseRoundTrip = new BaseRoundTrip();
     unansweredMessageCount = 0;
     dictionary = createDictionary();
     cancelledIds.clear();
@@ -157,14 +161,17 @@ abstract class CallChannel<T> implements MessageStream.Listener {
   private void recordEcho(long timestamp) {
     unansweredMessageCount = 0;
     if (timestamp > 0 && interval != null) {
-      long roundTripNanos = Math.max(0, System.nanoTime() - startNanos - timestamp);
-      minRoundTripNanos = Math.min(minRoundTripNanos, roundTripNanos);
-      interval.recordQueueingDelay(roundTripNanos - minRoundTripNanos);
+      long nowNanos = System.nanoTime();
+      long roundTripNanos = Math.max(0, nowNanos - startNanos - timestamp);
+      baseRoundTrip.recordSample(roundTripNanos, nowNanos);
+      interval.recordQueueingDelay(roundTripNanos - baseRoundTrip.getNanos());
     }
   }
 
   private void flushUnlessBehind() {
+    // Messages to a distant peer are unanswered for a round trip, even if it keeps up.
     if (unansweredMessageCount >= maxUnansweredMessages
+        && System.nanoTime() - limitReachedNanos > baseRoundTrip.getNanos()
         && skippedFlushCount < MAX_SKIPPED_FLUSHES
         && !sentCalls.isEmpty()
         && pendingScheduler != null) {
@@ -188,7 +195,9 @@ abstract class CallChannel<T> implements MessageStream.Listener {
     while (stream != null
         && stream.isWritable()
         && !(queuedCalls.isEmpty() && cancelledIds.isEmpty())) {
-      unansweredMessageCount++;
+      if (++unansweredMessageCount == maxUnansweredMessages) {
+        limitReachedNanos = System.nanoTime();
+      }
       stream.sendData(encodeMessage());
     }
     for (Call<T> call = queuedCalls.poll(); call != null; call = queuedCalls.poll()) {
