@@ -69,7 +69,8 @@ derived rows need not respect the key.
 
 - **One wide plan for each asker, projected to each shape.** It would make most new shapes free. But the wide goal has to
   be guessed from foreign keys, its plan keeps a goal for each combination of lost columns, and multi-valued fields
-  multiply its rows. It is the most promising next step if the widening is learned from the asker's own queries.
+  multiply its rows. It was built later, with the widening learned from the asker's own queries:
+  see [wide-plans.md](wide-plans.md).
 - **Adopting a hub's finished plan** when a search reaches the same goal there. It helps only repeated shapes, and makes
   every path run through the hub.
 - **Inferring that a key holds for derived rows.** One attribute table anywhere in the cyclic component breaks it for all.

@@ -73,7 +73,7 @@ public final class Coverage {
     int byteCount = BYTES_PER_PEER * (1 + peers.size());
     for (List<MappingPath> peerPaths : paths) {
       for (MappingPath path : peerPaths) {
-        byteCount += BYTES_PER_STEP * path.listSteps().size();
+        byteCount += BYTES_PER_STEP * path.countSteps();
       }
     }
     return byteCount;

@@ -18,6 +18,7 @@ import org.peerquery.model.Row;
 import org.peerquery.rewrite.GoalPlan;
 import org.peerquery.rewrite.JoinPlan;
 import org.peerquery.rewrite.QueryPlan;
+import org.peerquery.rewrite.ReuseExpiry;
 import org.peerquery.rewrite.RootGoal;
 
 /** Evaluates query plans on the network. Thread-safe. */
@@ -38,7 +39,8 @@ public final class QueryExecutor {
           .executor(Runnable::run)
           .maximumWeight(Runtime.getRuntime().maxMemory() / 10)
           .weigher((List<Long> _, Coverage coverage) -> coverage.estimateBytes())
-          .expireAfterAccess(Duration.ofMinutes(1))
+          .expireAfter(
+              new ReuseExpiry<List<Long>, Coverage>(Duration.ofSeconds(10), Duration.ofSeconds(30)))
           .build();
 
   public QueryExecutor(Dispatcher dispatcher) {

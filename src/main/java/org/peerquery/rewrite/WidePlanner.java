@@ -28,7 +28,7 @@ final class WidePlanner {
   private static final int MAX_CELL_COUNT = 40;
   private static final int MAX_CENTER_COUNT = 10_000;
   private static final int BYTES_PER_SUBQUERY = 300;
-  private static final Duration IDLE_PLAN_LIFETIME = Duration.ofMinutes(10);
+
   private static final Duration RETRY_DELAY = Duration.ofMinutes(10);
 
   private final GoalTable goalTable;
@@ -48,9 +48,10 @@ final class WidePlanner {
         Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumWeight(maxBytes)
-            .expireAfterAccess(IDLE_PLAN_LIFETIME)
-            .<RootGoal, ProjectedPlan>weigher(
-                (_, entry) -> BYTES_PER_SUBQUERY * (1 + entry.widePlan().subqueries().size()))
+            .expireAfter(
+                new ReuseExpiry<RootGoal, ProjectedPlan>(
+                    Duration.ofSeconds(30), Duration.ofMinutes(10)))
+            .weigher((_, entry) -> BYTES_PER_SUBQUERY * (1 + entry.widePlan().subqueries().size()))
             .build();
   }
 

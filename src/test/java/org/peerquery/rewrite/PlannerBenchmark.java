@@ -2,6 +2,9 @@ package org.peerquery.rewrite;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
@@ -14,6 +17,7 @@ import org.peerquery.generate.MappingSpec;
 import org.peerquery.generate.NetworkSpec;
 import org.peerquery.generate.QueryKind;
 import org.peerquery.generate.Workload;
+import org.peerquery.logic.Goal;
 import org.peerquery.logic.GoalCodec;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.model.Deadline;
@@ -58,6 +62,7 @@ public final class PlannerBenchmark {
     benchmark.measurePlanning("BY_PERSON with a shared memo", QueryKind.BY_PERSON, 100, true);
     benchmark.measurePlanning("NEW_SHAPE with a shared memo", QueryKind.NEW_SHAPE, 100, true);
     benchmark.measureRepair();
+    benchmark.measurePathEnumeration();
   }
 
   private void putMapping(MappingSpec spec) {
@@ -146,6 +151,55 @@ public final class PlannerBenchmark {
     putMapping(oracle.drawEdit(random).mapping());
     graph = new MappingGraph(graph.version() + 1, layouts, mappings, new TreeMap<>());
     planner.prepareGraph(graph);
+  }
+
+  /** Rewrites the by-person query along every path without a repeated peer, and prunes nothing. */
+  private void measurePathEnumeration() {
+    QueryPlan plan =
+        planQuery(new Planner(Integer.MAX_VALUE), workload.createQuery(QueryKind.BY_PERSON, 0, 0));
+    var entry =
+        Collections.max(
+            plan.goalPlans().entrySet(),
+            Comparator.comparingInt(candidate -> candidate.getValue().subqueries().size()));
+    CompiledGraph compiled = new CompiledGraph(graph, null);
+    Deadline deadline = Deadline.afterMillis(10_000);
+    long start = System.nanoTime();
+    long count =
+        enumeratePaths(
+            compiled,
+            compiled.getPeerIndex(entry.getKey().peer()),
+            entry.getKey().goal(),
+            new BitSet(),
+            new Workspace(),
+            deadline);
+    System.out.printf(
+        "path enumeration: %d rewritings in %d ms%s; %d with pruning%n",
+        count,
+        (System.nanoTime() - start) / 1_000_000,
+        deadline.isExpired() ? ", unfinished" : "",
+        entry.getValue().statistics().rewritingCount());
+  }
+
+  private static long enumeratePaths(
+      CompiledGraph graph,
+      int peer,
+      Goal goal,
+      BitSet visited,
+      Workspace workspace,
+      Deadline deadline) {
+    long count = 1;
+    visited.set(peer);
+    for (CompiledGraph.Edge edge : graph.getIncomingEdges(peer)) {
+      if (!visited.get(edge.source()) && !deadline.isExpired()) {
+        for (Goal raw : workspace.unfoldGoal(goal, edge.compiled().getRules()).goals()) {
+          count +=
+              enumeratePaths(
+                  graph, edge.source(), workspace.minimizeGoal(raw), visited, workspace, deadline);
+        }
+      }
+    }
+    visited.clear(peer);
+    return count;
   }
 
   private void measureRepair() {
