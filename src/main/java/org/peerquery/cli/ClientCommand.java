@@ -2,6 +2,8 @@ package org.peerquery.cli;
 
 import java.io.IOException;
 import org.peerquery.client.PeerClient;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.PeerQueryException;
 import picocli.CommandLine.Mixin;
 
 /** A command that calls one peer's HTTP API. */
@@ -14,7 +16,18 @@ abstract class ClientCommand extends ReportingCommand {
   @Override
   public final Integer call() throws IOException {
     try (PeerClient client = connection.openClient()) {
-      return callPeer(client);
+      try {
+        return callPeer(client);
+      } catch (IOException exception) {
+        throw new PeerQueryException(
+            ErrorCode.UNAVAILABLE,
+            "no valid response from "
+                + connection.url
+                + " ("
+                + exception.getMessage()
+                + "); check that the peer is running, and that the URL has its scheme and its HTTP port",
+            exception);
+      }
     }
   }
 }

@@ -11,7 +11,9 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "explain",
-    description = "Shows each peer's paths and rewritten SQL for a query, without running it.")
+    description = "Shows each peer's paths and rewritten SQL for a query, without running it.",
+    footer =
+        "%nA compared value is not in the SQL. It is sent as a filter on a selected column, which the peer looks up in its index.")
 final class ExplainCommand extends ClientCommand {
   enum Format {
     TEXT,

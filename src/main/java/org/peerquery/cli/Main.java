@@ -80,6 +80,11 @@ public final class Main {
           .setParameterExceptionHandler((exception, _) -> reportUsageError(exception, err))
           .setExecutionExceptionHandler((exception, _, _) -> reportFailure(exception, err))
           .execute(arguments);
+    } catch (OutOfMemoryError error) {
+      err.printf(
+          "peerquery: out of memory (%s) with a heap limit of %d MiB; raise it, as in PEERQUERY_JAVA_OPTIONS=-Xmx16g%n",
+          error.getMessage(), Runtime.getRuntime().maxMemory() >> 20);
+      return EXIT_ERROR;
     } finally {
       out.flush();
       err.flush();

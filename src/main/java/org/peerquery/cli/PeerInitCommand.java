@@ -2,9 +2,11 @@ package org.peerquery.cli;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.PeerQueryException;
 import org.peerquery.source.ConfigDraft;
 import org.peerquery.source.PeerConfig;
 import picocli.CommandLine.Command;
@@ -68,7 +70,18 @@ final class PeerInitCommand extends ReportingCommand {
   static void writeDraft(PrintWriter out, Path directory, PeerConfig.Database database)
       throws IOException {
     Path file = directory.resolve(PeerConfig.FILE_NAME);
-    List<String> tableNames = ConfigDraft.writeDraft(file, database);
+    List<String> tableNames;
+    try {
+      tableNames = ConfigDraft.writeDraft(file, database);
+    } catch (PeerQueryException exception) {
+      throw Files.exists(file)
+          ? exception
+          : new PeerQueryException(
+              exception.getCode(),
+              exception.getMessage()
+                  + " That file was not written. Its keys come from --database, --user, --password-env and --password-file.",
+              exception);
+    }
     out.println(
         "Wrote "
             + file

@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.net.ConnectException;
 import java.net.URI;
+import java.net.URISyntaxException;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -34,6 +35,7 @@ import org.peerquery.model.PeerQueryException;
  */
 public final class PeerClient implements AutoCloseable {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(11);
+  private static final int MAX_PORT = 65_535;
 
   private final HttpClient httpClient;
   private final String url;
@@ -45,7 +47,7 @@ public final class PeerClient implements AutoCloseable {
   }
 
   private PeerClient(HttpClient httpClient, String url, String token, Duration timeout) {
-    if (!url.matches("https?://[\\w.:\\[\\]-]+(/[\\w./-]*)?")) {
+    if (!isValidUrl(url)) {
       throw new PeerQueryException(
           ErrorCode.INVALID_REQUEST,
           "url '" + url + "' must have the form http://HOST:PORT or https://HOST:PORT");
@@ -165,6 +167,15 @@ public final class PeerClient implements AutoCloseable {
             + " answered HTTP "
             + response.statusCode()
             + " without a known error code; check that it is a peer's HTTP address");
+  }
+
+  private static boolean isValidUrl(String url) {
+    try {
+      URI uri = new URI(url);
+      return url.matches("https?://[^@?#]+") && uri.getHost() != null && uri.getPort() <= MAX_PORT;
+    } catch (URISyntaxException exception) {
+      return false;
+    }
   }
 
   private static HttpClient createHttpClient(String url, @Nullable Path caFile) throws IOException {

@@ -3,6 +3,7 @@ package org.peerquery.reference;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
@@ -94,6 +95,8 @@ public record NetworkDirectory(
       return Files.readString(file);
     } catch (CharacterCodingException e) {
       throw createError(file + " is not valid UTF-8; save it with that encoding");
+    } catch (NoSuchFileException e) {
+      throw createError(file + " does not exist");
     } catch (IOException e) {
       throw createError("cannot read " + file + ": " + e);
     }

@@ -1,12 +1,15 @@
 package org.peerquery.spreadsheet;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ValueType;
 
@@ -16,24 +19,34 @@ import org.peerquery.model.ValueType;
  */
 final class ColumnProfile {
   private static final int MAX_INDEXED_LENGTH = 500;
+  private static final int SAMPLE_SIZE = 20;
+  private static final Pattern TOTAL_LABEL =
+      Pattern.compile("(?i)((grand )?totals?|sum|summe|gesamt):?");
 
-  private record Cell(long line, String text) {}
+  private record Cell(long line, String text) {
+    String formatExcerpt() {
+      return "`%s` on line %d".formatted(text.lines().findFirst().orElse(""), line);
+    }
+  }
 
   private final String name;
   private final @Nullable ValueType declaredType;
+  private final List<CellFormat> allFormats;
   private final List<CellFormat> formats;
+  private final List<Cell> sample = new ArrayList<>();
   private final Map<List<CellFormat>, Cell> disagreements = new HashMap<>();
   private final Set<Integer> fractionLengths = new HashSet<>();
   private boolean hasTrailingZero;
-  private long valueCount;
   private int maxLength;
   private @Nullable Cell firstRejected;
-  private @Nullable ValueType rejectedType;
+  private @Nullable Cell firstWithNoBreakSpace;
+  private @Nullable Cell lastCell;
 
   /** {@code name} is {@code table.column}. */
   ColumnProfile(String name, @Nullable ValueType declaredType, List<CellFormat> allFormats) {
     this.name = name;
     this.declaredType = declaredType;
+    this.allFormats = allFormats;
     this.formats =
         new ArrayList<>(
             allFormats.stream()
@@ -45,12 +58,18 @@ final class ColumnProfile {
     if (text.isEmpty()) {
       return;
     }
-    valueCount++;
+    Cell cell = new Cell(line, text);
+    lastCell = cell;
+    if (sample.size() < SAMPLE_SIZE) {
+      sample.add(cell);
+    }
+    if (firstWithNoBreakSpace == null && text.indexOf('\u00A0') >= 0) {
+      firstWithNoBreakSpace = cell;
+    }
     maxLength = Math.max(maxLength, text.length());
     if (formats.isEmpty()) {
       return;
     }
-    ValueType previousType = formats.getFirst().type();
     List<Object> values = new ArrayList<>();
     for (Iterator<CellFormat> iterator = formats.iterator(); iterator.hasNext(); ) {
       Object value = iterator.next().parser().apply(text);
@@ -63,14 +82,12 @@ final class ColumnProfile {
     for (int first = 0; first < values.size(); first++) {
       for (int second = first + 1; second < values.size(); second++) {
         if (!values.get(first).equals(values.get(second))) {
-          disagreements.putIfAbsent(
-              List.of(formats.get(first), formats.get(second)), new Cell(line, text));
+          disagreements.putIfAbsent(List.of(formats.get(first), formats.get(second)), cell);
         }
       }
     }
     if (formats.isEmpty()) {
-      firstRejected = new Cell(line, text);
-      rejectedType = valueCount > 1 ? previousType : null;
+      firstRejected = cell;
     }
     int separatorIndex = Math.max(text.lastIndexOf('.'), text.lastIndexOf(','));
     if (separatorIndex >= 0) {
@@ -87,7 +104,8 @@ final class ColumnProfile {
           "`%s` in %s is not a valid %s. Correct it, or remove --type."
               .formatted(firstRejected.text(), name, declaredType.getWireName()));
     }
-    if (formats.isEmpty() || (declaredType == null && (valueCount == 0 || hasSignificantZeros()))) {
+    if (formats.isEmpty()
+        || (declaredType == null && (sample.isEmpty() || hasSignificantZeros()))) {
       return CellFormat.TEXT;
     }
     for (CellFormat other : formats) {
@@ -102,25 +120,47 @@ final class ColumnProfile {
     return formats.getFirst();
   }
 
-  /** Returns why a column whose first cells had another type is text, or an empty string. */
+  /** Returns what the member should check in a column that became text, or an empty string. */
   String explainText() {
-    if (firstRejected != null && rejectedType != null) {
-      return "`%s` on line %d is not a valid %s"
-          .formatted(
-              firstRejected.text().lines().findFirst().orElse(""),
-              firstRejected.line(),
-              rejectedType.getWireName());
+    List<String> notes = new ArrayList<>();
+    if (firstRejected != null) {
+      explainRejection(firstRejected).ifPresent(notes::add);
+    } else if (!formats.isEmpty()) {
+      notes.add(
+          sample.isEmpty()
+              ? "it is empty"
+              : "its trailing zeros may matter; otherwise use --type " + name + "=decimal");
     }
-    if (formats.isEmpty()) {
-      return "";
+    if (firstWithNoBreakSpace != null) {
+      notes.add(
+          firstWithNoBreakSpace.formatExcerpt()
+              + " has a no-break space, which a space in a query does not match");
     }
-    return valueCount == 0
-        ? "it is empty"
-        : "its trailing zeros may matter; otherwise use --type " + name + "=decimal";
+    if (lastCell != null && TOTAL_LABEL.matcher(lastCell.text()).matches()) {
+      notes.add(
+          lastCell.formatExcerpt() + " may label a row of totals, which was imported as data");
+    }
+    return String.join("; ", notes);
   }
 
-  boolean isWorthIndexing() {
-    return valueCount > 0 && maxLength <= MAX_INDEXED_LENGTH;
+  /** Names a cell that lacks the format of at least half of {@link #sample}, if there is one. */
+  private Optional<String> explainRejection(Cell rejected) {
+    return allFormats.stream()
+        .min(Comparator.comparingInt(format -> listInvalidCells(format).size()))
+        .filter(format -> 2 * listInvalidCells(format).size() <= sample.size())
+        .map(
+            format ->
+                listInvalidCells(format).stream().findFirst().orElse(rejected).formatExcerpt()
+                    + " is not a valid "
+                    + format.type().getWireName());
+  }
+
+  private List<Cell> listInvalidCells(CellFormat format) {
+    return sample.stream().filter(cell -> format.parser().apply(cell.text()) == null).toList();
+  }
+
+  boolean needsIndex() {
+    return !sample.isEmpty() && maxLength <= MAX_INDEXED_LENGTH;
   }
 
   /** The shelfmarks 1.1 and 1.10 differ, while the prices 1.10 and 2.25 are numbers. */

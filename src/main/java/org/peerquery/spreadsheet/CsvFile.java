@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -53,6 +54,9 @@ final class CsvFile {
   CsvFile(Path path, ImportOptions options) throws IOException, SQLException {
     this.path = path;
     this.options = options;
+    if (Files.isDirectory(path)) {
+      throw createError("this is a directory. Name the CSV files in it.");
+    }
     if (path.toString().matches("(?i).*\\.(xlsx?|ods|numbers)")) {
       throw createError("this is a workbook. Save each sheet as CSV in UTF-8.");
     }

@@ -172,7 +172,7 @@ public final class CsvImporter {
       statement.execute("PRAGMA threads = " + SORTER_THREAD_COUNT);
       long fileBytes = Files.size(file.getPath());
       for (int column = 0; column < names.size(); column++) {
-        if (profiles.get(column).isWorthIndexing()) {
+        if (profiles.get(column).needsIndex()) {
           statement.execute(
               "CREATE INDEX \"%1$s.%2$s\" ON \"%1$s\" (\"%2$s\")"
                   .formatted(table, names.get(column)));

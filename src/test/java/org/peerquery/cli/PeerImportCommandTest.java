@@ -88,6 +88,17 @@ class PeerImportCommandTest {
   }
 
   @Test
+  void reportsAnInvalidFirstCellANoBreakSpaceAndARowOfTotals() throws IOException {
+    assertThat(importText("name,price\nAnna\u00A0Müller,n/a\nForster,1\nJacobi,2.5\nTotal,3.5\n"))
+        .isZero();
+    assertThat(output.toString())
+        .contains(
+            "`n/a` on line 2 is not a valid decimal",
+            "on line 2 has a no-break space",
+            "`Total` on line 5 may label a row of totals");
+  }
+
+  @Test
   void asksAboutAmbiguousValuesAndLeavesNoFile() throws IOException {
     String text = "written;count\n01/02/1793;1.234\n";
     assertThat(importText(text)).isEqualTo(1);

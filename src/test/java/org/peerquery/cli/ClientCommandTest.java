@@ -1,0 +1,41 @@
+package org.peerquery.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.peerquery.cli.CommandResult.runCommand;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ClientCommandTest {
+  @ParameterizedTest
+  @ValueSource(strings = {"127.0.0.1:7400", "http://127.0.0.1:99999", "http://a_b", "http://a b"})
+  void malformedUrlGetsTheExpectedForm(String url) {
+    CommandResult result = runCommand("status", "--url", url, "--token", "token");
+    assertThat(result.exitStatus()).isEqualTo(1);
+    assertThat(result.err()).startsWith("peerquery: url '" + url + "' must have the form");
+  }
+
+  @Test
+  void closedConnectionNamesTheUrl() throws IOException {
+    HttpServer server =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0),
+            0,
+            "/",
+            HttpExchange::close);
+    server.start();
+    try {
+      String url = "http://127.0.0.1:" + server.getAddress().getPort();
+      assertThat(runCommand("status", "--url", url, "--token", "token").err())
+          .startsWith("peerquery: no valid response from " + url);
+    } finally {
+      server.stop(0);
+    }
+  }
+}
