@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -19,28 +20,42 @@ import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 
 /**
- * Decides which queries a coordinator runs, queues or refuses. Thread-safe.
+ * Decides which queries an asking peer or a coordinator runs, queues or refuses. Thread-safe.
  *
  * <p>A long queue absorbs a burst, such as the queries that pile up until a silent peer is
- * detected. A queue that has not emptied for a second means overload, and is then kept short, so
+ * detected. A queue that has not emptied for a second means overload, and is then kept short until a second has passed without a refusal, so
  * that the excess is refused on arrival. A free slot goes to the asker with the fewest running
- * queries, a full queue drops from the asker with the most waiting, and no asker gets all slots.
+ * queries, and a full queue drops from the asker with the most waiting.
  */
 final class Admission {
   static final int BURST_QUEUE_LENGTH = 512;
   private static final long BURST_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Shared and already wrapped, because stack traces would be most of a refusal's cost. */
+  @SuppressWarnings("StaticAssignmentOfThrowable")
+  private static final CompletionException REFUSAL =
+      new CompletionException(
+          new PeerQueryException(
+              ErrorCode.OVERLOADED,
+              "more queries are arriving than the network can answer; retry later"));
 
   /** The right to run one query. It must be released exactly once. */
   record Permit(String asker, long startNanos) {}
 
   private record Waiter(CompletableFuture<Permit> permit, long arrivalNanos) {}
 
-  private final ConcurrencyLimit limit = new ConcurrencyLimit();
+  private final AdmissionLimit limit;
   private final Map<String, Integer> runningCounts = new HashMap<>();
   private final Map<String, Deque<Waiter>> queues = new LinkedHashMap<>();
   private int runningCount;
   private int queuedCount;
   private long queueStartNanos;
+  private long overloadEndNanos = System.nanoTime();
+  private boolean isGranting;
+
+  Admission(AdmissionLimit limit) {
+    this.limit = limit;
+  }
 
   /** Returns whether a query of {@code asker} would have to wait. */
   synchronized boolean isSaturated(String asker) {
@@ -62,10 +77,13 @@ final class Admission {
       }
       queues.computeIfAbsent(asker, _ -> new ArrayDeque<>()).addLast(waiter);
       queuedCount++;
-      int maxLength =
+      boolean isOverloaded =
           waiter.arrivalNanos() - queueStartNanos > BURST_NANOS
-              ? limit.getLimit() / 2
-              : BURST_QUEUE_LENGTH;
+              || waiter.arrivalNanos() - overloadEndNanos < 0;
+      int maxLength = isOverloaded ? limit.getOverloadQueueLength() : BURST_QUEUE_LENGTH;
+      if (isOverloaded && queuedCount > maxLength) {
+        overloadEndNanos = waiter.arrivalNanos() + BURST_NANOS;
+      }
       while (queuedCount > maxLength) {
         refused.add(removeWaiter(findLongestQueue(asker), Deque::removeLast));
       }
@@ -79,18 +97,31 @@ final class Admission {
   }
 
   void releasePermit(Permit permit, LoadSignal signal) {
-    List<Runnable> grants = new ArrayList<>();
     synchronized (this) {
       limit.recordSignal(signal, permit.startNanos(), runningCount);
       runningCount--;
       runningCounts.computeIfPresent(permit.asker(), (_, count) -> count == 1 ? null : count - 1);
-      for (String asker = findNextAsker(); asker != null; asker = findNextAsker()) {
-        Waiter waiter = removeWaiter(asker, Deque::removeFirst);
-        Permit granted = grantPermit(asker);
-        grants.add(() -> waiter.permit().complete(granted));
+      // A waiter can release its permit within the grant, which must not recurse through the queue.
+      if (isGranting || queuedCount == 0) {
+        return;
       }
+      isGranting = true;
     }
-    grants.forEach(Runnable::run);
+    for (Runnable grant = takeGrant(); grant != null; grant = takeGrant()) {
+      grant.run();
+    }
+  }
+
+  /** Returns the action that starts the next waiter, or null if none may start. */
+  private synchronized @Nullable Runnable takeGrant() {
+    String asker = findNextAsker();
+    if (asker == null) {
+      isGranting = false;
+      return null;
+    }
+    Waiter waiter = removeWaiter(asker, Deque::removeFirst);
+    Permit granted = grantPermit(asker);
+    return () -> waiter.permit().complete(granted);
   }
 
   private void expireWaiter(String asker, Waiter waiter) {
@@ -110,7 +141,7 @@ final class Admission {
   }
 
   private boolean canRun(String asker) {
-    return runningCount < limit.getLimit() && 4 * getRunningCount(asker) < 3 * limit.getLimit();
+    return limit.allowsQuery(runningCount, getRunningCount(asker));
   }
 
   private int getRunningCount(String asker) {
@@ -151,11 +182,6 @@ final class Admission {
   }
 
   private static void refuseWaiter(Waiter waiter) {
-    waiter
-        .permit()
-        .completeExceptionally(
-            new PeerQueryException(
-                ErrorCode.OVERLOADED,
-                "more queries are arriving than the network can answer; retry later"));
+    waiter.permit().completeExceptionally(REFUSAL);
   }
 }

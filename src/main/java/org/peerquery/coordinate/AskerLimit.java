@@ -1,40 +1,85 @@
 package org.peerquery.coordinate;
 
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.peerquery.coordinate.ConcurrencyLimit.LoadSignal;
 
 /**
- * Bounds the queries in progress at one asking peer. Thread-safe.
+ * The congestion window of an asking peer: how many of its queries may be at the coordinators at
+ * once. Not thread-safe.
  *
- * <p>A refusal by the coordinators costs two round trips and a version confirmation, and takes that
- * CPU from the admitted queries. So for a moment after one, this peer admits a query only in place
- * of one that has finished.
+ * <p>A refusal by the coordinators costs two round trips, and takes that CPU from the admitted
+ * queries. So repeated refusals shrink the window to the queries that are still in progress, and the
+ * excess is refused here. Without refusals each answer widens the window, used or not, so that it
+ * does not hold back the queries that pile up while a peer stalls.
  */
-final class AskerLimit {
+final class AskerLimit implements AdmissionLimit {
+  static final int MIN_LIMIT = 2;
+  static final int INITIAL_LIMIT = 32;
+
   /** Bounds the request bodies and responses that one asking peer holds. */
-  static final int MAX_ACTIVE_COUNT = 2_048;
+  static final int MAX_LIMIT = 2_048;
 
-  static final int MIN_ACTIVE_COUNT = 2;
-  static final long BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  static final long CONGESTION_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  private int activeCount;
-  private int backoffLimit = MAX_ACTIVE_COUNT;
-  private long refusalNanos;
+  /**
+   * One pause of a process can fail many queries. Congestion counts only once a query fails that
+   * began this long after the first failure.
+   */
+  static final long CONFIRMATION_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /** Returns whether a query may start. If so, {@link #finishQuery} must follow. */
-  synchronized boolean tryStartQuery(long nowNanos) {
-    if (activeCount
-        >= (nowNanos - refusalNanos < BACKOFF_NANOS ? backoffLimit : MAX_ACTIVE_COUNT)) {
-      return false;
-    }
-    activeCount++;
-    return true;
+  /** During an overload, this is also the ratio of forwarded refusals to answers. */
+  private static final double CONGESTED_INCREMENT = 0.125;
+
+  private final LongSupplier nanoClock;
+  private double limit = INITIAL_LIMIT;
+  private long firstSignalNanos;
+  private long congestionEndNanos;
+  private boolean isConfirmed;
+
+  AskerLimit(LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
+    congestionEndNanos = nanoClock.getAsLong();
   }
 
-  synchronized void finishQuery(boolean wasRefused, long nowNanos) {
-    activeCount--;
-    if (wasRefused) {
-      backoffLimit = Math.max(MIN_ACTIVE_COUNT, activeCount);
-      refusalNanos = nowNanos;
+  @Override
+  public boolean allowsQuery(int runningCount, int askerRunningCount) {
+    return runningCount < (int) limit || (runningCount < INITIAL_LIMIT && !isCongested());
+  }
+
+  /** While the coordinators refuse queries, their own queues keep the network busy. */
+  @Override
+  public int getOverloadQueueLength() {
+    return isCongested() ? 0 : Admission.BURST_QUEUE_LENGTH;
+  }
+
+  @Override
+  public void recordSignal(LoadSignal signal, long startNanos, int runningCount) {
+    switch (signal) {
+      case HEADROOM, STALLED_PEERS ->
+          limit =
+              Math.min(
+                  MAX_LIMIT,
+                  isCongested() ? limit + CONGESTED_INCREMENT : Math.max(limit, INITIAL_LIMIT) + 1);
+      case NONE -> {}
+      case CONGESTION, COLLAPSE -> recordCongestion(startNanos, runningCount);
     }
+  }
+
+  private void recordCongestion(long startNanos, int runningCount) {
+    long nowNanos = nanoClock.getAsLong();
+    if (nowNanos - congestionEndNanos >= 0) {
+      firstSignalNanos = nowNanos;
+      isConfirmed = false;
+    }
+    congestionEndNanos = nowNanos + CONGESTION_NANOS;
+    isConfirmed |= startNanos - firstSignalNanos >= CONFIRMATION_NANOS;
+    if (isConfirmed) {
+      limit = Math.max(MIN_LIMIT, runningCount - 1);
+    }
+  }
+
+  private boolean isCongested() {
+    return isConfirmed && nanoClock.getAsLong() - congestionEndNanos < 0;
   }
 }

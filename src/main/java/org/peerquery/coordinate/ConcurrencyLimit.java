@@ -1,14 +1,19 @@
 package org.peerquery.coordinate;
 
+import java.util.concurrent.TimeUnit;
+
 /**
  * The number of queries that a coordinator runs at once, adapted by additive increase and
  * multiplicative decrease. The bottleneck can be on any peer, so the only signal is what becomes of
  * the queries. Not thread-safe.
  */
-final class ConcurrencyLimit {
+final class ConcurrencyLimit implements AdmissionLimit {
   static final int MIN_LIMIT = 8;
   static final int INITIAL_LIMIT = 32;
   static final int MAX_LIMIT = 256;
+
+  /** The longest stall whose queries an uncongested limit grows to hold. */
+  private static final double STALL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** What a finished query says about the load on the network. */
   enum LoadSignal {
@@ -25,14 +30,31 @@ final class ConcurrencyLimit {
   private double limit = INITIAL_LIMIT;
   private long lastDecreaseNanos = System.nanoTime();
 
+  /** The quick answers in about the last {@link #STALL_NANOS}, as an exponentially decaying sum. */
+  private double recentAnswerCount;
+
+  private long lastAnswerNanos = System.nanoTime();
+
   int getLimit() {
     return (int) limit;
   }
 
-  /** Records a query that began at {@code startNanos} and was one of {@code runningCount}. */
-  void recordSignal(LoadSignal signal, long startNanos, int runningCount) {
-    // A limit that is mostly unused is neither the cause of congestion nor in need of a raise.
-    if (2 * runningCount < limit) {
+  /** No asker gets more than three quarters of the limit. */
+  @Override
+  public boolean allowsQuery(int runningCount, int askerRunningCount) {
+    return runningCount < getLimit() && 4 * askerRunningCount < 3 * getLimit();
+  }
+
+  @Override
+  public int getOverloadQueueLength() {
+    return getLimit() / 4;
+  }
+
+  @Override
+  public void recordSignal(LoadSignal signal, long startNanos, int runningCount) {
+    boolean isTooLowForStall = signal == LoadSignal.HEADROOM && countAnswer() > limit;
+    // A limit that is mostly unused is not the cause of congestion.
+    if (2 * runningCount < limit && !isTooLowForStall) {
       return;
     }
     switch (signal) {
@@ -42,6 +64,14 @@ final class ConcurrencyLimit {
       case CONGESTION -> decreaseLimit(0.7, startNanos);
       case COLLAPSE -> decreaseLimit(0.25, startNanos);
     }
+  }
+
+  /** Returns the updated {@link #recentAnswerCount}. */
+  private double countAnswer() {
+    long nowNanos = System.nanoTime();
+    recentAnswerCount = 1 + recentAnswerCount * Math.exp((lastAnswerNanos - nowNanos) / STALL_NANOS);
+    lastAnswerNanos = nowNanos;
+    return recentAnswerCount;
   }
 
   private void decreaseLimit(double factor, long startNanos) {

@@ -33,7 +33,7 @@ final class Coordinator implements AutoCloseable {
   private final GraphSource graphs;
   private final Dispatcher dispatcher;
   private final QueryCounters counters;
-  private final Admission admission = new Admission();
+  private final Admission admission = new Admission(new ConcurrencyLimit());
   private final AtomicInteger activeCount = new AtomicInteger();
   private final ExecutorService workers =
       Executors.newCachedThreadPool(
@@ -93,22 +93,17 @@ final class Coordinator implements AutoCloseable {
    */
   private CompletableFuture<byte[]> runOnCurrentVersion(
       QueryCall call, boolean mayDecline, Deadline deadline) {
-    // If only this coordinator is cut off from the voters, the asker needs time to try another.
-    CompletableFuture<Long> confirmation =
-        graphs.confirmVersion(
-            mayDecline
-                ? deadline.shortenBy(
-                    Math.max(
-                        deadline.getRemainingMillis() / 2,
-                        deadline.getRemainingMillis() - FIRST_CONFIRMATION_MILLIS))
-                : deadline);
     MappingGraph localGraph = graphs.getLatestGraph();
     if (localGraph == null) {
-      return confirmation.thenCompose(version -> runOnVersion(call, version, deadline));
+      return confirmVersion(mayDecline, deadline).thenCompose(version -> runOnVersion(call, version, deadline));
     }
     Deadline speculationDeadline = deadline.shortenBy(0);
     CompletableFuture<byte[]> speculation = runOnGraph(call, localGraph, speculationDeadline);
-    return confirmation
+    if (speculation.isCompletedExceptionally()
+        && QueryRouter.getErrorCode(speculation.exceptionNow()) == ErrorCode.OVERLOADED) {
+      return speculation;
+    }
+    return confirmVersion(mayDecline, deadline)
         .whenComplete(
             (version, failure) -> {
               if (failure != null || version > localGraph.version()) {
@@ -123,6 +118,17 @@ final class Coordinator implements AutoCloseable {
               counters.addCount(Counter.VERSION_RETRIES, 1);
               return runOnVersion(call, version, deadline);
             });
+  }
+
+  private CompletableFuture<Long> confirmVersion(boolean mayDecline, Deadline deadline) {
+    // If only this coordinator is cut off from the voters, the asker needs time to try another.
+    return graphs.confirmVersion(
+            mayDecline
+                ? deadline.shortenBy(
+                    Math.max(
+                        deadline.getRemainingMillis() / 2,
+                        deadline.getRemainingMillis() - FIRST_CONFIRMATION_MILLIS))
+                : deadline);
   }
 
   private CompletableFuture<byte[]> runOnVersion(QueryCall call, long version, Deadline deadline) {

@@ -12,6 +12,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.coordinate.ConcurrencyLimit.LoadSignal;
 import org.peerquery.coordinate.QueryCounters.Counter;
 import org.peerquery.dispatch.Dispatcher;
 import org.peerquery.model.Deadline;
@@ -36,6 +37,9 @@ import org.peerquery.transport.Transport;
 public final class QueryRouter implements QueryService, AutoCloseable {
   private static final long MAX_REPLY_MARGIN_MILLIS = 100;
 
+  /** A query with a shorter timeout can miss its deadline on an idle network. */
+  private static final long MIN_CONGESTED_TIMEOUT_MILLIS = 1_000;
+
   /** Up to this many members, compiling the graph takes about a second. */
   private static final int MAX_SMALL_NETWORK_SIZE = 64;
 
@@ -51,11 +55,14 @@ public final class QueryRouter implements QueryService, AutoCloseable {
   private final CoordinatorRanking ranking;
   private final QueryCounters counters = new QueryCounters();
   private final QueryLog log = new QueryLog();
-  private final AskerLimit limit = new AskerLimit();
+  private final Admission admission = new Admission(new AskerLimit(System::nanoTime));
   private @Nullable Coordinator coordinator;
 
   /** When a query first found no live coordinator, if no query has found one since. */
   private volatile @Nullable Long outageStartNanos;
+
+  /** Until when the latest refusal by a coordinator counts as evidence of overload. */
+  private volatile long overloadEndNanos = System.nanoTime();
 
   private QueryRouter(
       Transport transport, AddressBook addressBook, GraphSource graphs, Dispatcher dispatcher) {
@@ -97,22 +104,10 @@ public final class QueryRouter implements QueryService, AutoCloseable {
   @Override
   public CompletableFuture<QueryResponse> submitRequest(QueryRequest request) {
     counters.addCount(Counter.QUERIES_ASKED, 1);
-    if (!limit.tryStartQuery(System.nanoTime())) {
-      counters.addCount(Counter.QUERIES_REFUSED, 1);
-      return CompletableFuture.failedFuture(
-          new PeerQueryException(
-              ErrorCode.OVERLOADED,
-              "peer '"
-                  + request.asker()
-                  + "' has as many queries in progress as the network can answer; retry later"));
-    }
     CompletableFuture<QueryResponse> response = new CompletableFuture<>();
     var _ =
         response.whenComplete(
             (_, failure) -> {
-              limit.finishQuery(
-                  failure != null && getErrorCode(failure) == ErrorCode.OVERLOADED,
-                  System.nanoTime());
               if (failure != null) {
                 counters.addCount(
                     getErrorCode(failure) == ErrorCode.OVERLOADED
@@ -125,10 +120,11 @@ public final class QueryRouter implements QueryService, AutoCloseable {
       QueryCall call =
           new QueryCall(
               ThreadLocalRandom.current().nextLong(), request, QueryBody.parseBody(request.body()));
+      long timeoutMillis = call.body().timeoutMillis();
+      long ageMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - request.arrivalNanos());
+      boolean wasReadLate = ageMillis > Math.max(MAX_REPLY_MARGIN_MILLIS, timeoutMillis / 10);
       Deadline deadline =
-          Deadline.afterMillis(
-              call.body().timeoutMillis()
-                  - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - request.arrivalNanos()));
+          Deadline.afterMillis(timeoutMillis - computeReplyMarginMillis(timeoutMillis) - ageMillis);
       var _ =
           response.whenComplete(
               (_, failure) -> {
@@ -139,7 +135,15 @@ public final class QueryRouter implements QueryService, AutoCloseable {
                   }
                 }
               });
-      new Route(call, deadline, response).sendAttempt();
+      var _ =
+          admission
+              .acquirePermit(request.asker(), deadline.getRemainingMillis() / 3)
+              .thenAccept(permit -> new Route(call, deadline, response).startAttempts(permit, wasReadLate))
+              .exceptionally(
+                  failure -> {
+                    response.completeExceptionally(failure);
+                    return null;
+                  });
     } catch (RuntimeException e) {
       response.completeExceptionally(e);
     }
@@ -186,9 +190,32 @@ public final class QueryRouter implements QueryService, AutoCloseable {
   }
 
   private CompletableFuture<byte[]> coordinateQuery(ForwardedQuery query, Deadline deadline) {
-    long replyMarginMillis = Math.min(MAX_REPLY_MARGIN_MILLIS, deadline.getRemainingMillis() / 20);
+    long replyMarginMillis = computeReplyMarginMillis(deadline.getRemainingMillis());
     return getCoordinator()
         .submitQuery(query.call(), query.mayDecline(), deadline.shortenBy(replyMarginMillis));
+  }
+
+  /** Returns the time that each hop reserves for passing the response on. */
+  private static long computeReplyMarginMillis(long timeoutMillis) {
+    return Math.min(MAX_REPLY_MARGIN_MILLIS, timeoutMillis / 20);
+  }
+
+  private static LoadSignal classifyLoad(QueryCall call, boolean wasReadLate, @Nullable Throwable failure) {
+    if (wasReadLate) {
+      // This peer's own event loop is the bottleneck, and a refusal costs it less than an answer.
+      return LoadSignal.CONGESTION;
+    }
+    if (failure == null) {
+      return LoadSignal.HEADROOM;
+    }
+    ErrorCode code = getErrorCode(failure);
+    if (code == ErrorCode.VERSION_UNCONFIRMED) {
+      // Queries that wait for a quorum must leave room for those that name their version.
+      return LoadSignal.STALLED_PEERS;
+    }
+    return code == ErrorCode.OVERLOADED || (code == ErrorCode.DEADLINE_EXCEEDED && call.body().timeoutMillis() >= MIN_CONGESTED_TIMEOUT_MILLIS)
+        ? LoadSignal.CONGESTION
+        : LoadSignal.NONE;
   }
 
   /**
@@ -208,6 +235,11 @@ public final class QueryRouter implements QueryService, AutoCloseable {
                             ErrorCode.DEADLINE_EXCEEDED,
                             "the query did not finish within timeout_ms; retry, or raise timeout_ms")
                         : failure));
+  }
+
+  /** Returns whether overload is the likely reason why no coordinator responds. */
+  private boolean isSilenceOverload() {
+    return !ranking.getCoordinators().isEmpty() && System.nanoTime() - overloadEndNanos < 0;
   }
 
   private boolean mayStandIn() {
@@ -238,7 +270,16 @@ public final class QueryRouter implements QueryService, AutoCloseable {
       this.response = response;
     }
 
-    void sendAttempt() {
+    void startAttempts(Admission.Permit permit, boolean wasReadLate) {
+      var _ =
+          response.whenComplete(
+              (_, failure) -> admission.releasePermit(permit, classifyLoad(call, wasReadLate, failure)));
+      if (!response.isDone()) {
+        sendAttempt();
+      }
+    }
+
+    private void sendAttempt() {
       String untried =
           ranking.chooseCoordinator(name -> !triedNames.contains(name) && isAlive(name));
       String chosen =
@@ -247,6 +288,11 @@ public final class QueryRouter implements QueryService, AutoCloseable {
               : ranking.chooseCoordinator(name -> !failedNames.contains(name) && isAlive(name));
       if (chosen != null) {
         outageStartNanos = null;
+      } else if (isSilenceOverload()) {
+        response.completeExceptionally(
+            new PeerQueryException(
+                ErrorCode.OVERLOADED, "the coordinators are too busy to respond; retry later"));
+        return;
       } else if (!mayStandIn()) {
         response.completeExceptionally(
             new PeerQueryException(
@@ -286,6 +332,9 @@ public final class QueryRouter implements QueryService, AutoCloseable {
     private boolean recordFailure(String target, boolean mayDecline, ErrorCode code) {
       if (!mayDecline) {
         failedNames.add(target);
+        if (code == ErrorCode.OVERLOADED) {
+          overloadEndNanos = System.nanoTime() + AskerLimit.CONGESTION_NANOS;
+        }
       }
       boolean declined = code == ErrorCode.OVERLOADED || code == ErrorCode.VERSION_UNCONFIRMED;
       wasDeclined |= declined;

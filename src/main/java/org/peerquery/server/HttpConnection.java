@@ -45,11 +45,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   /** One request, from its first line until its response is written. */
   private static final class Exchange {
-    final long arrivalNanos = System.nanoTime();
+    final long arrivalNanos;
     final CompletableFuture<Boolean> disconnection = new CompletableFuture<>();
     boolean keepsAlive;
     int bodyByteCount;
     @Nullable ApiResponse response;
+
+    Exchange(long arrivalNanos) {
+      this.arrivalNanos = arrivalNanos;
+    }
   }
 
   /** An authorized request whose body is still arriving. */
@@ -124,7 +128,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       closeChannel(context);
       return;
     }
-    Exchange exchange = new Exchange();
+    Exchange exchange = new Exchange(TcpState.getArrivalNanos(context.channel()));
     exchanges.add(exchange);
     counters.activeRequests.incrementAndGet();
     exchange.keepsAlive =

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -23,6 +24,10 @@ import org.peerquery.transport.EventLoops;
 /** Serves {@link Routes} over HTTP/1.1 on event loops that it shares with the transport. */
 final class HttpServer implements AutoCloseable {
   private static final int MAX_CONNECTIONS = 8192;
+
+  /** With Netty's 16, a busy event loop leaves new connections in the backlog for seconds. */
+  private static final int MAX_ACCEPTS_PER_POLL = 1024;
+
   private static final long DRAIN_TIMEOUT_MILLIS = 6000;
   private static final long DRAIN_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
@@ -46,11 +51,13 @@ final class HttpServer implements AutoCloseable {
             .group(eventLoops)
             .channel(EventLoops.getServerChannelClass())
             .option(ChannelOption.SO_REUSEADDR, true)
+            .option(ChannelOption.RECVBUF_ALLOCATOR, new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_ACCEPTS_PER_POLL))
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    if (connections.size() >= MAX_CONNECTIONS) {
+                    // Handshakes with clients that have timed out would make an overload permanent.
+                    if (connections.size() >= MAX_CONNECTIONS || (tlsContext != null && TcpState.isClosedByClient(channel))) {
                       var _ = channel.close();
                       return;
                     }

@@ -19,7 +19,7 @@ final class AdmissionTest {
   private static final int LIMIT = ConcurrencyLimit.INITIAL_LIMIT;
   private static final int ASKER_LIMIT = 3 * LIMIT / 4;
 
-  private final Admission admission = new Admission();
+  private final Admission admission = new Admission(new ConcurrencyLimit());
 
   @Test
   void greedyAskerLeavesSlotsAndQueueSpaceForOthers() {
@@ -42,11 +42,37 @@ final class AdmissionTest {
           permits.addAll(acquirePermits("bonn", 1));
           return permits.get(199).isCompletedExceptionally();
         });
-    assertThat(permits.stream().filter(permit -> !permit.isDone())).hasSize(LIMIT / 2);
-    for (CompletableFuture<Permit> permit : permits.subList(0, ASKER_LIMIT + LIMIT / 2)) {
+    assertThat(permits.stream().filter(permit -> !permit.isDone())).hasSize(LIMIT / 4);
+    for (CompletableFuture<Permit> permit : permits.subList(0, ASKER_LIMIT + LIMIT / 4)) {
       admission.releasePermit(permit.join(), LoadSignal.NONE);
     }
     assertThat(admission.isSaturated("bonn")).isFalse();
+  }
+
+  @Test
+  void waitersThatReleaseAtOnceAreGrantedWithoutRecursion() {
+    Permit first = acquirePermits("bonn", ASKER_LIMIT).getFirst().join();
+    List<CompletableFuture<Long>> stackDepths =
+        acquirePermits("bonn", 3).stream()
+            .map(
+                waiter ->
+                    waiter.thenApply(
+                        permit -> {
+                          admission.releasePermit(permit, LoadSignal.NONE);
+                          return StackWalker.getInstance().walk(Stream::count);
+                        }))
+            .toList();
+    admission.releasePermit(first, LoadSignal.NONE);
+    assertThat(stackDepths.getLast()).isCompletedWithValue(stackDepths.getFirst().join());
+  }
+
+  @Test
+  void unusedLimitGrowsWithTheThroughput() {
+    ConcurrencyLimit limit = new ConcurrencyLimit();
+    IntStream.range(0, LIMIT).forEach(_ -> limit.recordSignal(LoadSignal.HEADROOM, 0, 1));
+    assertThat(limit.getLimit()).isEqualTo(LIMIT);
+    IntStream.range(0, 5_000).forEach(_ -> limit.recordSignal(LoadSignal.HEADROOM, 0, 1));
+    assertThat(limit.getLimit()).isEqualTo(ConcurrencyLimit.MAX_LIMIT);
   }
 
   @Test

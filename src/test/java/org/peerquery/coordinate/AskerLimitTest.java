@@ -4,29 +4,62 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.peerquery.coordinate.ConcurrencyLimit.LoadSignal;
 
 final class AskerLimitTest {
-  private final AskerLimit limit = new AskerLimit();
+  private long nowNanos;
+  private final AskerLimit limit = new AskerLimit(() -> nowNanos);
 
   @Test
-  void afterARefusalQueriesOnlyReplaceFinishedOnesUntilTheBackoffEnds() {
-    assertThat(startQueries(10, 0)).isEqualTo(10);
-    limit.finishQuery(true, 1);
-    assertThat(startQueries(10, 2)).isZero();
-    limit.finishQuery(false, 3);
-    assertThat(startQueries(10, 4)).isEqualTo(1);
-    assertThat(startQueries(3000, 1 + AskerLimit.BACKOFF_NANOS))
-        .isEqualTo(AskerLimit.MAX_ACTIVE_COUNT - 9);
+  void answersWidenAnUnusedWindow() {
+    assertThat(getWindowSize()).isEqualTo(AskerLimit.INITIAL_LIMIT);
+    recordAnswers(200);
+    assertThat(getWindowSize()).isEqualTo(AskerLimit.INITIAL_LIMIT + 200);
+    recordAnswers(5_000);
+    assertThat(getWindowSize()).isEqualTo(AskerLimit.MAX_LIMIT);
   }
 
   @Test
-  void refusalLeavesAnIdleAskerItsMinimum() {
-    startQueries(1, 0);
-    limit.finishQuery(true, 1);
-    assertThat(startQueries(10, 2)).isEqualTo(AskerLimit.MIN_ACTIVE_COUNT);
+  void refusalsShrinkTheWindowToTheRemainingQueriesAndSlowItsGrowth() {
+    recordAnswers(200);
+    recordRefusals(10);
+    assertThat(getWindowSize()).isEqualTo(9);
+    assertThat(limit.getOverloadQueueLength()).isZero();
+    recordAnswers(16);
+    assertThat(getWindowSize()).isEqualTo(11);
   }
 
-  private int startQueries(int count, long nowNanos) {
-    return IntStream.range(0, count).map(_ -> limit.tryStartQuery(nowNanos) ? 1 : 0).sum();
+  @Test
+  void idleAskerKeepsItsMinimumAndRegainsTheInitialWindow() {
+    recordRefusals(1);
+    assertThat(getWindowSize()).isEqualTo(AskerLimit.MIN_LIMIT);
+    nowNanos += AskerLimit.CONGESTION_NANOS;
+    assertThat(getWindowSize()).isEqualTo(AskerLimit.INITIAL_LIMIT);
+  }
+
+  @Test
+  void failuresFromOnePauseChangeNothing() {
+    recordAnswers(200);
+    for (int runningCount = 10; runningCount > 0; runningCount--) {
+      nowNanos += AskerLimit.CONFIRMATION_NANOS;
+      limit.recordSignal(LoadSignal.CONGESTION, 0, runningCount);
+    }
+    assertThat(getWindowSize()).isEqualTo(AskerLimit.INITIAL_LIMIT + 200);
+    assertThat(limit.getOverloadQueueLength()).isEqualTo(Admission.BURST_QUEUE_LENGTH);
+  }
+
+  /** Records the refusals of two successive queries. */
+  private void recordRefusals(int runningCount) {
+    limit.recordSignal(LoadSignal.CONGESTION, nowNanos, runningCount);
+    nowNanos += AskerLimit.CONFIRMATION_NANOS;
+    limit.recordSignal(LoadSignal.CONGESTION, nowNanos, runningCount);
+  }
+
+  private void recordAnswers(int count) {
+    IntStream.range(0, count).forEach(_ -> limit.recordSignal(LoadSignal.HEADROOM, 0, 1));
+  }
+
+  private long getWindowSize() {
+    return IntStream.iterate(0, count -> limit.allowsQuery(count, count), count -> count + 1).count();
   }
 }

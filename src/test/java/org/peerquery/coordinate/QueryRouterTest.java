@@ -169,6 +169,17 @@ final class QueryRouterTest {
   }
 
   @Test
+  void burstBeyondTheAskersWindowWaitsAndIsAnswered() {
+    asker.graphs.confirmation = new CompletableFuture<>();
+    List<CompletableFuture<QueryResponse>> responses =
+        Stream.generate(() -> submitBody(BODY)).limit(AskerLimit.INITIAL_LIMIT + 3).toList();
+    waitUntil("the window is full", () -> asker.deadlines.size() >= AskerLimit.INITIAL_LIMIT);
+    assertThat(asker.deadlines).hasSize(AskerLimit.INITIAL_LIMIT);
+    asker.graphs.confirmation.complete(2L);
+    assertThat(responses).allMatch(response -> response.join().body().length > 0);
+  }
+
+  @Test
   void invalidQueryIsNotRerouted() {
     startCoordinators();
     assertFailure(submitBody("{\"sql\": \"SELECT nothing FROM letter\"}"), ErrorCode.INVALID_SQL);

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.peerquery.Polling.waitUntil;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import java.util.concurrent.CountDownLatch;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -175,6 +178,24 @@ class HttpServerTest {
     assertThat(deadline.isCancelled()).isFalse();
     socket.close();
     waitUntil("the deadline is cancelled", deadline::isCancelled);
+  }
+
+  @Test
+  void requestArrivesWhenTheKernelReceivesItAlthoughTheEventLoopIsBusy() throws Exception {
+    assumeTrue(Epoll.isAvailable());
+    CompletableFuture<Boolean> resumption = new CompletableFuture<>();
+    CountDownLatch blocked = new CountDownLatch(1);
+    eventLoops.execute(
+        () -> {
+          blocked.countDown();
+          resumption.join();
+        });
+    try (Socket _ = sendBytes("GET /held" + HEADERS + "\r\n")) {
+      waitUntil("the request is several clock ticks old", Deadline.afterMillis(300)::isExpired);
+      long resumptionNanos = System.nanoTime();
+      resumption.complete(true);
+      assertThat(heldCalls.take().call().arrivalNanos() - resumptionNanos).isNegative();
+    }
   }
 
   @Test
