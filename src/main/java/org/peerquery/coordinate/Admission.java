@@ -23,9 +23,10 @@ import org.peerquery.model.PeerQueryException;
  * Decides which queries an asking peer or a coordinator runs, queues or refuses. Thread-safe.
  *
  * <p>A long queue absorbs a burst, such as the queries that pile up until a silent peer is
- * detected. A queue that has not emptied for a second means overload, and is then kept short until a second has passed without a refusal, so
- * that the excess is refused on arrival. A free slot goes to the asker with the fewest running
- * queries, and a full queue drops from the asker with the most waiting.
+ * detected. A queue that has not emptied for a second means overload, and is then kept short until
+ * a second has passed without a refusal, so that the excess is refused on arrival. A free slot goes
+ * to the asker with the fewest running queries, and a full queue drops from the asker with the most
+ * waiting.
  */
 final class Admission {
   static final int BURST_QUEUE_LENGTH = 512;

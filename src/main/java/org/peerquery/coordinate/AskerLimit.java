@@ -9,9 +9,9 @@ import org.peerquery.coordinate.ConcurrencyLimit.LoadSignal;
  * once. Not thread-safe.
  *
  * <p>A refusal by the coordinators costs two round trips, and takes that CPU from the admitted
- * queries. So repeated refusals shrink the window to the queries that are still in progress, and the
- * excess is refused here. Without refusals each answer widens the window, used or not, so that it
- * does not hold back the queries that pile up while a peer stalls.
+ * queries. So repeated refusals shrink the window to the queries that are still in progress, and
+ * the excess is refused here. Without refusals each answer widens the window, used or not, so that
+ * it does not hold back the queries that pile up while a peer stalls.
  */
 final class AskerLimit implements AdmissionLimit {
   static final int MIN_LIMIT = 2;

@@ -69,7 +69,8 @@ final class ConcurrencyLimit implements AdmissionLimit {
   /** Returns the updated {@link #recentAnswerCount}. */
   private double countAnswer() {
     long nowNanos = System.nanoTime();
-    recentAnswerCount = 1 + recentAnswerCount * Math.exp((lastAnswerNanos - nowNanos) / STALL_NANOS);
+    recentAnswerCount =
+        1 + recentAnswerCount * Math.exp((lastAnswerNanos - nowNanos) / STALL_NANOS);
     lastAnswerNanos = nowNanos;
     return recentAnswerCount;
   }

@@ -95,7 +95,8 @@ final class Coordinator implements AutoCloseable {
       QueryCall call, boolean mayDecline, Deadline deadline) {
     MappingGraph localGraph = graphs.getLatestGraph();
     if (localGraph == null) {
-      return confirmVersion(mayDecline, deadline).thenCompose(version -> runOnVersion(call, version, deadline));
+      return confirmVersion(mayDecline, deadline)
+          .thenCompose(version -> runOnVersion(call, version, deadline));
     }
     Deadline speculationDeadline = deadline.shortenBy(0);
     CompletableFuture<byte[]> speculation = runOnGraph(call, localGraph, speculationDeadline);
@@ -123,12 +124,12 @@ final class Coordinator implements AutoCloseable {
   private CompletableFuture<Long> confirmVersion(boolean mayDecline, Deadline deadline) {
     // If only this coordinator is cut off from the voters, the asker needs time to try another.
     return graphs.confirmVersion(
-            mayDecline
-                ? deadline.shortenBy(
-                    Math.max(
-                        deadline.getRemainingMillis() / 2,
-                        deadline.getRemainingMillis() - FIRST_CONFIRMATION_MILLIS))
-                : deadline);
+        mayDecline
+            ? deadline.shortenBy(
+                Math.max(
+                    deadline.getRemainingMillis() / 2,
+                    deadline.getRemainingMillis() - FIRST_CONFIRMATION_MILLIS))
+            : deadline);
   }
 
   private CompletableFuture<byte[]> runOnVersion(QueryCall call, long version, Deadline deadline) {

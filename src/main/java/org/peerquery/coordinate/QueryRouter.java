@@ -138,7 +138,8 @@ public final class QueryRouter implements QueryService, AutoCloseable {
       var _ =
           admission
               .acquirePermit(request.asker(), deadline.getRemainingMillis() / 3)
-              .thenAccept(permit -> new Route(call, deadline, response).startAttempts(permit, wasReadLate))
+              .thenAccept(
+                  permit -> new Route(call, deadline, response).startAttempts(permit, wasReadLate))
               .exceptionally(
                   failure -> {
                     response.completeExceptionally(failure);
@@ -200,7 +201,8 @@ public final class QueryRouter implements QueryService, AutoCloseable {
     return Math.min(MAX_REPLY_MARGIN_MILLIS, timeoutMillis / 20);
   }
 
-  private static LoadSignal classifyLoad(QueryCall call, boolean wasReadLate, @Nullable Throwable failure) {
+  private static LoadSignal classifyLoad(
+      QueryCall call, boolean wasReadLate, @Nullable Throwable failure) {
     if (wasReadLate) {
       // This peer's own event loop is the bottleneck, and a refusal costs it less than an answer.
       return LoadSignal.CONGESTION;
@@ -213,7 +215,9 @@ public final class QueryRouter implements QueryService, AutoCloseable {
       // Queries that wait for a quorum must leave room for those that name their version.
       return LoadSignal.STALLED_PEERS;
     }
-    return code == ErrorCode.OVERLOADED || (code == ErrorCode.DEADLINE_EXCEEDED && call.body().timeoutMillis() >= MIN_CONGESTED_TIMEOUT_MILLIS)
+    return code == ErrorCode.OVERLOADED
+            || (code == ErrorCode.DEADLINE_EXCEEDED
+                && call.body().timeoutMillis() >= MIN_CONGESTED_TIMEOUT_MILLIS)
         ? LoadSignal.CONGESTION
         : LoadSignal.NONE;
   }
@@ -273,7 +277,8 @@ public final class QueryRouter implements QueryService, AutoCloseable {
     void startAttempts(Admission.Permit permit, boolean wasReadLate) {
       var _ =
           response.whenComplete(
-              (_, failure) -> admission.releasePermit(permit, classifyLoad(call, wasReadLate, failure)));
+              (_, failure) ->
+                  admission.releasePermit(permit, classifyLoad(call, wasReadLate, failure)));
       if (!response.isDone()) {
         sendAttempt();
       }

@@ -25,7 +25,10 @@ import org.peerquery.transport.EventLoops;
 final class HttpServer implements AutoCloseable {
   private static final int MAX_CONNECTIONS = 8192;
 
-  /** With Netty's 16, a busy event loop leaves new connections in the backlog for seconds. */
+  /**
+   * By default Netty's epoll transport accepts one connection for each poll, so a busy event loop
+   * leaves the others in the backlog for seconds.
+   */
   private static final int MAX_ACCEPTS_PER_POLL = 1024;
 
   private static final long DRAIN_TIMEOUT_MILLIS = 6000;
@@ -51,13 +54,18 @@ final class HttpServer implements AutoCloseable {
             .group(eventLoops)
             .channel(EventLoops.getServerChannelClass())
             .option(ChannelOption.SO_REUSEADDR, true)
-            .option(ChannelOption.RECVBUF_ALLOCATOR, new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_ACCEPTS_PER_POLL))
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator()
+                    .respectMaybeMoreData(false)
+                    .maxMessagesPerRead(MAX_ACCEPTS_PER_POLL))
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
                     // Handshakes with clients that have timed out would make an overload permanent.
-                    if (connections.size() >= MAX_CONNECTIONS || (tlsContext != null && TcpState.isClosedByClient(channel))) {
+                    if (connections.size() >= MAX_CONNECTIONS
+                        || (tlsContext != null && TcpState.isClosedByClient(channel))) {
                       var _ = channel.close();
                       return;
                     }

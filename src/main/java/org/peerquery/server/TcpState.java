@@ -16,7 +16,8 @@ final class TcpState {
 
   /** Returns the {@link System#nanoTime} at which the kernel last received data, to a few ms. */
   static long getArrivalNanos(Channel channel) {
-    long ageMillis = channel instanceof EpollSocketChannel socket ? socket.tcpInfo().lastDataRecv() : 0;
+    long ageMillis =
+        channel instanceof EpollSocketChannel socket ? socket.tcpInfo().lastDataRecv() : 0;
     return System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMillis);
   }
 

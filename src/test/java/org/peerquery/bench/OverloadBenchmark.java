@@ -63,7 +63,8 @@ public final class OverloadBenchmark {
   }
 
   public static void main(String[] arguments) throws IOException {
-    GeneratedNetwork network = new GeneratedNetwork(NetworkSpec.readManifest(Path.of(arguments[0])));
+    GeneratedNetwork network =
+        new GeneratedNetwork(NetworkSpec.readManifest(Path.of(arguments[0])));
     long timeoutMillis = Long.parseLong(arguments[2]);
     try (ClusterUnderTest cluster = new ClusterUnderTest(network, Path.of(arguments[1]));
         QueryClient client =
@@ -88,10 +89,13 @@ public final class OverloadBenchmark {
       TreeMap<Double, Traffic> trafficByCumulativeRate = new TreeMap<>();
       double totalRate = 0;
       for (int index = 1; index < fields.length; index += 2) {
-        trafficByCumulativeRate.put(totalRate, Traffic.valueOf(fields[index].toUpperCase(Locale.ROOT)));
+        trafficByCumulativeRate.put(
+            totalRate, Traffic.valueOf(fields[index].toUpperCase(Locale.ROOT)));
         totalRate += Double.parseDouble(fields[index + 1]);
       }
-      for (; offsetNanos < endOffsetNanos; offsetNanos += (long) (random.nextExponential() * 1e9 / totalRate)) {
+      for (;
+          offsetNanos < endOffsetNanos;
+          offsetNanos += (long) (random.nextExponential() * 1e9 / totalRate)) {
         sendQuery(
             trafficByCumulativeRate.floorEntry(random.nextDouble(totalRate)).getValue(),
             startNanos + offsetNanos,
@@ -111,7 +115,8 @@ public final class OverloadBenchmark {
             .thenApply(
                 response ->
                     new Result(
-                        "%4d s  %-6s  %-26s".formatted(windowStartSeconds, traffic, describeOutcome(response)),
+                        "%4d s  %-6s  %-26s"
+                            .formatted(windowStartSeconds, traffic, describeOutcome(response)),
                         response.finishedNanos() - scheduledNanos)));
   }
 
@@ -124,21 +129,30 @@ public final class OverloadBenchmark {
       case GREEDY -> lookup;
       case HEAVY ->
           new LetterQuery(
-              lookup.kind(), lastPeer, List.of(), lookup.outputs(), List.of(), null, false, LetterQuery.NO_LIMIT);
+              lookup.kind(),
+              lastPeer,
+              List.of(),
+              lookup.outputs(),
+              List.of(),
+              null,
+              false,
+              LetterQuery.NO_LIMIT);
     };
   }
 
   private byte[] encodeQuery(LetterQuery query) throws JsonProcessingException {
     LetterQuery.Statement statement = query.formatStatement(network);
     // The generator writes the keyword even for a query without conditions.
-    String sql = query.conditions().isEmpty() ? statement.sql().replace("WHERE", "") : statement.sql();
+    String sql =
+        query.conditions().isEmpty() ? statement.sql().replace("WHERE", "") : statement.sql();
     return Json.MAPPER.writeValueAsBytes(
         Map.of("sql", sql, "params", statement.params(), "timeout_ms", timeoutMillis));
   }
 
   private static String describeOutcome(QueryClient.Response response) {
     String prefix =
-        new String(response.body(), 0, Math.min(100, response.body().length), StandardCharsets.UTF_8);
+        new String(
+            response.body(), 0, Math.min(100, response.body().length), StandardCharsets.UTF_8);
     Matcher matcher = OUTCOME.matcher(prefix);
     return response.status() + " " + (matcher.find() ? matcher.group(1) : prefix);
   }
@@ -147,7 +161,9 @@ public final class OverloadBenchmark {
     Map<String, LongStream.Builder> latenciesByGroup = new TreeMap<>();
     for (CompletableFuture<Result> future : results) {
       Result result = future.join();
-      latenciesByGroup.computeIfAbsent(result.group(), _ -> LongStream.builder()).add(result.latencyNanos());
+      latenciesByGroup
+          .computeIfAbsent(result.group(), _ -> LongStream.builder())
+          .add(result.latencyNanos());
     }
     latenciesByGroup.forEach(
         (group, builder) -> {

@@ -60,6 +60,7 @@ final class AskerLimitTest {
   }
 
   private long getWindowSize() {
-    return IntStream.iterate(0, count -> limit.allowsQuery(count, count), count -> count + 1).count();
+    return IntStream.iterate(0, count -> limit.allowsQuery(count, count), count -> count + 1)
+        .count();
   }
 }
