@@ -75,9 +75,9 @@ abstract class Connection extends TlsChannelHandler {
     byte[] bytes = Objects.requireNonNull(deferredBytes).toByteArray();
     deferredBytes = null;
     try {
-      handlePlaintext(ByteBuffer.wrap(bytes));
+      handlePlaintext(bytes, bytes.length);
     } catch (RuntimeException e) {
-      getChannel().pipeline().fireExceptionCaught(e);
+      reportFailure(e);
     }
   }
 
@@ -90,12 +90,15 @@ abstract class Connection extends TlsChannelHandler {
   }
 
   @Override
-  final void handlePlaintext(ByteBuffer input) {
-    while (isOpen() && deferredBytes == null && (header != null || input.hasRemaining())) {
+  final void handlePlaintext(byte[] bytes, int length) {
+    int position = 0;
+    while (isOpen() && deferredBytes == null && (header != null || position < length)) {
       if (header == null) {
-        if (!fillBytes(headerBytes, input)) {
+        position += fillBytes(headerBytes, bytes, position, length);
+        if (readLength < headerBytes.length) {
           return;
         }
+        readLength = 0;
         header = Frame.decodeHeader(headerBytes);
       }
       if (payload == null) {
@@ -105,7 +108,8 @@ abstract class Connection extends TlsChannelHandler {
         }
         payload = new byte[header.payloadLength()];
       }
-      if (!fillBytes(payload, input)) {
+      position += fillBytes(payload, bytes, position, length);
+      if (readLength < payload.length) {
         handlePartialFrame();
         return;
       }
@@ -116,15 +120,14 @@ abstract class Connection extends TlsChannelHandler {
               header.requestId(),
               header.timeoutMillis(),
               payload);
+      readLength = 0;
       header = null;
       payload = null;
       context.meter().recordReceived(frame);
       handleFrame(frame);
     }
     if (deferredBytes != null) {
-      byte[] bytes = new byte[input.remaining()];
-      input.get(bytes);
-      deferredBytes.writeBytes(bytes);
+      deferredBytes.write(bytes, position, length - position);
     }
   }
 
@@ -142,8 +145,7 @@ abstract class Connection extends TlsChannelHandler {
   }
 
   @Override
-  public final void channelInactive(ChannelHandlerContext handlerContext) {
-    super.channelInactive(handlerContext);
+  final void handleClose() {
     if (isAuthenticated) {
       context.meter().recordClose();
     }
@@ -160,15 +162,11 @@ abstract class Connection extends TlsChannelHandler {
     closeChannel();
   }
 
-  /** Continues to fill {@code destination}, and returns whether it is full. */
-  private boolean fillBytes(byte[] destination, ByteBuffer input) {
-    int length = Math.min(input.remaining(), destination.length - readLength);
-    input.get(destination, readLength, length);
+  /** Continues to fill {@code destination}, and returns the number of bytes copied. */
+  private int fillBytes(byte[] destination, byte[] source, int position, int limit) {
+    int length = Math.min(limit - position, destination.length - readLength);
+    System.arraycopy(source, position, destination, readLength, length);
     readLength += length;
-    if (readLength < destination.length) {
-      return false;
-    }
-    readLength = 0;
-    return true;
+    return length;
   }
 }

@@ -35,6 +35,8 @@ final class InboundConnection extends Connection {
   private final Acceptor acceptor;
   private final Map<Integer, Deadline> runningRequests = new HashMap<>();
   private final Map<Integer, MessageStream.Listener> streamListeners = new HashMap<>();
+  private MessageStream.@Nullable Listener lastStreamListener;
+  private int lastStreamCode;
   private String sender = "";
   private String senderFingerprint = "";
   private boolean isMember;
@@ -91,6 +93,16 @@ final class InboundConnection extends Connection {
 
   @Override
   void handleFrame(Frame frame) {
+    // A relay's connection carries little else, and the lookups would run on cold caches.
+    if (isMember && frame.kind() == Frame.Kind.STREAM_DATA && frame.typeCode() == lastStreamCode && lastStreamListener != null) {
+      lastStreamListener.handleData(frame.payload());
+    } else {
+      routeFrame(frame);
+    }
+    refresh = Refresh.NOT_STARTED;
+  }
+
+  private void routeFrame(Frame frame) {
     Acceptor.Handler handler = acceptor.findHandler(frame.typeCode());
     switch (frame.kind()) {
       case PING -> writeFrame(Frame.PONG);
@@ -118,7 +130,6 @@ final class InboundConnection extends Connection {
     if (!isMember) {
       acceptor.reserveGuestBytes(this, 0);
     }
-    refresh = Refresh.NOT_STARTED;
   }
 
   @Override
@@ -137,7 +148,7 @@ final class InboundConnection extends Connection {
 
   /** Stops reading during a refresh, and while the sender does not read the responses. */
   private void updateReading() {
-    getChannel().config().setAutoRead(refresh != Refresh.RUNNING && hasQueueSpace());
+    setReading(refresh != Refresh.RUNNING && hasQueueSpace());
   }
 
   private boolean admitGuestFrame(Frame.Header header) {
@@ -181,6 +192,8 @@ final class InboundConnection extends Connection {
       listener = streams.listenerFactory().apply(new ReplyStream(typeCode));
       streamListeners.put(typeCode, listener);
     }
+    lastStreamListener = listener;
+    lastStreamCode = typeCode;
     return listener;
   }
 

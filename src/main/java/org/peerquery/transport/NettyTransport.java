@@ -57,7 +57,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
             addressBook,
             eventLoops.next(),
             new TrafficMeter(),
-            new TlsChannelHandler.Buffers(),
+            new TlsBuffers(),
             new ReplyBudget(REPLY_BUDGET_BYTES));
     serverTlsContext = TlsContexts.createPeerServerContext(identity);
     connector = new Connector(context);

@@ -31,7 +31,7 @@ final class ReplyBudget {
       return true;
     }
     waitingLengths.put(connection, length);
-    connection.getChannel().config().setAutoRead(false);
+    connection.setReading(false);
     return false;
   }
 
@@ -60,7 +60,7 @@ final class ReplyBudget {
           .eventLoop()
           .execute(
               () -> {
-                admitted.getChannel().config().setAutoRead(true);
+                admitted.setReading(true);
                 admitted.resumeReading();
               });
     }

@@ -1,5 +1,7 @@
 package org.peerquery.transport;
 
+import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -23,61 +25,52 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Moves bytes between a socket and an {@link SSLEngine}, through buffers that all connections of
- * the event loop share.
+ * the event loop share. With epoll and BoringSSL, a {@link DirectTlsSocket} takes over after the handshake.
  *
  * <p>A peer wakes with cold CPU caches, so a message costs in proportion to the distinct code that
  * it runs. Netty's {@code SslHandler}, buffer allocator and outbound queue were most of that code;
  * journal/transport.md has the measurements. The outbound queue is used only when the socket is
  * full. No close_notify alert is sent, because frames carry their length and expose truncation.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in finishClose.
 abstract class TlsChannelHandler extends ChannelInboundHandlerAdapter {
   static final int MAX_QUEUED_BYTES = 32 << 20;
 
-  private static final int MAX_RECORDS_PER_TURN = 64;
-  private static final int MAX_PLAINTEXT_BYTES = 16 << 10;
-  private static final int MAX_RECORD_BYTES = 18 << 10;
+  private static final int MAX_WRITES_PER_TURN = 20;
 
-  /** Scratch space. Nothing stays in it after a read or a write has returned. */
-  static final class Buffers {
-    private final ByteBuffer inboundRecords = ByteBuffer.allocateDirect(4 * MAX_RECORD_BYTES);
-    private final ByteBuf receiveBuffer = Unpooled.wrappedBuffer(inboundRecords);
-    private final ByteBuffer inboundPlaintext = ByteBuffer.allocateDirect(MAX_RECORD_BYTES);
-    private final ByteBuffer outboundPlaintext = ByteBuffer.allocateDirect(MAX_PLAINTEXT_BYTES);
-    private final ByteBuffer outboundRecords = ByteBuffer.allocateDirect(4 * MAX_RECORD_BYTES);
-  }
-
-  private final Buffers buffers;
+  private final TlsBuffers buffers;
   private final ArrayDeque<byte[]> queuedArrays = new ArrayDeque<>();
   private @Nullable Channel channel;
   private @Nullable SSLEngine engine;
-  private @Nullable FileDescriptor socket;
+  private @Nullable DirectTlsSocket directSocket;
   private byte @Nullable [] partialRecord;
   private long queuedBytes;
 
   /** The bytes of the first queued array that are already encrypted. */
   private int queueOffset;
 
-  /** The encrypted buffers that Netty holds until the socket has space. */
-  private int queuedWriteCount;
+  /** The writes that wait for space in the socket, and the handover. Plaintext waits for them. */
+  private int pendingOperationCount;
 
   private boolean isHandshakeFinished;
   private boolean isOpen;
 
-  TlsChannelHandler(Buffers buffers) {
+  TlsChannelHandler(TlsBuffers buffers) {
     this.buffers = buffers;
   }
 
   /** Called once, before any plaintext, when the other end has proved that it holds the key. */
   abstract void handleHandshake(X509Certificate certificate);
 
-  /** Consumes all of {@code plaintext}, which is valid only during the call. */
-  abstract void handlePlaintext(ByteBuffer plaintext);
+  /** Consumes the first {@code length} of {@code bytes}, which are valid only during the call. */
+  abstract void handlePlaintext(byte[] bytes, int length);
+
+  /** Called once, in a task of its own, after an active channel has closed. */
+  abstract void handleClose();
 
   final void attachEngine(Channel newChannel, SSLEngine newEngine) {
     channel = newChannel;
     engine = newEngine;
-    socket = newChannel instanceof UnixChannel unixChannel ? unixChannel.fd() : null;
     newChannel.config().setRecvByteBufAllocator(new SharedBufferAllocator());
     newChannel.pipeline().addLast(this);
   }
@@ -97,6 +90,33 @@ abstract class TlsChannelHandler extends ChannelInboundHandlerAdapter {
     }
   }
 
+  final void setReading(boolean isEnabled) {
+    if (directSocket != null) {
+      directSocket.setReading(isEnabled);
+    } else {
+      getChannel().config().setAutoRead(isEnabled);
+    }
+  }
+
+  final void reportFailure(Throwable error) {
+    getChannel().pipeline().fireExceptionCaught(error);
+  }
+
+  /** Passes on the first {@code length} bytes of the native plaintext buffer. */
+  final void deliverPlaintext(int length) {
+    if (length > 0) {
+      handlePlaintext(buffers.readPlaintext(length), length);
+    }
+  }
+
+  final void handleWriteCompletion() {
+    pendingOperationCount--;
+    // The write may have completed inside sendRecords, while the shared buffers are in use.
+    if (!queuedArrays.isEmpty()) {
+      getChannel().eventLoop().execute(this::sendQueuedBytes);
+    }
+  }
+
   /** Returns whether the plaintext that waits for the socket is within its bound. */
   final boolean hasQueueSpace() {
     return queuedBytes < MAX_QUEUED_BYTES;
@@ -107,10 +127,17 @@ abstract class TlsChannelHandler extends ChannelInboundHandlerAdapter {
     if (!isOpen) {
       return;
     }
-    boolean wasIdle = queuedArrays.isEmpty();
+    boolean wasIdle = queuedBytes == 0;
+    int length = header.length + payload.length;
+    if (wasIdle && pendingOperationCount == 0 && length <= TlsBuffers.TRANSFER_BYTES) {
+      buffers.writePlaintext(0, header, 0, header.length);
+      buffers.writePlaintext(header.length, payload, 0, payload.length);
+      sendPlaintext(length);
+      return;
+    }
     queuedArrays.add(header);
     queuedArrays.add(payload);
-    addQueuedBytes(header.length + payload.length);
+    addQueuedBytes(length);
     if (wasIdle) {
       sendQueuedBytes();
     }
@@ -119,6 +146,8 @@ abstract class TlsChannelHandler extends ChannelInboundHandlerAdapter {
   @Override
   public void channelActive(ChannelHandlerContext handlerContext) throws IOException {
     isOpen = true;
+    // A deregistered channel fires no channelInactive.
+    getChannel().closeFuture().addListener(_ -> getChannel().eventLoop().execute(this::finishClose));
     if (getEngine().getUseClientMode()) {
       getEngine().beginHandshake();
       advanceHandshake(HandshakeStatus.NEED_WRAP);
@@ -133,13 +162,13 @@ abstract class TlsChannelHandler extends ChannelInboundHandlerAdapter {
     buffers.receiveBuffer.release();
     partialRecord = null;
     for (boolean hasProgress = true; hasProgress && isOpen; ) {
-      ByteBuffer plaintext = buffers.inboundPlaintext.clear();
-      SSLEngineResult result = checkResult(getEngine().unwrap(records, plaintext));
+      SSLEngineResult result = checkResult(getEngine().unwrap(records, buffers.nativePlaintext.clear()));
+      byte[] plaintext = buffers.readPlaintext(result.bytesProduced());
       hasProgress =
           advanceHandshake(result.getHandshakeStatus())
               || (result.bytesConsumed() > 0 && records.hasRemaining());
       if (result.bytesProduced() > 0) {
-        handlePlaintext(plaintext.flip());
+        handlePlaintext(plaintext, result.bytesProduced());
       }
     }
     if (records.hasRemaining() && isOpen) {
@@ -154,14 +183,43 @@ abstract class TlsChannelHandler extends ChannelInboundHandlerAdapter {
   }
 
   @Override
-  public void channelInactive(ChannelHandlerContext handlerContext) {
-    isOpen = false;
-    queuedArrays.clear();
-  }
-
-  @Override
   public final void handlerRemoved(ChannelHandlerContext handlerContext) {
     ReferenceCountUtil.release(engine);
+  }
+
+  private void finishClose() {
+    isOpen = false;
+    queuedArrays.clear();
+    if (getChannel().pipeline().context(this) != null) {
+      getChannel().pipeline().remove(this);
+    }
+    handleClose();
+  }
+
+  private void beginHandover() {
+    if (pendingOperationCount == 0
+        && channel instanceof EpollSocketChannel epollChannel
+        && engine instanceof ReferenceCountedOpenSslEngine nativeEngine) {
+      pendingOperationCount++;
+      epollChannel.deregister().addListener(_ -> finishHandover(epollChannel, nativeEngine));
+    }
+  }
+
+  private void finishHandover(EpollSocketChannel epollChannel, ReferenceCountedOpenSslEngine nativeEngine) {
+    if (!epollChannel.isOpen()) {
+      return;
+    }
+    try {
+      directSocket = new DirectTlsSocket(this, buffers, epollChannel, nativeEngine);
+      directSocket.setReading(epollChannel.config().isAutoRead());
+      if (partialRecord != null) {
+        directSocket.acceptPartialRecord(partialRecord);
+        partialRecord = null;
+      }
+      handleWriteCompletion();
+    } catch (IOException | RuntimeException e) {
+      reportFailure(e);
+    }
   }
 
   private void addQueuedBytes(int byteCount) {
@@ -174,32 +232,24 @@ abstract class TlsChannelHandler extends ChannelInboundHandlerAdapter {
 
   /** Encrypts only what the socket takes, in turns, so that a large message blocks nothing else. */
   private void sendQueuedBytes() {
-    ByteBuffer records = buffers.outboundRecords.clear();
-    try {
-      for (int recordCount = 0;
-          isOpen && queuedWriteCount == 0 && !queuedArrays.isEmpty();
-          recordCount++) {
-        if (recordCount == MAX_RECORDS_PER_TURN) {
-          getChannel().eventLoop().execute(this::sendQueuedBytes);
-          break;
-        }
-        ByteBuffer plaintext = takeQueuedBytes();
-        while (plaintext.hasRemaining()) {
-          wrapRecord(plaintext, records);
-        }
+    for (int writeCount = 0; isOpen && pendingOperationCount == 0 && queuedBytes > 0; writeCount++) {
+      if (writeCount == MAX_WRITES_PER_TURN) {
+        getChannel().eventLoop().execute(this::sendQueuedBytes);
+        break;
       }
-      sendRecords(records);
-    } catch (IOException e) {
-      getChannel().pipeline().fireExceptionCaught(e);
+      int length = takeQueuedBytes();
+      sendPlaintext(length);
+      addQueuedBytes(-length);
     }
   }
 
-  /** Moves the next record's worth of the queue to the shared buffer. */
-  private ByteBuffer takeQueuedBytes() {
-    ByteBuffer plaintext = buffers.outboundPlaintext.clear();
+  /** Moves the start of the queue to the native plaintext buffer, and returns its length. */
+  private int takeQueuedBytes() {
+    int position = 0;
     for (byte[] bytes = queuedArrays.peek(); bytes != null; bytes = queuedArrays.peek()) {
-      int length = Math.min(plaintext.remaining(), bytes.length - queueOffset);
-      plaintext.put(bytes, queueOffset, length);
+      int length = Math.min(TlsBuffers.TRANSFER_BYTES - position, bytes.length - queueOffset);
+      buffers.writePlaintext(position, bytes, queueOffset, length);
+      position += length;
       queueOffset += length;
       if (queueOffset < bytes.length) {
         break;
@@ -207,14 +257,25 @@ abstract class TlsChannelHandler extends ChannelInboundHandlerAdapter {
       queuedArrays.remove();
       queueOffset = 0;
     }
-    addQueuedBytes(-plaintext.position());
-    return plaintext.flip();
+    return position;
   }
 
-  private void handleWriteCompletion() {
-    queuedWriteCount--;
-    // The write may have completed inside sendRecords, while the shared buffers are in use.
-    getChannel().eventLoop().execute(this::sendQueuedBytes);
+  /** Sends the first {@code length} bytes of the native plaintext buffer. */
+  private void sendPlaintext(int length) {
+    try {
+      if (directSocket == null) {
+        ByteBuffer plaintext = buffers.nativePlaintext.slice(0, length);
+        ByteBuffer records = buffers.outboundRecords.clear();
+        while (plaintext.hasRemaining()) {
+          wrapRecord(plaintext, records);
+        }
+        sendRecords(records);
+      } else if (!directSocket.sendPlaintext(length)) {
+        pendingOperationCount++;
+      }
+    } catch (IOException e) {
+      reportFailure(e);
+    }
   }
 
   private SSLEngine getEngine() {
@@ -244,18 +305,19 @@ abstract class TlsChannelHandler extends ChannelInboundHandlerAdapter {
           task = getEngine().getDelegatedTask()) {
         task.run();
       }
-      status = wrapRecord(buffers.outboundPlaintext.limit(0), records);
+      status = wrapRecord(buffers.nativePlaintext.slice(0, 0), records);
     }
     sendRecords(records);
     if (status == HandshakeStatus.FINISHED && !isHandshakeFinished) {
       isHandshakeFinished = true;
+      beginHandover();
       handleHandshake((X509Certificate) getEngine().getSession().getPeerCertificates()[0]);
     }
     return true;
   }
 
   private HandshakeStatus wrapRecord(ByteBuffer plaintext, ByteBuffer records) throws IOException {
-    if (records.remaining() < MAX_RECORD_BYTES) {
+    if (records.remaining() < TlsBuffers.MAX_RECORD_BYTES) {
       sendRecords(records);
     }
     SSLEngineResult result = checkResult(getEngine().wrap(plaintext, records));
@@ -268,19 +330,10 @@ abstract class TlsChannelHandler extends ChannelInboundHandlerAdapter {
   /** Sends the bytes before the position of {@code records}, and clears it. */
   private void sendRecords(ByteBuffer records) throws IOException {
     int length = records.position();
-    // An open channel owns its descriptor, which only this thread closes.
-    int sentLength =
-        socket != null && length > 0 && queuedWriteCount == 0 && socket.isOpen()
-            ? socket.write(records, 0, length)
-            : 0;
-    if (sentLength < length) {
-      queuedWriteCount++;
+    if (length > 0) {
+      pendingOperationCount++;
       getChannel()
-          .writeAndFlush(
-              getChannel()
-                  .alloc()
-                  .ioBuffer(length - sentLength)
-                  .writeBytes(records.flip().position(sentLength)))
+          .writeAndFlush(getChannel().alloc().ioBuffer(length).writeBytes(records.flip()))
           .addListener(result -> handleWriteCompletion());
     }
     records.clear();

@@ -12,7 +12,7 @@ record TransportContext(
     AddressBook addressBook,
     EventLoop eventLoop,
     TrafficMeter meter,
-    TlsChannelHandler.Buffers buffers,
+    TlsBuffers buffers,
     ReplyBudget replyBudget) {
   Future<?> scheduleTask(Runnable task, long delayMillis) {
     return eventLoop.schedule(task, delayMillis, TimeUnit.MILLISECONDS);
