@@ -20,8 +20,8 @@ final class ValueFilter {
   private static final int MAX_WORDS = 1 << 15;
   private static final int SHORT_PREFIX_LENGTH = 3;
 
-  /** With four bits an entry, a quarter of the bits set gives about 1% false positives. */
-  private static final int TARGET_BITS_PER_WORD = 16;
+  /** With four bits an entry, an eighth of the bits set gives about 0.1% false positives. */
+  private static final int TARGET_BITS_PER_WORD = 8;
 
   private static final int MAX_BITS_PER_WORD = 28;
 

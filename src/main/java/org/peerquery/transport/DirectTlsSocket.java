@@ -13,7 +13,6 @@ import io.netty.channel.unix.FileDescriptor;
 import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
 import io.netty.internal.tcnative.SSL;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  * Confined to the event loop.
  *
  * <p>On cold CPU caches each distinct method costs about a microsecond, and Netty's channel and
- * {@code SSLEngine} run dozens for a message; journal/transport.md has the measurements. The channel
- * still owns the descriptor and the engine the native session, but neither may read or write again.
+ * {@code SSLEngine} run dozens for a message; journal/transport.md has the measurements. The
+ * channel still owns the descriptor and the engine the native session, but neither may read or
+ * write again.
  */
 final class DirectTlsSocket implements EpollIoHandle {
   private static final int MAX_READS_PER_EVENT = 16;
@@ -59,7 +59,8 @@ final class DirectTlsSocket implements EpollIoHandle {
     this.bio = SSL.bioNewByteBuffer(session, ALERT_BUFFER_BYTES);
     this.recordsAddress = Buffer.memoryAddress(buffers.outboundRecords.clear());
     this.plaintextAddress = Buffer.memoryAddress(buffers.nativePlaintext.clear());
-    this.registration = ((IoEventLoop) channel.eventLoop()).register(this).syncUninterruptibly().getNow();
+    this.registration =
+        ((IoEventLoop) channel.eventLoop()).register(this).syncUninterruptibly().getNow();
     var _ = channel.closeFuture().addListener(_ -> registration.cancel());
   }
 
@@ -141,7 +142,9 @@ final class DirectTlsSocket implements EpollIoHandle {
     do {
       int readLength =
           SSL.readFromSSL(
-              session, plaintextAddress + plaintextLength, TlsBuffers.CAPACITY_BYTES - plaintextLength);
+              session,
+              plaintextAddress + plaintextLength,
+              TlsBuffers.CAPACITY_BYTES - plaintextLength);
       if (readLength <= 0) {
         if (SSL.getError(session, readLength) == SSL.SSL_ERROR_WANT_READ) {
           break;
@@ -183,7 +186,12 @@ final class DirectTlsSocket implements EpollIoHandle {
   /** Also empties the thread's error queue, which all sessions share. */
   private SSLException createError(String operation, int returnValue) {
     String message =
-        "the TLS " + operation + " failed with code " + SSL.getError(session, returnValue) + ": " + SSL.getLastError();
+        "the TLS "
+            + operation
+            + " failed with code "
+            + SSL.getError(session, returnValue)
+            + ": "
+            + SSL.getLastError();
     SSL.clearError();
     return new SSLException(message);
   }

@@ -2,6 +2,8 @@ package org.peerquery.transport;
 
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -23,6 +25,13 @@ public final class EventLoops {
         threadCount,
         new DefaultThreadFactory("event-loop", true),
         Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  }
+
+  /** Returns a server's {@code RECVBUF_ALLOCATOR}. The default accepts one connection a poll. */
+  public static RecvByteBufAllocator createAcceptLimit(int maxAcceptsPerPoll) {
+    return new ServerChannelRecvByteBufAllocator()
+        .respectMaybeMoreData(false)
+        .maxMessagesPerRead(maxAcceptsPerPoll);
   }
 
   public static Class<? extends ServerSocketChannel> getServerChannelClass() {

@@ -94,7 +94,10 @@ final class InboundConnection extends Connection {
   @Override
   void handleFrame(Frame frame) {
     // A relay's connection carries little else, and the lookups would run on cold caches.
-    if (isMember && frame.kind() == Frame.Kind.STREAM_DATA && frame.typeCode() == lastStreamCode && lastStreamListener != null) {
+    if (isMember
+        && frame.kind() == Frame.Kind.STREAM_DATA
+        && frame.typeCode() == lastStreamCode
+        && lastStreamListener != null) {
       lastStreamListener.handleData(frame.payload());
     } else {
       routeFrame(frame);

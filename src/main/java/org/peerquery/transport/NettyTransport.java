@@ -36,6 +36,7 @@ import org.peerquery.security.TlsContexts;
  * lock.
  */
 public final class NettyTransport implements Transport, AutoCloseable {
+  private static final int MAX_ACCEPTS_PER_POLL = 16;
   private static final long REPLY_BUDGET_BYTES = 32 << 20;
 
   private final TransportContext context;
@@ -311,6 +312,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private ServerBootstrap createServer() {
     return new ServerBootstrap()
         .group(getEventLoop())
+        .option(ChannelOption.RECVBUF_ALLOCATOR, EventLoops.createAcceptLimit(MAX_ACCEPTS_PER_POLL))
         .childHandler(
             new ChannelInitializer<>() {
               @Override

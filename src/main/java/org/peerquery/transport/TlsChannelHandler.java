@@ -1,16 +1,13 @@
 package org.peerquery.transport;
 
-import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
-import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
-import io.netty.channel.unix.FileDescriptor;
-import io.netty.channel.unix.UnixChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -25,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Moves bytes between a socket and an {@link SSLEngine}, through buffers that all connections of
- * the event loop share. With epoll and BoringSSL, a {@link DirectTlsSocket} takes over after the handshake.
+ * the event loop share. With epoll and BoringSSL, a {@link DirectTlsSocket} takes over after the
+ * handshake.
  *
  * <p>A peer wakes with cold CPU caches, so a message costs in proportion to the distinct code that
  * it runs. Netty's {@code SslHandler}, buffer allocator and outbound queue were most of that code;
@@ -147,7 +145,9 @@ abstract class TlsChannelHandler extends ChannelInboundHandlerAdapter {
   public void channelActive(ChannelHandlerContext handlerContext) throws IOException {
     isOpen = true;
     // A deregistered channel fires no channelInactive.
-    getChannel().closeFuture().addListener(_ -> getChannel().eventLoop().execute(this::finishClose));
+    getChannel()
+        .closeFuture()
+        .addListener(_ -> getChannel().eventLoop().execute(this::finishClose));
     if (getEngine().getUseClientMode()) {
       getEngine().beginHandshake();
       advanceHandshake(HandshakeStatus.NEED_WRAP);
@@ -162,7 +162,8 @@ abstract class TlsChannelHandler extends ChannelInboundHandlerAdapter {
     buffers.receiveBuffer.release();
     partialRecord = null;
     for (boolean hasProgress = true; hasProgress && isOpen; ) {
-      SSLEngineResult result = checkResult(getEngine().unwrap(records, buffers.nativePlaintext.clear()));
+      SSLEngineResult result =
+          checkResult(getEngine().unwrap(records, buffers.nativePlaintext.clear()));
       byte[] plaintext = buffers.readPlaintext(result.bytesProduced());
       hasProgress =
           advanceHandshake(result.getHandshakeStatus())
@@ -205,7 +206,8 @@ abstract class TlsChannelHandler extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private void finishHandover(EpollSocketChannel epollChannel, ReferenceCountedOpenSslEngine nativeEngine) {
+  private void finishHandover(
+      EpollSocketChannel epollChannel, ReferenceCountedOpenSslEngine nativeEngine) {
     if (!epollChannel.isOpen()) {
       return;
     }
@@ -232,7 +234,9 @@ abstract class TlsChannelHandler extends ChannelInboundHandlerAdapter {
 
   /** Encrypts only what the socket takes, in turns, so that a large message blocks nothing else. */
   private void sendQueuedBytes() {
-    for (int writeCount = 0; isOpen && pendingOperationCount == 0 && queuedBytes > 0; writeCount++) {
+    for (int writeCount = 0;
+        isOpen && pendingOperationCount == 0 && queuedBytes > 0;
+        writeCount++) {
       if (writeCount == MAX_WRITES_PER_TURN) {
         getChannel().eventLoop().execute(this::sendQueuedBytes);
         break;
