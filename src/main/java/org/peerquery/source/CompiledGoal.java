@@ -15,8 +15,7 @@ import org.peerquery.logic.Goal;
 import org.peerquery.logic.Output;
 
 /**
- * A goal with what is known before a request arrives. Joins are planned on first use, because most
- * requests end with an empty first probe. Used by one thread.
+ * A goal with what is known before a request arrives. Block joins are planned on first use, because most requests need none. Used by one thread.
  *
  * <p>A binding is an array of the variables, then the result's cells, then the origin slot of
  * {@link GroupOperator}.
@@ -27,9 +26,10 @@ final class CompiledGoal {
   private final Goal goal;
   private final Schema schema;
   private final int partCount;
+  private final boolean supportsLookupJoin;
   private final @Nullable Output[] requiredOutputs;
-  private final @Nullable Domain[] constantDomains;
   private final @Nullable JoinSequence[] sequencesByStart;
+  private @Nullable Domain @Nullable [] constantDomains;
   private @Nullable List<List<JoinSequence>> groupSequences;
   private @Nullable Map<Integer, List<CompiledGoal>> promotions;
 
@@ -37,11 +37,11 @@ final class CompiledGoal {
     this.goal = goal;
     this.schema = schema;
     this.partCount = partCount;
+    this.supportsLookupJoin = LookupJoin.supportsGoal(goal, partCount);
     this.requiredOutputs = new Output[goal.columnCount()];
-    for (Output output : goal.required().outputs()) {
+    for (Output output : goal.required().getOutputArray()) {
       requiredOutputs[output.column()] = output;
     }
-    this.constantDomains = findConstantDomains(goal.required(), goal.variableCount());
     this.sequencesByStart = new JoinSequence[Math.max(1, goal.required().atoms().size())];
   }
 
@@ -64,12 +64,19 @@ final class CompiledGoal {
     return partCount;
   }
 
+  boolean supportsLookupJoin() {
+    return supportsLookupJoin;
+  }
+
   @Nullable Output findRequiredOutput(int column) {
     return requiredOutputs[column];
   }
 
   /** Returns an array that the caller must not modify. */
   @Nullable Domain[] getConstantDomains() {
+    if (constantDomains == null) {
+      constantDomains = findConstantDomains(goal.required(), goal.variableCount());
+    }
     return constantDomains;
   }
 

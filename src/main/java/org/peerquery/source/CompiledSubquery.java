@@ -28,8 +28,8 @@ final class CompiledSubquery {
     this.columnsByTable = new BitSet[schema.tables().size()];
     this.columnCount = subquery.goals().isEmpty() ? 0 : subquery.goals().get(0).columnCount();
     for (Goal goal : subquery.goals()) {
-      int partCount = addAtoms(goal.required()) + goal.groups().size();
-      for (List<Conjunction> group : goal.groups()) {
+      int partCount = addAtoms(goal.required()) + goal.getGroupArrays().length;
+      for (Conjunction[] group : goal.getGroupArrays()) {
         for (Conjunction alternative : group) {
           partCount += addAtoms(alternative);
         }
@@ -68,7 +68,7 @@ final class CompiledSubquery {
   }
 
   private int addAtoms(Conjunction conjunction) {
-    for (Atom atom : conjunction.atoms()) {
+    for (Atom atom : conjunction.getAtomArray()) {
       int tableIndex = atom.getTableIndex();
       checkSubquery(
           tableIndex < columnsByTable.length
@@ -83,6 +83,6 @@ final class CompiledSubquery {
         }
       }
     }
-    return conjunction.atoms().size();
+    return conjunction.getAtomArray().length;
   }
 }

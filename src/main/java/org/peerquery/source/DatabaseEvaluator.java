@@ -61,6 +61,10 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
 
   private final Worker worker;
   private final InlineBudget inlineBudget = new InlineBudget(System.nanoTime());
+
+  /** The session of {@code worker}, if the database is an SQLite file. */
+  private final @Nullable OptimisticSession optimisticSession;
+
   private long overrunNanos = System.nanoTime() - SLICE_REDUCTION_NANOS;
   private volatile boolean closed;
 
@@ -98,7 +102,12 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
         limit.connections() > 2
             ? new SlowLane(workerFactory, counters, 1, MEDIUM_SLICE_NANOS, heavyLane)
             : heavyLane;
-    this.worker = workerFactory.get();
+    this.optimisticSession =
+        embedded ? new OptimisticSession(Catalog.resolveFile(catalog.getConfig())) : null;
+    this.worker =
+        optimisticSession == null
+            ? workerFactory.get()
+            : new Worker(catalog, counters, memoryLimit, optimisticSession);
     this.thread = Thread.ofPlatform().name("subquery").daemon().unstarted(this::runBatches);
     thread.start();
   }
@@ -112,6 +121,7 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
    * up to a second.
    */
   public void warmUp() {
+    pollDatabase();
     WarmUp.runLookups(catalog.getLayout(), this);
   }
 
@@ -233,8 +243,8 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
       try {
         if (batch != null) {
           runBatch(batch, /* isInline= */ false);
-        } else if (worker.tryBeginBatch()) {
-          worker.endBatch();
+        } else {
+          pollDatabase();
         }
       } finally {
         workerLock.unlock();
@@ -244,6 +254,24 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
     workerLock.lock();
     try {
       worker.close();
+      if (optimisticSession != null) {
+        optimisticSession.closeWatch();
+      }
+    } finally {
+      workerLock.unlock();
+    }
+  }
+
+  /** Notices a new schema, and a file that has stopped changing. */
+  private void pollDatabase() {
+    workerLock.lock();
+    try {
+      if (!closed && worker.tryBeginBatch()) {
+        if (optimisticSession != null) {
+          optimisticSession.observeVersion();
+        }
+        worker.endBatch();
+      }
     } finally {
       workerLock.unlock();
     }

@@ -171,7 +171,7 @@ final class GoalExecution {
 
   private void joinRows(int atomIndex, RowStream rows, boolean stopsAtFullPage)
       throws SQLException {
-    if (rows.isFullyBuffered() && rows.getBufferedRows().isEmpty()) {
+    if (rows.isFullyBuffered() && joinFewRows(atomIndex, rows.getBufferedRows())) {
       return;
     }
     JoinSequence sequence = compiled.planRequiredPart(atomIndex);
@@ -193,6 +193,14 @@ final class GoalExecution {
       start.flushBindings();
       rowCount *= 2;
     } while (!finished && collector.findPageBound() == null);
+  }
+
+  /** Returns false if {@code startRows} need block joins. */
+  private boolean joinFewRows(int atomIndex, List<Row> startRows) throws SQLException {
+    return startRows.isEmpty()
+        || (LookupJoin.appliesTo(compiled, fetcher)
+            && new LookupJoin(compiled, filters, fetcher, budget, collector)
+                .joinStartRows(atomIndex, startRows));
   }
 
   Operator buildJoins(List<JoinSequence.Step> steps, @Nullable Domain[] domains, Operator exit) {

@@ -11,13 +11,17 @@ final class MemoryEstimates {
 
   private MemoryEstimates() {}
 
+  static long estimateValueBytes(Object value) {
+    return value instanceof String text ? STRING_BYTES + (long) text.length() : VALUE_BYTES;
+  }
+
   /** Estimates a row in a hash set. */
   static long estimateBytes(Row row) {
     long bytes = ENTRY_BYTES + (long) REFERENCE_BYTES * row.size();
     for (int index = 0; index < row.size(); index++) {
       Object cell = row.get(index);
       if (cell != null) {
-        bytes += cell instanceof String text ? STRING_BYTES + text.length() : VALUE_BYTES;
+        bytes += estimateValueBytes(cell);
       }
     }
     return bytes;

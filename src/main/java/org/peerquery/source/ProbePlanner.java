@@ -57,6 +57,14 @@ final class ProbePlanner {
         : SCAN;
   }
 
+  /** Plans the probes for one value. */
+  static List<Probe> planLookup(PublishedColumn column, int columnIndex, Object key) {
+    return key instanceof Long && column.probeMethod() == ProbeMethod.SQLITE_NUMBER
+        ? List.of(new Probe(Probe.Kind.KEYS, columnIndex, List.of(key)))
+        : planProbes(
+            column, columnIndex, new Domain(false, List.of(Interval.ofPoint(key)), List.of()));
+  }
+
   /**
    * Plans a read of the index from one end of {@code range}. It may miss rows. Requires {@link
    * ProbeMethod#supportsRanges}.

@@ -28,6 +28,11 @@ record PublishedColumn(
     return StoredValues.convertValue(storedValue, type);
   }
 
+  /** Returns whether an index finds the rows with one value. */
+  boolean supportsLookups() {
+    return stored.indexed() && probeMethod != ProbeMethod.NONE;
+  }
+
   boolean isNumeric() {
     return type == ValueType.INTEGER || type == ValueType.DECIMAL;
   }

@@ -1,5 +1,7 @@
 package org.peerquery.source;
 
+import java.util.Arrays;
+import java.util.Objects;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -13,6 +15,9 @@ import org.peerquery.model.Row;
  * too.
  */
 final class RowFetcher {
+  static final int MAX_LOOKUP_ROWS = 32;
+
+  private static final int MAX_LOOKUP_BYTES = 32 << 10;
   private static final int MAX_SHARED_RESULTS = 32;
   private static final int MAX_SHARED_INTERVALS = 256;
 
@@ -22,6 +27,8 @@ final class RowFetcher {
   private final CompiledSubquery subquery;
   private final WorkBudget budget;
   private final List<SharedResult> sharedResults = new ArrayList<>(2);
+  private final Lookup[] sharedLookups = new Lookup[MAX_SHARED_RESULTS];
+  private int sharedLookupCount;
   private int executionCount;
 
   RowFetcher(Session session, CompiledSubquery subquery, WorkBudget budget) {
@@ -36,6 +43,73 @@ final class RowFetcher {
 
   PublishedTable getTable(int tableIndex) {
     return subquery.getSchema().tables().get(tableIndex);
+  }
+
+  PublishedColumn getColumn(int tableIndex, int column) {
+    return getTable(tableIndex).columns().get(column);
+  }
+
+  boolean isEmbedded() {
+    return session.isEmbedded();
+  }
+
+  /** Returns the rows that have {@code key} in {@code column}, or null if there are many. */
+  Row @Nullable [] lookUpRows(int tableIndex, int column, Object key) throws SQLException {
+    Lookup lookup = new Lookup(tableIndex, column, key, subquery.getUsedColumns(tableIndex));
+    Lookup cached = findLookup(lookup);
+    if (cached != null) {
+      return cached.getRows();
+    }
+    PublishedTable table = getTable(tableIndex);
+    Row[] rows = readKeyRows(table, column, key);
+    if (rows != null) {
+      lookup.setRows(rows);
+      if (sharedLookupCount < sharedLookups.length) {
+        sharedLookups[sharedLookupCount++] = lookup;
+      }
+      LookupCache cache = session.findLookupCache();
+      // A view can change without a commit, as one that reads the clock does.
+      if (cache != null && !table.view()) {
+        cache.offerLookup(lookup);
+      }
+    }
+    return rows;
+  }
+
+  private @Nullable Lookup findLookup(Lookup request) {
+    for (int index = 0; index < sharedLookupCount; index++) {
+      if (sharedLookups[index].isSameRequest(request)) {
+        return sharedLookups[index];
+      }
+    }
+    LookupCache cache = session.findLookupCache();
+    return cache == null ? null : cache.findLookup(request);
+  }
+
+  private Row @Nullable [] readKeyRows(PublishedTable table, int column, Object key)
+      throws SQLException {
+    List<Probe> probes = ProbePlanner.planLookup(table.columns().get(column), column, key);
+    Row[] buffer = new Row[MAX_LOOKUP_ROWS];
+    int rowCount = 0;
+    long bytes = 0;
+    for (int index = 0; index < probes.size(); index++) {
+      try (Cursor cursor = openCursor(table, probes.get(index))) {
+        while (cursor.advanceRow()) {
+          Row row = Objects.requireNonNull(readRow(cursor, table, null));
+          bytes += MemoryEstimates.estimateBytes(row);
+          if (rowCount == buffer.length || bytes > MAX_LOOKUP_BYTES) {
+            return null;
+          }
+          if (key.equals(row.get(column))) {
+            buffer[rowCount++] = row;
+          }
+        }
+      }
+    }
+    // C1 code runs Arrays.copyOf on a Row[] as a call into the JVM.
+    Row[] rows = new Row[rowCount];
+    System.arraycopy(buffer, 0, rows, 0, rowCount);
+    return rows;
   }
 
   /**
@@ -57,6 +131,17 @@ final class RowFetcher {
       }
     }
     PublishedTable table = getTable(tableIndex);
+    Object key =
+        domain.intervals().size() == 1 && domain.intervals().get(0).isPoint()
+            ? domain.intervals().get(0).low()
+            : null;
+    Lookup cached =
+        key == null
+            ? null
+            : findLookup(new Lookup(tableIndex, column, key, subquery.getUsedColumns(tableIndex)));
+    if (cached != null) {
+      return RowStream.ofRows(this, table, Arrays.asList(cached.getRows()));
+    }
     RowStream rows =
         openProbes(
             tableIndex,

@@ -1,5 +1,6 @@
 package org.peerquery.source;
 
+import org.jspecify.annotations.Nullable;
 import java.sql.SQLException;
 import java.util.BitSet;
 import java.util.function.BooleanSupplier;
@@ -15,6 +16,16 @@ interface Session extends AutoCloseable {
    * @param interruption polled while SQL runs; a true result makes that SQL fail
    */
   long beginSnapshot(BooleanSupplier interruption) throws SQLException;
+
+  /** Returns whether all that the open snapshot has read so far is one committed state. */
+  default boolean validateSnapshot() {
+    return true;
+  }
+
+  /** Returns the cache for the data of the open snapshot, or null if commits cannot be detected. */
+  default @Nullable LookupCache findLookupCache() {
+    return null;
+  }
 
   void endSnapshot() throws SQLException;
 

@@ -39,6 +39,7 @@ final class SqliteSession implements Session {
   private static final @Nullable Object[] NO_PARAMETERS = {};
 
   private final Path file;
+  private final boolean immutable;
   private final Map<Long, SqliteStatement> statements = new LinkedHashMap<>();
   private @Nullable SQLiteConnection connection;
   private @Nullable SqliteStatement versionStatement;
@@ -48,7 +49,9 @@ final class SqliteSession implements Session {
   private long schemaVersion;
   private long schemaDigest;
 
-  SqliteSession(Path file) {
+  /** If {@code immutable}, SQLite takes no lock and notices no change of the file. */
+  SqliteSession(Path file, boolean immutable) {
+    this.immutable = immutable;
     this.file = file;
   }
 
@@ -95,9 +98,11 @@ final class SqliteSession implements Session {
   @SuppressWarnings("EnumOrdinal") // The key never leaves this session.
   public Cursor openCursor(PublishedTable table, BitSet columns, Probe probe) throws SQLException {
     int parameterCount = padParameterCount(probe);
-    long key =
+    long fields =
         (((long) table.index() << 16 | probe.column()) << 16 | parameterCount) << 8
             | probe.kind().ordinal();
+    // An odd factor keeps the keys distinct, and spreads their hash codes.
+    long key = fields * 0x9E3779B97F4A7C15L;
     SqliteStatement statement = statements.get(key);
     if (statement == null
         || statement.isOpen()
@@ -176,7 +181,7 @@ final class SqliteSession implements Session {
     config.setReadOnly(true);
     config.setOpenMode(SQLiteOpenMode.NOMUTEX);
     config.setBusyTimeout(0);
-    String uri = "file:" + file.toUri().getRawPath();
+    String uri = "file:" + file.toUri().getRawPath() + (immutable ? "?immutable=1" : "");
     SQLiteConnection opened = new JDBC4Connection("jdbc:sqlite:" + uri, uri, config.toProperties());
     connection = opened;
     // In auto-commit mode the driver runs BEGIN and COMMIT after every statement. This setter runs

@@ -104,7 +104,10 @@ final class SubqueryExecution {
       if (optionalColumn >= 0) {
         evaluateGoals(goal.promoteAlternatives(optionalColumn), filters, sample);
       } else if (sample == null) {
-        new GoalExecution(goal, filters, fetcher, budget, collector).collectRows();
+        if (!LookupJoin.appliesTo(goal, fetcher)
+            || !new LookupJoin(goal, filters, fetcher, budget, collector).joinFilterValues()) {
+          new GoalExecution(goal, filters, fetcher, budget, collector).collectRows();
+        }
       } else {
         new GoalExecution(goal, filters, fetcher, budget, collector)
             .sampleRows(sample.key(), sample.remaining());

@@ -39,15 +39,19 @@ final class Worker implements AutoCloseable {
   private long resumeNanos = System.nanoTime();
 
   Worker(Catalog catalog, EvaluatorCounters counters, long memoryLimit) {
+    this(catalog, counters, memoryLimit, Catalog.createSession(catalog.getConfig()));
+  }
+
+  Worker(Catalog catalog, EvaluatorCounters counters, long memoryLimit, Session session) {
     this.catalog = catalog;
     this.counters = counters;
     this.memoryLimit = memoryLimit;
-    this.session = Catalog.createSession(catalog.getConfig());
+    this.session = session;
   }
 
   /**
    * Runs {@code task} on the open snapshot or a new one. Returns null if it needs more than {@code
-   * sliceNanos}. The caller calls {@link #endBatch} before it runs a task that arrived later.
+   * sliceNanos}, or if a write overlapped an optimistic read. The caller calls {@link #endBatch} before it runs a task that arrived later.
    */
   @Nullable SubqueryResult runTask(Task task, long sliceNanos) {
     long lockHoldNanos = FIRST_LOCK_HOLD_NANOS;
@@ -57,10 +61,14 @@ final class Worker implements AutoCloseable {
       }
       WorkBudget attempt = new WorkBudget(task.deadline(), sliceNanos, lockHoldNanos, session);
       try {
-        return attemptTask(task, attempt);
+        SubqueryResult result = attemptTask(task, attempt);
+        return discardInvalidSnapshot() ? null : result;
       } catch (WorkBudget.StoppedException e) {
         endSnapshot();
       } catch (SQLException e) {
+        if (discardInvalidSnapshot()) {
+          return null;
+        }
         boolean hadSnapshot = inSnapshot;
         close();
         if (attempt.getStopReason() == null) {
@@ -73,6 +81,9 @@ final class Worker implements AutoCloseable {
           retried = true;
         }
       } catch (RuntimeException | OutOfMemoryError e) {
+        if (discardInvalidSnapshot()) {
+          return null;
+        }
         close();
         return reportFailure(e);
       } finally {
@@ -199,6 +210,16 @@ final class Worker implements AutoCloseable {
     inSnapshot = true;
     lockDeadline = null;
     counters.addCount(Counter.SNAPSHOTS, 1);
+  }
+
+  /** Returns whether the snapshot was invalid. */
+  private boolean discardInvalidSnapshot() {
+    if (session.validateSnapshot()) {
+      return false;
+    }
+    close();
+    counters.addCount(Counter.DEMOTIONS, 1);
+    return true;
   }
 
   private void endSnapshot() {
