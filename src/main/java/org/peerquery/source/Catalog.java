@@ -190,7 +190,9 @@ public final class Catalog {
   }
 
   static Session createSession(PeerConfig config) {
-    return isEmbedded(config) ? new SqliteSession(resolveFile(config), /* immutable= */ false) : new ServerSession(config);
+    return isEmbedded(config)
+        ? new SqliteSession(resolveFile(config), /* immutable= */ false)
+        : new ServerSession(config);
   }
 
   static Path resolveFile(PeerConfig config) {

@@ -15,7 +15,8 @@ import org.peerquery.logic.Goal;
 import org.peerquery.logic.Output;
 
 /**
- * A goal with what is known before a request arrives. Block joins are planned on first use, because most requests need none. Used by one thread.
+ * A goal with what is known before a request arrives. Block joins are planned on first use, because
+ * most requests need none. Used by one thread.
  *
  * <p>A binding is an array of the variables, then the result's cells, then the origin slot of
  * {@link GroupOperator}.

@@ -1,9 +1,9 @@
 package org.peerquery.source;
 
-import java.util.function.IntConsumer;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Atom;
 import org.peerquery.logic.Conjunction;
@@ -72,7 +72,9 @@ final class LookupJoin {
     return compiled.supportsLookupJoin() && fetcher.isEmbedded();
   }
 
-  /** Returns whether {@code goal} fits the bit masks and is valid. The block joins report errors. */
+  /**
+   * Returns whether {@code goal} fits the bit masks and is valid. The block joins report errors.
+   */
   static boolean supportsGoal(Goal goal, int partCount) {
     boolean supported =
         goal.variableCount() <= Long.SIZE
@@ -122,7 +124,11 @@ final class LookupJoin {
 
   private void joinRequiredAtoms(int joinedAtoms, long boundVariables) throws SQLException {
     joinAtoms(
-        REQUIRED_PART, goal.required(), joinedAtoms, boundVariables, new Object[goal.columnCount()]);
+        REQUIRED_PART,
+        goal.required(),
+        joinedAtoms,
+        boundVariables,
+        new Object[goal.columnCount()]);
   }
 
   /**
@@ -130,7 +136,11 @@ final class LookupJoin {
    * whether there was one.
    */
   private boolean joinAtoms(
-      int groupIndex, Conjunction part, int joinedAtoms, long boundVariables, @Nullable Object[] cells)
+      int groupIndex,
+      Conjunction part,
+      int joinedAtoms,
+      long boundVariables,
+      @Nullable Object[] cells)
       throws SQLException {
     Atom[] atoms = part.getAtomArray();
     if (joinedAtoms == (1 << atoms.length) - 1) {
@@ -174,7 +184,11 @@ final class LookupJoin {
           bindRow(atom, rows[index], boundVariables)
               && testDomains(part, newVariables)
               && joinAtoms(
-                  groupIndex, part, joinedAtoms | 1 << atomIndex, boundVariables | newVariables, cells);
+                  groupIndex,
+                  part,
+                  joinedAtoms | 1 << atomIndex,
+                  boundVariables | newVariables,
+                  cells);
     }
     return matched;
   }

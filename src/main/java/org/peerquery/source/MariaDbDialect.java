@@ -26,6 +26,9 @@ final class MariaDbDialect implements Dialect {
       // The driver requires verified TLS by default, which a server on the same machine seldom
       // offers.
       properties.setProperty("sslMode", "disable");
+      // Without TLS, MySQL's default authentication encrypts the password with the server's RSA
+      // key.
+      properties.setProperty("allowPublicKeyRetrieval", "true");
     }
     return new Driver().connect(url.replaceFirst("^jdbc:mysql:", "jdbc:mariadb:"), properties);
   }

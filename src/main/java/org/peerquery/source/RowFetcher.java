@@ -1,11 +1,11 @@
 package org.peerquery.source;
 
-import java.util.Arrays;
-import java.util.Objects;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Domain;
 import org.peerquery.model.Row;

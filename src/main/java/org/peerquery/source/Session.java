@@ -1,9 +1,9 @@
 package org.peerquery.source;
 
-import org.jspecify.annotations.Nullable;
 import java.sql.SQLException;
 import java.util.BitSet;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A read-only connection that opens on demand and again after {@link #close}. Used by one thread at

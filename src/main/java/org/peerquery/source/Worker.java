@@ -51,7 +51,8 @@ final class Worker implements AutoCloseable {
 
   /**
    * Runs {@code task} on the open snapshot or a new one. Returns null if it needs more than {@code
-   * sliceNanos}, or if a write overlapped an optimistic read. The caller calls {@link #endBatch} before it runs a task that arrived later.
+   * sliceNanos}, or if a write overlapped an optimistic read. The caller calls {@link #endBatch}
+   * before it runs a task that arrived later.
    */
   @Nullable SubqueryResult runTask(Task task, long sliceNanos) {
     long lockHoldNanos = FIRST_LOCK_HOLD_NANOS;

@@ -21,13 +21,20 @@ import java.util.Locale;
 import java.util.stream.Stream;
 
 /**
- * A PostgreSQL or MariaDB server of its own for a test, on a free loopback port. The test is
+ * A PostgreSQL, MariaDB or MySQL server of its own for a test, on a free loopback port. The test is
  * skipped if the server is not installed. Peers connect as a user that may only SELECT.
  */
 public final class DatabaseServer implements AutoCloseable {
   public enum Engine {
-    POSTGRESQL,
-    MARIADB
+    POSTGRESQL("postgres"),
+    MARIADB("mariadbd"),
+    MYSQL("mysqld");
+
+    private final String serverProgram;
+
+    Engine(String serverProgram) {
+      this.serverProgram = serverProgram;
+    }
   }
 
   private static final String READER = "reader";
@@ -49,9 +56,7 @@ public final class DatabaseServer implements AutoCloseable {
 
   public static DatabaseServer start(Engine engine)
       throws IOException, InterruptedException, SQLException {
-    assumeTrue(
-        findProgram(engine == Engine.POSTGRESQL ? "initdb" : "mariadbd") != null,
-        engine + " is not installed");
+    assumeTrue(findProgram(engine.serverProgram) != null, engine + " is not installed");
     DatabaseServer server = new DatabaseServer(engine);
     server.initializeData();
     server.startProcess();
@@ -91,7 +96,7 @@ public final class DatabaseServer implements AutoCloseable {
   /** Connects with all privileges. */
   public Connection openConnection(String database) throws SQLException {
     return DriverManager.getConnection(
-        getUrl(database)
+        getUrl(database).replace("jdbc:mysql:", "jdbc:mariadb:")
             + (engine == Engine.POSTGRESQL
                 ? "?user=postgres&stringtype=unspecified"
                 : "?user=root&allowMultiQueries=true&sslMode=disable"));
@@ -125,7 +130,7 @@ public final class DatabaseServer implements AutoCloseable {
                 "-c",
                 "timezone=Asia/Tokyo")
             : launchProgram(
-                "mariadbd",
+                engine.serverProgram,
                 "--no-defaults",
                 "--datadir=" + getDataPath(),
                 "--port=" + port,
@@ -136,7 +141,9 @@ public final class DatabaseServer implements AutoCloseable {
                 "--character-set-server=utf8mb4",
                 "--default-time-zone=+09:00",
                 "--innodb-flush-log-at-trx-commit=0",
-                "--innodb-log-file-size=16M");
+                "--loose-innodb-log-file-size=16M",
+                "--loose-mysqlx=OFF",
+                "--skip-log-bin");
     try {
       waitUntil("the server is ready", this::isReady);
     } catch (AssertionError e) {
@@ -188,13 +195,15 @@ public final class DatabaseServer implements AutoCloseable {
                 "UTF8",
                 "--locale=C",
                 "--no-sync")
-            : launchProgram(
-                "mariadb-install-db",
-                "--no-defaults",
-                "--datadir=" + getDataPath(),
-                "--auth-root-authentication-method=normal",
-                "--skip-test-db",
-                "--innodb-log-file-size=16M");
+            : engine == Engine.MYSQL
+                ? launchMySqlInitializer()
+                : launchProgram(
+                    "mariadb-install-db",
+                    "--no-defaults",
+                    "--datadir=" + getDataPath(),
+                    "--auth-root-authentication-method=normal",
+                    "--skip-test-db",
+                    "--innodb-log-file-size=16M");
     if (initializer.waitFor() != 0) {
       throw new IOException(Files.readString(directory.resolve("log")));
     }
@@ -203,6 +212,20 @@ public final class DatabaseServer implements AutoCloseable {
           Path.of(getDataPath(), "pg_hba.conf"),
           "host all reader 127.0.0.1/32 scram-sha-256\nhost all all 127.0.0.1/32 trust\n");
     }
+  }
+
+  private Process launchMySqlInitializer() throws IOException {
+    Path script =
+        Files.writeString(
+            directory.resolve("init.sql"),
+            "CREATE USER root@'127.0.0.1';\nGRANT ALL ON *.* TO root@'127.0.0.1' WITH GRANT OPTION;\n");
+    return launchProgram(
+        engine.serverProgram,
+        "--no-defaults",
+        "--initialize-insecure",
+        "--datadir=" + getDataPath(),
+        "--user=" + System.getProperty("user.name"),
+        "--init-file=" + script);
   }
 
   private boolean isReady() {
@@ -246,6 +269,8 @@ public final class DatabaseServer implements AutoCloseable {
             Arrays.stream((System.getenv("PATH") + ":/usr/sbin").split(":", -1)).map(Path::of))
         .map(path -> path.resolve(name))
         .filter(Files::isExecutable)
+        // MariaDB installs mysqld as a link to its own server.
+        .filter(path -> !path.endsWith("mysqld") || !Files.isSymbolicLink(path))
         .findFirst()
         .orElse(null);
   }

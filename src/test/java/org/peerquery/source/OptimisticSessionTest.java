@@ -44,7 +44,8 @@ class OptimisticSessionTest {
     session = new OptimisticSession(file);
     worker = new Worker(catalog, counters, 64 << 20, session);
     watch = new SqliteFileWatch(file);
-    assumeTrue(watch.readVersion() != null, "the temporary directory is not on a local file system");
+    assumeTrue(
+        watch.readVersion() != null, "the temporary directory is not on a local file system");
     waitUntil(
         "the session reads without locks",
         () -> {

@@ -45,10 +45,12 @@ class ServerEnginesTest {
   private static DatabaseServer server;
 
   private final boolean postgres;
+  private final boolean mysql;
   @TempDir Path directory;
 
   ServerEnginesTest(Engine engine) {
     postgres = engine == Engine.POSTGRESQL;
+    mysql = engine == Engine.MYSQL;
   }
 
   @BeforeParameterizedClassInvocation
@@ -69,6 +71,10 @@ class ServerEnginesTest {
   }
 
   private String selectSeries(int count) {
+    if (mysql) {
+      return "JSON_TABLE(concat('[0', repeat(',0', %d), ']'), '$[*]' COLUMNS (seq FOR ORDINALITY)) AS series"
+          .formatted(count - 1);
+    }
     return postgres ? "generate_series(1, " + count + ") AS seq" : "seq_1_to_" + count;
   }
 
@@ -119,8 +125,11 @@ class ServerEnginesTest {
                     postgres
                         ? new Object[] {"TIMESTAMPTZ", "BYTEA", "+09", "0044-03-15 BC"}
                         : new Object[] {"TIMESTAMP(6)", "BLOB", "", "1830-00-00"})
+                .replace("UUID", mysql ? "CHAR(36)" : "UUID")
                 .replace('"', postgres ? '"' : '`')
-                .replace("INSERT", postgres ? "INSERT" : "SET time_zone = '+09:00'; INSERT"),
+                .replace(
+                    "INSERT",
+                    postgres ? "INSERT" : "SET time_zone = '+09:00', sql_mode = ''; INSERT"),
             "tables: [order, item]");
     assertThat(SqliteFixture.listColumns(catalog, Column::local))
         .containsExactly("Order.key", "item.parent");
@@ -196,7 +205,8 @@ class ServerEnginesTest {
               Jdbc.queryRows(connection, sql, "a", "b").stream()
                   .flatMap(Arrays::stream)
                   .collect(Collectors.joining(" ")))
-          .containsPattern(postgres ? "Index Scan" : "range person_name");
+          .containsPattern(
+              postgres ? "Index Scan" : "range person_name|range scan on person using person_name");
     }
   }
 
@@ -349,10 +359,10 @@ class ServerEnginesTest {
             : List.of(
                 "utf8mb4_unicode_ci",
                 "utf8mb4_bin",
-                "utf8mb4_nopad_bin",
+                mysql ? "utf8mb4_0900_bin" : "utf8mb4_nopad_bin",
                 "utf8mb4_czech_ci",
-                "utf8mb4_thai_520_w2",
-                "utf8mb4_uca1400_ai_ci",
+                mysql ? "utf8mb4_0900_as_cs" : "utf8mb4_thai_520_w2",
+                mysql ? "utf8mb4_0900_ai_ci" : "utf8mb4_uca1400_ai_ci",
                 "utf8mb4_general_ci");
     List<String> suffixes =
         List.of(
