@@ -144,7 +144,7 @@ class OptimisticSessionTest {
       RandomGoals.insertRows(connection, "keyed", 30, 1);
       connection.commit();
     }
-    adoptDatabase("abcdef".replaceAll(".", "CREATE INDEX keyed_$0 ON keyed ($0);"));
+    adoptDatabase("abcdef".replaceAll("[a-f]", "CREATE INDEX keyed_$0 ON keyed ($0);"));
     new RandomGoals(catalog, 1)
         .checkSubqueries(
             (tasks, listener) ->
