@@ -15,6 +15,20 @@ still, or run in one process. The checker was written by a model that had writte
 | Deadlines across a partition | One recorder on each host, which times only its own host's peers | One client, for which a partition would excuse any hang |
 | Clocks | Exact within a recorder, which therefore follows each of its writes with a query; 100 ms between recorders | |
 
+## Role changes
+
+They run in a loop of their own, behind `--role-changes`, since a new kind in the fault list would change every seed's
+sequence. The recorders do not coordinate, so only the first peer's host replaces voters, and disks are lost at two
+fixed peers whatever their roles.
+
+Eight peers and the recorder on three cores, with `--queries 20 --writes 4 --faults 0.2 --role-changes 0.5`:
+
+| Seed | Seconds | Queries | Voters replaced | Other role changes | Other faults | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 21 | 120 | 3,113 | 16 | 17 | 8 | 0 |
+| 22 | 170 | 4,277 | 27 | 18 | 18 | 0 |
+| 23 | 170 | 4,303 | 22 | 26 | 18 | 0 |
+
 ## Findings
 
 No run found a wrong row, a stale version, a lost change or false coverage. All findings concern time.

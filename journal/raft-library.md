@@ -103,5 +103,5 @@ Seven peer processes, five of them voters, each on a 16 MiB tmpfs that was then 
 | An ordinary peer | Its `members` file stayed old after space was freed | Stored by a retry |
 | All voters, then killed and restarted | Not run; recovery needed space for a copy of the log | Queries complete, since recovery appends in place |
 
-MicroRaft only logs a failed write. `LogStore` now stops the node at the first one, so that it cannot acknowledge an
-entry that it holds only in memory.
+A wrong guess was that MicroRaft only logs a failed write. A listener that stopped the node made no difference to
+`followerResumesAfterFailedWrite`, since the library treats that failure as fatal, and was removed.

@@ -70,13 +70,7 @@ final class DryRun {
 
   /** Fails as saving {@code sql} under {@code name} in {@code graph} would. */
   MappingReport checkMapping(MappingGraph graph, String name, String sql) {
-    if (!name.matches("[a-z][a-z0-9_]*")) {
-      throw new PeerQueryException(
-          ErrorCode.INVALID_REQUEST,
-          "mapping name '"
-              + name
-              + "' is invalid; use a lower-case letter, then lower-case letters, digits and underscores");
-    }
+    NameCheck.checkName("mapping", name);
     Mapping mapping = MappingParser.parseMapping(name, sql, peer -> graph.layouts().get(peer));
     NavigableMap<String, Mapping> mappings = new TreeMap<>(graph.mappings());
     Mapping replaced = mappings.put(name, mapping);

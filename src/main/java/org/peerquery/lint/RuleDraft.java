@@ -2,7 +2,6 @@ package org.peerquery.lint;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -108,7 +107,7 @@ final class RuleDraft {
       String hint =
           column.local()
               ? "MAKE_KEY('label', ...)"
-              : "a value of type " + column.type().name().toLowerCase(Locale.ROOT);
+              : "a value of type " + column.type().getWireName();
       text.append("  ")
           .append(Objects.requireNonNullElse(assignment.value(), "NULL"))
           .append(index + 1 < listed.size() ? ", " : " ")

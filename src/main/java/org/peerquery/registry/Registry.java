@@ -73,7 +73,7 @@ public interface Registry extends GraphSource {
   CompletableFuture<SavedChange> removePeer(String name, Deadline deadline);
 
   /**
-   * Grants or revokes a role. A voter may change any role, and a member may give up its own. For
+   * Grants or revokes a role. A voter may change any role, and a member may revoke its own. For
    * {@link Role#VOTER}, the future completes once the Raft group has changed.
    */
   CompletableFuture<SavedChange> setRole(

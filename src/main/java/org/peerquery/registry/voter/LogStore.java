@@ -39,7 +39,6 @@ final class LogStore implements RaftStore, AutoCloseable {
   private volatile @Nullable LogImage image;
   private volatile boolean damaged;
   private @Nullable FileChannel channel;
-  private Runnable failureListener = () -> {};
 
   /** Whether the file is as this process found it, and ends with a complete record. */
   private boolean isResumable;
@@ -97,11 +96,6 @@ final class LogStore implements RaftStore, AutoCloseable {
     return file.resolveSibling(".").toFile().getUsableSpace();
   }
 
-  /** Sets what runs after a failed write, on the writing thread. It must not block. */
-  synchronized void setFailureListener(Runnable listener) {
-    failureListener = listener;
-  }
-
   /**
    * Opens the file for appending, with {@code recovered} and {@code vote} as its durable content.
    * It rewrites the file, since an earlier sync may have failed, unless the disk is too full for
@@ -130,11 +124,7 @@ final class LogStore implements RaftStore, AutoCloseable {
     }
     fileId++;
     isResumable = false;
-    try {
-      DurableFiles.replaceFile(file, nextImage.encodeFile());
-    } catch (IOException e) {
-      throw closeAfterFailure(e);
-    }
+    DurableFiles.replaceFile(file, nextImage.encodeFile());
     image = nextImage;
     damaged = false;
     channel = FileChannel.open(file, StandardOpenOption.APPEND);
@@ -196,11 +186,7 @@ final class LogStore implements RaftStore, AutoCloseable {
 
   @Override
   public synchronized void flush() throws IOException {
-    try {
-      getChannel().force(false);
-    } catch (IOException e) {
-      throw closeAfterFailure(e);
-    }
+    getChannel().force(false);
   }
 
   @Override
@@ -217,15 +203,10 @@ final class LogStore implements RaftStore, AutoCloseable {
     try {
       DurableFiles.writeFully(getChannel(), RecordFile.encodeRecord(record.encodeRecord()));
     } catch (IOException e) {
-      throw closeAfterFailure(e);
+      close();
+      throw e;
     }
     image = nextImage;
-  }
-
-  private IOException closeAfterFailure(IOException cause) throws IOException {
-    failureListener.run();
-    close();
-    return new IOException("cannot write " + file + ": " + cause.getMessage(), cause);
   }
 
   private FileChannel getChannel() throws IOException {

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.lint.Finding;
 import org.peerquery.lint.MappingChecker;
+import org.peerquery.lint.NameCheck;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Layout;
 import org.peerquery.model.MappingGraph;
@@ -168,7 +169,7 @@ final class MappingValidator {
 
   private List<Change.MappingChange> parseChanges(
       RegistryState state, Map<String, String> sqlByName, OptionalLong ifMatch) {
-    sqlByName.keySet().forEach(name -> MemberValidator.checkName("mapping", name));
+    sqlByName.keySet().forEach(name -> NameCheck.checkName("mapping", name));
     return compiler.parseMappings(state, sqlByName).values().stream()
         .map(
             mapping ->

@@ -8,6 +8,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import org.peerquery.lint.NameCheck;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.registry.protocol.ChangeCommand;
@@ -27,22 +28,10 @@ final class MemberValidator {
   static final int MAX_MEMBER_COUNT = 4_096;
   static final int MAX_OPEN_INVITATION_COUNT = 1_024;
 
-  private static final Pattern NAME_PATTERN = Pattern.compile("[a-z][a-z0-9_]{0,199}");
   private static final Pattern HOST_PATTERN = Pattern.compile("[A-Za-z0-9_.:%-]{1,253}");
   private static final int MAX_PORT = 65_535;
 
   private MemberValidator() {}
-
-  static void checkName(String kind, String name) {
-    if (!NAME_PATTERN.matcher(name).matches()) {
-      throw new PeerQueryException(
-          ErrorCode.INVALID_REQUEST,
-          kind
-              + " name '"
-              + name
-              + "' is invalid; use a lower-case letter, then up to 199 lower-case letters, digits and underscores");
-    }
-  }
 
   /** Returns the member that holds the sender's key, or throws. */
   static Member authenticateSender(RegistryState state, String sender, String fingerprint) {
@@ -64,7 +53,7 @@ final class MemberValidator {
 
   static Proposal validateInvite(
       RegistryState state, Member author, ChangeCommand.Invite invite, long nowMillis) {
-    checkName("peer", invite.peer());
+    NameCheck.checkName("peer", invite.peer());
     if (invite.replacesKey()) {
       checkVoter(author, "replace a member's key");
       getMember(state, invite.peer());
@@ -189,7 +178,7 @@ final class MemberValidator {
 
   static Member createMember(
       String name, String host, int port, Set<Role> roles, String fingerprint) {
-    checkName("peer", name);
+    NameCheck.checkName("peer", name);
     if (!HOST_PATTERN.matcher(host).matches() || port < 1 || port > MAX_PORT) {
       throw new PeerQueryException(
           ErrorCode.INVALID_REQUEST,

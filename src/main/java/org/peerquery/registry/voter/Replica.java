@@ -97,8 +97,6 @@ final class Replica implements StateMachine {
             this::submitTask,
             () -> convertMembers(node.getEffectiveMembers()),
             node::handle);
-    // MicroRaft only logs a failed write, and would go on with a log that it cannot append to.
-    store.setFailureListener(() -> termination.complete(true));
   }
 
   /** Runs the node until it is stopped, is removed from the group, or fails to write its log. */
@@ -218,7 +216,8 @@ final class Replica implements StateMachine {
     try {
       store.markCommitted(index);
     } catch (IOException e) {
-      LOGGER.debug("the failure listener stops the Raft node", e);
+      LOGGER.error("cannot append to the registry's log: {}", e.toString());
+      termination.complete(true);
     }
   }
 

@@ -210,7 +210,7 @@ class MappingChangeTest {
   }
 
   @Test
-  void suspendsMendedMappingThatClosesRefusedCycle() {
+  void suspendsRepairedMappingThatClosesRefusedCycle() {
     String growingSql = createSql("bonn", "jena", "l.title || 'x'") + " WHERE l.kind = 'a'";
     List<Column> columns = new ArrayList<>(RegistryNetwork.LAYOUT.tables().getFirst().columns());
     columns.addAll(RegistryNetwork.createLayout("kind").tables().getFirst().columns());
@@ -220,14 +220,14 @@ class MappingChangeTest {
     bonn.publishLayout(RegistryNetwork.LAYOUT, createDeadline()).join();
     network.putEdit("jena", "bonn", 0);
 
-    SavedChange mended = bonn.publishLayout(layoutWithKind, createDeadline()).join();
-    assertThat(mended.warnings()).singleElement().asString().contains("'link'", "cycle");
+    SavedChange repaired = bonn.publishLayout(layoutWithKind, createDeadline()).join();
+    assertThat(repaired.warnings()).singleElement().asString().contains("'link'", "cycle");
     assertFails(putAtJena(growingSql, NO_VERSION), ErrorCode.INVALID_MAPPING);
 
     bonn.deleteMapping("jena_to_bonn", NO_VERSION, createDeadline()).join();
     putAtJena(growingSql, NO_VERSION).join();
     assertThat(jena.getCurrentGraph(createDeadline()).join().mappings()).containsOnlyKeys("link");
-    MappingGraph suspended = jena.getGraph(mended.version(), createDeadline()).join();
+    MappingGraph suspended = jena.getGraph(repaired.version(), createDeadline()).join();
     assertThat(suspended.getLayout("bonn")).isEqualTo(layoutWithKind);
     assertThat(suspended.mappings()).containsOnlyKeys("jena_to_bonn");
     assertThat(suspended.brokenMappings().get("link").problem()).contains("jena_to_bonn");
@@ -246,7 +246,7 @@ class MappingChangeTest {
   void storesDirectoryOnceWritesSucceedAgain() throws IOException {
     Path state = network.resolveState("jena");
     // A non-empty directory at the temporary file's path makes each write fail.
-    Path obstacle = Files.createDirectories(state.resolve("registry/members.tmp/entry"));
+    Path blockingDirectory = Files.createDirectories(state.resolve("registry/members.tmp/entry"));
     long version =
         network
             .getNode("voter")
@@ -256,7 +256,7 @@ class MappingChangeTest {
     waitUntil("jena has tried to store its role", () -> jena.getLatestGraph() != null);
     assertThat(MemberDirectory.load(state).getVersion()).isLessThan(version);
 
-    Files.delete(obstacle);
+    Files.delete(blockingDirectory);
     waitUntil("the directory is stored", () -> MemberDirectory.load(state).getVersion() == version);
   }
 

@@ -132,7 +132,7 @@ class VoterFaultTest {
         new RegistryNetwork(directory, "a b c", "jena").startNodes("a b c jena")) {
       String follower = network.awaitLeader().equals("c") ? "b" : "c";
       // A non-empty directory at the temporary file's path makes the next snapshot fail.
-      Path obstacle =
+      Path blockingDirectory =
           Files.createDirectories(
               network.resolveLog(follower).resolveSibling("raft.log.tmp/entry"));
       long version = 0;
@@ -142,7 +142,7 @@ class VoterFaultTest {
       assertThat(network.readStatus("jena", follower).join().version()).isLessThan(version);
       assertThat(network.confirmVersion(follower)).isEqualTo(version);
 
-      Files.delete(obstacle);
+      Files.delete(blockingDirectory);
       network.awaitVersion(follower, version);
     }
   }
