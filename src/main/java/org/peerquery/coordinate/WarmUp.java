@@ -39,7 +39,8 @@ final class WarmUp {
   /** How long the warm-up continues while no user's query takes over. */
   private static final long MAX_DURATION_MILLIS = 60_000;
 
-  private static final int MAX_QUERY_COUNT = 300;
+  private static final int MAX_TABLE_COUNT = 150;
+  private static final int QUERIES_PER_TABLE = 8;
   private static final Dispatcher EMPTY_DISPATCHER =
       (_, subqueries, _, _) ->
           CompletableFuture.completedFuture(
@@ -130,7 +131,7 @@ final class WarmUp {
       Collections.shuffle(mappings, random);
       Deadline blockingEnd = Deadline.afterMillis(BLOCKING_MILLIS);
       Deadline end = Deadline.afterMillis(MAX_DURATION_MILLIS);
-      for (Mapping mapping : mappings.subList(0, Math.min(MAX_QUERY_COUNT, mappings.size()))) {
+      for (Mapping mapping : mappings.subList(0, Math.min(MAX_TABLE_COUNT, mappings.size()))) {
         if (blockingEnd.isExpired()) {
           firstRun.complete(null);
         }
@@ -138,19 +139,7 @@ final class WarmUp {
             && !(blockingEnd.isExpired() && pipeline.get().hasAnsweredQueries())
             && !Thread.currentThread().isInterrupted()
             && !mapping.rules().isEmpty()) {
-          String sql =
-              deriveQuery(
-                  graph.getLayout(mapping.target()),
-                  mapping.rules().get(random.nextInt(mapping.rules().size())),
-                  random);
-          if (sql != null) {
-            runQuery(
-                pipeline.get().withDispatcher(EMPTY_DISPATCHER),
-                graph,
-                mapping.target(),
-                sql,
-                random.nextBoolean());
-          }
+          runTableQueries(graph, mapping, random);
         }
       }
     } finally {
@@ -160,6 +149,20 @@ final class WarmUp {
       }
     }
     offerGraph(graphs.getLatestGraph());
+  }
+
+  /**
+   * Queries one table in several shapes, of which the later ones are projections of a wide plan.
+   */
+  private void runTableQueries(MappingGraph graph, Mapping mapping, Random random) {
+    QueryPipeline offline = pipeline.get().withDispatcher(EMPTY_DISPATCHER);
+    Rule rule = mapping.rules().get(random.nextInt(mapping.rules().size()));
+    for (int index = 0; index < QUERIES_PER_TABLE; index++) {
+      String sql = deriveQuery(graph.getLayout(mapping.target()), rule, random);
+      if (sql != null) {
+        runQuery(offline, graph, mapping.target(), sql, random.nextBoolean());
+      }
+    }
   }
 
   private static void runQuery(

@@ -84,6 +84,12 @@ final class CompiledGraph {
     return peers.get(index);
   }
 
+  /** Returns whether {@code peer} is a member with the same layout. */
+  boolean hasPeer(CompiledPeer peer) {
+    Integer index = peerIndexes.get(peer.getName());
+    return index != null && peers.get(index).equals(peer);
+  }
+
   int getPeerIndex(String name) {
     return Objects.requireNonNull(peerIndexes.get(name), name);
   }

@@ -57,10 +57,6 @@ final class GoalPlanner {
         graph, goalTable, deadline, WORK_BUDGET_PER_PEER / 2 * graph.getPeerCount());
   }
 
-  long getWorkBudget() {
-    return workBudget;
-  }
-
   Result planGoal(RootGoal root) {
     int rootIndex = graph.getPeerIndex(root.peer());
     GoalNode node = goalTable.internGoal(root.goal(), graph.getPeer(rootIndex));

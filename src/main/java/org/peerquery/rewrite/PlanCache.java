@@ -3,6 +3,7 @@ package org.peerquery.rewrite;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.lang.ref.WeakReference;
+import java.time.Duration;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
@@ -31,14 +32,16 @@ final class PlanCache {
   /** Most repairs are quick, so they do not queue behind new searches. */
   private final SearchGate repairGate;
 
-  PlanCache(long maxBytes, SearchGate newSearchGate, SearchGate repairGate) {
+  /** Drops a plan that is not used within {@code probation} of its search. */
+  PlanCache(long maxBytes, Duration probation, SearchGate newSearchGate, SearchGate repairGate) {
     this.newSearchGate = newSearchGate;
     this.repairGate = repairGate;
     entries =
         Caffeine.newBuilder()
             .maximumWeight(maxBytes)
             .executor(Runnable::run)
-            .<RootGoal, Entry>weigher(
+            .expireAfter(new ReuseExpiry<RootGoal, Entry>(probation, Duration.ofDays(1)))
+            .weigher(
                 (_, entry) -> {
                   VersionedPlan plan = entry.plan;
                   return BYTES_PER_NODE * (plan == null ? 1 : 1 + plan.result().nodes().size());
@@ -60,6 +63,12 @@ final class PlanCache {
   boolean hasPlan(RootGoal root) {
     Entry entry = entries.policy().getIfPresentQuietly(root);
     return entry != null && entry.plan != null;
+  }
+
+  /** Returns the plan of {@code root} for {@code graph}, or null if that needs a search. */
+  @Nullable GoalPlan findPlan(RootGoal root, CompiledGraph graph) {
+    Entry entry = entries.getIfPresent(root);
+    return entry == null ? null : findCurrentPlan(entry, graph);
   }
 
   void discardPlan(RootGoal root) {

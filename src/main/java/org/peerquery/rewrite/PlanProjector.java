@@ -15,6 +15,8 @@ import org.peerquery.model.MappingPath;
 
 /** Applies one {@link Projection} to each subquery of a plan. */
 final class PlanProjector {
+  private static final long WORK_LIMIT_PER_PEER = 2_500;
+
   private final GoalProjector projector;
   private final Workspace workspace = new Workspace();
 
@@ -22,37 +24,23 @@ final class PlanProjector {
     projector = new GoalProjector(projection);
   }
 
-  /**
-   * Returns whether the projection of {@code wide} has the rows of {@code goal} on every instance.
-   */
-  boolean yieldsGoal(Goal wide, Goal goal) {
-    List<Goal> results = projector.projectGoal(wide);
-    return results != null
-        && results.size() == 1
-        && results.getFirst().columnCount() == goal.columnCount()
-        && workspace.containsGoal(goal, results.getFirst())
-        && workspace.containsGoal(workspace.minimizeGoal(results.getFirst()), goal);
-  }
-
-  /** Returns null if the projection takes more than {@code workBudget}. */
-  @Nullable GoalPlan projectPlan(GoalPlan wide, long workBudget) {
-    return projectSubqueries(wide, Map.of(), Map.of(), workBudget);
+  /** Returns null if the projection takes more work than a search would. */
+  @Nullable GoalPlan projectPlan(GoalPlan wide) {
+    return projectSubqueries(wide, Map.of(), Map.of());
   }
 
   /**
    * Projects only the subqueries that {@code earlierWide}, whose projection is {@code earlier},
    * lacks.
    */
-  @Nullable GoalPlan repairPlan(
-      GoalPlan wide, GoalPlan earlierWide, GoalPlan earlier, long workBudget) {
-    return projectSubqueries(wide, indexByPeer(earlierWide), indexByPeer(earlier), workBudget);
+  @Nullable GoalPlan repairPlan(GoalPlan wide, GoalPlan earlierWide, GoalPlan earlier) {
+    return projectSubqueries(wide, indexByPeer(earlierWide), indexByPeer(earlier));
   }
 
   private @Nullable GoalPlan projectSubqueries(
       GoalPlan wide,
       Map<String, PeerSubquery> earlierInputs,
-      Map<String, PeerSubquery> earlierResults,
-      long workBudget) {
+      Map<String, PeerSubquery> earlierResults) {
     List<PeerSubquery> results = new ArrayList<>(wide.subqueries().size());
     for (PeerSubquery input : wide.subqueries()) {
       if (input.equals(earlierInputs.get(input.peer()))) {
@@ -60,7 +48,8 @@ final class PlanProjector {
         if (result != null) {
           results.add(result);
         }
-      } else if (!addProjection(input, results) || workspace.getSpentWork() > workBudget) {
+      } else if (!addProjection(input, results)
+          || workspace.getSpentWork() > WORK_LIMIT_PER_PEER * wide.subqueries().size()) {
         return null;
       }
     }

@@ -1,9 +1,11 @@
 package org.peerquery.rewrite;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import org.peerquery.logic.Atom;
 import org.peerquery.logic.Conjunction;
@@ -32,39 +34,43 @@ public final class Planner {
   private static final int MAX_SEARCH_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 2, 4);
 
-  private final GraphCompiler compiler;
+  private final CompiledGraphCache graphs;
   private final int minWidePlanMappingCount;
   private final GoalTable goalTable = new GoalTable();
   private final PlanCache planCache;
   private final WidePlanner widePlanner;
 
   public Planner() {
-    this(MIN_WIDE_PLAN_MAPPING_COUNT);
+    this(new CompiledGraphCache(), MIN_WIDE_PLAN_MAPPING_COUNT, new BackgroundExecutor());
   }
 
   /**
-   * Creates a planner that projects wide plans in graphs of at least {@code
-   * minWidePlanMappingCount} mappings.
+   * Creates a planner without a background thread, which projects wide plans in graphs of at least
+   * {@code minWidePlanMappingCount} mappings.
    */
   public Planner(int minWidePlanMappingCount) {
-    this(new GraphCompiler(), minWidePlanMappingCount);
+    this(new CompiledGraphCache(), minWidePlanMappingCount, Runnable::run);
   }
 
-  private Planner(GraphCompiler compiler, int minWidePlanMappingCount) {
-    this.compiler = compiler;
+  private Planner(CompiledGraphCache graphs, int minWidePlanMappingCount, Executor background) {
+    this.graphs = graphs;
     this.minWidePlanMappingCount = minWidePlanMappingCount;
     long heapBytes = Runtime.getRuntime().maxMemory();
     SearchGate newSearchGate = new SearchGate(MAX_SEARCH_COUNT, 8 * MAX_SEARCH_COUNT);
     SearchGate repairGate = new SearchGate(MAX_SEARCH_COUNT, Integer.MAX_VALUE);
-    planCache = new PlanCache(heapBytes / 5, newSearchGate, repairGate);
+    planCache = new PlanCache(heapBytes / 5, Duration.ofMinutes(1), newSearchGate, repairGate);
+    PlanCache widePlans =
+        new PlanCache(heapBytes / 5, Duration.ofDays(1), newSearchGate, repairGate);
     widePlanner =
-        new WidePlanner(
-            goalTable, new PlanCache(heapBytes / 6, newSearchGate, repairGate), heapBytes / 16);
+        new WidePlanner(new WideGoals(graphs, goalTable, widePlans, background), heapBytes / 16);
   }
 
-  /** Returns a planner that shares only the compiled graphs with this one. */
+  /**
+   * Returns a planner without a background thread, which shares only the compiled graphs with this
+   * one.
+   */
   public Planner withEmptyCaches() {
-    return new Planner(compiler, minWidePlanMappingCount);
+    return new Planner(graphs, minWidePlanMappingCount, Runnable::run);
   }
 
   /**
@@ -74,7 +80,7 @@ public final class Planner {
   public QueryPlan planQuery(MappingGraph graph, String peer, Query query, Deadline deadline) {
     graph.getLayout(peer); // Rejects a peer that is no member.
 
-    CompiledGraph compiled = compiler.compileGraph(graph);
+    CompiledGraph compiled = graphs.compileGraph(graph);
     List<JoinPlan> joins =
         splitQuery(query, compiled, compiled.getPeer(compiled.getPeerIndex(peer)));
 
@@ -106,16 +112,19 @@ public final class Planner {
 
   /** Compiles {@code graph} ahead of the first query that needs it. */
   public void prepareGraph(MappingGraph graph) {
-    compiler.compileGraph(graph);
+    graphs.compileGraph(graph);
   }
 
   private GoalPlan planRoot(
       RootGoal root, CompiledGraph graph, GoalPlanner planner, Deadline deadline) {
-    GoalPlan projected =
-        graph.getGraph().mappings().size() < minWidePlanMappingCount || planCache.hasPlan(root)
-            ? null
-            : widePlanner.findPlan(root, graph, deadline);
-    return projected != null ? projected : planCache.getPlan(root, graph, planner, deadline);
+    GoalPlan plan = planCache.findPlan(root, graph);
+    if (plan == null && graph.getGraph().mappings().size() >= minWidePlanMappingCount) {
+      plan = widePlanner.findPlan(root, graph, deadline);
+      if (plan != null) {
+        planCache.discardPlan(root);
+      }
+    }
+    return plan != null ? plan : planCache.getPlan(root, graph, planner, deadline);
   }
 
   /** A query is a rule that reads the union of all paths, so it unfolds and splits like one. */

@@ -16,7 +16,7 @@ public record ReuseExpiry<K, V>(Duration probation, Duration idleLifetime) imple
 
   @Override
   public long expireAfterUpdate(K key, V value, long currentTime, long currentDuration) {
-    return idleLifetime.toNanos();
+    return currentDuration;
   }
 
   @Override

@@ -57,6 +57,23 @@ record WideGoal(List<StarGoal.Cell> cells, List<StarGoal.Cell> requiredCells, Go
             .minimizeGoal(filtered == null || filtered.isEmpty() ? joined : filtered.getFirst()));
   }
 
+  /**
+   * Returns whether a projection of this goal has the rows of {@code target}, which {@code star}
+   * describes, on every instance.
+   */
+  boolean yieldsGoal(StarGoal star, Goal target) {
+    List<Goal> results =
+        cells.containsAll(star.listUsedCells())
+            ? new GoalProjector(star.projectFrom(cells)).projectGoal(goal)
+            : null;
+    Workspace workspace = new Workspace();
+    return results != null
+        && results.size() == 1
+        && results.getFirst().columnCount() == target.columnCount()
+        && workspace.containsGoal(target, results.getFirst())
+        && workspace.containsGoal(workspace.minimizeGoal(results.getFirst()), target);
+  }
+
   private static Goal joinBranches(int centralTable, List<StarGoal.Cell> cells, Layout layout) {
     Map<Conjunction, List<Output>> outputsByBranch = new LinkedHashMap<>();
     for (int column = 0; column < cells.size(); column++) {

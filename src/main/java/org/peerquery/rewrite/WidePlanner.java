@@ -6,7 +6,6 @@ import java.lang.ref.WeakReference;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
-import org.peerquery.model.UnreachedReason;
 
 /**
  * Plans a root goal without a search, as a projection of a wider goal's plan. Thread-safe.
@@ -17,33 +16,19 @@ import org.peerquery.model.UnreachedReason;
  * projection equals the root goal. See journal/wide-plans.md.
  */
 final class WidePlanner {
-  private record Center(CompiledPeer peer, int tableIndex) {}
-
   private record ProjectedPlan(
       WeakReference<CompiledGraph> graph,
       Projection projection,
       GoalPlan widePlan,
       GoalPlan plan) {}
 
-  private static final int MAX_CELL_COUNT = 40;
-  private static final int MAX_CENTER_COUNT = 10_000;
   private static final int BYTES_PER_SUBQUERY = 300;
 
-  private static final Duration RETRY_DELAY = Duration.ofMinutes(10);
-
-  private final GoalTable goalTable;
-  private final PlanCache widePlans;
+  private final WideGoals wideGoals;
   private final Cache<RootGoal, ProjectedPlan> projectedPlans;
-  private final Cache<Center, WideGoal> wideGoals =
-      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_CENTER_COUNT).build();
 
-  /** The centers whose wide goal could not be rewritten. Their root goals are searched directly. */
-  private final Cache<Center, Boolean> failedCenters =
-      Caffeine.newBuilder().executor(Runnable::run).expireAfterWrite(RETRY_DELAY).build();
-
-  WidePlanner(GoalTable goalTable, PlanCache widePlans, long maxBytes) {
-    this.goalTable = goalTable;
-    this.widePlans = widePlans;
+  WidePlanner(WideGoals wideGoals, long maxBytes) {
+    this.wideGoals = wideGoals;
     projectedPlans =
         Caffeine.newBuilder()
             .executor(Runnable::run)
@@ -55,7 +40,10 @@ final class WidePlanner {
             .build();
   }
 
-  /** Returns null if {@code root} needs a search of its own, for which half of the time is left. */
+  /**
+   * Returns null if {@code root} needs a search of its own, for which at least half of the time is
+   * left.
+   */
   @Nullable GoalPlan findPlan(RootGoal root, CompiledGraph graph, Deadline deadline) {
     ProjectedPlan earlier = projectedPlans.getIfPresent(root);
     if (earlier != null && earlier.graph().refersTo(graph)) {
@@ -64,67 +52,28 @@ final class WidePlanner {
     if (earlier == null && !reachesOtherPeer(root, graph)) {
       return null;
     }
-    CompiledPeer peer = graph.getPeer(graph.getPeerIndex(root.peer()));
-    StarGoal star = new StarGoal(root.goal(), peer.getLayout());
-    Center center = new Center(peer, star.getCentralTable());
-    WideGoal wide =
-        failedCenters.getIfPresent(center) == null ? widenGoal(center, star, root) : null;
-    if (wide == null) {
+    WideGoals.Match match =
+        wideGoals.findMatch(root, graph, deadline.shortenBy(deadline.getRemainingMillis() / 2));
+    if (match == null) {
       return null;
     }
-    RootGoal wideRoot = new RootGoal(root.peer(), wide.goal());
-    Deadline wideDeadline = deadline.shortenBy(deadline.getRemainingMillis() / 2);
-    GoalPlanner planner = GoalPlanner.createSpeculative(graph, goalTable, wideDeadline);
-    GoalPlan widePlan = widePlans.getPlan(wideRoot, graph, planner, wideDeadline);
-    Projection projection = star.projectFrom(wide.cells());
-    GoalPlan plan = projectPlan(widePlan, projection, earlier, planner.getWorkBudget());
+    PlanProjector projector = new PlanProjector(match.projection());
+    GoalPlan plan =
+        earlier != null && earlier.projection().equals(match.projection())
+            ? projector.repairPlan(match.widePlan(), earlier.widePlan(), earlier.plan())
+            : projector.projectPlan(match.widePlan());
     if (plan != null) {
       projectedPlans.put(
-          root, new ProjectedPlan(new WeakReference<>(graph), projection, widePlan, plan));
-    } else if (!wideDeadline.isExpired()) {
-      failedCenters.put(center, true);
-      wideGoals.invalidate(center);
+          root,
+          new ProjectedPlan(
+              new WeakReference<>(graph), match.projection(), match.widePlan(), plan));
     }
     return plan;
   }
 
-  private static @Nullable GoalPlan projectPlan(
-      GoalPlan widePlan, Projection projection, @Nullable ProjectedPlan earlier, long workBudget) {
-    if (!widePlan.derivations().isEmpty()
-        || widePlan.unplanned().stream()
-            .anyMatch(peer -> peer.reason() == UnreachedReason.REWRITING_LIMIT)) {
-      return null;
-    }
-    PlanProjector projector = new PlanProjector(projection);
-    return earlier != null && earlier.projection().equals(projection)
-        ? projector.repairPlan(widePlan, earlier.widePlan(), earlier.plan(), workBudget)
-        : projector.projectPlan(widePlan, workBudget);
-  }
-
   /**
-   * Returns the center's wide goal with the cells of {@code star}, or null if it cannot yield
-   * {@code root}.
-   */
-  private @Nullable WideGoal widenGoal(Center center, StarGoal star, RootGoal root) {
-    WideGoal known = wideGoals.getIfPresent(center);
-    WideGoal wide = WideGoal.widenGoal(known, star, center.peer().getLayout());
-    if (wide.cells().size() > MAX_CELL_COUNT
-        || !new PlanProjector(star.projectFrom(wide.cells()))
-            .yieldsGoal(wide.goal(), root.goal())) {
-      return null;
-    }
-    if (!wide.equals(known)) {
-      wideGoals.put(center, wide);
-      if (known != null) {
-        widePlans.discardPlan(new RootGoal(root.peer(), known.goal()));
-      }
-    }
-    return wide;
-  }
-
-  /**
-   * A goal that no mapping can supply, such as one that needs a value where all make keys, needs no
-   * wide search.
+   * A goal that no mapping can supply, such as one that needs a value where all make keys, is
+   * quicker to search.
    */
   private static boolean reachesOtherPeer(RootGoal root, CompiledGraph graph) {
     Workspace workspace = new Workspace();

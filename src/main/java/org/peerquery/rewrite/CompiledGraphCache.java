@@ -4,9 +4,13 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.model.MappingGraph;
 
 /** Compiles graph versions, and keeps the newest and one other. Thread-safe. */
-final class GraphCompiler {
+final class CompiledGraphCache {
   private volatile @Nullable CompiledGraph newestGraph;
   private volatile @Nullable CompiledGraph earlierGraph;
+
+  @Nullable CompiledGraph getNewestGraph() {
+    return newestGraph;
+  }
 
   CompiledGraph compileGraph(MappingGraph graph) {
     CompiledGraph compiled = findCompiledGraph(graph);
