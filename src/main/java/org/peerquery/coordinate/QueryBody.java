@@ -13,12 +13,16 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Values;
+import org.peerquery.sql.SqlLimits;
 
 /** The fields of a query request. They are streamed, so an asking peer loads no object mapper. */
 record QueryBody(
     String sql, List<@Nullable Object> params, long timeoutMillis, OptionalLong version) {
   static final long DEFAULT_TIMEOUT_MILLIS = 5_000;
   static final long MAX_TIMEOUT_MILLIS = 600_000;
+
+  /** The longest SQL text has no room for more. */
+  static final int MAX_PARAMETER_COUNT = SqlLimits.MAX_TEXT_LENGTH / 2;
 
   private static final JsonFactory JSON_FACTORY =
       JsonFactory.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
@@ -85,6 +89,13 @@ record QueryBody(
     }
     List<@Nullable Object> params = new ArrayList<>();
     while (json.nextToken() != JsonToken.END_ARRAY) {
+      if (params.size() == MAX_PARAMETER_COUNT) {
+        throw new PeerQueryException(
+            ErrorCode.TOO_LARGE,
+            "the number of values in params exceeds the limit of "
+                + MAX_PARAMETER_COUNT
+                + "; split the query");
+      }
       Object value =
           switch (json.currentToken()) {
             case VALUE_STRING -> json.getText();

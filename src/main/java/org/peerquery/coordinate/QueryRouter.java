@@ -56,6 +56,7 @@ public final class QueryRouter implements QueryService, AutoCloseable {
   private final QueryCounters counters = new QueryCounters();
   private final QueryLog log = new QueryLog();
   private final Admission admission = new Admission(new AskerLimit(System::nanoTime));
+  private final RequestBudget requestBudget = new RequestBudget();
   private @Nullable Coordinator coordinator;
 
   /** When a query first found no live coordinator, if no query has found one since. */
@@ -117,6 +118,7 @@ public final class QueryRouter implements QueryService, AutoCloseable {
               }
             });
     try {
+      requestBudget.reserveBytes(request.body().length, response);
       QueryCall call =
           new QueryCall(
               ThreadLocalRandom.current().nextLong(), request, QueryBody.parseBody(request.body()));
@@ -187,7 +189,14 @@ public final class QueryRouter implements QueryService, AutoCloseable {
       throw new PeerQueryException(
           ErrorCode.UNAVAILABLE, "peer '" + transport.getLocalName() + "' is not a coordinator");
     }
-    return coordinateQuery(ForwardedQuery.decodeMessage(message), message.deadline());
+    CompletableFuture<Message> admitted = new CompletableFuture<>();
+    CompletableFuture<byte[]> reply =
+        admitted
+            .thenApply(ForwardedQuery::decodeMessage)
+            .thenCompose(query -> coordinateQuery(query, message.deadline()));
+    requestBudget.reserveBytes(message.payload().length, reply);
+    admitted.complete(message);
+    return reply;
   }
 
   private CompletableFuture<byte[]> coordinateQuery(ForwardedQuery query, Deadline deadline) {

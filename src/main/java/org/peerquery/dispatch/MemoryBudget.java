@@ -5,7 +5,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /** A bound on the heap that unfinished dispatches hold. Thread-safe. */
 final class MemoryBudget {
   /** The budget of the whole process, because its heap is what the bound protects. */
-  static final MemoryBudget SHARED = new MemoryBudget(Runtime.getRuntime().maxMemory() / 2);
+  static final MemoryBudget SHARED = new MemoryBudget(Runtime.getRuntime().maxMemory() / 4);
 
   private final long capacityBytes;
   private final AtomicLong usedBytes = new AtomicLong();

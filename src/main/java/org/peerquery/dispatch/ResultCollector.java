@@ -31,6 +31,9 @@ final class ResultCollector {
   private int pendingCount;
   private long reservedBytes;
 
+  /** Differs from the state of {@code future}, which a caller that times out completes itself. */
+  private volatile boolean isFinished;
+
   ResultCollector(int subqueryCount, MemoryBudget budget) {
     this.results = new SubqueryResult[subqueryCount];
     this.pendingCount = subqueryCount;
@@ -54,7 +57,7 @@ final class ResultCollector {
         });
     deadline.addCancelListener(
         () -> {
-          if (!future.isDone()) {
+          if (!isFinished) {
             eventLoop.execute(expiry);
           }
         });
@@ -121,9 +124,10 @@ final class ResultCollector {
 
   /** Ends the dispatch. Subqueries without a result fail for {@code reason}. */
   private void failPending(UnreachedReason reason) {
-    if (future.isDone()) {
+    if (isFinished) {
       return;
     }
+    isFinished = true;
     SubqueryResult failure = SubqueryResult.ofFailure(reason);
     List<SubqueryResult> finalResults = new ArrayList<>(results.length);
     for (int index = 0; index < results.length; index++) {

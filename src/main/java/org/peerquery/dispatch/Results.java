@@ -2,6 +2,7 @@ package org.peerquery.dispatch;
 
 import org.peerquery.logic.SelectionCodec;
 import org.peerquery.logic.SubqueryResult;
+import org.peerquery.model.Row;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.wire.ByteReader;
 import org.peerquery.wire.ByteWriter;
@@ -10,8 +11,12 @@ import org.peerquery.wire.ByteWriter;
 final class Results {
   static final byte[] EMPTY = new byte[0];
 
-  /** The limit on one result. A message holds at most one result beyond {@link #FLUSH_BYTES}. */
-  static final int MAX_RESULT_BYTES = 48 << 20;
+  /**
+   * The limit on one result, of which sending makes several copies. A message holds at most one
+   * result beyond {@link #FLUSH_BYTES}.
+   */
+  static final int MAX_RESULT_BYTES =
+      (int) Math.min(48 << 20, Runtime.getRuntime().maxMemory() / 16);
 
   /** The size at which a message is sent without waiting for more entries. */
   static final int FLUSH_BYTES = 256 << 10;
@@ -22,11 +27,25 @@ final class Results {
     if (result.failure() == null && result.rows().isEmpty() && !result.hasMore()) {
       return EMPTY;
     }
+    if (countCharacters(result) > MAX_RESULT_BYTES) {
+      return encodeFailure(UnreachedReason.ROW_LIMIT);
+    }
     ByteWriter writer = new ByteWriter();
     SelectionCodec.writeResult(writer, result);
     return writer.size() > MAX_RESULT_BYTES
         ? encodeFailure(UnreachedReason.ROW_LIMIT)
         : writer.toByteArray();
+  }
+
+  /** Returns a lower bound of the encoded size, without allocating. */
+  private static long countCharacters(SubqueryResult result) {
+    long count = 0;
+    for (Row row : result.rows()) {
+      for (int column = 0; column < row.size(); column++) {
+        count += row.get(column) instanceof String text ? text.length() : 0;
+      }
+    }
+    return count;
   }
 
   static byte[] encodeFailure(UnreachedReason reason) {

@@ -16,12 +16,17 @@ final class MemoryAccount implements AutoCloseable {
 
   private static final int CELL_BYTES = 40;
 
+  /** A reference. A query can select one fetched cell hundreds of times. */
+  private static final int OUTPUT_CELL_BYTES = 4;
+
   private final AtomicLong sharedUsedBytes;
   private final long capacityBytes;
+  private final long rowBytes;
   private long usedBytes;
   private long reservedRowCount;
 
-  MemoryAccount(AtomicLong sharedUsedBytes, long capacityBytes) {
+  MemoryAccount(AtomicLong sharedUsedBytes, long capacityBytes, int outputColumnCount) {
+    this.rowBytes = ROW_BYTES + (long) OUTPUT_CELL_BYTES * outputColumnCount;
     this.sharedUsedBytes = sharedUsedBytes;
     this.capacityBytes = capacityBytes;
   }
@@ -30,7 +35,7 @@ final class MemoryAccount implements AutoCloseable {
   @Nullable UnreachedReason reserveRows(List<Row> rows) {
     long byteCount = 0;
     for (Row row : rows) {
-      byteCount += ROW_BYTES;
+      byteCount += rowBytes;
       for (int column = 0; column < row.size(); column++) {
         byteCount += CELL_BYTES + (row.get(column) instanceof String text ? text.length() : 0);
       }
@@ -47,7 +52,7 @@ final class MemoryAccount implements AutoCloseable {
    * inputs.
    */
   @Nullable UnreachedReason reserveJoinRows(int rowCount) {
-    UnreachedReason refusal = reserveBytes(Math.max(0, rowCount - reservedRowCount) * ROW_BYTES);
+    UnreachedReason refusal = reserveBytes(Math.max(0, rowCount - reservedRowCount) * rowBytes);
     if (refusal == null) {
       reservedRowCount = Math.max(reservedRowCount, rowCount);
     }

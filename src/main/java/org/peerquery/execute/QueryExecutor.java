@@ -61,7 +61,8 @@ public final class QueryExecutor {
     Coverage coverage = getCoverage(plan);
     long limit = query.limit().orElse(Long.MAX_VALUE);
     long neededRowCount = limit == 0 ? 0 : limit + Math.min(query.offset(), Long.MAX_VALUE - limit);
-    try (MemoryAccount memory = new MemoryAccount(usedBytes, capacityBytes)) {
+    try (MemoryAccount memory =
+        new MemoryAccount(usedBytes, capacityBytes, query.columnNames().size())) {
       Execution execution =
           new Execution(
               dispatcher, asker, coverage, limits, memory, deadline, hasSeveralRounds(query, plan));

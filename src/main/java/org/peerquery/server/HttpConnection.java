@@ -40,7 +40,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   static final int MAX_BODY_BYTES = 4 << 20;
   static final int IDLE_INTERVAL_SECONDS = 30;
   private static final int KEEP_ALIVE_INTERVAL_COUNT = 40;
-  private static final long MAX_BUFFERED_BODY_BYTES = 32L << 20;
+  private static final long MAX_BUFFERED_BODY_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 16, MAX_BODY_BYTES + (1 << 20), 32 << 20);
   private static final int MAX_PIPELINED_REQUESTS = 32;
 
   /** One request, from its first line until its response is written. */

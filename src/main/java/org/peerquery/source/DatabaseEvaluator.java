@@ -74,7 +74,7 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
   public DatabaseEvaluator(Catalog catalog) {
     this(
         catalog,
-        Runtime.getRuntime().maxMemory() / (catalog.getConfig().loadLimit().connections() + 1),
+        Runtime.getRuntime().maxMemory() / 2 / (catalog.getConfig().loadLimit().connections() + 1),
         isCached(catalog.getConfig()));
   }
 

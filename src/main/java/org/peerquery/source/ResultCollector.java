@@ -20,6 +20,9 @@ import org.peerquery.model.UnreachedReason;
  * shows that more follow.
  */
 final class ResultCollector {
+  /** Wide rows count as more work, so a time slice also bounds the size of a result. */
+  private static final int BYTES_PER_WORK_UNIT = 512;
+
   private final Selection selection;
   private final long memoryLimit;
   private final WorkBudget budget;
@@ -48,7 +51,9 @@ final class ResultCollector {
     if (page != null && rows instanceof TreeSet<Row> sorted) {
       addPageRow(sorted, page.after(), row);
     } else if (rows.add(row)) {
-      bytes += MemoryEstimates.estimateBytes(row);
+      long rowBytes = MemoryEstimates.estimateBytes(row);
+      bytes += rowBytes;
+      budget.chargeRows((int) (rowBytes / BYTES_PER_WORK_UNIT));
       if (rows.size() > selection.rowLimit()) {
         rows.remove(row);
         throw budget.stopAtRowLimit();

@@ -18,6 +18,7 @@ import org.sqlite.ProgressHandler;
 import org.sqlite.SQLiteConfig;
 import org.sqlite.SQLiteConnection;
 import org.sqlite.SQLiteErrorCode;
+import org.sqlite.SQLiteLimits;
 import org.sqlite.SQLiteOpenMode;
 import org.sqlite.jdbc4.JDBC4Connection;
 
@@ -30,6 +31,10 @@ import org.sqlite.jdbc4.JDBC4Connection;
 final class SqliteSession implements Session {
   /** The virtual machine instructions between two polls of the interruption. */
   static final int INSTRUCTIONS_PER_POLL = 2000;
+
+  /** Reading a longer value fails in SQLite, before it can exhaust the heap. */
+  private static final int MAX_VALUE_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 16, 4 << 20, 64 << 20);
 
   private static final int PAGE_CACHE_KIB = 512;
   private static final int MAX_CACHED_STATEMENTS = 128;
@@ -188,6 +193,7 @@ final class SqliteSession implements Session {
     // no SQL.
     opened.getConnectionConfig().setAutoCommit(false);
     Jdbc.executeSql(opened, "PRAGMA cache_size = -" + PAGE_CACHE_KIB);
+    opened.setLimit(SQLiteLimits.SQLITE_LIMIT_LENGTH, MAX_VALUE_BYTES);
     ProgressHandler.setHandler(
         opened,
         INSTRUCTIONS_PER_POLL,

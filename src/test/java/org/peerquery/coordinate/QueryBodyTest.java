@@ -50,6 +50,13 @@ final class QueryBodyTest {
   }
 
   @Test
+  void moreParametersThanAnySqlTextCanUseAreRefused() {
+    String params = "1,".repeat(QueryBody.MAX_PARAMETER_COUNT) + "1";
+    assertThatThrownBy(() -> parseText("{\"sql\": \"a\", \"params\": [" + params + "]}"))
+        .hasMessageContaining("params exceeds the limit of 131072");
+  }
+
+  @Test
   void damagedMessagesAreDecodedOrRefused() {
     QueryRequest request =
         new QueryRequest(

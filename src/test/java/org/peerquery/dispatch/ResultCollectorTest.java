@@ -45,6 +45,26 @@ class ResultCollectorTest {
   }
 
   @Test
+  void memoryIsReleasedAlthoughTheCallerCompletedTheFuture() {
+    ResultCollector collector = new ResultCollector(2, budget);
+    Deadline deadline = Deadline.afterMillis(60_000);
+    collector
+        .collectResults(
+            eventLoops.next(), deadline, () -> collector.addResult(0, Results.encodeResult(RESULT)))
+        .complete(List.of());
+    deadline.cancel();
+    eventLoops.submit(() -> {}).syncUninterruptibly();
+    assertThat(budget.tryReserve(CAPACITY_BYTES)).isTrue();
+  }
+
+  @Test
+  void resultThatWouldExhaustTheHeapIsNotEncoded() {
+    List<Row> rows = Collections.nCopies(1_000_000, RESULT.rows().getFirst());
+    assertThat(collectResults(List.of(Results.encodeResult(new SubqueryResult(rows, false, null)))))
+        .containsExactly(SubqueryResult.ofFailure(UnreachedReason.ROW_LIMIT));
+  }
+
+  @Test
   void malformedResultFailsOnlyItsPeer() {
     assertThat(collectResults(List.of(new byte[] {9}, Results.encodeResult(RESULT))))
         .containsExactly(SubqueryResult.ofFailure(UnreachedReason.DATABASE_ERROR), RESULT);

@@ -247,11 +247,20 @@ final class QueryExecutorTest {
   }
 
   @Test
+  void selectedColumnsCountTowardTheMemoryOfARow() {
+    try (MemoryAccount narrow = new MemoryAccount(new AtomicLong(), 3 << 20, 2);
+        MemoryAccount wide = new MemoryAccount(new AtomicLong(), 3 << 20, 512)) {
+      assertThat(narrow.reserveJoinRows(5_000)).isNull();
+      assertThat(wide.reserveJoinRows(5_000)).isEqualTo(UnreachedReason.ROW_LIMIT);
+    }
+  }
+
+  @Test
   void memoryBudgetRefusesLargeQueriesAndExemptsSmallOnes() {
     AtomicLong usedBytes = new AtomicLong();
     List<Row> megabyte = List.of(createRow("x".repeat(1 << 20)));
-    try (MemoryAccount large = new MemoryAccount(usedBytes, 3 << 20);
-        MemoryAccount other = new MemoryAccount(usedBytes, 3 << 20)) {
+    try (MemoryAccount large = new MemoryAccount(usedBytes, 3 << 20, 0);
+        MemoryAccount other = new MemoryAccount(usedBytes, 3 << 20, 0)) {
       assertThat(large.reserveRows(Collections.nCopies(3, megabyte.getFirst()))).isNull();
       assertThat(large.reserveRows(megabyte)).isEqualTo(UnreachedReason.ROW_LIMIT);
       assertThat(other.reserveRows(Collections.nCopies(2, megabyte.getFirst())))

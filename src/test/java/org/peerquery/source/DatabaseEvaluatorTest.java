@@ -189,6 +189,9 @@ class DatabaseEvaluatorTest {
 
   @Test
   void goalsShareOneEmptyProbeAndABatchSharesOneReply() {
+    // An inline batch is split when it exceeds the InlineBudget, which depends on the machine.
+    evaluator.close();
+    evaluator = new DatabaseEvaluator(catalog, Long.MAX_VALUE, /* inline= */ false);
     CompletableFuture<List<Completion>> reply = new CompletableFuture<>();
     Goal otherGoal =
         createGoal(
