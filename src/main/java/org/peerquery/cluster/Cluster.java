@@ -231,10 +231,9 @@ public final class Cluster implements AutoCloseable {
     }
     MemberDirectory members = MemberDirectory.load(state.path());
     Path configFile = Path.of(cluster.network(), "peers", peer.name(), PeerConfig.FILE_NAME);
-    ProcessHandle process =
-        PeerProcesses.startDetached(
-            launcher.createProcessBuilder(peer.name(), members, state, configFile),
-            directory.getLogFile(peer.name()));
+    ProcessBuilder builder = launcher.createProcessBuilder(peer.name(), members, state, configFile);
+    builder.command().addAll(0, PeerLauncher.getPriorityPrefix(peer.name(), members));
+    ProcessHandle process = PeerProcesses.startDetached(builder, directory.getLogFile(peer.name()));
     return peer.withProcess(process.pid(), state.path())
         .withRoles(PeerLauncher.getRoles(peer.name(), members));
   }
