@@ -15,7 +15,7 @@ import org.peerquery.wire.ByteWriter;
  * A relay's calls to one peer. Confined to the event loop.
  *
  * <p>The channel holds the peer's {@link DataSummary}, and predicts a result if the summary proves
- * it empty or if the same request was answered under that summary. A prediction is delivered only
+ * it empty or if the {@link ResultCache} holds it for that summary. A prediction is delivered only
  * once the peer has confirmed the summary, in reply to a check that was sent after the query began.
  * A summary never becomes current again after a commit, so no commit that precedes the query can be
  * missed. Without that confirmation the subquery is sent after all.
@@ -158,7 +158,7 @@ final class PeerChannel extends CallChannel<EncodedSubquery> {
     private final EncodedSubquery subquery;
     private final int targetIndex;
     private final Relay.ResultListener listener;
-    private ResultCache.@Nullable Key cacheKey;
+    private boolean isRepeatable;
     private byte @Nullable [] prediction;
     private long predictionSummaryId;
     private @Nullable FlushScheduler scheduler;
@@ -238,8 +238,8 @@ final class PeerChannel extends CallChannel<EncodedSubquery> {
     boolean readReply(ByteReader reader) {
       byte[] result = reader.readBytes();
       boolean isCacheable = reader.readBoolean();
-      if (isCacheable && cacheKey != null) {
-        context.results().offerResult(cacheKey, result);
+      if (isCacheable && isRepeatable) {
+        context.results().offerResult(predictionSummaryId, subquery, header.selection(), result);
       }
       deliverResult(result);
       return true;
@@ -260,8 +260,8 @@ final class PeerChannel extends CallChannel<EncodedSubquery> {
       if (!summary.hasRepeatableResults()) {
         return null;
       }
-      cacheKey = new ResultCache.Key(summaryId, subquery, header.selection());
-      return context.results().findResult(cacheKey);
+      isRepeatable = true;
+      return context.results().findResult(summaryId, subquery, header.selection());
     }
 
     private void deliverResult(byte[] result) {

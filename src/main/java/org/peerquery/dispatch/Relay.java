@@ -33,7 +33,7 @@ final class Relay {
 
   private static final long SUMMARY_BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 6;
   private static final long RESULT_CACHE_BYTES =
-      Math.min(48 << 20, Runtime.getRuntime().maxMemory() / 12);
+      Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 12);
 
   /**
    * Receives the encoded result of each target once, possibly before the calls have all started.

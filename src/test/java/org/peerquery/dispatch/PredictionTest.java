@@ -9,7 +9,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Deadline;
@@ -47,8 +46,7 @@ class PredictionTest {
   @Test
   void cachedResultEndsWithItsSummary() throws Exception {
     startNetwork(TABLES_ONLY);
-    assertThat(isPredicted("Kant", createResult("Kant"))).isFalse();
-    assertThat(isPredicted("Kant", createResult("Kant"))).isTrue();
+    cacheResult("Kant");
     database.executeSql("UPDATE person SET name = 'Fichte'");
     assertThat(findName("Kant")).isEqualTo(SubqueryResult.EMPTY);
   }
@@ -64,6 +62,7 @@ class PredictionTest {
   @Test
   void lockedDatabaseAndKilledPeerAreUnreached() throws Exception {
     startNetwork(TABLES_ONLY);
+    cacheResult("Kant");
     database.executeSql("BEGIN EXCLUSIVE");
     assertThat(findName("Kant").failure()).isEqualTo(UnreachedReason.DATABASE_ERROR);
     assertThat(findName("Herder").failure()).isEqualTo(UnreachedReason.DATABASE_ERROR);
@@ -107,18 +106,14 @@ class PredictionTest {
   }
 
   @Test
-  void resultCacheEvictsTheLeastRecentlyUsed() {
-    ResultCache cache = new ResultCache(2_500);
-    cache.offerResult(createKey(1), new byte[1_000]);
-    cache.offerResult(createKey(2), new byte[1_000]);
-    assertThat(cache.findResult(createKey(1))).hasSize(1_000);
-    cache.offerResult(createKey(3), new byte[1_000]);
-    assertThat(cache.findResult(createKey(2))).isNull();
-    assertThat(cache.findResult(createKey(1))).hasSize(1_000);
-  }
-
-  private static ResultCache.Key createKey(long summaryId) {
-    return new ResultCache.Key(summaryId, new EncodedSubquery(new byte[1]), new byte[1]);
+  void lruMapEvictsTheLeastRecentlyUsed() {
+    LruMap<String, Integer> map = new LruMap<>(2_500, (_, byteCount) -> byteCount);
+    map.putIfAbsent("first", 1_000);
+    map.putIfAbsent("second", 1_000);
+    assertThat(map.findValue("first")).isEqualTo(1_000);
+    map.putIfAbsent("third", 1_000);
+    assertThat(map.findValue("second")).isNull();
+    assertThat(map.findValue("first")).isEqualTo(1_000);
   }
 
   private static Deadline createDeadline() {
@@ -134,6 +129,10 @@ class PredictionTest {
     network = new TestNetwork(DispatchMode.AUTO, 1);
     network.replaceEvaluator(PEER_INDEX, database.getEvaluator());
     waitForPrediction();
+  }
+
+  private void cacheResult(String name) {
+    waitUntil("the relay has the result", () -> isPredicted(name, createResult(name)));
   }
 
   private void waitForPrediction() {
