@@ -18,7 +18,7 @@ following ones 0.3 to 0.9 s. On 30 peers a coordinator held 235 to 325 MiB.
 | Hedge a slow request. Not built. | The transport already fails a request to a silent peer after 450 ms. A hedge cannot tell a dead coordinator from a slow query, so it would double the load just when the network is slow. |
 
 The spill threshold of 8 is reasoned, not tuned: 200 queries a second at 100 ms keep 20 in flight, which spreads a hub over
-three coordinators.
+three coordinators. Among many coordinators it was later lowered: see [real-machines.md](real-machines.md).
 
 ## Threads
 

@@ -30,6 +30,9 @@ public record RoleCounts(
    */
   private static final int CORES_PER_VOLUNTEER = 4;
 
+  /** Leaves spare capacity even if each host has one core; see journal/real-machines.md. */
+  private static final int HOSTS_PER_COORDINATOR = 10;
+
   /**
    * Returns the roles by member index. Each role takes the next consecutive members, which lie on
    * different hosts, so members get two roles only when there are too few of them.
@@ -41,6 +44,11 @@ public record RoleCounts(
         memberCount < LARGE_NETWORK_SIZE
             ? 0
             : Math.min(maxCount, (int) Math.round(Math.sqrt(memberCount)));
+    int coordinatorCount =
+        memberCount < MIN_COORDINATED_SIZE
+            ? 0
+            : Math.max(
+                Math.max(2, groupCount), Math.min(hostCount, memberCount) / HOSTS_PER_COORDINATOR);
     // An even number of voters tolerates no more failures than the odd number below it.
     int oddCount = Math.min(MAX_VOTER_COUNT, memberCount - (memberCount + 1) % 2);
     List<Set<Role>> roles =
@@ -51,9 +59,7 @@ public record RoleCounts(
           switch (role) {
             case VOTER -> Objects.requireNonNullElse(voters, oddCount);
             case RELAY -> Objects.requireNonNullElse(relays, groupCount);
-            case COORDINATOR ->
-                Objects.requireNonNullElse(
-                    coordinators, memberCount < MIN_COORDINATED_SIZE ? 0 : Math.max(2, groupCount));
+            case COORDINATOR -> Objects.requireNonNullElse(coordinators, coordinatorCount);
           };
       int minimum = role == Role.VOTER ? 1 : 0;
       if (count < minimum || count > memberCount) {

@@ -18,8 +18,11 @@ import org.peerquery.transport.Role;
  * askers of a failed coordinator spread evenly over the others.
  */
 final class CoordinatorRanking {
-  /** An asker with this many queries at one coordinator sends the next to another. */
-  private static final int SPILL_THRESHOLD = 8;
+  private static final int MIN_SPILL_THRESHOLD = 2;
+  private static final int MAX_SPILL_THRESHOLD = 8;
+
+  /** Within those bounds, an asker with this many active queries uses every coordinator. */
+  private static final int FULL_SPREAD_COUNT = 64;
 
   private final String asker;
   private final Map<String, Integer> activeCounts = new ConcurrentHashMap<>();
@@ -46,14 +49,23 @@ final class CoordinatorRanking {
     return coordinators;
   }
 
-  /** Returns the preferred coordinator among those that are {@code eligible}, or null. */
+  /**
+   * Returns the preferred coordinator among those that are {@code eligible}, or null. It skips one
+   * at which this asker's active queries have reached the spill threshold. A network has many
+   * coordinators when each has few cores, so the threshold falls with their number.
+   */
   @Nullable String chooseCoordinator(Predicate<String> eligible) {
+    int spillThreshold =
+        Math.clamp(
+            FULL_SPREAD_COUNT / Math.max(1, coordinators.size()),
+            MIN_SPILL_THRESHOLD,
+            MAX_SPILL_THRESHOLD);
     String leastLoaded = null;
     int leastCount = Integer.MAX_VALUE;
     for (String name : coordinators) {
       int count = activeCounts.getOrDefault(name, 0);
       if (count < leastCount && eligible.test(name)) {
-        if (count < SPILL_THRESHOLD) {
+        if (count < spillThreshold) {
           return name;
         }
         leastLoaded = name;

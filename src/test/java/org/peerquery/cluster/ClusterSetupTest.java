@@ -33,7 +33,7 @@ class ClusterSetupTest {
             roles.stream()
                 .flatMap(Set::stream)
                 .collect(Collectors.groupingBy(role -> role, Collectors.counting())))
-        .isEqualTo(Map.of(Role.VOTER, 5L, Role.RELAY, 28L, Role.COORDINATOR, 28L));
+        .isEqualTo(Map.of(Role.VOTER, 5L, Role.RELAY, 28L, Role.COORDINATOR, 80L));
     assertThat(RoleCounts.AUTOMATIC.assignRoles(2, 1000))
         .containsExactly(Set.of(Role.VOTER), Set.of());
     assertThatThrownBy(() -> new RoleCounts(0, null, null).assignRoles(9, 1000))

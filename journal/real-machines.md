@@ -1,0 +1,92 @@
+# Real machines
+
+## Problem
+
+The network is meant for 800 machines of one core, but was tuned on one machine of 32. The only run on separate machines
+had no outages, and a latency between two sites that distance did not explain. That was commit `8141202` with network
+seed 3, on 40 machines of 4 cores with 20 peers each, 20 relays and 15 coordinators:
+
+| Load | Duration | p50 | p99 | CPU a query | Complete |
+| --- | --- | --- | --- | --- | --- |
+| 400/s | 180 s | 72 ms | 452 ms | 110 ms | 100% |
+| 400/s, half at one hub for one person | 40 s | 65 ms | 419 ms | 94 ms | 100% |
+| 400/s, two sites with a 50 ms round trip | 45 s | 352 ms | 791 ms | 59 ms | 100% |
+| 800/s | 30 s | 110 ms | 773 ms | 75 ms | 99.92% |
+
+At 400 a second its median machine was 56% busy, and the busiest 82%.
+
+All machines here are AMD EPYC virtual machines with 4 GiB a core. Their speeds differ: writing a 2 GB database took 74 to
+187 s. Traffic passes through tunnels that use the machine's own core. Each figure is one run unless several are listed.
+No run had a wrong answer.
+
+## Two sites
+
+With roles at random sites, a round crosses three times on average: the client and the asker half of the time each, then
+some relay and some peer always. The floor is one crossing, since half of the peers are at the other site.
+
+40 peers on 40 one-core machines, 50 ms between the sites. Each row adds one change to the row above.
+
+| Change | Mix at 150/s: p50 | p99 | By person at 50/s: p50 | p99 |
+| --- | --- | --- | --- | --- |
+| None; the delay begins while the network runs | 340 ms | 929 ms | | |
+| Relays know the true base round trip (the network is restarted under the delay) | 262 ms | 902 ms | 184 ms | 448 ms |
+| A peer is not skipped while its replies can still be in transit | 245 ms | 866 ms | 170 ms | 408 ms |
+| All roles are at one site | 103 ms | 324 ms | 74 ms | 283 ms |
+
+1. **A longer route read as queueing.** The queueing delay was the round trip minus the least one ever seen on the
+   connection, so an added 48 ms drove the batch interval to its maximum. The clue was that CPU a query halved.
+   `BaseRoundTrip` now takes the minimum over 5 to 10 s. The second row shows the state that it converges to.
+2. **A distant peer read as one that is behind.** A peer with two unanswered messages was skipped, but four are in transit
+   at 50 ms. The gain is within the noise of single runs, and that build had other changes too.
+3. **Placement gains the most.** It needs no code: roles go to the first hosts of the file, which should be listed by
+   site. The last row overstates the gain, because the busiest asker also moved to the client's site and another machine.
+
+Not built: relay groups by site. They would save the second crossing wherever the coordinator is, but the member directory
+would have to name sites.
+
+## One-core coordinators
+
+800 peers with network seed 3. All 28 coordinators and 10 of the 28 relays had a one-core machine each. Nearly all other
+peers shared four machines of 8 cores, which adds to every latency below.
+
+| Load | As 400/s over | Machine busy: mean, busiest | From a cold start, refusals end after | p50 | p99 |
+| --- | --- | --- | --- | --- | --- |
+| 400/s | 28 coordinators | 58%, 100% | 70 s | 158 ms | 617 ms |
+| 150/s | 75 coordinators | 31%, 58% | 20 s | 106 ms | 432 ms |
+
+The first row ran the four collector settings of the next table. With G1 alone and warm caches it gave 156 and 495 ms.
+So √n coordinators have no spare capacity on one core, and `cluster init` now makes one host in ten a coordinator.
+
+**Collectors.** A coordinator is also a peer that every query waits for, so its pauses delay all queries. Seven
+coordinators ran each setting side by side, for 35 s at 400/s. Their shares of the load were unequal.
+
+| Setting | Median pause | 90th percentile | Sum of pauses | Machines over 90% busy |
+| --- | --- | --- | --- | --- |
+| **G1, young generation 256 MB** | 75 ms | 128 ms | 4.1 s | 0 |
+| G1, pause goal 15 ms, one thread | 49 ms | 79 ms | 4.8 s | 0 |
+| G1, young generation 32 MB, one thread | 19 ms | 52 ms | 7.1 s | 1 |
+| Shenandoah | 0.1 ms | 0.2 ms | 0.005 s | 3 |
+
+None was clearly better, so the setting stayed.
+
+**The spill threshold.** An asker kept 8 queries at one coordinator before it used the next, and on one core they queue.
+Half of all queries went to a hub on a one-core machine, which was restarted with each threshold in turn:
+
+| Threshold | p50 | p99 | p99 in the hub's first 5 s |
+| --- | --- | --- | --- |
+| 8 | 124, 131 ms | 331, 365 ms | 1.6, 1.7 s |
+| 2 | 108, 106 ms | 272, 318 ms | 3.5, 3.4 s |
+
+A low threshold costs a new connection and new plans at more coordinators. It is now 64 divided by the number of
+coordinators, between 2 and 8, so a network with 8 large coordinators is unchanged.
+
+## Failures on the way
+
+- **New HTTPS connections got no response** at the busiest asker, 18% of all queries for a whole run. Its accept queue held
+  4,096 connections whose clients had timed out. The first guess was the cost of their handshakes. The cause was that the
+  event loop accepted one connection for each poll.
+- **40 peers with 2 GB each refused 83% of 400 queries a second.** The first guess was a table scan, but every probe
+  in a trace used an index. The generator draws the recipients of all letters from the persons that queries ask for, and a small
+  network has few persons. Where senders and recipients share a table, one name then matches hundreds of rows, which the
+  peer reads to test their role. At 800 peers there are 20 times as many persons, and SQL took 5 to 11% of such a core.
+- **Start-up caches** made on one machine load on the others, given the same JDK, path and jar modification times.
