@@ -108,7 +108,7 @@ public final class ConfigDraft {
     for (StoredColumn column : table.columns()) {
       SchemaBuilder.Classification classification = builder.classifyColumn(table, column);
       String type =
-          column.type() == null ? "NO TYPE" : column.type().name().toLowerCase(Locale.ROOT);
+          column.type() == null ? "NO TYPE" : column.type().getWireName();
       draft.append(
           ("#   %-" + width + "s  %-7s  %-7s  %-6s  %s\n")
               .formatted(

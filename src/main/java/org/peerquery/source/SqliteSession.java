@@ -68,7 +68,11 @@ final class SqliteSession implements Session {
     // would keep its cached pages.
     if (openedAttributes == null || !isSameFile(attributes, openedAttributes)) {
       close();
-      openConnection();
+      try {
+        openConnection();
+      } catch (SQLException e) {
+        throw addAccessRemedy(e);
+      }
       openedAttributes = attributes;
     }
     SqliteStatement statement = Objects.requireNonNull(versionStatement);
@@ -158,6 +162,16 @@ final class SqliteSession implements Session {
     openedAttributes = null;
     statements.clear();
     Jdbc.closeConnection(closing);
+  }
+
+  private static SQLException addAccessRemedy(SQLException failure) {
+    int code = failure.getErrorCode() & PRIMARY_CODE_MASK;
+    return code == SQLiteErrorCode.SQLITE_CANTOPEN.code || code == SQLiteErrorCode.SQLITE_READONLY.code
+        ? new SQLException(
+            failure.getMessage()
+                + "; the peer's user needs read access to the file, and in WAL mode write access to its directory",
+            failure)
+        : failure;
   }
 
   private static boolean isSameFile(BasicFileAttributes left, BasicFileAttributes right) {

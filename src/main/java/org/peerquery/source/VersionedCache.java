@@ -36,10 +36,18 @@ final class VersionedCache {
 
   private static final long MIN_REBUILD_DELAY_MILLIS = 1000;
 
+  /**
+   * The delay doubles while each build is needed again as soon as it is allowed, as for a column
+   * that is too large or a file that is often written.
+   */
+  private static final int MAX_BACKOFF_FACTOR = 64;
+
   /** The demand for a filter of one column. */
   private static final class Candidate {
     int lookupCount;
+    int backoffFactor = 1;
     Deadline nextBuild = Deadline.afterMillis(0);
+    Deadline backoffReset = Deadline.afterMillis(0);
   }
 
   /** What is known about one version of the file. */
@@ -191,9 +199,15 @@ final class VersionedCache {
 
   private synchronized void finishBuild(Candidate candidate, long elapsedMillis) {
     candidate.lookupCount = 0;
-    candidate.nextBuild =
-        Deadline.afterMillis(
-            Math.max(MIN_REBUILD_DELAY_MILLIS, elapsedMillis * REBUILD_DELAY_FACTOR));
+    candidate.backoffFactor =
+        candidate.backoffReset.isExpired()
+            ? 1
+            : Math.min(2 * candidate.backoffFactor, MAX_BACKOFF_FACTOR);
+    long delayMillis =
+        candidate.backoffFactor
+            * Math.max(MIN_REBUILD_DELAY_MILLIS, elapsedMillis * REBUILD_DELAY_FACTOR);
+    candidate.nextBuild = Deadline.afterMillis(delayMillis);
+    candidate.backoffReset = Deadline.afterMillis(2 * delayMillis);
     builder = null;
     if (closed) {
       closeWatch();
