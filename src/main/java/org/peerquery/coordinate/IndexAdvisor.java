@@ -1,5 +1,6 @@
 package org.peerquery.coordinate;
 
+import org.peerquery.model.Query;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -42,7 +43,7 @@ final class IndexAdvisor {
     this.missing = missing;
   }
 
-  static List<MissingIndex> findMissingIndexes(MappingGraph graph, QueryPlan plan) {
+  static List<MissingIndex> findMissingIndexes(MappingGraph graph, Query query, QueryPlan plan) {
     Set<MissingIndex> missing =
         new TreeSet<>(
             Comparator.comparing(MissingIndex::peer)
@@ -54,8 +55,16 @@ final class IndexAdvisor {
         .forEach(
             goalPlan -> goalPlan.derivations().forEach(derivation -> joins.add(derivation.join())));
     for (JoinPlan join : joins) {
+      BitSet entryVariables = findFilteredVariables(join.constraints());
+      if (entryVariables.isEmpty() && query.limit().isPresent() && plan.joins().contains(join)) {
+        // A page is read in the order of the leading sort column, by default the first column.
+        int sortColumn = query.orderBy().isEmpty() ? 0 : query.orderBy().getFirst().column();
+        join.outputs().stream()
+            .filter(output -> output.column() == sortColumn)
+            .forEach(output -> Terms.visitVariables(output.term(), entryVariables::set));
+      }
       for (JoinPlan.Component component : join.components()) {
-        Set<Integer> entryColumns = findEntryColumns(join, component);
+        Set<Integer> entryColumns = findEntryColumns(join, component, entryVariables);
         for (PeerSubquery subquery :
             Objects.requireNonNull(plan.goalPlans().get(component.root())).subqueries()) {
           IndexAdvisor advisor =
@@ -69,9 +78,9 @@ final class IndexAdvisor {
     return List.copyOf(missing);
   }
 
-  /** Returns the columns with a filter, or else those that a bind join can supply. */
-  private static Set<Integer> findEntryColumns(JoinPlan join, JoinPlan.Component component) {
-    BitSet variables = findFilteredVariables(join.constraints());
+  /** Returns the columns of {@code entryVariables}, or else those that a bind join can supply. */
+  private static Set<Integer> findEntryColumns(JoinPlan join, JoinPlan.Component component, BitSet entryVariables) {
+    BitSet variables = (BitSet) entryVariables.clone();
     if (component.variables().stream().noneMatch(variables::get)) {
       join.components().stream()
           .filter(other -> !other.equals(component))

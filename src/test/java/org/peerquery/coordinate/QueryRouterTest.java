@@ -188,13 +188,9 @@ final class QueryRouterTest {
         .containsEntry("queries_failed", 1L);
   }
 
-  @Test
-  void explanationNamesPathsSqlAndMissingIndexes() throws Exception {
-    byte[] body =
-        "{\"sql\": \"SELECT title FROM letter WHERE sender = ?\", \"params\": [\"Goethe\"]}"
-            .getBytes(StandardCharsets.UTF_8);
-    JsonNode explanation =
-        Json.MAPPER.readTree(
+  private JsonNode explainQuery(String json) throws Exception {
+    byte[] body = json.getBytes(StandardCharsets.UTF_8);
+    return Json.MAPPER.readTree(
             asker
                 .router
                 .submitRequest(
@@ -202,6 +198,20 @@ final class QueryRouterTest {
                         QueryRequest.Kind.EXPLAIN, "bonn", body, System.nanoTime(), false))
                 .get()
                 .body());
+  }
+
+  @Test
+  void explanationNamesTheMissingIndexOfAPagesSortColumn() throws Exception {
+    JsonNode explanation =
+        explainQuery("{\"sql\": \"SELECT title, sender FROM letter ORDER BY sender LIMIT 5\"}");
+    assertThat(explanation.path("missing_indexes").findValuesAsText("column"))
+        .containsExactly("sender", "sender");
+  }
+
+  @Test
+  void explanationNamesPathsSqlAndMissingIndexes() throws Exception {
+    JsonNode explanation =
+        explainQuery("{\"sql\": \"SELECT title FROM letter WHERE sender = ?\", \"params\": [\"Goethe\"]}");
     JsonNode subquery = explanation.at("/goals/0/subqueries/1");
     assertThat(subquery.path("paths").toString()).isEqualTo("[[\"weimar_to_bonn\"]]");
     assertThat(subquery.at("/sql/0").asText()).contains("FROM letter");
