@@ -37,7 +37,8 @@ final class ExplanationWriter {
               }
               json.writeEndArray();
               json.writeArrayFieldStart("missing_indexes");
-              for (IndexAdvisor.MissingIndex index : IndexAdvisor.findMissingIndexes(graph, query, plan)) {
+              for (IndexAdvisor.MissingIndex index :
+                  IndexAdvisor.findMissingIndexes(graph, query, plan)) {
                 json.writeStartObject();
                 json.writeStringField("peer", index.peer());
                 json.writeStringField("table", index.table());

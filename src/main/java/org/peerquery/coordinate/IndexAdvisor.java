@@ -1,6 +1,5 @@
 package org.peerquery.coordinate;
 
-import org.peerquery.model.Query;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -23,6 +22,7 @@ import org.peerquery.logic.Terms;
 import org.peerquery.model.Column;
 import org.peerquery.model.Layout;
 import org.peerquery.model.MappingGraph;
+import org.peerquery.model.Query;
 import org.peerquery.rewrite.JoinPlan;
 import org.peerquery.rewrite.QueryPlan;
 
@@ -79,7 +79,8 @@ final class IndexAdvisor {
   }
 
   /** Returns the columns of {@code entryVariables}, or else those that a bind join can supply. */
-  private static Set<Integer> findEntryColumns(JoinPlan join, JoinPlan.Component component, BitSet entryVariables) {
+  private static Set<Integer> findEntryColumns(
+      JoinPlan join, JoinPlan.Component component, BitSet entryVariables) {
     BitSet variables = (BitSet) entryVariables.clone();
     if (component.variables().stream().noneMatch(variables::get)) {
       join.components().stream()

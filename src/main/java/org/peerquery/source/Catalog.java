@@ -227,7 +227,10 @@ public final class Catalog {
       throw new PeerQueryException(
           ErrorCode.DATABASE_ERROR,
           "Cannot read the database %s: %s. Check `database` in %s."
-              .formatted(config.database(), String.valueOf(e.getMessage()).replaceFirst("\\.$", ""), config.file()),
+              .formatted(
+                  config.database(),
+                  String.valueOf(e.getMessage()).replaceFirst("\\.$", ""),
+                  config.file()),
           e);
     }
   }

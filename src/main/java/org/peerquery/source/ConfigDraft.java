@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -107,8 +106,7 @@ public final class ConfigDraft {
             .orElse(1);
     for (StoredColumn column : table.columns()) {
       SchemaBuilder.Classification classification = builder.classifyColumn(table, column);
-      String type =
-          column.type() == null ? "NO TYPE" : column.type().getWireName();
+      String type = column.type() == null ? "NO TYPE" : column.type().getWireName();
       draft.append(
           ("#   %-" + width + "s  %-7s  %-7s  %-6s  %s\n")
               .formatted(

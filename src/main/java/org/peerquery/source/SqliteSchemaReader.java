@@ -16,6 +16,12 @@ import org.sqlite.core.Codes;
 
 /** Describes an SQLite database through its pragmas. */
 final class SqliteSchemaReader implements SchemaReader {
+  /**
+   * The unary plus hides the value from SQLite's planner. With {@code sqlite_stat4} statistics it
+   * would otherwise compile the statement again for each new value.
+   */
+  private static final String PARAMETER_SQL = "+?";
+
   private static final String BINARY = "BINARY";
   private static final String NOCASE = "NOCASE";
 
@@ -100,7 +106,7 @@ final class SqliteSchemaReader implements SchemaReader {
               findStorage(row[1], NOCASE.equals(collation)),
               quoted,
               probeSql,
-              "?",
+              PARAMETER_SQL,
               indexed,
               soleKey || uniqueColumns.contains(row[0])));
     }

@@ -166,7 +166,8 @@ final class SqliteSession implements Session {
 
   private static SQLException addAccessRemedy(SQLException failure) {
     int code = failure.getErrorCode() & PRIMARY_CODE_MASK;
-    return code == SQLiteErrorCode.SQLITE_CANTOPEN.code || code == SQLiteErrorCode.SQLITE_READONLY.code
+    return code == SQLiteErrorCode.SQLITE_CANTOPEN.code
+            || code == SQLiteErrorCode.SQLITE_READONLY.code
         ? new SQLException(
             failure.getMessage()
                 + "; the peer's user needs read access to the file, and in WAL mode write access to its directory",

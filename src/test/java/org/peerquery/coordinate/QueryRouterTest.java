@@ -191,13 +191,12 @@ final class QueryRouterTest {
   private JsonNode explainQuery(String json) throws Exception {
     byte[] body = json.getBytes(StandardCharsets.UTF_8);
     return Json.MAPPER.readTree(
-            asker
-                .router
-                .submitRequest(
-                    new QueryRequest(
-                        QueryRequest.Kind.EXPLAIN, "bonn", body, System.nanoTime(), false))
-                .get()
-                .body());
+        asker
+            .router
+            .submitRequest(
+                new QueryRequest(QueryRequest.Kind.EXPLAIN, "bonn", body, System.nanoTime(), false))
+            .get()
+            .body());
   }
 
   @Test
@@ -211,7 +210,8 @@ final class QueryRouterTest {
   @Test
   void explanationNamesPathsSqlAndMissingIndexes() throws Exception {
     JsonNode explanation =
-        explainQuery("{\"sql\": \"SELECT title FROM letter WHERE sender = ?\", \"params\": [\"Goethe\"]}");
+        explainQuery(
+            "{\"sql\": \"SELECT title FROM letter WHERE sender = ?\", \"params\": [\"Goethe\"]}");
     JsonNode subquery = explanation.at("/goals/0/subqueries/1");
     assertThat(subquery.path("paths").toString()).isEqualTo("[[\"weimar_to_bonn\"]]");
     assertThat(subquery.at("/sql/0").asText()).contains("FROM letter");
