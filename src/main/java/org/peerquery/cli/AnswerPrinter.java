@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVPrinter;
@@ -17,9 +16,12 @@ final class AnswerPrinter {
   private static final CSVFormat CSV_FORMAT =
       CSVFormat.RFC4180.builder().setQuoteMode(QuoteMode.ALL_NON_NULL).get();
 
-  /** Where the list separator is a semicolon, a spreadsheet can read each match as a cell. */
-  private static final Pattern CELL_PART = Pattern.compile("[^;\\t\\r\\n]+");
+  /**
+   * Where the list separator is a semicolon, a spreadsheet can start a cell after each of these.
+   */
+  private static final String CELL_SEPARATORS = ";\t\r\n";
 
+  private static final Pattern CELL_PART = Pattern.compile("[^" + CELL_SEPARATORS + "]+");
   private static final Pattern FORMULA_START = Pattern.compile("[\\p{Z}\\p{Cc}\\uFEFF\"]*[=+\\-@]");
 
   private AnswerPrinter() {}
@@ -43,12 +45,14 @@ final class AnswerPrinter {
   }
 
   static void printCsv(JsonNode answer, PrintWriter out) throws IOException {
-    CSVPrinter printer = new CSVPrinter(out, CSV_FORMAT);
+    // The printer appends in small pieces, and a PrintWriter would lock for each.
+    StringBuilder text = new StringBuilder();
+    CSVPrinter printer = new CSVPrinter(text, CSV_FORMAT);
     printCsvRecord(printer, answer.path("columns"));
     for (JsonNode row : answer.path("rows")) {
       printCsvRecord(printer, row);
     }
-    printer.flush();
+    out.append(text).flush();
   }
 
   /** Prints the status and the version, then each unreached peer and each warning. */
@@ -95,9 +99,7 @@ final class AnswerPrinter {
       printer.print(
           cell.isNull()
               ? null
-              : cell.isTextual()
-                  ? CELL_PART.matcher(cell.asText()).replaceAll(AnswerPrinter::neutralizeFormula)
-                  : formatCell(cell));
+              : cell.isTextual() ? neutralizeFormulas(cell.asText()) : formatCell(cell));
     }
     printer.println();
   }
@@ -105,8 +107,22 @@ final class AnswerPrinter {
   /**
    * A spreadsheet runs text that starts with an operator as a formula, unless an apostrophe leads.
    */
-  private static String neutralizeFormula(MatchResult part) {
-    return FORMULA_START.matcher(part.group()).lookingAt() ? "'$0" : "$0";
+  private static String neutralizeFormulas(String text) {
+    if (!text.isEmpty() && Character.isLetterOrDigit(text.charAt(0)) && !hasCellSeparator(text)) {
+      return text;
+    }
+    return CELL_PART
+        .matcher(text)
+        .replaceAll(part -> FORMULA_START.matcher(part.group()).lookingAt() ? "'$0" : "$0");
+  }
+
+  private static boolean hasCellSeparator(String text) {
+    for (int index = 0; index < CELL_SEPARATORS.length(); index++) {
+      if (text.indexOf(CELL_SEPARATORS.charAt(index)) >= 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static String formatCell(JsonNode cell) {

@@ -1,12 +1,9 @@
 package org.peerquery.cli;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import org.peerquery.client.Json;
 import org.peerquery.client.PeerClient;
-import org.peerquery.model.ErrorCode;
-import org.peerquery.model.PeerQueryException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -55,19 +52,5 @@ final class QueryCommand extends ClientCommand {
       }
     }
     return AnswerPrinter.isComplete(answer) ? Main.EXIT_SUCCESS : Main.EXIT_PARTIAL;
-  }
-
-  static JsonNode parseParams(String params) {
-    String remedy = "--params must be a JSON array, such as '[\"Goethe\", 1790]'";
-    try {
-      JsonNode values = Json.MAPPER.readTree(params);
-      if (!values.isArray()) {
-        throw new PeerQueryException(ErrorCode.INVALID_PARAMETER, remedy);
-      }
-      return values;
-    } catch (JsonProcessingException exception) {
-      throw new PeerQueryException(
-          ErrorCode.INVALID_PARAMETER, remedy + ": " + exception.getOriginalMessage(), exception);
-    }
   }
 }

@@ -12,11 +12,7 @@ final class QueryOptions {
   @Parameters(paramLabel = "SQL", description = "A SELECT over the peer's tables.")
   String sql = "";
 
-  @Option(
-      names = "--params",
-      paramLabel = "JSON",
-      description = "A JSON array with one value for each '?'.")
-  String params = "[]";
+  @Mixin ParamsOption params = new ParamsOption();
 
   @Option(
       names = "--timeout-ms",
@@ -28,7 +24,7 @@ final class QueryOptions {
 
   ObjectNode createRequest() {
     ObjectNode request = Json.MAPPER.createObjectNode().put("sql", sql);
-    request.set("params", QueryCommand.parseParams(params));
+    request.set("params", params.parseValues());
     if (timeoutMillis != null) {
       request.put("timeout_ms", timeoutMillis);
     }

@@ -15,6 +15,7 @@ import org.peerquery.reference.NetworkData;
 import org.peerquery.reference.NetworkDirectory;
 import org.peerquery.reference.ReferenceAnswer;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -38,18 +39,14 @@ final class ReferenceCommand extends ReportingCommand {
   @Option(names = "--peer", required = true, paramLabel = "PEER", description = "The asking peer.")
   String peer = "";
 
-  @Option(
-      names = "--params",
-      paramLabel = "JSON",
-      description = "A JSON array with one value for each '?'.")
-  String params = "[]";
+  @Mixin ParamsOption params = new ParamsOption();
 
   private record Result(List<String> columns, List<List<@Nullable Object>> rows) {}
 
   @Override
   public Integer call() throws IOException {
     List<@Nullable Object> values = new ArrayList<>();
-    for (JsonNode value : QueryCommand.parseParams(params)) {
+    for (JsonNode value : params.parseValues()) {
       values.add(Json.MAPPER.treeToValue(value, Object.class));
     }
     NetworkDirectory directory = NetworkDirectory.open(networkDirectory);

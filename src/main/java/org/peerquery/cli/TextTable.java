@@ -4,15 +4,11 @@ import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** Aligns rows of text in columns for a terminal. */
 final class TextTable {
   /** A longer cell is printed in full but does not widen its column. */
   private static final int MAX_COLUMN_WIDTH = 80;
-
-  private static final Pattern CONTROL_CHARACTER = Pattern.compile("\\p{Cc}");
 
   private final List<List<String>> rows = new ArrayList<>();
   private final int[] widths;
@@ -24,10 +20,16 @@ final class TextTable {
 
   /** Keeps another member's text from moving the cursor or forging a line. */
   static String escapeControls(String text) {
-    return CONTROL_CHARACTER
-        .matcher(text)
-        .replaceAll(
-            match -> Matcher.quoteReplacement("\\x%02x".formatted((int) match.group().charAt(0))));
+    StringBuilder escaped = new StringBuilder(text.length());
+    for (int index = 0; index < text.length(); index++) {
+      char character = text.charAt(index);
+      if (Character.isISOControl(character)) {
+        escaped.append("\\x%02x".formatted((int) character));
+      } else {
+        escaped.append(character);
+      }
+    }
+    return escaped.length() == text.length() ? text : escaped.toString();
   }
 
   void addRow(List<String> cells) {

@@ -14,8 +14,9 @@ import org.peerquery.model.PeerQueryException;
 import org.peerquery.source.PeerConfig.SavedSearch;
 
 /**
- * Serves the web console's files and the saved searches. Each request reads its file from the class
- * path and retains nothing, because most peers of a large network never serve the console.
+ * Serves the web console's files, the saved searches and openapi.yaml. Each request reads its file
+ * from the class path and retains nothing, because most peers of a large network never serve the
+ * console.
  */
 final class ConsoleRoutes {
   /** Trusted Types without a policy make every assignment of a string as markup throw. */
@@ -23,6 +24,8 @@ final class ConsoleRoutes {
       "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self';"
           + " base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
           + " require-trusted-types-for 'script'; trusted-types 'none'";
+
+  private static final String CHARSET_SUFFIX = "; charset=utf-8";
 
   private ConsoleRoutes() {}
 
@@ -32,7 +35,16 @@ final class ConsoleRoutes {
         "/v1/searches",
         Access.QUERY,
         call -> CompletableFuture.completedFuture(encodeSearches(searches)));
-    routes.addRoute("GET", "/", Access.PUBLIC, call -> serveFile("index.html", "text/html"));
+    routes.addRoute(
+        "GET",
+        "/openapi.yaml",
+        Access.PUBLIC,
+        call -> serveFile("openapi.yaml", "application/yaml"));
+    routes.addRoute(
+        "GET",
+        "/",
+        Access.PUBLIC,
+        call -> serveFile("console/index.html", "text/html" + CHARSET_SUFFIX));
     routes.addRoute(
         "GET", "/console/{file}", Access.PUBLIC, call -> serveAsset(call.getPathParameter("file")));
   }
@@ -43,24 +55,25 @@ final class ConsoleRoutes {
       throw createNotFound(fileName);
     }
     return serveFile(
-        fileName,
+        "console/" + fileName,
         switch (fileName.substring(fileName.indexOf('.'))) {
-          case ".js" -> "text/javascript";
-          case ".css" -> "text/css";
-          case ".svg" -> "image/svg+xml";
-          default -> throw createNotFound(fileName);
-        });
+              case ".js" -> "text/javascript";
+              case ".css" -> "text/css";
+              case ".svg" -> "image/svg+xml";
+              default -> throw createNotFound(fileName);
+            }
+            + CHARSET_SUFFIX);
   }
 
-  private static CompletableFuture<ApiResponse> serveFile(String fileName, String mediaType) {
-    try (InputStream input = ConsoleRoutes.class.getResourceAsStream("/console/" + fileName)) {
+  private static CompletableFuture<ApiResponse> serveFile(String fileName, String contentType) {
+    try (InputStream input = ConsoleRoutes.class.getResourceAsStream("/" + fileName)) {
       if (input == null) {
         throw createNotFound(fileName);
       }
       return CompletableFuture.completedFuture(
           new ApiResponse(
               200,
-              mediaType + "; charset=utf-8",
+              contentType,
               input.readAllBytes(),
               Map.of(
                   "Content-Security-Policy",

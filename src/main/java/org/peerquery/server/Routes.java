@@ -1,13 +1,9 @@
 package org.peerquery.server;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -22,8 +18,6 @@ import org.peerquery.model.PeerQueryException;
 public final class Routes {
   private static final int WORKER_COUNT = 2;
   private static final int WORKER_QUEUE_CAPACITY = 16;
-  private static final String CONTENT_SECURITY_POLICY =
-      "default-src 'self'; img-src 'self' data:; base-uri 'none'; frame-ancestors 'none'";
 
   /** Runs on an event loop, so it must not block. It reports an error by throwing or failing. */
   public interface Handler {
@@ -50,25 +44,6 @@ public final class Routes {
         pattern,
         access,
         call -> CompletableFuture.supplyAsync(() -> handler.apply(call), workers));
-  }
-
-  /** Serves the class path resource {@code resourceName} at {@code path}, without a token. */
-  public void addStaticFile(String path, String resourceName, String contentType) {
-    addRoute(
-        "GET",
-        path,
-        Access.PUBLIC,
-        call ->
-            CompletableFuture.completedFuture(
-                new ApiResponse(
-                    200,
-                    contentType,
-                    readResource(resourceName),
-                    Map.of(
-                        "Content-Security-Policy",
-                        CONTENT_SECURITY_POLICY,
-                        "Referrer-Policy",
-                        "no-referrer"))));
   }
 
   public List<Route> listRoutes() {
@@ -111,15 +86,6 @@ public final class Routes {
       }
     }
     return parameters;
-  }
-
-  private static byte[] readResource(String resourceName) {
-    try (InputStream input =
-        Objects.requireNonNull(Routes.class.getResourceAsStream(resourceName), resourceName)) {
-      return input.readAllBytes();
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
   }
 
   /** The threads exist only while they have work. */

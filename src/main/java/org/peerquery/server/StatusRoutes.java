@@ -48,7 +48,6 @@ final class StatusRoutes {
     // Reading the PSS walks the page tables, which takes too long for the event loop.
     routes.addBlockingRoute(
         "GET", "/metrics", Access.QUERY, call -> encodeMetrics(componentMetrics));
-    routes.addStaticFile("/openapi.yaml", "/openapi.yaml", "application/yaml");
   }
 
   private static ApiResponse encodeProbe(String status) {
