@@ -7,8 +7,10 @@ import org.peerquery.transport.NettyTransport;
 
 /** Assembles the dispatch layer of one peer. */
 public final class Dispatchers {
-  static final MessageType EVALUATE = new MessageType(1, "evaluate", true);
-  static final MessageType RELAY = new MessageType(2, "relay", true);
+  // A new format takes a new code, so that the registry keeps working while releases are mixed.
+  // Codes 1 and 2 were the streams without checks of summaries.
+  static final MessageType EVALUATE = new MessageType(4, "evaluate", true);
+  static final MessageType RELAY = new MessageType(5, "relay", true);
   static final MessageType FORWARD = new MessageType(3, "forward", true);
 
   private Dispatchers() {}

@@ -12,7 +12,7 @@ import org.peerquery.wire.ByteWriter;
  */
 @SuppressWarnings("ArrayRecordComponent") // The payload is handed over, never compared.
 record Frame(Kind kind, int typeCode, int requestId, int timeoutMillis, byte[] payload) {
-  static final int PROTOCOL_VERSION = 2;
+  static final int PROTOCOL_VERSION = 1;
   static final int HEADER_BYTES = 15;
   static final byte[] NO_PAYLOAD = new byte[0];
   static final Frame PING = new Frame(Kind.PING, 0, 0, 0, NO_PAYLOAD);
