@@ -21,8 +21,10 @@ enum JvmProfile {
   ORDINARY(
       "evaluation",
       "-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:CICompilerCount=1 -Xms20m -Xmn4m -Xmx512m -XX:+UnlockExperimentalVMOptions -XX:+AOTCompileEagerly -XX:+UseTransparentHugePages -XX:TrimNativeHeapInterval=30000 -XX:AsyncDeflationInterval=0 -XX:CompileThresholdScaling=0.2 -XX:Tier3BackEdgeThreshold=2500"),
-  /** Handles the subqueries of a whole group, so its code is hot. */
-  RELAY("evaluation", JvmProfile.G1_OPTIONS + " -XX:MaxNewSize=64m -Xms192m -Xmx768m"),
+  /** Handles the subqueries of a whole group, so its code is hot. Its pauses delay every query. */
+  RELAY(
+      "evaluation",
+      JvmProfile.G1_OPTIONS + " -XX:MaxNewSize=24m -XX:MaxTenuringThreshold=1 -Xms192m -Xmx768m"),
   /** Holds the log and compiles each change. A pause here delays every query. */
   VOTER("planning", JvmProfile.G1_OPTIONS + " -XX:MaxNewSize=64m -Xms64m -Xmx1g"),
   /**

@@ -32,8 +32,6 @@ final class Relay {
   private static final int MAX_PREDICTED_SELECTION_BYTES = 32 << 10;
 
   private static final long SUMMARY_BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 6;
-  private static final long RESULT_CACHE_BYTES =
-      Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 12);
 
   /**
    * Receives the encoded result of each target once, possibly before the calls have all started.
@@ -56,7 +54,7 @@ final class Relay {
             new FlushScheduler(eventLoop, interval),
             new FlushScheduler(eventLoop, interval, URGENT_FLUSHES_PER_INTERVAL),
             new MemoryBudget(SUMMARY_BUDGET_BYTES),
-            new ResultCache(RESULT_CACHE_BYTES));
+            new ResultCache());
     this.immediateScheduler = new FlushScheduler(eventLoop, BatchInterval.ofFixedMillis(0));
   }
 

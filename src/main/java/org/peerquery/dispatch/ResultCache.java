@@ -1,43 +1,25 @@
 package org.peerquery.dispatch;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.EncodedSubquery;
 
 /**
- * The most recently used small results of a relay's peers, encoded. Each belongs to one summary of
- * one peer; those of an outdated summary are never looked up again, and age out. Confined to the
- * event loop.
+ * The recent small results of a relay's peers, encoded. Each belongs to one summary of one peer;
+ * those of an outdated summary are never looked up again, and age out. Confined to the event loop.
  */
 final class ResultCache {
-  @SuppressWarnings("ArrayRecordComponent") // Compared by content.
-  private record Key(long summaryId, long subqueryId, byte[] selection) {
-    @Override
-    public boolean equals(@Nullable Object other) {
-      return other instanceof Key key
-          && summaryId == key.summaryId
-          && subqueryId == key.subqueryId
-          && Arrays.equals(selection, key.selection);
-    }
-
-    @Override
-    public int hashCode() {
-      return 31 * Long.hashCode(1_000_003 * summaryId + subqueryId) + Arrays.hashCode(selection);
-    }
-  }
+  private static final int SUBQUERY_CHUNK_COUNT = 8;
+  private static final int RESULT_CHUNK_COUNT = 32;
 
   /** A subquery is larger than most of its results, so their keys hold an id instead. */
-  private final LruMap<EncodedSubquery, Long> subqueryIds;
+  private record Tables(RingCache subqueryIds, RingCache results) {}
 
-  private final LruMap<Key, byte[]> results;
+  /** Allocated on first use, because most peers never relay. */
+  private @Nullable Tables tables;
+
   private long lastId;
-
-  ResultCache(long capacityBytes) {
-    this.subqueryIds = new LruMap<>(capacityBytes / 8, (subquery, _) -> subquery.getBytes().length);
-    this.results =
-        new LruMap<>(
-            capacityBytes / 8 * 7, (key, result) -> (long) key.selection.length + result.length);
-  }
 
   /** Returns an id that no other summary of any peer has. */
   long createSummaryId() {
@@ -45,18 +27,47 @@ final class ResultCache {
   }
 
   byte @Nullable [] findResult(long summaryId, EncodedSubquery subquery, byte[] selection) {
-    Long subqueryId = subqueryIds.findValue(subquery);
-    return subqueryId == null ? null : results.findValue(new Key(summaryId, subqueryId, selection));
+    if (tables == null) {
+      return null;
+    }
+    byte[] subqueryId = tables.subqueryIds.findValue(subquery.hashCode(), subquery.getBytes());
+    if (subqueryId == null) {
+      return null;
+    }
+    byte[] key = createKey(summaryId, subqueryId, selection);
+    return tables.results.findValue(hashKey(summaryId, subquery, selection), key);
   }
 
   /** {@code result} must be without a failure. */
   void offerResult(long summaryId, EncodedSubquery subquery, byte[] selection, byte[] result) {
-    Long subqueryId = subqueryIds.findValue(subquery);
+    if (tables == null) {
+      tables = new Tables(new RingCache(SUBQUERY_CHUNK_COUNT), new RingCache(RESULT_CHUNK_COUNT));
+    }
+    byte[] subqueryId = tables.subqueryIds.findValue(subquery.hashCode(), subquery.getBytes());
     if (subqueryId == null) {
       // Most new subqueries are never sent again, so the first result of each is not kept.
-      subqueryIds.putIfAbsent(subquery, ++lastId);
+      tables.subqueryIds.offerValue(
+          subquery.hashCode(),
+          subquery.getBytes(),
+          ByteBuffer.allocate(Long.BYTES).putLong(++lastId).array());
     } else {
-      results.putIfAbsent(new Key(summaryId, subqueryId, selection), result);
+      tables.results.offerValue(
+          hashKey(summaryId, subquery, selection),
+          createKey(summaryId, subqueryId, selection),
+          result);
     }
+  }
+
+  private static byte[] createKey(long summaryId, byte[] subqueryId, byte[] selection) {
+    return ByteBuffer.allocate(Long.BYTES + subqueryId.length + selection.length)
+        .putLong(summaryId)
+        .put(subqueryId)
+        .put(selection)
+        .array();
+  }
+
+  private static int hashKey(long summaryId, EncodedSubquery subquery, byte[] selection) {
+    return 1_000_003 * (Long.hashCode(summaryId) + 31 * subquery.hashCode())
+        + Arrays.hashCode(selection);
   }
 }

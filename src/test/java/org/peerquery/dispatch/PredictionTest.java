@@ -105,17 +105,6 @@ class PredictionTest {
     assertThat(log.findFirstArrivalAfter(Long.MAX_VALUE)).isEqualTo(5_037);
   }
 
-  @Test
-  void lruMapEvictsTheLeastRecentlyUsed() {
-    LruMap<String, Integer> map = new LruMap<>(2_500, (_, byteCount) -> byteCount);
-    map.putIfAbsent("first", 1_000);
-    map.putIfAbsent("second", 1_000);
-    assertThat(map.findValue("first")).isEqualTo(1_000);
-    map.putIfAbsent("third", 1_000);
-    assertThat(map.findValue("second")).isNull();
-    assertThat(map.findValue("first")).isEqualTo(1_000);
-  }
-
   private static Deadline createDeadline() {
     return Deadline.afterMillis(30_000);
   }
