@@ -26,14 +26,12 @@ enum JvmProfile {
       "evaluation",
       JvmProfile.G1_OPTIONS + " -XX:MaxNewSize=24m -XX:MaxTenuringThreshold=1 -Xms192m -Xmx768m"),
   /** Holds the log and compiles each change. A pause here delays every query. */
-  VOTER("planning", JvmProfile.G1_OPTIONS + " -XX:MaxNewSize=64m -Xms64m -Xmx1g"),
+  VOTER("planning", JvmProfile.G1_OPTIONS + " -Xms64m -Xmx1g"),
   /**
    * Holds the compiled graph and the plan cache. A search allocates tens of megabytes, which only a
    * generational collector frees cheaply.
    */
-  COORDINATOR(
-      "planning",
-      JvmProfile.G1_OPTIONS + " -XX:MaxNewSize=256m -XX:MaxTenuringThreshold=1 -Xms128m -Xmx2g"),
+  COORDINATOR("planning", JvmProfile.G1_OPTIONS + " -Xms128m -Xmx2g"),
   /** Does every job, in a network that has no coordinator. */
   GENERAL("planning", "-XX:+UseSerialGC -XX:CICompilerCount=2 -Xms32m -Xmx2g");
 
@@ -49,8 +47,13 @@ enum JvmProfile {
           "-Dio.netty.leakDetection.level=disabled",
           "-Dio.netty.jfr.enabled=false");
 
+  /**
+   * Every query waits for every member, so pauses must be short: each copies one small young
+   * generation once.
+   */
   private static final String G1_OPTIONS =
-      "-XX:+UseG1GC -XX:ParallelGCThreads=4 -XX:ConcGCThreads=1 -XX:CICompilerCount=3 -XX:+UseTransparentHugePages";
+      "-XX:+UseG1GC -Xmn24m -XX:MaxTenuringThreshold=0 -XX:MaxGCPauseMillis=8 -XX:G1MixedGCCountTarget=64 -XX:GCTimeRatio=4 -XX:ParallelGCThreads=4 -XX:ConcGCThreads=1 -XX:CICompilerCount=3 -XX:+UseTransparentHugePages";
+
   private static final String ALL_PROFILES = "all";
 
   private final String cacheName;
