@@ -17,7 +17,8 @@ public interface Dispatcher {
    * the bound on buffered rows, further peers fail with {@code ROW_LIMIT}.
    *
    * @param asker the peer at which the query was asked, for fair admission
-   * @param subqueries at most one for each peer; a cached plan passes the same list instance
+   * @param subqueries at most one for each peer, and never modified afterwards; a cached plan
+   *     passes the same list instance
    * @return one result for each subquery, in order, by the deadline and never exceptionally
    */
   CompletableFuture<List<SubqueryResult>> dispatchSubqueries(

@@ -1,6 +1,5 @@
 package org.peerquery.dispatch;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -9,7 +8,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.SubqueryResult;
@@ -32,6 +30,7 @@ final class RelayDispatcher implements Dispatcher {
   private final Relay localRelay;
   private final Supplier<RelayGroups> groupSupplier;
   private final Map<String, RelayChannel> channels = new HashMap<>();
+  private final GroupCache groupCache = new GroupCache();
   private final FlushScheduler scheduler;
 
   RelayDispatcher(NettyTransport transport, Relay localRelay, Supplier<RelayGroups> groupSupplier) {
@@ -49,24 +48,9 @@ final class RelayDispatcher implements Dispatcher {
         new Dispatch(
             RequestHeader.encode(asker, selection, deadline), subqueries, groupSupplier.get());
     // The caller's thread does the grouping, which the event loop then need not do.
-    @Nullable Group[] groups =
-        dispatch.groupSubqueries(IntStream.range(0, subqueries.size()).toArray());
+    List<TargetGroup> groups = dispatch.groupAllSubqueries();
     return dispatch.collector.collectResults(
         transport.getEventLoop(), deadline, () -> dispatch.sendGroups(groups));
-  }
-
-  /** The subqueries of one dispatch that take the same relay, and their indexes in the dispatch. */
-  private static final class Group {
-    final List<Target> targets = new ArrayList<>();
-    int[] indexes = new int[32];
-
-    void addSubquery(int index, PeerSubquery subquery) {
-      if (targets.size() == indexes.length) {
-        indexes = Arrays.copyOf(indexes, 2 * indexes.length);
-      }
-      indexes[targets.size()] = index;
-      targets.add(new Target(subquery.peer(), subquery.subquery()));
-    }
   }
 
   private final class Dispatch {
@@ -83,43 +67,52 @@ final class RelayDispatcher implements Dispatcher {
       this.collector = new ResultCollector(subqueries.size(), MemoryBudget.SHARED);
     }
 
-    /** Returns the group of each relay, then the group that this peer sends itself. */
-    @Nullable Group[] groupSubqueries(int[] indexes) {
+    List<TargetGroup> groupAllSubqueries() {
+      excludeSuspectedRelays();
+      Supplier<List<TargetGroup>> groupFactory =
+          () -> groupSubqueries(IntStream.range(0, subqueries.size()).toArray());
+      return excludedRelays.isEmpty()
+          ? groupCache.getGroups(subqueries, routes, groupFactory)
+          : groupFactory.get();
+    }
+
+    private void excludeSuspectedRelays() {
       List<String> relays = routes.getRelays();
       for (int relay = 0; relay < relays.size(); relay++) {
         if (transport.isSuspected(relays.get(relay))) {
           excludedRelays.set(relay);
         }
       }
-      @Nullable Group[] groups = new Group[relays.size() + 1];
-      for (int index : indexes) {
-        PeerSubquery subquery = subqueries.get(index);
-        int relay = routes.selectRelay(subquery.peer(), excludedRelays);
-        Group group = groups[relay];
-        if (group == null) {
-          group = new Group();
-          groups[relay] = group;
-        }
-        group.addSubquery(index, subquery);
-      }
-      return groups;
     }
 
-    void sendGroups(@Nullable Group[] groups) {
+    /** Returns the group of each relay, then the group that this peer sends itself. */
+    private List<TargetGroup> groupSubqueries(int[] indexes) {
+      IntStream.Builder[] groups = new IntStream.Builder[routes.getRelays().size() + 1];
+      Arrays.setAll(groups, _ -> IntStream.builder());
+      for (int index : indexes) {
+        groups[routes.selectRelay(subqueries.get(index).peer(), excludedRelays)].accept(index);
+      }
+      return Arrays.stream(groups).map(group -> new TargetGroup(group.build().toArray())).toList();
+    }
+
+    void sendGroups(List<TargetGroup> groups) {
       List<String> relays = routes.getRelays();
-      for (int relay = 0; relay < groups.length; relay++) {
-        Group group = groups[relay];
-        if (group == null) {
+      for (int relay = 0; relay < groups.size(); relay++) {
+        TargetGroup group = groups.get(relay);
+        if (group.getIndexes().length == 0) {
           continue;
         }
         if (relay == relays.size() || relays.get(relay).equals(transport.getLocalName())) {
           Relay.ResultListener listener =
-              (targetIndex, result) -> collector.addResult(group.indexes[targetIndex], result);
+              (targetIndex, result) -> collector.addResult(group.getIndexes()[targetIndex], result);
           collector.addCancellation(
               relays.isEmpty()
-                  ? localRelay.startImmediateCalls(header, group.targets, listener)
+                  ? localRelay.startImmediateCalls(header, group.listTargets(subqueries), listener)
                   : localRelay.startBatchedCalls(
-                      header, group.targets, header.deadline().getStartNanos(), listener));
+                      header,
+                      group.listTargets(subqueries),
+                      header.deadline().getStartNanos(),
+                      listener));
         } else {
           RelayChannel channel =
               channels.computeIfAbsent(
@@ -138,13 +131,13 @@ final class RelayDispatcher implements Dispatcher {
 
     private final class RelayCall extends CallChannel.Call<Target> implements Relay.ResultListener {
       private final int relay;
-      private final Group group;
+      private final TargetGroup group;
       private int pendingCount;
 
-      RelayCall(int relay, Group group) {
+      RelayCall(int relay, TargetGroup group) {
         this.relay = relay;
         this.group = group;
-        this.pendingCount = group.targets.size();
+        this.pendingCount = group.getIndexes().length;
       }
 
       @Override
@@ -156,29 +149,26 @@ final class RelayDispatcher implements Dispatcher {
       void writeRequest(ByteWriter writer, StreamDictionary<Target> dictionary, long messageNanos) {
         header.writeTo(writer);
         writer.writeVarint(messageNanos - header.deadline().getStartNanos());
-        pendingCount = group.targets.size();
-
-        writer.writeList(group.targets, target -> dictionary.writeValue(writer, target));
+        pendingCount = group.getIndexes().length;
+        group.writeTargets(writer, dictionary, subqueries);
       }
 
       @Override
       boolean readReply(ByteReader reader) {
-        GroupReply.readFrom(reader, group.targets.size(), this);
+        GroupReply.readFrom(reader, group.getIndexes().length, this);
         return pendingCount == 0;
       }
 
       @Override
       public void handleResult(int targetIndex, byte[] result) {
         pendingCount--;
-        collector.addResult(group.indexes[targetIndex], result);
+        collector.addResult(group.getIndexes()[targetIndex], result);
       }
 
       @Override
       void handleFailure(UnreachedReason reason) {
         int[] pendingIndexes =
-            Arrays.stream(group.indexes, 0, group.targets.size())
-                .filter(collector::isPending)
-                .toArray();
+            Arrays.stream(group.getIndexes()).filter(collector::isPending).toArray();
         if (reason == UnreachedReason.OVERLOADED || header.deadline().isExpired()) {
           // Failing over would only pass the overload on.
           for (int index : pendingIndexes) {
@@ -186,6 +176,7 @@ final class RelayDispatcher implements Dispatcher {
           }
         } else {
           excludedRelays.set(relay);
+          excludeSuspectedRelays();
           sendGroups(groupSubqueries(pendingIndexes));
         }
       }

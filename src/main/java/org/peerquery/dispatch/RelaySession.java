@@ -46,7 +46,7 @@ final class RelaySession extends CallSession {
   void readCall(long callId, ByteReader reader) {
     RequestHeader header = beginCall(callId, reader);
     long startNanos = arrivals.findFirstArrivalAfter(reader.readVarint());
-    List<Target> targets = reader.readList(() -> dictionary.readValue(reader));
+    List<Target> targets = TargetGroup.readTargets(reader, dictionary);
     new RelayedCall(callId, header, targets.size()).startCalls(targets, startNanos);
   }
 

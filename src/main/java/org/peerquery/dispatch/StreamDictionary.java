@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.wire.ByteReader;
 import org.peerquery.wire.ByteWriter;
@@ -14,15 +15,25 @@ import org.peerquery.wire.ByteWriter;
  * <p>Each end of the stream has one instance, and uses it only to write or only to read. Both add
  * the same values in the same order and forget all of them at the same size, so they agree without
  * acknowledgements, and a reference never misses.
+ *
+ * <p>A value is added when it is written for the second time. The subqueries of a never-seen shape
+ * would otherwise displace the others, and survive into the old generation at both ends.
  */
 abstract class StreamDictionary<T> {
   private static final int ENTRY_OVERHEAD_BYTES = 64;
   private static final int SUBQUERY_CAPACITY_BYTES = 128 << 10;
-  private static final int TARGET_CAPACITY_BYTES = 2 << 20;
+  private static final int TARGET_CAPACITY_BYTES = 4 << 20;
+  private static final int CAPACITY_BYTES_PER_RECENT_HASH = 128;
+
+  private static final int TRANSIENT_LITERAL = 0;
+  private static final int ADDED_LITERAL = 1;
+  private static final int FIRST_REFERENCE = 2;
 
   private final int capacityBytes;
   private final Map<T, Integer> writtenIndexes = new HashMap<>();
   private final List<T> readValues = new ArrayList<>();
+  private int @Nullable [] recentHashes;
+  private Object generation = new Object();
   private long usedBytes;
 
   private StreamDictionary(int capacityBytes) {
@@ -73,28 +84,50 @@ abstract class StreamDictionary<T> {
 
   abstract int getSize(T value);
 
-  /** Writes the index of {@code value} plus 1, or 0 and the value. */
-  final void writeValue(ByteWriter writer, T value) {
+  /** Returns an object that is replaced when the references written so far become invalid. */
+  final Object getGeneration() {
+    return generation;
+  }
+
+  /** Returns whether {@code value} was written as a reference. */
+  final boolean writeValue(ByteWriter writer, T value) {
     Integer index = writtenIndexes.get(value);
     if (index != null) {
-      writer.writeVarint(index + 1L);
-      return;
+      writer.writeVarint((long) FIRST_REFERENCE + index);
+      return true;
     }
-    writer.writeVarint(0);
+    boolean isRepeated = recordHash(value.hashCode());
+    writer.writeVarint(isRepeated ? ADDED_LITERAL : TRANSIENT_LITERAL);
     writeLiteral(writer, value);
-    reserveSpace(value);
-    writtenIndexes.put(value, writtenIndexes.size());
+    if (isRepeated) {
+      reserveSpace(value);
+      writtenIndexes.put(value, writtenIndexes.size());
+    }
+    return false;
   }
 
   final T readValue(ByteReader reader) {
-    int reference = reader.readIndex(readValues.size() + 1);
-    if (reference > 0) {
-      return readValues.get(reference - 1);
+    int tag = reader.readIndex(FIRST_REFERENCE + readValues.size());
+    if (tag >= FIRST_REFERENCE) {
+      return readValues.get(tag - FIRST_REFERENCE);
     }
     T value = readLiteral(reader);
-    reserveSpace(value);
-    readValues.add(value);
+    if (tag == ADDED_LITERAL) {
+      reserveSpace(value);
+      readValues.add(value);
+    }
     return value;
+  }
+
+  /** Returns whether {@code hash} was recorded recently. */
+  private boolean recordHash(int hash) {
+    if (recentHashes == null) {
+      recentHashes = new int[capacityBytes / CAPACITY_BYTES_PER_RECENT_HASH];
+    }
+    int slot = Math.floorMod(hash ^ (hash >>> 16), recentHashes.length);
+    boolean isRecent = recentHashes[slot] == hash;
+    recentHashes[slot] = hash;
+    return isRecent;
   }
 
   private void reserveSpace(T value) {
@@ -103,6 +136,7 @@ abstract class StreamDictionary<T> {
     if (usedBytes > capacityBytes) {
       writtenIndexes.clear();
       readValues.clear();
+      generation = new Object();
       usedBytes = size;
     }
   }

@@ -29,7 +29,7 @@ class DispatcherTest {
   @EnumSource
   void eachConcurrentQueryGetsItsOwnResults(DispatchMode mode) {
     try (TestNetwork network = new TestNetwork(mode, RELAY_COUNT)) {
-      // The distinct commands overflow both dictionaries several times.
+      // The distinct commands overflow the peers' dictionaries several times.
       Random random = new Random(1);
       String padding = "x".repeat(8_000);
       List<List<String>> commands = new ArrayList<>();
@@ -103,7 +103,7 @@ class DispatcherTest {
   }
 
   @Test
-  void relaySendsAPeerManySubqueriesInOneFrameAndTheirBytesOnce() {
+  void relaySendsAPeerManySubqueriesInOneFrameAndRepeatedOnesAsReferences() {
     try (TestNetwork network = new TestNetwork(DispatchMode.AUTO, RELAY_COUNT)) {
       String command = "x".repeat(1_000);
       network.getPeer(0).pauseEventLoop();
