@@ -3,6 +3,7 @@ package org.peerquery.source;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +34,7 @@ final class SqliteFileWatch {
 
   /** {@code words} hold the file's status, and its header with the change counter. */
   @SuppressWarnings("ArrayRecordComponent") // Compared only by checkVersion.
-  record Version(long[] words) {}
+  record Version(long[] words, long replacementCount) {}
 
   /** The state of the file relative to a version. */
   enum Status {
@@ -45,6 +46,7 @@ final class SqliteFileWatch {
   }
 
   private final Path path;
+  private final FileReplacements replacements;
 
   /**
    * Closing it drops this process's locks on the file, so it stays open until the file is replaced.
@@ -59,6 +61,7 @@ final class SqliteFileWatch {
 
   SqliteFileWatch(Path path) {
     this.path = path;
+    this.replacements = FileReplacements.forPath(path);
     this.file = new NativeFile(path);
   }
 
@@ -69,6 +72,8 @@ final class SqliteFileWatch {
       return null;
     }
     synchronized (this) {
+      replacements.recordFile(Files.readAttributes(path, BasicFileAttributes.class));
+      long replacementCount = replacements.getCount();
       file.readStatus(words);
       if (openedStatus == null || !NativeFile.isSameInode(words, openedStatus)) {
         closeFile();
@@ -79,7 +84,7 @@ final class SqliteFileWatch {
       }
       file.readContent(words, NativeFile.STATUS_WORD_COUNT);
       return (byte) (words[WRITE_VERSION_WORD] >>> WRITE_VERSION_SHIFT) == ROLLBACK_JOURNAL_VERSION
-          ? new Version(words.clone())
+          ? new Version(words.clone(), replacementCount)
           : null;
     }
   }
@@ -101,7 +106,8 @@ final class SqliteFileWatch {
       boolean locked = file.isWriteLocked(PENDING_BYTE, LOCK_BYTE_COUNT, RESERVED_BYTE);
       file.readStatus(words);
       file.readContent(words, NativeFile.STATUS_WORD_COUNT);
-      if (!Arrays.equals(words, version.words())) {
+      if (!Arrays.equals(words, version.words())
+          || replacements.getCount() != version.replacementCount()) {
         return Status.CHANGED;
       }
       return locked ? Status.LOCKED : Status.CURRENT;

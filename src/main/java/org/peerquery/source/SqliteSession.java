@@ -44,6 +44,7 @@ final class SqliteSession implements Session {
   private static final @Nullable Object[] NO_PARAMETERS = {};
 
   private final Path file;
+  private final FileReplacements replacements;
   private final boolean immutable;
   private final Map<Long, SqliteStatement> statements = new LinkedHashMap<>();
   private @Nullable SQLiteConnection connection;
@@ -58,12 +59,14 @@ final class SqliteSession implements Session {
   SqliteSession(Path file, boolean immutable) {
     this.immutable = immutable;
     this.file = file;
+    this.replacements = FileReplacements.forPath(file);
   }
 
   @Override
   public long beginSnapshot(BooleanSupplier interruption) throws SQLException {
     this.interruption = interruption;
     BasicFileAttributes attributes = readAttributes();
+    replacements.recordFile(attributes);
     // A file that was overwritten in place can have the change counter of the old one, and SQLite
     // would keep its cached pages.
     if (openedAttributes == null || !isSameFile(attributes, openedAttributes)) {
@@ -73,7 +76,11 @@ final class SqliteSession implements Session {
       } catch (SQLException e) {
         throw addAccessRemedy(e);
       }
-      openedAttributes = attributes;
+      // If the path changed meanwhile, either file may be open, so the next snapshot reopens it.
+      BasicFileAttributes laterAttributes = readAttributes();
+      replacements.recordFile(laterAttributes);
+      openedAttributes =
+          Objects.equals(attributes.fileKey(), laterAttributes.fileKey()) ? attributes : null;
     }
     SqliteStatement statement = Objects.requireNonNull(versionStatement);
     statement.executeQuery(NO_PARAMETERS);

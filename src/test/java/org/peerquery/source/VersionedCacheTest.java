@@ -233,6 +233,21 @@ class VersionedCacheTest {
   }
 
   @Test
+  void summaryDoesNotReturnWithItsFileAfterAnotherFileWasRead(@TempDir Path otherDirectory)
+      throws Exception {
+    assertThat(evaluator.findCurrentSummary()).isNotNull();
+    // Moving the directory changes none of the file's times.
+    Path original = Files.move(directory, otherDirectory.resolve("original"));
+    Files.createDirectory(directory);
+    Files.copy(original.resolve("catalog.db"), file);
+    SqliteFixture.executeSql(directory, "DELETE FROM person");
+    assertThat(runGoals(Subqueries.selectAll(), NAMES)).isEqualTo(SubqueryResult.EMPTY);
+    Files.move(directory, otherDirectory.resolve("replacement"));
+    Files.move(original, directory);
+    assertThat(evaluator.findCurrentSummary()).isNull();
+  }
+
+  @Test
   void seesEveryCommitWhileFiltersAreRebuilt() throws Exception {
     try (Connection writer = SqliteFixture.openWriter(directory)) {
       Jdbc.executeSql(writer, "PRAGMA synchronous = OFF");
