@@ -148,7 +148,7 @@ public final class CheckNetwork {
     return String.format(Locale.ROOT, "p%02d", index);
   }
 
-  private static long getYearOffset(String peer) {
+  static long getYearOffset(String peer) {
     return 1000L * Integer.parseInt(peer.substring(1));
   }
 }

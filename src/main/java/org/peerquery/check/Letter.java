@@ -11,6 +11,10 @@ record Letter(String peer, String shelfmark, String sender, long year, String re
     return shelfmark.replaceFirst("-.*", "");
   }
 
+  Letter withReplyTo(String otherShelfmark) {
+    return new Letter(peer, shelfmark, sender, year, otherShelfmark);
+  }
+
   Object getCell(String column) {
     return switch (column) {
       case "shelfmark" -> shelfmark;

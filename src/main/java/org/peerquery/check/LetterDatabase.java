@@ -1,9 +1,14 @@
 package org.peerquery.check;
 
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
@@ -76,6 +81,43 @@ record LetterDatabase(Path networkRoot, String peer) {
     return Response.SUCCESS;
   }
 
+  /**
+   * Renames a copy over the file. Returns status 409 in WAL mode, where the old log would corrupt
+   * the copy. SQLite fails a concurrent write to the old file.
+   */
+  Response replaceFile() throws SQLException, IOException {
+    Path file = resolveFile();
+    Path copy = file.resolveSibling("copy.db");
+    try (Connection lockingConnection = openConnection();
+        Statement lockingStatement = lockingConnection.createStatement();
+        Connection connection = openConnection();
+        PreparedStatement copyStatement = connection.prepareStatement("VACUUM INTO ?")) {
+      try (ResultSet mode = lockingStatement.executeQuery("PRAGMA journal_mode")) {
+        if (mode.next() && mode.getString(1).equals("wal")) {
+          return new Response(409, "{}");
+        }
+      }
+      lockingStatement.execute("BEGIN IMMEDIATE");
+      Files.deleteIfExists(copy);
+      copyStatement.setString(1, copy.toString());
+      copyStatement.execute();
+      syncPath(copy);
+      Files.move(copy, file, StandardCopyOption.ATOMIC_MOVE);
+      syncPath(file.resolveSibling("."));
+    }
+    return Response.SUCCESS;
+  }
+
+  private static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
+  }
+
+  private Path resolveFile() {
+    return networkRoot.resolve("peers").resolve(peer).resolve("catalog.db");
+  }
+
   private static String formatTable(String name, List<String> columns) {
     return columns.stream()
         .map(column -> column + (column.equals("year") ? " INTEGER" : " TEXT DEFAULT 'none'"))
@@ -96,10 +138,7 @@ record LetterDatabase(Path networkRoot, String peer) {
 
   private Connection openConnection() throws SQLException {
     Connection connection =
-        DriverManager.getConnection(
-            "jdbc:sqlite:"
-                + networkRoot.resolve("peers").resolve(peer).resolve("catalog.db")
-                + "?busy_timeout=5000");
+        DriverManager.getConnection("jdbc:sqlite:" + resolveFile() + "?busy_timeout=5000");
     try (Statement statement = connection.createStatement()) {
       statement.execute("PRAGMA synchronous = EXTRA");
     } catch (SQLException exception) {

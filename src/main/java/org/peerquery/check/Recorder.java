@@ -27,9 +27,20 @@ public final class Recorder {
   private static final int WARM_UP_ROUND_COUNT = 20;
   private static final int WARM_UP_CONNECTION_COUNT = 8;
 
-  /** The mean rates, for each second and for this host. A rate of 0 turns that activity off. */
+  /**
+   * The mean rates, for each second and for this host. A rate of 0 turns that activity off.
+   *
+   * <p>{@code cacheProbes} and {@code queryVariants} are off by default, so that a seed keeps its
+   * workload. Turn them on to test the caches and the wide plans; see journal/history-checker.md.
+   */
   public record Rates(
-      double queries, double writes, double edits, double faults, double roleChanges) {}
+      double queries,
+      double writes,
+      double edits,
+      double faults,
+      double roleChanges,
+      double cacheProbes,
+      double queryVariants) {}
 
   private interface Step {
     void runStep(Random random) throws Exception;
@@ -71,9 +82,13 @@ public final class Recorder {
                 // Two loops let faults overlap.
                 recorder.startLoop(rates.faults() / 2, deadline, seeds, faults::injectFault),
                 recorder.startLoop(rates.faults() / 2, deadline, seeds, faults::injectFault),
-                // This loop draws its seed last, so that it does not change those of the others.
+                // A new loop goes last, so that it does not change the seeds of the others.
                 recorder.startLoop(
-                    rates.roleChanges(), deadline, seeds, new RoleChanger(client)::changeRole));
+                    rates.roleChanges(), deadline, seeds, new RoleChanger(client)::changeRole),
+                recorder.startLoop(
+                    rates.cacheProbes(), deadline, seeds, new CacheProber(client)::probeCaches),
+                recorder.startLoop(
+                    rates.queryVariants(), deadline, seeds, recorder::startQueryVariant));
         for (Future<?> loop : loops) {
           loop.get();
         }
@@ -136,6 +151,13 @@ public final class Recorder {
             ? Long.valueOf(Math.max(1, newestVersion.get() - random.nextInt(10)))
             : null;
     executor.execute(() -> client.recordQuery(peer, sql, sender, version));
+  }
+
+  private void startQueryVariant(Random random) {
+    ClusterFile.Peer peer = pickElement(localPeers, random);
+    String sql = QueryVariants.drawQuery(peer.name(), random);
+    String sender = CheckNetwork.formatSender(pickSenderIndex(random));
+    executor.execute(() -> client.recordQuery(peer, sql, sender, null));
   }
 
   private void startProbe(String sender, Random random) {

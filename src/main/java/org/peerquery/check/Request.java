@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Request.Leave.class),
   @JsonSubTypes.Type(Request.Join.class),
   @JsonSubTypes.Type(Request.ChangeLayout.class),
+  @JsonSubTypes.Type(Request.ReplaceFile.class),
   @JsonSubTypes.Type(Request.Fault.class),
   @JsonSubTypes.Type(Request.SetRole.class),
   @JsonSubTypes.Type(Request.ReadVersion.class),
@@ -55,6 +56,9 @@ sealed interface Request {
   record SetRole(String peer, String role, boolean granted) implements Request {}
 
   record ChangeLayout(String peer, List<String> columns) implements Request {}
+
+  /** Renames a copy over the database file of {@code peer}. */
+  record ReplaceFile(String peer) implements Request {}
 
   /** Lasts until {@code peers} serve again. */
   record Fault(String kind, List<String> peers) implements Request {}

@@ -105,6 +105,20 @@ final class HistoryCommand {
             "Voter replacements and changes of relay and coordinator roles a second. Use it on all hosts or on none. Default: ${DEFAULT-VALUE}.")
     double roleChangeRate = 0;
 
+    @Option(
+        names = "--cache-probes",
+        paramLabel = "RATE",
+        description =
+            "Writes a second that change the answer of a repeated query. Default: ${DEFAULT-VALUE}.")
+    double cacheProbeRate = 0;
+
+    @Option(
+        names = "--query-variants",
+        paramLabel = "RATE",
+        description =
+            "Queries a second with random columns, conditions and joins. Default: ${DEFAULT-VALUE}.")
+    double queryVariantRate = 0;
+
     @Option(names = "--seed", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
     long seed = 1;
 
@@ -114,7 +128,14 @@ final class HistoryCommand {
           stateDirectory,
           historyDirectory,
           Duration.ofSeconds(seconds),
-          new Recorder.Rates(queryRate, writeRate, editRate, faultRate, roleChangeRate),
+          new Recorder.Rates(
+              queryRate,
+              writeRate,
+              editRate,
+              faultRate,
+              roleChangeRate,
+              cacheProbeRate,
+              queryVariantRate),
           seed);
       return Main.EXIT_SUCCESS;
     }

@@ -26,10 +26,10 @@ class RecordedRunTest {
             state,
             new RoleCounts(3, 1, 1))) {
       Recorder.recordHistory(
-          state, history, Duration.ofSeconds(20), new Recorder.Rates(15, 4, 1, 0.4, 0), SEED);
+          state, history, Duration.ofSeconds(20), new Recorder.Rates(15, 4, 1, 0.4, 0, 0, 0), SEED);
       Auditor.auditCluster(state, history);
       Recorder.recordHistory(
-          state, history, Duration.ofSeconds(3), new Recorder.Rates(15, 0, 1, 0, 4), SEED);
+          state, history, Duration.ofSeconds(3), new Recorder.Rates(15, 0, 1, 0, 4, 4, 5), SEED);
       Auditor.auditCluster(state, history);
     }
     Verifier.Report report = Verifier.verifyHistory(history, Duration.ofMillis(1), DEADLINE_SLACK);
