@@ -30,8 +30,8 @@ first 10 s while the limit fell.
   work on the slow network, so the limit adapts between 8 and 256.
 - **A stalled peer is not congestion.** It makes every query slow, and a purely latency-based limit would then refuse
   most queries of an idle network. A query in which at most a tenth of the peers timed out raises the limit instead.
-- **Two queue lengths.** The queue holds 512 for a burst, and half the limit once it has not emptied for a second. The
-  price is that refusals in the first second of an overload are late.
+- **Two queue lengths.** The queue holds 512 for a burst, and a quarter of the limit (half, in the simulation) once it has
+  not emptied for a second. The price is that refusals in the first second of an overload are late.
 - **A floor of 8**, because one member with a low load limit must not throttle everybody's queries.
 
 ## What went wrong
@@ -42,3 +42,56 @@ and only 1.4% of the answers in seconds 25 to 40 were complete. Most queries end
 fell too slowly. A timeout signal takes a whole timeout, so six steps of 0.7 need half a minute. Timeouts of many peers now
 cut the limit to a quarter. That changed nothing in the simulation, and the run on real processes was not repeated. At 50
 queries a second the same cluster answered every query again within 10 s.
+
+## The asker's window
+
+On real processes, the first `AskerLimit` held a peer back for 200 ms after a refusal and then let everything through
+again. A cold peer had seen no refusal, so it forwarded all. It is now a congestion window in front of the same
+`Admission` queue that coordinators use. With it came three smaller changes, which were not measured alone: a refusal has
+no stack trace, a coordinator refuses before it confirms the version, and a short queue stays short while refusals go on.
+
+All figures are single runs of `OverloadBenchmark`: 30 peers on 4 cores of a shared machine, with a timeout of 2 s.
+
+| Cold, at 1,500/s | 503 or no response a second, in each 5 s | Median 429 in each 5 s |
+| --- | --- | --- |
+| Before | 1,372; 578; 77 | 1,820; 1,356; 160 ms |
+| The window, initially 32 | 462; 2; 0 | 211; 20; 17 ms |
+| The window and the coordinators' limit initially 8 | 342; 43; 0 | 111; 24; 16 ms |
+| Initially 32, compiler threads at a lower priority | 509; 37 | 84; 9 ms |
+
+A later build with the window did worse from cold: 296 a second over the first 10 s, and none in the next 20 s. The
+initial value stayed 32, because 8 gained little and would refuse an ordinary burst while one member is slow.
+
+Warm, at 3,000 a second, the median 429 fell from 124 and 137 ms to 8 and 6 ms. Goodput did not change: 759 and 649 a
+second before, 716 and 665 after. [The guarantees](../docs/guarantees.md#overload) have the runs at five times capacity.
+
+Three rules keep the window from refusing queries below capacity. They are reasoned and have unit tests, but no measurement.
+
+- Without refusals it grows whether it is used or not, and a coordinator's limit grows to two seconds of its throughput.
+  A stall of 500 ms then fits in both.
+- One failure changes nothing. A paused peer fails many queries at once, so only a failure of a query that began at least
+  100 ms after the first counts as congestion.
+- Without congestion, queries beyond the window wait and are not refused on arrival.
+
+### One connection for each poll
+
+A peer that was sent 4,000 queries a second left 240 to 1,010 a second without a response, while it refused others in 1 ms.
+Netty's epoll transport goes on accepting only if the last read filled its buffer, which an accept never does. So a busy
+event loop took one connection for each poll. Raising `maxMessagesPerRead` alone did not cure that; `respectMaybeMoreData`
+must be off too. Afterwards, at 5,000 a second, every query got a response.
+
+### What did not help
+
+- **Capping the window at two seconds of the asker's throughput.** A burst begins with wide windows, so this should have
+  spared the coordinators the first flood. On 2 cores at 4,000 a second, the first 10 s had 343 failures a second other
+  than 429, against 155 and 314 without the cap, on a cluster that had been warmed for longer. It was removed.
+
+### What is left
+
+- Goodput at five times capacity is 23% to 76%, and rises during a burst. Early in one, the JIT compilers took a fifth of
+  the two cores and the event loops of ordinary peers and voters two fifths. A profile of the event loops was flat: 36% in reading and
+  handling HTTP requests, 29% in system calls, 4% in stack traces.
+- The slow refusals are probably those that first wait in a coordinator's queue or for the planner.
+- A busy coordinator declines, so the query goes to one that lacks its plan. From cold, that should multiply the
+  planning. Keeping a query at its first choice was not tried.
+- Heavy queries are limited by their number, not by their cost.

@@ -57,8 +57,6 @@ The first run on 12 machines sent 45 queries a second from each host for 100 s, 
 
 ## Open
 
-- Seed 14 on one machine still answers up to 2.4 s late. 382 of the 406 came from two ordinary peers, which had not stood
-  in as coordinators. The cause is unknown. Candidates are compiling a subquery of dozens of goals on the event loop,
-  and the 4 MB young generation, both on a saturated machine. An attempt to sample their stacks gave no result.
-- 30 cold peers on two cores completed no query at 100 a second within 40 s, and failed with 503 or no response more
-  than with 429. That was before finding 3, and was not repeated.
+- The late responses of seed 14 came from evaluation on the event loop. Folding `x + a + b` did matter:
+  [deadlines.md](deadlines.md).
+- A cold, overloaded cluster still fails with 503 in its first seconds: [admission.md](admission.md).
