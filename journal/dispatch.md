@@ -56,6 +56,30 @@ would be late, so the hold now grows with the interval, and late results are bat
 Not tried: spreading a relay's messages over the interval. A query waits for the slowest of all relays, so it would not
 shorten the wait, and it would split the replies to a coordinator into more messages.
 
+### After predicted results
+
+A wake-up now costs about 135 µs at the peer and 50 µs at the relay. At 800 peers and 400 queries/s that is, by
+calculation, 31 ms of CPU a query at an interval of 12 ms, and 12 ms at 30 ms. A query waits for only one interval
+([predicted-results.md](predicted-results.md)), so the minimum rose to 30 ms.
+
+In that entry's model the gain of 4 held the interval near 48 ms, with a p50 of 50 ms and a p99 of 117 ms. A fixed 30 ms
+gave 30 ms and 73 ms, for about the same CPU. We infer that the delay was mostly the batch's own: 100 peers wake at once
+on 8 cores.
+
+## Process priority
+
+The woken peers compete with the relay that is still sending, and with the coordinators. The same model, with queries by
+person and dates at 70/s, in two alternating rounds of 10 s:
+
+| Ordinary peers | p50 | p99 |
+| --- | --- | --- |
+| Default policy | 53 ms, 52 ms | 154 ms, 229 ms |
+| `SCHED_BATCH` | 52 ms, 48 ms | 125 ms, 105 ms |
+| `SCHED_BATCH` and nice 5 | 39 ms, 43 ms | 79 ms, 98 ms |
+
+Nice 5 was not measured alone. It also yields to every other program on the host: at 800 peers, with a quarter of the
+machine taken by other work, the p50 was 289 ms with it and 71 ms without.
+
 ## Standing in for a relay
 
 One ordinary member could take over a whole group, but it has a small heap, cold code and no connections. Spreading the

@@ -30,14 +30,41 @@ rest was flat: no Java method reached 1%, and `ArrayList.isEmpty` cost as much a
 wakes with cold caches and pays for each distinct piece of code that it touches; the machine offers no hardware counters
 to confirm that. It fits the small gain from C2, and the 30% gain from removing layers.
 
-`TlsChannelHandler` is the result. After it, the kernel (26%) and BoringSSL (6%) put the floor near 90 µs. Getting
-closer would need a thread that calls BoringSSL through raw pointers. We did not try it: with batching, the dispatch,
-TLS and event-loop code is about a fifth of a loaded peer's time, and evaluation is more than half.
+`TlsChannelHandler` is the result. After it, the kernel (26%) and BoringSSL (6%) put the floor near 90 µs.
 
 Encrypting a whole message at once blocked the event loop. A peer that sent 20 MiB on a saturated machine was taken for
 silent. The handler now encrypts only what the socket takes, at most 1 MiB a turn.
 
 Netty's in-memory channel does not register with an epoll event loop, so a peer reaches itself over TCP like any other.
+
+## Direct calls after the handshake
+
+Once relays [predicted most results](predicted-results.md), the usual message was a check of a few bytes. In its profile
+each distinct Java method still cost about 1 µs, and Netty's channel, buffers and `SSLEngine` with `java.nio` made a third.
+
+The load for these figures was one repeated query, so that 200 peers on 8 cores answered only checks, every 30 ms. The
+variants ran side by side on 19 peers each, once.
+
+| Variant | Event loop's CPU per message | PSS |
+| --- | --- | --- |
+| `SSLEngine` on Netty's channel (another run, which includes about 10% for HTTP) | 219 µs | 49 MiB |
+| **`DirectTlsSocket`: an epoll handle, and BoringSSL on raw addresses** | 145 µs | 49 MiB |
+| ... with deeper C1 inlining | 137 µs | 59 MiB |
+| ... with huge pages for `malloc` | 143 µs | 51 MiB |
+| ... without compiling at start, which we hoped would pack the hot methods | 140 µs | 48 MiB |
+| ... without Netty's buffer checks | 143 µs | 49 MiB |
+
+The side-by-side group with the old path was void, because a busy asker fell into it.
+
+Two JVM options followed. The event loop's `run` method never returns, and stayed in the interpreter: a lower back-edge
+threshold took the interpreter from 6.3% of the samples to 0.5%. The monitor deflation thread woke four times a second, for
+0.2 ms in all, and is now off. Lower invocation thresholds, meant for the rarer code of subqueries with rows, showed no
+difference beyond the noise.
+
+A check now costs about 135 µs: 38% kernel, 18% BoringSSL and libc, 14% Netty's event loop. A thread of its own for the
+relay's connection would save the last share, but every handler of that connection would need a lock, and a pong would
+no longer prove that the event loop runs. It was not built. Relays, whose code is compiled by C2, gained nothing
+measurable from the direct calls.
 
 ## Trust
 
