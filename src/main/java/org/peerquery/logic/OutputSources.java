@@ -1,6 +1,7 @@
 package org.peerquery.logic;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ValueFunction;
@@ -34,6 +35,15 @@ public final class OutputSources {
     boolean excludesDomain(int tableIndex, int column, Domain domain);
   }
 
+  @SuppressWarnings("ArrayRecordComponent") // Compared only by findPreimage.
+  private record Inversion(byte[] conversion, Domain domain, @Nullable Domain preimage) {}
+
+  /**
+   * If the asker's spelling is the unusual one, a relay needs the same inversion for each of its
+   * peers in turn.
+   */
+  private static volatile @Nullable Inversion lastInversion;
+
   private OutputSources() {}
 
   /**
@@ -64,10 +74,21 @@ public final class OutputSources {
     if ((taggedColumn & CONVERTED_TAG) == 0) {
       return test.excludesDomain(tableIndex, taggedColumn >> 1, domain);
     }
-    @Nullable Domain[] preimages = new Domain[CONVERSION_VARIABLE_COUNT];
-    DomainPushdown.pushDomain(GoalCodec.readTerm(reader, preimages.length), domain, preimages);
-    Domain preimage = preimages[0];
+    Domain preimage = findPreimage(reader.readBytes(), domain);
     return preimage != null && test.excludesDomain(tableIndex, taggedColumn >> 1, preimage);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The peers of one request share its domain.
+  private static @Nullable Domain findPreimage(byte[] conversion, Domain domain) {
+    Inversion last = lastInversion;
+    if (last != null && last.domain() == domain && Arrays.equals(last.conversion(), conversion)) {
+      return last.preimage();
+    }
+    @Nullable Domain[] preimages = new Domain[CONVERSION_VARIABLE_COUNT];
+    DomainPushdown.pushDomain(
+        GoalCodec.readTerm(new ByteReader(conversion), preimages.length), domain, preimages);
+    lastInversion = new Inversion(conversion, domain, preimages[0]);
+    return preimages[0];
   }
 
   static void writeSources(ByteWriter writer, List<Goal> goals) {
@@ -91,7 +112,9 @@ public final class OutputSources {
         writer.writeVarint(source.tableIndex());
         writer.writeVarint(2L * source.column() + (conversion == null ? 0 : CONVERTED_TAG));
         if (conversion != null) {
-          GoalCodec.writeTerm(writer, conversion);
+          ByteWriter termWriter = new ByteWriter();
+          GoalCodec.writeTerm(termWriter, conversion);
+          writer.writeBytes(termWriter.toByteArray());
         }
       }
     }
@@ -106,7 +129,7 @@ public final class OutputSources {
       for (int remaining = reader.readIndex(MAX_SOURCES + 2) - 1; remaining > 0; remaining--) {
         reader.readVarint();
         if ((reader.readVarint() & CONVERTED_TAG) != 0) {
-          GoalCodec.readTerm(reader, CONVERSION_VARIABLE_COUNT);
+          reader.readBytes();
         }
       }
     }
