@@ -48,3 +48,9 @@ MariaDB Connector/J 4 requires verified TLS by default, so the first test could 
 
 Each snapshot checks only the tables that it reads, with `SELECT * ... LIMIT 0`, which also locks their definition. A hash
 of the whole schema runs at most once a second, and at most 1% of the time. The cost of hashing for every batch was not measured.
+
+## MySQL
+
+The guess that MySQL works wherever MariaDB does was wrong at the first step: 9 of the 10 engine tests failed on MySQL
+9.6. Its default authentication needs TLS or the server's RSA key, and loopback URLs had neither. They now fetch the
+key. The 10 tests then passed, the prefix ranges under three `utf8mb4_0900_*` collations included. MySQL 5.7 and 8 were not run.

@@ -38,3 +38,7 @@ took 4.1 s and hit the row limit. `LIMIT 10 OFFSET 20000` took 1.7 s. These are 
 
 Rows derived by network-scoped mappings are computed in full. A cross product pages one side and fetches the other in
 full, so it can end in `row_limit` despite a small `LIMIT`.
+
+A page whose leading column has no index scans the table. At a peer with 39 GB, `SELECT * FROM letter LIMIT 100` ended as
+`timeout` after reading 0.9 GB. Returning any 100 rows would avoid that, but could return a row that another subsumes.
+`explain` names the index.
