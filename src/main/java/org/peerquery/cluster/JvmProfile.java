@@ -24,7 +24,7 @@ enum JvmProfile {
   /** Handles the subqueries of a whole group, so its code is hot. Its pauses delay every query. */
   RELAY(
       "evaluation",
-      JvmProfile.G1_OPTIONS + " -XX:MaxNewSize=24m -XX:MaxTenuringThreshold=1 -Xms192m -Xmx768m"),
+      JvmProfile.G1_OPTIONS + " -Xms192m -Xmx768m"),
   /** Holds the log and compiles each change. A pause here delays every query. */
   VOTER("planning", JvmProfile.G1_OPTIONS + " -Xms64m -Xmx1g"),
   /**
