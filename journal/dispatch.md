@@ -78,7 +78,8 @@ person and dates at 70/s, in two alternating rounds of 10 s:
 | `SCHED_BATCH` and nice 5 | 39 ms, 43 ms | 79 ms, 98 ms |
 
 Nice 5 was not measured alone. It also yields to every other program on the host: at 800 peers, with a quarter of the
-machine taken by other work, the p50 was 289 ms with it and 71 ms without.
+machine taken by other work, the p50 was 289 ms with it and 71 ms without. On the idle machine, one run of 30 s each gave
+a p99 of 87 ms with it and 73 ms without. It was removed; commit 7c7b839 has it.
 
 ## Standing in for a relay
 

@@ -231,9 +231,10 @@ public final class Cluster implements AutoCloseable {
     }
     MemberDirectory members = MemberDirectory.load(state.path());
     Path configFile = Path.of(cluster.network(), "peers", peer.name(), PeerConfig.FILE_NAME);
-    ProcessBuilder builder = launcher.createProcessBuilder(peer.name(), members, state, configFile);
-    builder.command().addAll(0, PeerLauncher.getPriorityPrefix(peer.name(), members));
-    ProcessHandle process = PeerProcesses.startDetached(builder, directory.getLogFile(peer.name()));
+    ProcessHandle process =
+        PeerProcesses.startDetached(
+            launcher.createProcessBuilder(peer.name(), members, state, configFile),
+            directory.getLogFile(peer.name()));
     return peer.withProcess(process.pid(), state.path())
         .withRoles(PeerLauncher.getRoles(peer.name(), members));
   }

@@ -22,9 +22,7 @@ enum JvmProfile {
       "evaluation",
       "-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:CICompilerCount=1 -Xms20m -Xmn4m -Xmx512m -XX:+UnlockExperimentalVMOptions -XX:+AOTCompileEagerly -XX:+UseTransparentHugePages -XX:TrimNativeHeapInterval=30000 -XX:AsyncDeflationInterval=0 -XX:CompileThresholdScaling=0.2 -XX:Tier3BackEdgeThreshold=2500"),
   /** Handles the subqueries of a whole group, so its code is hot. Its pauses delay every query. */
-  RELAY(
-      "evaluation",
-      JvmProfile.G1_OPTIONS + " -Xms192m -Xmx768m"),
+  RELAY("evaluation", JvmProfile.G1_OPTIONS + " -Xms64m -Xmx768m"),
   /** Holds the log and compiles each change. A pause here delays every query. */
   VOTER("planning", JvmProfile.G1_OPTIONS + " -Xms64m -Xmx1g"),
   /**
@@ -52,7 +50,7 @@ enum JvmProfile {
    * generation once.
    */
   private static final String G1_OPTIONS =
-      "-XX:+UseG1GC -Xmn24m -XX:MaxTenuringThreshold=0 -XX:MaxGCPauseMillis=8 -XX:G1MixedGCCountTarget=64 -XX:GCTimeRatio=4 -XX:ParallelGCThreads=4 -XX:ConcGCThreads=1 -XX:CICompilerCount=3 -XX:+UseTransparentHugePages";
+      "-XX:+UseG1GC -Xmn24m -XX:MaxTenuringThreshold=0 -XX:MaxGCPauseMillis=8 -XX:G1MixedGCCountTarget=64 -XX:GCTimeRatio=1 -XX:ParallelGCThreads=4 -XX:ConcGCThreads=1 -XX:CICompilerCount=3 -XX:+UseTransparentHugePages";
 
   private static final String ALL_PROFILES = "all";
 

@@ -35,18 +35,6 @@ public final class PeerLauncher {
     return member == null ? Set.of() : member.roles();
   }
 
-  /**
-   * Returns the command prefix of a peer that shares its host with others. Each batch wakes a whole
-   * group of ordinary peers, which must not preempt the relay that is still sending it or the
-   * coordinators; see journal/dispatch.md.
-   */
-  static List<String> getPriorityPrefix(String name, AddressBook members) {
-    return JvmProfile.selectProfile(getRoles(name, members), members.listMembers())
-            == JvmProfile.ORDINARY
-        ? List.of("nice", "-n", "5")
-        : List.of();
-  }
-
   /** The class path is in the environment, which keeps the command short enough to read back. */
   public ProcessBuilder createProcessBuilder(
       String name, AddressBook members, StateDirectory state, Path configFile) {
