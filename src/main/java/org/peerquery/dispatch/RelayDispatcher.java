@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.peerquery.logic.PeerSubquery;
@@ -31,6 +32,7 @@ final class RelayDispatcher implements Dispatcher {
   private final Supplier<RelayGroups> groupSupplier;
   private final Map<String, RelayChannel> channels = new HashMap<>();
   private final GroupCache groupCache = new GroupCache();
+  private final SlowStart slowStart = new SlowStart();
   private final FlushScheduler scheduler;
 
   RelayDispatcher(NettyTransport transport, Relay localRelay, Supplier<RelayGroups> groupSupplier) {
@@ -69,6 +71,12 @@ final class RelayDispatcher implements Dispatcher {
 
     List<TargetGroup> groupAllSubqueries() {
       excludeSuspectedRelays();
+      excludedRelays.or(
+          slowStart.selectAvoidedRelays(
+              routes.getRelays(),
+              excludedRelays,
+              System.nanoTime(),
+              ThreadLocalRandom.current().nextDouble()));
       Supplier<List<TargetGroup>> groupFactory =
           () -> groupSubqueries(IntStream.range(0, subqueries.size()).toArray());
       return excludedRelays.isEmpty()
