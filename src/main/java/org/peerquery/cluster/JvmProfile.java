@@ -42,6 +42,8 @@ enum JvmProfile {
           "-XX:+UseCompactObjectHeaders",
           "-XX:-UsePerfData",
           "-XX:+ExitOnOutOfMemoryError",
+          // Loading the planner's classes must not cause a full collection.
+          "-XX:MetaspaceSize=128m",
           "-Dio.netty.leakDetection.level=disabled",
           "-Dio.netty.jfr.enabled=false");
 
