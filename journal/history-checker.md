@@ -55,6 +55,66 @@ No run found a wrong row, a stale version, a lost change or false coverage. All 
 
 The first run on 12 machines sent 45 queries a second from each host for 100 s, and the later ones 20.
 
+## Results of the first check
+
+Commit `9235668`, on AMD EPYC virtual machines, whose speed varies. Each run began with cold JVMs.
+
+- **One machine:** 8 cores for 12 peers (5 voters, 2 relays, 2 coordinators) and the recorder. The documented commands, for
+  330 s.
+- **12 machines:** 4 cores and 2 peers each (5 voters, 3 relays, 3 coordinators), for 350 s, with network seed 1. Eleven
+  hosts ran `record --queries 20 --writes 2 --edits 0.12 --faults 0.025`. Besides the recorders' 48 faults, there were
+  13 partitions (7 one-way) and 11 power losses that dropped unsynced writes. Two of those hit all hosts at once, and two
+  also erased a voter's state. The twelfth host, a voter's, was destroyed and replaced by a new machine.
+
+| Run | Queries | Complete | Partial | Faults | Saved edits | Violations of 1, 2 or 3 | Late responses | Longest wait |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| One machine, seed 12 | 69,621 | 29,154 | 25,486 | 65 | 240 | 0 | 0 | 2,143 ms |
+| One machine, seed 13 | 69,186 | 33,011 | 29,812 | 54 | 303 | 0 | 0 | 2,107 ms |
+| One machine, seed 14 | 69,488 | 17,892 | 22,650 | 51 | 252 | 0 | 406 | 4,412 ms |
+| 12 machines | 81,024 | 17,321 | 28,470 | 73 | 403 | 0 | 1 | 2,673 ms |
+| Total | 289,319 | 97,378 | 106,418 | 243 | 1,198 | 0 | 407 | |
+
+The other queries were refused, or went to a peer that was down or cut off. The fault counts exclude layout changes.
+
+A late response came more than 250 ms after its deadline of 2 s. In that commit, subquery evaluation could
+[block a peer's event loop](../journal/deadlines.md). At commit `e9d45b7`, seed 14 on one machine had 69,517 queries, no
+violation of any promise, and a longest wait of 2,015 ms.
+
+## The second check
+
+Its figures are in [the guarantees](../docs/guarantees.md#results). The recorder had three gaps:
+
+| Gap | Change |
+| --- | --- |
+| No write touched a row that a join's second round reads, and that round may reuse an earlier check of the relay | `--cache-probes` writes both sides of the join |
+| Writes were too frequent for caches and lock-free reads to last, and no file was replaced | Runs with `--writes 0`; the probes replace files |
+| Four query shapes hardly exercise the projection of wide plans | `--query-variants`, on 60 peers |
+
+Both are loops of their own, so the old seeds keep their workloads. In seed 34's trial run, `/metrics` showed 1,100 to
+2,042 subqueries at the peers with a rollback journal, and 9,493 to 11,149 at those in WAL mode, which are never cached.
+No metric counts wide plans; a heap histogram showed 57 to 553 projected plans at each coordinator.
+
+1. **A file's version could recur.** Reading the code found this, not a recorded run. A symbolic link was pointed to a
+   second database for one query, and back. The relay then served the second one's row as `complete`, in 5 of 5 trials,
+   and in 0 of 5 after commit `a1bce05`. The first attempts to reproduce it sent several queries, and the second of them
+   triggered the check that hid the bug.
+2. **Late 503s on one machine.** Those examined ended in groups, after a stall of the asking peer of 0.5 to 1.2 s while
+   the version could not be confirmed. In seed 34 the stall began with a commit, while five starting voters left no idle
+   CPU, so the first guess was evaluation on the event loop. Nothing confirmed that. Commit `829fbd3` with
+   `-Xlog:safepoint`:
+
+| Seed | Further change | Late responses | Longest wait |
+| --- | --- | --- | --- |
+| 32 | A profiler | 0 | 2,160 ms |
+| 36 | A profiler | 0 | 2,018 ms |
+| 34 | | 0 | 1,993 ms |
+| 33 | | 7 | 2,732 ms |
+| 33 | `-XX:MetaspaceSize=128m` | 0 | 2,091 ms |
+
+The 7 waited for one `CollectForMetadataAllocation` pause of 879 ms, in a peer with Serial GC that had begun to
+coordinate. With the larger threshold no peer logged such a pause. Three seeds passed without it, so one passing run
+does not show that it removes all late responses.
+
 ## Open
 
 - The late responses of seed 14 came from evaluation on the event loop. Folding `x + a + b` did matter:
