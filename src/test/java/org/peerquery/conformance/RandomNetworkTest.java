@@ -18,6 +18,8 @@ import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerquery.conformance.CaseRunner.Counter;
+import org.peerquery.model.Deadline;
+import org.peerquery.model.MappingGraph;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.reference.CaseFile;
 import org.peerquery.rewrite.Planner;
@@ -92,7 +94,23 @@ final class RandomNetworkTest {
 
   private CaseRunner createRunner() {
     return new CaseRunner(
-        scratchDirectory, () -> (usesWidePlans ? new Planner(0) : new Planner())::planQuery);
+        scratchDirectory, () -> usesWidePlans ? createWidePlanning() : new Planner()::planQuery);
+  }
+
+  /** Plans each query on two copies of the graph first, since two misses start a wide search. */
+  private static LocalNetwork.Planning createWidePlanning() {
+    Planner planner = new Planner(0);
+    return (graph, peer, query, deadline) -> {
+      for (int missCount = 0; missCount < 2; missCount++) {
+        planner.planQuery(
+            new MappingGraph(
+                graph.version(), graph.layouts(), graph.mappings(), graph.brokenMappings()),
+            peer,
+            query,
+            Deadline.afterMillis(deadline.getRemainingMillis()));
+      }
+      return planner.planQuery(graph, peer, query, deadline);
+    };
   }
 
   private static @Nullable Failure runSeed(CaseRunner runner, long seed) {
