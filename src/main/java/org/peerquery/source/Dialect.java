@@ -23,6 +23,9 @@ sealed interface Dialect permits PostgresDialect, MariaDbDialect {
   /** Stops the SQL that runs on {@code connection} and closes it. Called from another thread. */
   void abortConnection(Connection connection) throws SQLException;
 
+  /** Returns the number of rows that the driver holds at a time. */
+  int getFetchSize();
+
   /** Returns whether a result can stay half read while another statement runs. */
   boolean interleavesResults();
 

@@ -53,6 +53,12 @@ final class MariaDbDialect implements Dialect {
     }
   }
 
+  /** The server streams a result without round trips. */
+  @Override
+  public int getFetchSize() {
+    return 1;
+  }
+
   @Override
   public boolean interleavesResults() {
     return false;
@@ -121,13 +127,14 @@ final class MariaDbDialect implements Dialect {
     String quoted = quoteIdentifier(name);
     boolean binary =
         baseName.endsWith("BLOB") || baseName.endsWith("BINARY") || baseName.equals("GEOMETRY");
-    String readSql =
+    String textSql =
         binary
             ? "NULL"
             : "CAST("
                 + quoted
                 + (baseName.equals("BIT") || baseName.equals("BOOLEAN") ? " + 0" : "")
                 + " AS CHAR)";
+    String readSql = ValueLimit.formatReadSql(storage, binary ? "NULL" : quoted, textSql);
     String parameterSql = "?";
     if (storage == Storage.TEXT) {
       // A parameter outside the column's character set is an error unless it is converted, and the

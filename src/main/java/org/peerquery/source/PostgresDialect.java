@@ -25,6 +25,8 @@ final class PostgresDialect implements Dialect {
     // and date apply.
     properties.setProperty("stringtype", "unspecified");
     properties.setProperty("ApplicationName", "peerquery");
+    // One fetch of wide rows fails before it exhausts the heap.
+    properties.setProperty("maxResultBuffer", "25percent");
     for (String timeout : List.of("connectTimeout", "socketTimeout", "cancelSignalTimeout")) {
       properties.setProperty(timeout, String.valueOf(CONNECT_TIMEOUT_SECONDS));
     }
@@ -58,6 +60,11 @@ final class PostgresDialect implements Dialect {
     } finally {
       connection.abort(Runnable::run);
     }
+  }
+
+  @Override
+  public int getFetchSize() {
+    return 512;
   }
 
   @Override
@@ -137,8 +144,9 @@ final class PostgresDialect implements Dialect {
           case "bytea" -> "NULL";
           default -> quoted;
         };
+    String readSql = ValueLimit.formatReadSql(storage, value + "::text", value + "::text");
     // Without an alias, ORDER BY would take the column's name to mean this text.
     return new StoredColumn(
-        name, type, storage, value + "::text AS peerquery_text", quoted, "?", false, false);
+        name, type, storage, readSql + " AS peerquery_text", quoted, "?", false, false);
   }
 }

@@ -14,6 +14,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A streamed result of text values. */
@@ -22,15 +23,19 @@ final class ServerCursor implements Cursor {
 
   private final PreparedStatement statement;
   private final ResultSet results;
+  private final List<StoredColumn> resultColumns;
   private final int[] resultIndexes;
   private final @Nullable String[] values;
   private @Nullable FileChannel spoolFile;
   private @Nullable DataInputStream spoolInput;
   private boolean streaming = true;
 
-  ServerCursor(PreparedStatement statement, BitSet columns) throws SQLException {
+  ServerCursor(PreparedStatement statement, PublishedTable table, BitSet columns)
+      throws SQLException {
     this.statement = statement;
     this.results = statement.executeQuery();
+    this.resultColumns =
+        columns.stream().mapToObj(column -> table.columns().get(column).stored()).toList();
     this.resultIndexes = PublishedTable.mapResultIndexes(columns);
     this.values = new String[columns.cardinality()];
   }
@@ -42,7 +47,7 @@ final class ServerCursor implements Cursor {
     }
     streaming = streaming && results.next();
     for (int index = 0; streaming && index < values.length; index++) {
-      values[index] = results.getString(index + 1);
+      values[index] = readText(index);
     }
     return streaming;
   }
@@ -74,7 +79,7 @@ final class ServerCursor implements Cursor {
       while (results.next()) {
         output.writeBoolean(true);
         for (int index = 0; index < values.length; index++) {
-          String value = results.getString(index + 1);
+          String value = readText(index);
           byte[] bytes = value == null ? new byte[0] : value.getBytes(StandardCharsets.UTF_8);
           output.writeInt(value == null ? NULL_LENGTH : bytes.length);
           output.write(bytes);
@@ -99,6 +104,12 @@ final class ServerCursor implements Cursor {
     } catch (IOException e) {
       throw new SQLException("cannot close a temporary file: " + e, e);
     }
+  }
+
+  private @Nullable String readText(int index) throws SQLException {
+    StoredColumn column = resultColumns.get(index);
+    String text = results.getString(index + 1);
+    return ValueLimit.isTagged(column.storage()) ? ValueLimit.decodeValue(column, text) : text;
   }
 
   private boolean readSpooledRow(DataInputStream input) throws SQLException {

@@ -36,8 +36,6 @@ final class ServerSession implements Session {
   /** Hashing the schema takes at most one part in this many of the time. */
   private static final int DIGEST_INTERVAL_FACTOR = 100;
 
-  private static final int FETCH_SIZE = 512;
-
   /** Without a limit, a server sorts the table in place of reading the start of an index. */
   private static final int ORDERED_ROW_LIMIT = 10_000;
 
@@ -139,7 +137,7 @@ final class ServerSession implements Session {
                 table.formatSelect(columns)
                     + clauses
                     + (ordered ? " LIMIT " + ORDERED_ROW_LIMIT : ""));
-    statement.setFetchSize(FETCH_SIZE);
+    statement.setFetchSize(dialect.getFetchSize());
     int index = 1;
     for (Object parameter : parameters) {
       if (parameter instanceof Number) {
@@ -149,7 +147,7 @@ final class ServerSession implements Session {
             index++, dialect.acceptsText(parameter.toString()) ? parameter.toString() : null);
       }
     }
-    lastCursor = new ServerCursor(statement, columns);
+    lastCursor = new ServerCursor(statement, table, columns);
     return lastCursor;
   }
 

@@ -32,10 +32,6 @@ final class SqliteSession implements Session {
   /** The virtual machine instructions between two polls of the interruption. */
   static final int INSTRUCTIONS_PER_POLL = 2000;
 
-  /** Reading a longer value fails in SQLite, before it can exhaust the heap. */
-  private static final int MAX_VALUE_BYTES =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 16, 4 << 20, 64 << 20);
-
   private static final int PAGE_CACHE_KIB = 512;
   private static final int MAX_CACHED_STATEMENTS = 128;
   private static final int MAX_UNION_KEYS = 4;
@@ -215,7 +211,7 @@ final class SqliteSession implements Session {
     // no SQL.
     opened.getConnectionConfig().setAutoCommit(false);
     Jdbc.executeSql(opened, "PRAGMA cache_size = -" + PAGE_CACHE_KIB);
-    opened.setLimit(SQLiteLimits.SQLITE_LIMIT_LENGTH, MAX_VALUE_BYTES);
+    opened.setLimit(SQLiteLimits.SQLITE_LIMIT_LENGTH, ValueLimit.MAX_BYTES);
     ProgressHandler.setHandler(
         opened,
         INSTRUCTIONS_PER_POLL,

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -199,7 +200,8 @@ class ServerEnginesTest {
       PublishedTable table =
           Catalog.readDatabase(catalog.getConfig(), catalog::resolveSchema).tables().getFirst();
       String sql =
-          "EXPLAIN SELECT * FROM person"
+          "EXPLAIN "
+              + table.formatSelect(BitSet.valueOf(new long[] {0b11}))
               + new Probe(Probe.Kind.KEYS, 0, List.of()).formatClauses(table, 2);
       assertThat(
               Jdbc.queryRows(connection, sql, "a", "b").stream()
@@ -207,6 +209,38 @@ class ServerEnginesTest {
                   .collect(Collectors.joining(" ")))
           .containsPattern(
               postgres ? "Index Scan" : "range person_name|range scan on person using person_name");
+    }
+  }
+
+  @Test
+  void oversizedValueFailsOnlyTheSubqueriesThatReadIt() throws Exception {
+    if (!postgres) {
+      // Otherwise repeat() itself returns NULL.
+      server.executeSql(server.getSystemDatabase(), "SET GLOBAL max_allowed_packet = " + (1 << 30));
+    }
+    Catalog catalog =
+        createCatalog(
+            "oversized",
+            "CREATE TABLE t (size INTEGER PRIMARY KEY); INSERT INTO t VALUES (0), (1), (1000000), (%d)"
+                .formatted(ValueLimit.MAX_BYTES + 1),
+            "tables: []\nviews:\n  v: SELECT size, repeat('-', size) AS body FROM t");
+    Goal goal = createGoal(List.of(createAtom(0, 0, 1)), 0, 1);
+    try (DatabaseEvaluator evaluator = new DatabaseEvaluator(catalog)) {
+      assertThat(runTask(evaluator, createTask(catalog.getLayout(), selectAll(), goal)).failure())
+          .isEqualTo(UnreachedReason.DATABASE_ERROR);
+      for (int size : new int[] {0, 1, 1_000_000}) {
+        assertThat(
+                runTask(
+                        evaluator,
+                        createTask(catalog.getLayout(), selectValue(0, (long) size), goal))
+                    .rows())
+            .extracting(row -> row.get(1))
+            .containsExactly("-".repeat(size));
+      }
+      Goal sizes = createGoal(List.of(createAtom(0, 0, UNUSED)), 0);
+      assertThat(
+              formatRows(runTask(evaluator, createTask(catalog.getLayout(), selectAll(), sizes))))
+          .hasSize(4);
     }
   }
 
