@@ -59,6 +59,13 @@ final class Coordinator implements AutoCloseable {
     return started;
   }
 
+  /** Loads and compiles the current graph. Later versions are then compiled as they arrive. */
+  CompletableFuture<?> compileCurrentGraph(Deadline deadline) {
+    return graphs
+        .getCurrentGraph(deadline)
+        .thenAcceptAsync(graph -> getPipeline().prepareGraph(graph), workers);
+  }
+
   /**
    * Returns the response's body.
    *

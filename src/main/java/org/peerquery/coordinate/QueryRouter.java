@@ -97,6 +97,14 @@ public final class QueryRouter implements QueryService, AutoCloseable {
         : CompletableFuture.completedFuture(null);
   }
 
+  /** Compiles the graph if the network has no coordinators, so that this peer plans by itself. */
+  public CompletableFuture<?> prepareLocalPlanning(Deadline deadline) {
+    followMembers();
+    return ranking.getCoordinators().isEmpty()
+        ? getCoordinator().compileCurrentGraph(deadline)
+        : CompletableFuture.completedFuture(null);
+  }
+
   /** Returns the totals since the start, by metric name. */
   public Map<String, Long> getCounters() {
     return counters.getTotals();

@@ -15,6 +15,7 @@ import org.peerquery.dispatch.DispatchMode;
 import org.peerquery.dispatch.Dispatcher;
 import org.peerquery.dispatch.Dispatchers;
 import org.peerquery.lint.CheckService;
+import org.peerquery.model.Deadline;
 import org.peerquery.registry.node.MemberDirectory;
 import org.peerquery.registry.node.RegistryNode;
 import org.peerquery.security.Identity;
@@ -38,6 +39,7 @@ import org.slf4j.LoggerFactory;
 public final class Peer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Peer.class);
   private static final int MAX_COORDINATOR_EVENT_LOOPS = 2;
+  private static final long GRAPH_TIMEOUT_MILLIS = 30_000;
   private static final long WARM_UP_TIMEOUT_SECONDS = 30;
 
   /** Closed from the last to the first, so that each outlives its users. */
@@ -110,7 +112,7 @@ public final class Peer implements AutoCloseable {
               state.readTokens(),
               httpCounters,
               eventLoops));
-      var _ = publisher.getFirstPublication().thenRun(() -> warmUp(router));
+      var _ = publisher.getFirstPublication().thenRun(() -> prepareRouter(router, eventLoops));
     } catch (IOException | RuntimeException failure) {
       closeComponents();
       throw failure;
@@ -137,8 +139,27 @@ public final class Peer implements AutoCloseable {
     return routes.listRoutes();
   }
 
-  private void warmUp(QueryRouter router) {
+  /** Queries fail without the graph, so unlike the warm-up this step is never skipped. */
+  private void prepareRouter(QueryRouter router, EventLoopGroup eventLoops) {
     phase = PeerPhase.WARMING_UP;
+    var _ =
+        router
+            .prepareLocalPlanning(Deadline.afterMillis(GRAPH_TIMEOUT_MILLIS))
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure == null) {
+                    warmUp(router);
+                  } else if (!eventLoops.isShuttingDown()) {
+                    LOGGER.warn(
+                        "Loading the mapping graph failed, and is retried: {}", failure.toString());
+                    var _ =
+                        eventLoops.schedule(
+                            () -> prepareRouter(router, eventLoops), 5, TimeUnit.SECONDS);
+                  }
+                });
+  }
+
+  private void warmUp(QueryRouter router) {
     var _ =
         router
             .warmUp()

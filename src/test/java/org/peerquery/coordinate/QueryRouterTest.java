@@ -60,6 +60,19 @@ final class QueryRouterTest {
   }
 
   @Test
+  void onlyAPeerWithoutCoordinatorsWaitsForTheGraph() throws Exception {
+    asker.graphs.confirmation = new CompletableFuture<>();
+    CompletableFuture<?> preparation =
+        asker.router.prepareLocalPlanning(Deadline.afterMillis(60_000));
+    assertThat(preparation).isNotDone();
+    startCoordinators();
+    assertThat(asker.router.prepareLocalPlanning(Deadline.afterMillis(60_000))).isCompleted();
+    asker.graphs.confirmation.complete(2L);
+    waitUntil("the graph is compiled", preparation::isDone);
+    assertThat(preparation).isCompleted();
+  }
+
+  @Test
   void answerFromAStaleGraphIsDiscarded() throws Exception {
     asker.graphs.latestGraph = FakeGraphSource.GRAPHS.getFirst();
     asker.graphs.confirmation = new CompletableFuture<>();
