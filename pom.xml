@@ -239,5 +239,49 @@
         </plugins>
       </build>
     </profile>
+    <!-- Repeats the transport's tests on its SSLEngine path, unless -Dtest selects tests. -->
+    <profile>
+      <id>transport-fallbacks</id>
+      <activation>
+        <property>
+          <name>!test</name>
+        </property>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>without-epoll</id>
+                <goals>
+                  <goal>test</goal>
+                </goals>
+                <configuration>
+                  <test>NettyTransportTest</test>
+                  <reportNameSuffix>without-epoll</reportNameSuffix>
+                  <systemPropertyVariables>
+                    <io.netty.transport.noNative>true</io.netty.transport.noNative>
+                  </systemPropertyVariables>
+                </configuration>
+              </execution>
+              <execution>
+                <id>without-boringssl</id>
+                <goals>
+                  <goal>test</goal>
+                </goals>
+                <configuration>
+                  <test>NettyTransportTest</test>
+                  <reportNameSuffix>without-boringssl</reportNameSuffix>
+                  <systemPropertyVariables>
+                    <io.netty.handler.ssl.noOpenSsl>true</io.netty.handler.ssl.noOpenSsl>
+                  </systemPropertyVariables>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
   </profiles>
 </project>

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.peerquery.Polling.waitUntil;
 
+import io.netty.channel.epoll.Epoll;
+import io.netty.handler.ssl.OpenSsl;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
@@ -42,6 +44,14 @@ class NettyTransportTest {
   @AfterEach
   void stopPeers() {
     peers.forEach(TestPeer::close);
+  }
+
+  /** The profile transport-fallbacks in pom.xml relies on these properties. */
+  @Test
+  void disabledNativeLibraryIsNotLoaded() {
+    assertThat(Boolean.getBoolean("io.netty.transport.noNative") && Epoll.isAvailable()).isFalse();
+    assertThat(Boolean.getBoolean("io.netty.handler.ssl.noOpenSsl") && OpenSsl.isAvailable())
+        .isFalse();
   }
 
   @Test
