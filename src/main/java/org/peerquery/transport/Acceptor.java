@@ -11,11 +11,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Deadline;
+import org.slf4j.LoggerFactory;
 
 /** The handlers and the connections of the accepting side. Handlers are added from any thread. */
 final class Acceptor {
   private static final int MAX_GUEST_COUNT = 2_048;
   private static final int MAX_GUEST_BYTES = 16 << 20;
+  private static final long LOG_INTERVAL_MILLIS = 10_000;
 
   sealed interface Handler {}
 
@@ -34,6 +37,7 @@ final class Acceptor {
 
   private final AtomicInteger changeCount = new AtomicInteger();
   private int guestBytes;
+  private Deadline logDeadline = Deadline.afterMillis(0);
 
   /** Makes each connection check its sender before its next frame. Any thread may call it. */
   void recordMemberChange() {
@@ -53,6 +57,17 @@ final class Acceptor {
 
   @Nullable Handler findHandler(int typeCode) {
     return handlers.get(typeCode);
+  }
+
+  void logUnknownStream(String sender, int typeCode) {
+    if (logDeadline.isExpired()) {
+      logDeadline = Deadline.afterMillis(LOG_INTERVAL_MILLIS);
+      LoggerFactory.getLogger(Acceptor.class)
+          .warn(
+              "peer {} sent the unknown stream type {}; run the same release on both peers",
+              sender,
+              typeCode);
+    }
   }
 
   /**

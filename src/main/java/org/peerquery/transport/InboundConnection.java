@@ -125,6 +125,9 @@ final class InboundConnection extends Connection {
         if (isMember && handler instanceof Acceptor.ForStreams streams) {
           getStreamListener(frame.typeCode(), streams).handleData(frame.payload());
         } else {
+          if (isMember) {
+            acceptor.logUnknownStream(sender, frame.typeCode());
+          }
           closeChannel();
         }
       }

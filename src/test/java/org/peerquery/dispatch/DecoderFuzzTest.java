@@ -2,17 +2,16 @@ package org.peerquery.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Arrays;
+import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.List;
-import java.util.Random;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.model.Deadline;
-import org.peerquery.model.ErrorCode;
-import org.peerquery.model.PeerQueryException;
+import org.peerquery.transport.MessageStream;
+import org.peerquery.wire.ByteFuzzer;
 import org.peerquery.wire.ByteReader;
 import org.peerquery.wire.ByteWriter;
 
@@ -27,16 +26,53 @@ class DecoderFuzzTest {
             List.of(new Selection.Filter(1, Domain.ofPoints(List.of("Goethe")))), null, 100);
     RequestHeader.encode("bonn", selection, Deadline.afterMillis(5_000)).writeTo(writer);
     StreamDictionary<Target> written = StreamDictionary.createForTargets();
-    writer.writeList(
-        List.of("jena", "ulm", "jena"),
-        peer -> written.writeValue(writer, new Target(peer, new EncodedSubquery(new byte[5]))));
+    ByteWriter targetWriter = new ByteWriter();
+    // A value is a transient literal, then an added literal, then a reference.
+    targetWriter.writeList(
+        List.of("jena", "ulm", "jena", "jena"),
+        peer ->
+            written.writeValue(targetWriter, new Target(peer, new EncodedSubquery(new byte[5]))));
+    writer.writeBytes(targetWriter.toByteArray());
     fuzzDecoder(
         writer.toByteArray(),
         reader -> {
           RequestHeader header = RequestHeader.readFrom(reader);
           StreamDictionary<Target> dictionary = StreamDictionary.createForTargets();
-          reader.readList(() -> header.createTask(1, dictionary.readValue(reader).subquery()));
+          TargetGroup.readTargets(reader, dictionary)
+              .forEach(target -> header.createTask(1, target.subquery()));
         });
+  }
+
+  @Test
+  void mutatedChecksCallsAndCancellationsAreDecodedOrRefused() {
+    ByteWriter writer = new ByteWriter();
+    writer.writeVarint(1_000_000); // The timestamp.
+    StreamDictionary<EncodedSubquery> written = StreamDictionary.createForSubqueries();
+    for (long callId = 1; callId <= 4; callId++) {
+      boolean isCheck = callId == 1;
+      writer.writeVarint(2 * callId);
+      writer.writeBoolean(isCheck);
+      if (!isCheck) {
+        RequestHeader.encode("bonn", new Selection(List.of(), null, 1), Deadline.afterMillis(5_000))
+            .writeTo(writer);
+        written.writeValue(writer, new EncodedSubquery(new byte[5]));
+        writer.writeVarint(2 * callId + 1);
+      }
+    }
+    MessageStream stream =
+        new MessageStream() {
+          @Override
+          public void sendData(byte[] payload) {}
+
+          @Override
+          public boolean isWritable() {
+            return true;
+          }
+        };
+    var eventLoop = new EmbeddedChannel().eventLoop();
+    ByteFuzzer.fuzzMutations(
+        writer.toByteArray(),
+        bytes -> new EvaluationSession(stream, eventLoop, (_, _) -> {}).handleData(bytes));
   }
 
   @Test
@@ -60,18 +96,6 @@ class DecoderFuzzTest {
   }
 
   private static void fuzzDecoder(byte[] validMessage, Consumer<ByteReader> decoder) {
-    decoder.accept(new ByteReader(validMessage));
-    Random random = new Random(1);
-    for (int round = 0; round < 20_000; round++) {
-      byte[] bytes = Arrays.copyOf(validMessage, validMessage.length - random.nextInt(3));
-      for (int mutation = random.nextInt(3); mutation >= 0; mutation--) {
-        bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
-      }
-      try {
-        decoder.accept(new ByteReader(bytes));
-      } catch (PeerQueryException e) {
-        assertThat(e.getCode()).isEqualTo(ErrorCode.MALFORMED_MESSAGE);
-      }
-    }
+    ByteFuzzer.fuzzDecoder(validMessage, bytes -> decoder.accept(new ByteReader(bytes)));
   }
 }

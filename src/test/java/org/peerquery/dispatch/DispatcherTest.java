@@ -73,6 +73,24 @@ class DispatcherTest {
 
   @ParameterizedTest
   @EnumSource
+  void relayAndPeerOfAnotherReleaseCostOnlyTheirOwnRows(DispatchMode mode) {
+    try (TestNetwork network = new TestNetwork(mode, RELAY_COUNT)) {
+      network.restartAsOtherRelease(1);
+      network.restartAsOtherRelease(5);
+      List<SubqueryResult> results =
+          network.dispatchCommands(peer -> "echo", 1, createDeadline()).join();
+      for (int peer = 0; peer < PEER_COUNT; peer++) {
+        assertThat(results.get(peer))
+            .isEqualTo(
+                peer == 1 || peer == 5
+                    ? SubqueryResult.ofFailure(UnreachedReason.UNREACHABLE)
+                    : ScriptedEvaluator.createEcho("p" + peer, "echo", TestNetwork.ASKER, 1));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void killedPeersCostOnlyTheirOwnRowsUntilTheyRestart(DispatchMode mode) {
     try (TestNetwork network = new TestNetwork(mode, RELAY_COUNT)) {
       assertThat(dispatchEcho(network)).isEmpty();

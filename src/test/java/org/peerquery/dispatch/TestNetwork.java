@@ -56,6 +56,14 @@ final class TestNetwork implements AutoCloseable {
     startPeer(index, peers[index].getIdentity(), peers[index].getPort(), evaluator);
   }
 
+  /** Restarts a peer as a release that knows none of this release's message types. */
+  void restartAsOtherRelease(int index) {
+    TestPeer previous = peers[index];
+    previous.close();
+    peers[index] = new TestPeer(previous.getIdentity(), addressBook);
+    peers[index].listen(previous.getPort());
+  }
+
   Dispatcher getDispatcher() {
     return dispatchers[0];
   }

@@ -62,6 +62,30 @@ final class CodecTest {
   }
 
   @Test
+  void reportsDamagedOutputSourcesAsMalformed() {
+    List<Domain> domains =
+        List.of(
+            RANGES,
+            PATTERN,
+            Domain.ofPoints(List.of("1, 2", "3")),
+            Domain.ofPoints(List.of(new BigDecimal("1.5"))));
+    for (Term call : CALLS) {
+      ByteFuzzer.fuzzMutations(
+          GoalCodec.encodeSubquery(createSubquery(List.of(call))).getBytes(),
+          bytes -> {
+            for (Domain domain : domains) {
+              var _ =
+                  OutputSources.excludesFilter(
+                      new EncodedSubquery(bytes),
+                      -42,
+                      new Selection.Filter(0, domain),
+                      (_, _, _) -> true);
+            }
+          });
+    }
+  }
+
+  @Test
   void rejectsAnotherFormatVersion() {
     byte[] bytes = GoalCodec.encodeSubquery(createSubquery(CALLS)).getBytes();
     bytes[0]++;

@@ -19,12 +19,17 @@ public final class ByteFuzzer {
    * any other damage only as {@link ErrorCode#MALFORMED_MESSAGE}.
    */
   public static void fuzzDecoder(byte[] message, Consumer<byte[]> decoder) {
-    assertThat(isAccepted(message, decoder)).as("the undamaged message").isTrue();
     for (int length = 0; length < message.length; length++) {
       assertThat(isAccepted(Arrays.copyOf(message, length), decoder))
           .as("the first %d bytes", length)
           .isFalse();
     }
+    fuzzMutations(message, decoder);
+  }
+
+  /** Like {@link #fuzzDecoder}, for a {@code decoder} that may accept a truncated message. */
+  public static void fuzzMutations(byte[] message, Consumer<byte[]> decoder) {
+    assertThat(isAccepted(message, decoder)).as("the undamaged message").isTrue();
     Random random = new Random(1);
     for (int round = 0; round < ROUND_COUNT; round++) {
       byte[] damaged = message.clone();

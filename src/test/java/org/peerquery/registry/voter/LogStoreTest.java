@@ -27,6 +27,7 @@ import org.peerquery.registry.SavedChange;
 import org.peerquery.registry.protocol.ChangeCommand;
 import org.peerquery.registry.protocol.ChangeReply;
 import org.peerquery.registry.protocol.ChangeRequest;
+import org.peerquery.registry.protocol.Configuration;
 import org.peerquery.registry.protocol.NodeStatus;
 import org.peerquery.registry.protocol.StateReads;
 import org.peerquery.registry.state.Change;
@@ -198,6 +199,17 @@ class LogStoreTest {
                 .encodeRequest(),
             new ChangeReply.Saved(new SavedChange(1, List.of("w")), state.getDirectory())
                 .encodeReply(),
+            new ReplicaStatus(
+                    true,
+                    false,
+                    true,
+                    1,
+                    LogPosition.NONE,
+                    Configuration.UNKNOWN,
+                    List.of("bonn"),
+                    "bonn",
+                    1)
+                .encodeStatus(),
             StateReads.encodeDeltaRequest(0, 0),
             StateReads.encodeHistoryRequest(new Change.Key(Change.Kind.MEMBER, "bonn"), 1, 1));
     List<Consumer<byte[]>> decoders =
