@@ -241,7 +241,8 @@ public final class Cluster implements AutoCloseable {
 
   private Peer addPeer(ClusterFile cluster, String name) throws IOException {
     Catalog.open(
-        PeerConfig.load(NetworkDirectory.open(Path.of(cluster.network())).getPeerConfigFile(name)));
+        PeerConfig.loadFile(
+            NetworkDirectory.open(Path.of(cluster.network())).getPeerConfigFile(name)));
     return ClusterFile.update(
             directory.root(),
             current -> {
@@ -268,7 +269,11 @@ public final class Cluster implements AutoCloseable {
     stopPeers(List.of(peer), STOP_GRACE_MILLIS);
     StateDirectory state = directory.getPeerState(peer.name());
     NetworkJoiner.joinNetwork(
-        invitation, Identity.load(state.getIdentityFile()), peer.host(), peer.port(), state.path());
+        invitation,
+        Identity.loadFile(state.getIdentityFile()),
+        peer.host(),
+        peer.port(),
+        state.path());
     return true;
   }
 }

@@ -113,7 +113,7 @@ public final class ClusterInitializer {
                   peer.host(),
                   peer.port(),
                   roles.get(index),
-                  Identity.load(directory.getPeerState(peer.name()).getIdentityFile())
+                  Identity.loadFile(directory.getPeerState(peer.name()).getIdentityFile())
                       .getFingerprint());
             });
     Founding founding = Founding.create(members, layouts, layouts.isEmpty() ? Map.of() : mappings);
@@ -147,7 +147,7 @@ public final class ClusterInitializer {
             name ->
                 Map.entry(
                     name,
-                    Catalog.open(PeerConfig.load(network.getPeerConfigFile(name))).getLayout()))
+                    Catalog.open(PeerConfig.loadFile(network.getPeerConfigFile(name))).getLayout()))
         .stream()
         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }

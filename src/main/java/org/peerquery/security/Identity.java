@@ -48,7 +48,7 @@ public final class Identity {
     if (!Files.exists(file)) {
       generate(name).save(file);
     }
-    Identity identity = load(file);
+    Identity identity = loadFile(file);
     if (!identity.getName().equals(name)) {
       throw new PeerQueryException(
           ErrorCode.INVALID_CONFIGURATION,
@@ -62,7 +62,7 @@ public final class Identity {
     return identity;
   }
 
-  public static Identity load(Path file) throws IOException {
+  public static Identity loadFile(Path file) throws IOException {
     String text = Files.readString(file, StandardCharsets.ISO_8859_1);
     try {
       return new Identity(

@@ -60,13 +60,13 @@ public final class Peer implements AutoCloseable {
       // The database and TLS each load a native library, which takes most of the start-up time.
       CompletableFuture<Catalog> catalogOpening =
           CompletableFuture.supplyAsync(
-              () -> Catalog.openForServing(PeerConfig.load(configFile)),
+              () -> Catalog.openForServing(PeerConfig.loadFile(configFile)),
               task -> Thread.ofPlatform().daemon().start(task));
       members = MemberDirectory.load(state.path());
       EventLoopGroup eventLoops = addEventLoops();
       NettyTransport transport =
           addComponent(
-              new NettyTransport(Identity.load(state.getIdentityFile()), members, eventLoops));
+              new NettyTransport(Identity.loadFile(state.getIdentityFile()), members, eventLoops));
       registry = addComponent(new RegistryNode(members, transport, eventLoops));
       Catalog catalog = awaitCatalog(catalogOpening);
       DatabaseEvaluator evaluator = addComponent(new DatabaseEvaluator(catalog));

@@ -133,7 +133,7 @@ public record StateDirectory(Path path) {
               List.of(settings.httpHost(), "localhost", PeerSettings.LOOPBACK_HOST))
           .save(getHttpsIdentityFile());
     }
-    return TlsContexts.createHttpsContext(Identity.load(getHttpsIdentityFile()));
+    return TlsContexts.createHttpsContext(Identity.loadFile(getHttpsIdentityFile()));
   }
 
   private void createDirectory() throws IOException {

@@ -75,7 +75,7 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
     this(
         catalog,
         Runtime.getRuntime().maxMemory() / 2 / (catalog.getConfig().loadLimit().connections() + 1),
-        isCached(catalog.getConfig()));
+        fitsPageCache(catalog.getConfig()));
   }
 
   /**
@@ -330,7 +330,7 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
   /**
    * A small SQLite file stays in the page cache, so reading it does not block the caller on a disk.
    */
-  private static boolean isCached(PeerConfig config) {
+  private static boolean fitsPageCache(PeerConfig config) {
     return Catalog.isEmbedded(config)
         && Catalog.resolveFile(config).toFile().length() <= MAX_INLINE_FILE_BYTES;
   }

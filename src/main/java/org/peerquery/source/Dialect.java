@@ -23,8 +23,8 @@ sealed interface Dialect permits PostgresDialect, MariaDbDialect {
   /** Stops the SQL that runs on {@code connection} and closes it. Called from another thread. */
   void abortConnection(Connection connection) throws SQLException;
 
-  /** Returns the number of rows that the driver holds at a time. */
-  int getFetchSize();
+  /** Returns the most rows that the driver may hold at a time. */
+  int getMaxFetchSize();
 
   /** Returns whether a result can stay half read while another statement runs. */
   boolean interleavesResults();

@@ -55,7 +55,7 @@ final class MariaDbDialect implements Dialect {
 
   /** The server streams a result without round trips. */
   @Override
-  public int getFetchSize() {
+  public int getMaxFetchSize() {
     return 1;
   }
 

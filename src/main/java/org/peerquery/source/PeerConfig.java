@@ -30,7 +30,7 @@ public record PeerConfig(
   public static final String DEFAULT_DATABASE = "catalog.db";
 
   /** Throws {@code INVALID_CONFIGURATION} with the line and the remedy. */
-  public static PeerConfig load(Path peerYaml) {
+  public static PeerConfig loadFile(Path peerYaml) {
     return new PeerConfigParser(peerYaml).parseConfig();
   }
 

@@ -63,7 +63,7 @@ final class PostgresDialect implements Dialect {
   }
 
   @Override
-  public int getFetchSize() {
+  public int getMaxFetchSize() {
     return 512;
   }
 

@@ -21,18 +21,25 @@ import org.jspecify.annotations.Nullable;
 final class ServerCursor implements Cursor {
   private static final int NULL_LENGTH = -1;
 
+  /** The widest row so far determines the size of later fetches. */
+  private static final int FIRST_FETCH_SIZE = 16;
+
   private final PreparedStatement statement;
   private final ResultSet results;
   private final List<StoredColumn> resultColumns;
+  private final int maxFetchSize;
   private final int[] resultIndexes;
   private final @Nullable String[] values;
   private @Nullable FileChannel spoolFile;
   private @Nullable DataInputStream spoolInput;
   private boolean streaming = true;
+  private long maxRowLength;
 
-  ServerCursor(PreparedStatement statement, PublishedTable table, BitSet columns)
+  ServerCursor(PreparedStatement statement, PublishedTable table, BitSet columns, int maxFetchSize)
       throws SQLException {
     this.statement = statement;
+    this.maxFetchSize = maxFetchSize;
+    statement.setFetchSize(Math.min(FIRST_FETCH_SIZE, maxFetchSize));
     this.results = statement.executeQuery();
     this.resultColumns =
         columns.stream().mapToObj(column -> table.columns().get(column).stored()).toList();
@@ -46,8 +53,15 @@ final class ServerCursor implements Cursor {
       return readSpooledRow(spoolInput);
     }
     streaming = streaming && results.next();
+    long rowLength = 1;
     for (int index = 0; streaming && index < values.length; index++) {
-      values[index] = readText(index);
+      String value = readText(index);
+      values[index] = value;
+      rowLength += value == null ? 0 : value.length();
+    }
+    if (streaming && rowLength > maxRowLength) {
+      maxRowLength = rowLength;
+      results.setFetchSize(Math.clamp(ValueLimit.MAX_BYTES / rowLength, 1, maxFetchSize));
     }
     return streaming;
   }

@@ -137,7 +137,6 @@ final class ServerSession implements Session {
                 table.formatSelect(columns)
                     + clauses
                     + (ordered ? " LIMIT " + ORDERED_ROW_LIMIT : ""));
-    statement.setFetchSize(dialect.getFetchSize());
     int index = 1;
     for (Object parameter : parameters) {
       if (parameter instanceof Number) {
@@ -147,7 +146,7 @@ final class ServerSession implements Session {
             index++, dialect.acceptsText(parameter.toString()) ? parameter.toString() : null);
       }
     }
-    lastCursor = new ServerCursor(statement, table, columns);
+    lastCursor = new ServerCursor(statement, table, columns, dialect.getMaxFetchSize());
     return lastCursor;
   }
 

@@ -2,6 +2,7 @@ package org.peerquery.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.peerquery.Polling.waitUntil;
 import static org.peerquery.source.Subqueries.UNUSED;
 import static org.peerquery.source.Subqueries.createAtom;
@@ -241,6 +242,23 @@ class ServerEnginesTest {
       assertThat(
               formatRows(runTask(evaluator, createTask(catalog.getLayout(), selectAll(), sizes))))
           .hasSize(4);
+    }
+  }
+
+  @Test
+  void valueOverThePacketLimitIsNotReadAsNull() throws Exception {
+    assumeFalse(postgres);
+    Catalog catalog =
+        createCatalog(
+            "packet",
+            "CREATE TABLE t (body LONGTEXT); INSERT INTO t VALUES (repeat('x', 2000000)); SET GLOBAL max_allowed_packet = 1048576",
+            "tables: all");
+    try (DatabaseEvaluator evaluator = new DatabaseEvaluator(catalog)) {
+      Goal goal = createGoal(List.of(createAtom(0, 0)), 0);
+      assertThat(runTask(evaluator, createTask(catalog.getLayout(), selectAll(), goal)).failure())
+          .isEqualTo(UnreachedReason.DATABASE_ERROR);
+    } finally {
+      server.executeSql("packet", "SET GLOBAL max_allowed_packet = DEFAULT");
     }
   }
 

@@ -25,7 +25,7 @@ final class SqliteFixture {
 
   static Catalog openCatalog(Path directory, String peerYaml) throws IOException {
     return Catalog.open(
-        PeerConfig.load(Files.writeString(directory.resolve("peer.yaml"), peerYaml)));
+        PeerConfig.loadFile(Files.writeString(directory.resolve("peer.yaml"), peerYaml)));
   }
 
   static Connection openWriter(Path directory) throws SQLException {

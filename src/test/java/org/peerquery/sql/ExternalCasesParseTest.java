@@ -29,7 +29,8 @@ class ExternalCasesParseTest {
           .writeNetwork(directory.resolve(scenario.name()))
           .peerConfigFiles()
           .forEach(
-              (peer, file) -> layouts.put(peer, Catalog.open(PeerConfig.load(file)).getLayout()));
+              (peer, file) ->
+                  layouts.put(peer, Catalog.open(PeerConfig.loadFile(file)).getLayout()));
       scenario
           .mappings()
           .forEach(

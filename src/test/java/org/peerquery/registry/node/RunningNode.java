@@ -22,7 +22,7 @@ public record RunningNode(
     implements AutoCloseable {
   static RunningNode startNode(Path keyFile, Path stateDirectory, Set<List<String>> cutLinks)
       throws IOException {
-    Identity identity = Identity.load(keyFile);
+    Identity identity = Identity.loadFile(keyFile);
     MemberDirectory directory = MemberDirectory.load(stateDirectory);
     EventLoopGroup eventLoops = EventLoops.createGroup(1);
     NettyTransport transport = new NettyTransport(identity, directory, eventLoops);
