@@ -58,9 +58,9 @@ final class Admission {
     this.limit = limit;
   }
 
-  /** Returns whether a query of {@code asker} would have to wait. */
-  synchronized boolean isSaturated(String asker) {
-    return !canRun(asker);
+  /** Returns whether a query of {@code asker} could not start, and the limit allows no queue. */
+  synchronized boolean isShedding(String asker) {
+    return !canRun(asker) && limit.getOverloadQueueLength() == 0;
   }
 
   /**

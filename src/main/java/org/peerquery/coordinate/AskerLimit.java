@@ -50,7 +50,7 @@ final class AskerLimit implements AdmissionLimit {
   /** While the coordinators refuse queries, their own queues keep the network busy. */
   @Override
   public int getOverloadQueueLength() {
-    return isCongested() ? 0 : Admission.BURST_QUEUE_LENGTH;
+    return isCongested() ? 0 : (int) Math.max(limit, INITIAL_LIMIT) / 4;
   }
 
   @Override

@@ -70,14 +70,14 @@ final class Coordinator implements AutoCloseable {
    * Returns the response's body.
    *
    * @param mayDecline whether to fail at once with {@code UNAVAILABLE} while warming up, and with
-   *     {@code OVERLOADED} while busy
+   *     {@code OVERLOADED} while planning is backlogged
    */
   CompletableFuture<byte[]> submitQuery(QueryCall call, boolean mayDecline, Deadline deadline) {
     CompletableFuture<?> firstWarmUp = warmUp;
     if (mayDecline && (firstWarmUp == null || !firstWarmUp.isDone())) {
       return createFailure(ErrorCode.UNAVAILABLE, "is starting");
     }
-    if (activeCount.get() >= MAX_ACTIVE_COUNT || (mayDecline && isBusy(call.request().asker()))) {
+    if (activeCount.get() >= MAX_ACTIVE_COUNT || (mayDecline && isPlanningBacklogged())) {
       return createFailure(ErrorCode.OVERLOADED, "is busy");
     }
     OptionalLong version = call.body().version();
@@ -173,9 +173,9 @@ final class Coordinator implements AutoCloseable {
     }
   }
 
-  private boolean isBusy(String asker) {
+  private boolean isPlanningBacklogged() {
     QueryPipeline started = pipeline;
-    return admission.isSaturated(asker) || (started != null && started.isPlanningBacklogged());
+    return started != null && started.isPlanningBacklogged();
   }
 
   /** Creates the pipeline on a worker, because loading its classes would stall an event loop. */

@@ -111,6 +111,16 @@ public final class QueryRouter implements QueryService, AutoCloseable {
   }
 
   @Override
+  public boolean shedRequest() {
+    if (!admission.isShedding(transport.getLocalName())) {
+      return false;
+    }
+    counters.addCount(Counter.QUERIES_ASKED, 1);
+    counters.addCount(Counter.QUERIES_REFUSED, 1);
+    return true;
+  }
+
+  @Override
   public CompletableFuture<QueryResponse> submitRequest(QueryRequest request) {
     counters.addCount(Counter.QUERIES_ASKED, 1);
     CompletableFuture<QueryResponse> response = new CompletableFuture<>();
@@ -258,8 +268,8 @@ public final class QueryRouter implements QueryService, AutoCloseable {
                         : failure));
   }
 
-  /** Returns whether overload is the likely reason why no coordinator responds. */
-  private boolean isSilenceOverload() {
+  /** If so, silent coordinators are probably overloaded, and a second one would refuse too. */
+  private boolean wasRefusedRecently() {
     return !ranking.getCoordinators().isEmpty() && System.nanoTime() - overloadEndNanos < 0;
   }
 
@@ -310,7 +320,7 @@ public final class QueryRouter implements QueryService, AutoCloseable {
               : ranking.chooseCoordinator(name -> !failedNames.contains(name) && isAlive(name));
       if (chosen != null) {
         outageStartNanos = null;
-      } else if (isSilenceOverload()) {
+      } else if (wasRefusedRecently()) {
         response.completeExceptionally(
             new PeerQueryException(
                 ErrorCode.OVERLOADED, "the coordinators are too busy to respond; retry later"));
@@ -327,7 +337,11 @@ public final class QueryRouter implements QueryService, AutoCloseable {
       String target = chosen != null ? chosen : transport.getLocalName();
       ForwardedQuery query =
           new ForwardedQuery(
-              call, untried != null && !wasDeclined && ranking.getCoordinators().size() > 1);
+              call,
+              untried != null
+                  && !wasDeclined
+                  && !wasRefusedRecently()
+                  && ranking.getCoordinators().size() > 1);
       triedNames.add(target);
       CompletableFuture<byte[]> reply =
           target.equals(transport.getLocalName())

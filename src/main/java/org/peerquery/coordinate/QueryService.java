@@ -9,4 +9,12 @@ public interface QueryService {
    * Cancelling the future cancels the work on every peer.
    */
   CompletableFuture<QueryResponse> submitRequest(QueryRequest request);
+
+  /**
+   * Returns true, and counts a refusal, if the caller must refuse its next request with {@code
+   * OVERLOADED} instead of submitting it.
+   */
+  default boolean shedRequest() {
+    return false;
+  }
 }

@@ -5,9 +5,16 @@ import java.util.concurrent.CompletableFuture;
 import org.peerquery.coordinate.QueryRequest;
 import org.peerquery.coordinate.QueryResponse;
 import org.peerquery.coordinate.QueryService;
+import org.peerquery.model.ErrorCode;
 
 /** The endpoints that pass a query's bytes to the {@link QueryService}. */
 final class QueryRoutes {
+  /** Most requests of an overload get this, so their cost decides the goodput. */
+  private static final ApiResponse REFUSAL =
+      ApiResponse.ofError(
+          ErrorCode.OVERLOADED,
+          "the network is overloaded, and this peer has reached its share of queries; retry later");
+
   private QueryRoutes() {}
 
   static void addRoutes(Routes routes, String peer, QueryService service) {
@@ -25,6 +32,9 @@ final class QueryRoutes {
 
   private static CompletableFuture<ApiResponse> submitCall(
       QueryService service, QueryRequest.Kind kind, String peer, ApiCall call) {
+    if (service.shedRequest()) {
+      return CompletableFuture.completedFuture(REFUSAL);
+    }
     boolean acceptsGzip = call.headers().containsValue("Accept-Encoding", "gzip", true);
     CompletableFuture<QueryResponse> future =
         service.submitRequest(

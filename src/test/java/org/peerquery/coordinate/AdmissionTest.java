@@ -46,7 +46,23 @@ final class AdmissionTest {
     for (CompletableFuture<Permit> permit : permits.subList(0, ASKER_LIMIT + LIMIT / 4)) {
       admission.releasePermit(permit.join(), LoadSignal.NONE);
     }
-    assertThat(admission.isSaturated("bonn")).isFalse();
+    assertThat(acquirePermits("bonn", 1).getFirst()).isCompleted();
+  }
+
+  @Test
+  void askerShedsOnlyWhileItsWindowIsCongestedAndFull() {
+    AskerLimit limit = new AskerLimit(() -> 0);
+    Admission askerAdmission = new Admission(limit);
+    List<Permit> permits = new ArrayList<>();
+    while (permits.size() < AskerLimit.INITIAL_LIMIT) {
+      permits.add(askerAdmission.acquirePermit("bonn", 0).join());
+    }
+    limit.recordSignal(LoadSignal.CONGESTION, 0, permits.size());
+    assertThat(askerAdmission.isShedding("bonn")).isFalse();
+    limit.recordSignal(LoadSignal.CONGESTION, AskerLimit.CONFIRMATION_NANOS, permits.size());
+    assertThat(askerAdmission.isShedding("bonn")).isTrue();
+    permits.subList(0, 2).forEach(permit -> askerAdmission.releasePermit(permit, LoadSignal.NONE));
+    assertThat(askerAdmission.isShedding("bonn")).isFalse();
   }
 
   @Test

@@ -45,7 +45,7 @@ final class AskerLimitTest {
       limit.recordSignal(LoadSignal.CONGESTION, 0, runningCount);
     }
     assertThat(getWindowSize()).isEqualTo(AskerLimit.INITIAL_LIMIT + 200);
-    assertThat(limit.getOverloadQueueLength()).isEqualTo(Admission.BURST_QUEUE_LENGTH);
+    assertThat(limit.getOverloadQueueLength()).isEqualTo(getWindowSize() / 4);
   }
 
   /** Records the refusals of two successive queries. */
