@@ -98,8 +98,9 @@ final class Relay {
       }
     }
     // A later round, or one after slow planning, has seen a batch pass and needs few messages.
+    // So does a round that involves few of the peers.
     FlushScheduler scheduler =
-        2 * remainingCalls.size() < calls.size()
+        2 * remainingCalls.size() < Math.max(calls.size(), channels.size() / 4)
             ? context.urgentScheduler()
             : context.batchingScheduler();
     for (PeerCall call : remainingCalls) {
