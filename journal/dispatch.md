@@ -66,6 +66,24 @@ In that entry's model the gain of 4 held the interval near 48 ms, with a p50 of 
 gave 30 ms and 73 ms, for about the same CPU. We infer that the delay was mostly the batch's own: 100 peers wake at once
 on 8 cores.
 
+## The minimum interval
+
+One warm cluster of 800 peers on an idle 32-core machine, network seed 1, the mix at 400/s, one run of 25 to 30 s each:
+
+| Minimum, gain | p50 | p99 | CPU a query |
+| --- | --- | --- | --- |
+| 12 ms, 2 | 31 ms | 66 ms | 46 ms |
+| 20 ms, 4 | 41 ms | 73 ms | 37 ms |
+| 30 ms, 4 | 45 ms | 73 ms | 31 ms |
+| 45 ms, 4 | 70 ms | 108 ms | 28 ms |
+
+No setting meets both goals, 100 ms and 25 ms of CPU. The default of 25 ms keeps a margin to the required 40 ms of CPU.
+
+At 100 peers the p99 was two intervals even under light load. The wrong guesses were delayed acknowledgements and skipped
+flushes: a log at the relay showed that no call took over 35 ms. It also showed calls with a single peer. An asker with
+natural keys joins its own rows in several rounds, and each waited for a batch. Such rounds now take the urgent path.
+Alone, at 200/s with a fixed 30 ms, that took the p99 from 66 to 46 ms (one run each).
+
 ## Process priority
 
 The woken peers compete with the relay that is still sending, and with the coordinators. The same model, with queries by

@@ -19,7 +19,7 @@ import org.peerquery.transport.NettyTransport;
  */
 final class Relay {
   private static final long MIN_INTERVAL_MILLIS =
-      Long.getLong("peerquery.minBatchIntervalMillis", 30);
+      Long.getLong("peerquery.minBatchIntervalMillis", 25);
   private static final long MAX_INTERVAL_MILLIS =
       Long.getLong("peerquery.maxBatchIntervalMillis", 200);
 
