@@ -36,7 +36,8 @@ closed the connection and started another handshake, and askers that suspected e
 themselves. Two changes followed, whose effect on that count was not measured:
 
 - A suspicion fails the waiting requests, but lets a handshake finish, and keeps a connection without streams for 1 s.
-- A server accepts one connection for each turn of its event loop, so that pongs pass a burst of handshakes.
+- A server accepts few connections for each turn of its event loop, so that pongs pass a burst of handshakes. One was
+  [too few](admission.md#askers-that-could-not-reconnect); it is now 16.
 
 **One limit does not fit a cold or overloaded JVM.** A connection's first 2 s have a limit of 1.5 s. The limit also
 grows by four times the delay of any late pong, and that allowance halves every 2 s. It was in place during the run
