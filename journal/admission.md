@@ -71,7 +71,7 @@ Three rules keep the window from refusing queries below capacity. They are reaso
   A stall of 500 ms then fits in both.
 - One failure changes nothing. A paused peer fails many queries at once, so only a failure of a query that began at least
   100 ms after the first counts as congestion.
-- Without congestion, queries beyond the window wait and are not refused on arrival.
+- Without congestion, queries beyond the window wait, until the queue has not emptied for a second.
 
 ### One connection for each poll
 
@@ -86,12 +86,61 @@ must be off too. Afterwards, at 5,000 a second, every query got a response.
   spared the coordinators the first flood. On 2 cores at 4,000 a second, the first 10 s had 343 failures a second other
   than 429, against 155 and 314 without the cap, on a cluster that had been warmed for longer. It was removed.
 
-### What is left
+## Where the CPU goes in a burst
 
-- Goodput at five times capacity is 23% to 76%, and rises during a burst. Early in one, the JIT compilers took a fifth of
-  the two cores and the event loops of ordinary peers and voters two fifths. A profile of the event loops was flat: 36% in reading and
-  handling HTTP requests, 29% in system calls, 4% in stack traces.
-- The slow refusals are probably those that first wait in a coordinator's queue or for the planner.
-- A busy coordinator declines, so the query goes to one that lacks its plan. From cold, that should multiply the
-  planning. Keeping a query at its first choice was not tried.
+These are single runs of 200 peers on 4 cores, with 2 coordinators and a timeout of 5 s. Other clusters ran on other
+cores of the machine. The table gives cores, from each thread's `schedstat`, before the changes below.
+
+| Load | Complete | Ordinary: event loops | Ordinary: JIT | Coordinators: event loops | Coordinators: queries | All |
+| --- | --- | --- | --- | --- | --- | --- |
+| 400/s | 409/s | 1.56 | 0.21 | 0.16 | 0.59 | 3.95 |
+| 2,000/s, first 10 s of the first burst | 99/s | 1.99 | 0.86 | 0.12 | 0.18 | 3.93 |
+| 2,000/s, after a minute of bursts | 301/s | 2.18 | 0.28 | 0.14 | 0.42 | 3.93 |
+| 2,000/s, another cluster after three minutes of bursts | 429/s | 2.11 | 0.07 | 0.16 | 0.57 | 3.93 |
+
+No core is idle, so the limits are not too low. A refusal costs a peer roughly 0.35 ms. Most peers are seldom asked, so
+their HTTP code becomes hot only in a burst, and 200 compilers start at once. The kernel shares the cores by thread, which
+leaves a coordinator's event loop about 0.05 of one. The guess that repeated planning dominates was wrong here: planning
+was 18% of a coordinator's samples. With 2 coordinators, though, a plan can be repeated only once.
+
+### Changes
+
+- A congested asker with a full window sends a constant 429 before it parses the body, without a queue or a log line.
+- An asker cuts a standing queue short even without congestion. Before, such queries got their 429 after 1.6 s.
+- A saturated coordinator queues a query instead of declining it, and an asker that was refused in the last 3 s tries only
+  one coordinator.
+
+They were not measured alone. Together, in the first burst of 2,000/s after the same warm-up:
+
+| | Complete a second, in each 10 s | 503 a second | The next 10 s, at 200/s |
+| --- | --- | --- | --- |
+| Before | under 1; 186; 357; 4 | 820; 353; 360; 586 | Under 1% complete |
+| After | 21; 332; 385; 512 | 689; 2; 0; 0 | 98% complete |
+
+Much of that difference may be chance, because the first run hit the following defect, which both builds had.
+
+### Askers that could not reconnect
+
+In that run, a third of the peers found no live coordinator for 30 s. They then loaded the graph themselves, and the
+cluster did not recover. A second option overrode the transport's limit of 16 accepts for each poll with 1, so a loaded
+coordinator accepted about 14 connections a second, and handshakes timed out in its accept queue.
+
+To reproduce it, both coordinators were paused for 5 s at 700 queries a second, on 7 cores. In each 5 s from the pause,
+594, 529, 245, 195 and 177 queries a second found no coordinator. With only the override removed, 258, 355, 0, 0 and 0 did.
+
+### Options that were dropped
+
+| Option | Result at 2,000/s |
+| --- | --- |
+| An event loop of its own for HTTP, with the next option | 6, 0 and 205 complete a second in the first burst: the coordinators still starved. |
+| Congestion at half the timeout instead of a third | 424/s against 429/s on one warm cluster, with a higher latency |
+| A batch interval of at least 400 or 700 ms | The ordinary peers' event loops still took 2 cores. |
+| An asker's window of three times its use, at least 16 | Still 550 answers of 503 a second in the first 10 s |
+| Ordinary peers' compiler threads at nice 19 | 185/s against 21/s in the first 10 s, but 11/s against 135/s in a second pair at 2,500/s |
+
+## What is left
+
+- Goodput at five times capacity [misses its target](../docs/guarantees.md#overload), most of all in the first 10 s. An
+  asker learns of congestion only from a refusal or a timeout, and a starved coordinator sends no refusal. The age of an
+  asker's oldest query would be an earlier signal; it was not tried.
 - Heavy queries are limited by their number, not by their cost.

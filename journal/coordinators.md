@@ -14,7 +14,7 @@ following ones 0.3 to 0.9 s. On 30 peers a coordinator held 235 to 325 MiB.
 | Every peer plans | Kept for networks without coordinators, and as the last resort. |
 | Forward to a random coordinator. Not built. | Every coordinator would need every asker's plans, and would repair each of them after each edit. |
 | Forward to one fixed coordinator. Not built. | Half of all queries can be asked at one hub, and a coordinator may have one core. |
-| **Rendezvous hash, with spill** | Plans stay cached at the first choice. An asker with 8 queries there sends the next to its second choice, which needs no extra message. A coordinator that is saturated, has more plans in progress than cores, or is warming up declines at once. |
+| **Rendezvous hash, with spill** | Plans stay cached at the first choice. An asker with 8 queries there sends the next to its second choice, which needs no extra message. A coordinator that has more plans in progress than cores, or is warming up, declines at once, unless the asker was refused in the last 3 s. |
 | Hedge a slow request. Not built. | The transport already fails a request to a silent peer after 450 ms. A hedge cannot tell a dead coordinator from a slow query, so it would double the load just when the network is slow. |
 
 The spill threshold of 8 is reasoned, not tuned: 200 queries a second at 100 ms keep 20 in flight, which spreads a hub over
