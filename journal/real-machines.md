@@ -90,3 +90,34 @@ coordinators, between 2 and 8, so a network with 8 large coordinators is unchang
   network has few persons. Where senders and recipients share a table, one name then matches hundreds of rows, which the
   peer reads to test their role. At 800 peers there are 20 times as many persons, and SQL took 5 to 11% of such a core.
 - **Start-up caches** made on one machine load on the others, given the same JDK, path and jar modification times.
+
+## 800 machines
+
+[docs/performance.md](../docs/performance.md) has the figures. The 10-minute run by role:
+
+| Role | Machines | CPU a query | Mean PSS | Machine busy by its own kernel: median, busiest |
+| --- | --- | --- | --- | --- |
+| Ordinary | 687 | 19 ms | 99 MiB | 4% (mean), 9%, in a sample of 37 for 60 s |
+| Coordinator | 80 | 17 ms | 790 MiB | 17%, 54% |
+| Relay | 28 | 8 ms | 295 MiB | 39%, 53% |
+| Voter | 5 | 0.5 ms | 285 MiB | 25%, 33% |
+
+- **The median of 88 ms is far above the floor** of four round trips and a batch interval, about 20 ms. A relay's JVM takes
+  10% of its core and the rest of its machine, mostly the tunnel, 28%. Every query waits for the slowest of 28 relays and 800
+  peers. No trace divides the 88 ms among them.
+- **Outages of coordinators set the tail.** In a quiet 10 s the p99 was 130 to 250 ms. It was 605 ms with the pause of an
+  ordinary peer, 688 and 1,128 ms with that of a coordinator, and 1,806 ms when a killed coordinator returned. With 80
+  coordinators more outages hit one: 3 of the 7 in this run. One such pause made the run with a hot hub miss 500 ms.
+- **Two sites added 122 ms to the median,** where one to three crossings explain 50 to 150 ms.
+- **Starting is slow.** `cluster up` returned on 799 hosts before their peers were ready, and one relay was ready about 85 s
+  after it had started. The cause was not examined. Under the full load, refusals ended after 20 s.
+
+Two runs failed as measurements:
+
+- The pause of a hub, a relay and the leader began 2 s before the measurement, so that minute's p99 of 201 ms omits the
+  worst queries. An edit during the pause took 16 s.
+- The last run was to have 2 GB databases and a kill of those three. No database was finished in time, and one machine was
+  lost for good just before. That outage was not declared, so 99.96% of the answers count as unexplained partial ones and the
+  run has no latency. None of its answers was wrong.
+
+Not measured at this size: 2 GB databases on more than 6 machines, the kill of those three, and rates above 800/s.
