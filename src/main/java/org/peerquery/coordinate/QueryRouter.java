@@ -4,7 +4,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -30,9 +29,9 @@ import org.peerquery.transport.Transport;
  * coordinator after another while they are down or starting, and to a second one if the first is
  * busy or cannot confirm the version. Those that were starting are then asked without the option to
  * decline. This peer runs the query itself only if no coordinator is alive, since that makes it
- * load the parser and the graph. In a large network it first waits out {@link
- * #STAND_IN_DELAY_NANOS}: an overload can make all coordinators look silent, and hundreds of peers
- * that then compile the graph would make it permanent.
+ * load the parser and the graph. In a large network it never does: an overload can make all
+ * coordinators look silent, and hundreds of peers that then compile the graph would make it
+ * permanent.
  */
 public final class QueryRouter implements QueryService, AutoCloseable {
   private static final long MAX_REPLY_MARGIN_MILLIS = 100;
@@ -42,8 +41,6 @@ public final class QueryRouter implements QueryService, AutoCloseable {
 
   /** Up to this many members, compiling the graph takes about a second. */
   private static final int MAX_SMALL_NETWORK_SIZE = 64;
-
-  private static final long STAND_IN_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private static final Set<ErrorCode> UNREACHABLE_CODES =
       Set.of(ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.MALFORMED_MESSAGE);
@@ -58,9 +55,6 @@ public final class QueryRouter implements QueryService, AutoCloseable {
   private final Admission admission = new Admission(new AskerLimit(System::nanoTime));
   private final RequestBudget requestBudget = new RequestBudget();
   private @Nullable Coordinator coordinator;
-
-  /** When a query first found no live coordinator, if no query has found one since. */
-  private volatile @Nullable Long outageStartNanos;
 
   /** Until when the latest refusal by a coordinator counts as evidence of overload. */
   private volatile long overloadEndNanos = System.nanoTime();
@@ -274,13 +268,8 @@ public final class QueryRouter implements QueryService, AutoCloseable {
   }
 
   private boolean mayStandIn() {
-    if (ranking.getCoordinators().isEmpty()
-        || addressBook.listMembers().size() <= MAX_SMALL_NETWORK_SIZE) {
-      return true;
-    }
-    long startNanos = Objects.requireNonNullElse(outageStartNanos, System.nanoTime());
-    outageStartNanos = startNanos;
-    return System.nanoTime() - startNanos >= STAND_IN_DELAY_NANOS;
+    return ranking.getCoordinators().isEmpty()
+        || addressBook.listMembers().size() <= MAX_SMALL_NETWORK_SIZE;
   }
 
   /** The attempts of one query, which never overlap. */
@@ -318,20 +307,18 @@ public final class QueryRouter implements QueryService, AutoCloseable {
           untried != null
               ? untried
               : ranking.chooseCoordinator(name -> !failedNames.contains(name) && isAlive(name));
-      if (chosen != null) {
-        outageStartNanos = null;
-      } else if (wasRefusedRecently()) {
+      if (chosen == null && wasRefusedRecently()) {
         response.completeExceptionally(
             new PeerQueryException(
                 ErrorCode.OVERLOADED, "the coordinators are too busy to respond; retry later"));
         return;
-      } else if (!mayStandIn()) {
+      } else if (chosen == null && !mayStandIn()) {
         response.completeExceptionally(
             new PeerQueryException(
                 ErrorCode.UNAVAILABLE,
                 "none of the "
                     + ranking.getCoordinators().size()
-                    + " coordinators responds; retry later"));
+                    + " coordinators responds; retry later, or give another member the coordinator role"));
         return;
       }
       String target = chosen != null ? chosen : transport.getLocalName();
