@@ -27,3 +27,23 @@ compare a later version, run both alternately on an idle machine.
 
 The first unexplained partial answer named a peer that was up, 0.2 s after a mapping edit began. Its cause was not
 determined.
+
+## Alternating runs on reserved cores
+
+On 32 idle threads the baseline holds 100 peers at 400/s. Network seed 4, three runs each on new clusters: 40 s at 50/s,
+then 20 s at 400/s.
+
+| Version | p99 at 50/s | CPU per query | p99 at 400/s | CPU per query |
+| --- | --- | --- | --- | --- |
+| `baseline` | 89, 100, 95 ms | 103, 114, 107 ms | 96, 102, 100 ms | 32, 35, 35 ms |
+| 89509af | 50, 47, 55 ms | 67, 69, 75 ms | 64, 61, 68 ms | 29, 27, 30 ms |
+
+At 800 peers the baseline finishes no run, so 89509af is the reference there. It lacks [wide plans](wide-plans.md) and
+[predicted results](predicted-results.md). Network seed 5, 400/s, 35 s after a warm-up of 60 s, three runs each:
+
+| Version | p50 | p99 | CPU per query |
+| --- | --- | --- | --- |
+| 89509af | 54, 64, 74 ms | 267, 299, 343 ms | 59, 61, 59 ms |
+| 2ec4bab | 44, 45, 46 ms | 74, 79, 78 ms | 28, 29, 30 ms |
+
+These 35 s include one edit and the end of one restart, but no pause.

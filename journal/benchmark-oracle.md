@@ -57,9 +57,11 @@ One database of 2 GB took 114 s and 94 CPU-seconds with a 256 MB heap. Larger on
 At 60 peers and 100 queries/s on an overloaded machine, the client used 3.5 ms of CPU per query from its 20th to its
 40th second: 1.5 ms for JIT compilation, 1.0 ms to parse and check, 0.6 ms in Netty and 0.4 ms to draw and schedule.
 
-## The comparison with postgres_fdw
+At 800 peers and 400/s on 32 reserved threads it uses 1.9 ms a query, or 0.8 threads. Its pauses count as latency, so
+three collectors ran for 30 s each:
 
-A first trial at 20 members and 30 queries/s, with 5 s of warm-up, gave postgres_fdw 12 ms of CPU per query, and
-peerquery 91 ms in the first round and 62 ms in the second. The figure was still falling, and the likely cause is JIT
-compilation in 20 new JVMs. The script now warms the cluster at 400 queries/s first, so it compares steady states
-only. A peer that has just started does pay this cost.
+| Collector | Pauses | Their sum | Longest | Longest scheduling lag in the last 20 s |
+| --- | --- | --- | --- | --- |
+| G1, the JVM's default | 8 | 145 ms | 26 ms | 29 ms |
+| Serial, young generation 64 MB | 146 | 572 ms | 37 ms | 7 ms |
+| **ZGC** | 28 | 8 ms | 1 ms | 8 ms |

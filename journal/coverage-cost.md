@@ -27,3 +27,16 @@ Writing one segment of seven again cost 525 µs, and deflating it about 300 µs.
 each response would thus cost about 5 ms (extrapolated). The first query of a plan after a mapping edit pays that once.
 
 Caching the patched segments was left out. With a peer down for a sixth of the time, it would save about 0.1 ms a query.
+
+## Compression under load
+
+800 peers on 32 reserved threads, commit 5a15322, `bench --kind by_person` at 400/s without churn, in two alternating
+rounds of 15 s on one cluster:
+
+| Encoding | Response | p99 | CPU per query, all peers | At the client |
+| --- | --- | --- | --- | --- |
+| None | 121 KB | 54, 52 ms | 21.6, 20.7 ms | 2.5, 2.5 ms |
+| `--gzip` | 21 KB | 61, 55 ms | 22.2, 20.6 ms | 3.2, 2.9 ms |
+
+Compression saves 83% of the bytes, and its cost at the peers is below the noise. Responses without coverage were not
+measured.

@@ -5,7 +5,7 @@
 A query goes to every peer, and a message costs a peer about 290 µs (see [transport.md](transport.md)). One message for
 each peer and query would need about 90 cores at 800 peers and 400 queries/s.
 
-All figures are single runs on a shared 32-core machine that other jobs also loaded. Differences under 30% mean little.
+Unless a section says otherwise, figures are single runs on a shared 32-core machine that other jobs also loaded. Differences under 30% mean little.
 
 ## Routes
 
@@ -18,7 +18,19 @@ All figures are single runs on a shared 32-core machine that other jobs also loa
 | Along mapping paths | 149 µs | 3.6 ms | 37 ms | 163 ms | 9 | 9 |
 
 With 100 processes, relays took 4.4 ms a query at 400 queries/s, and paths 28 ms at 100 queries/s. The direct run of
-that size is void, because the machine was saturated. The three routes were not compared on real databases.
+that size is void, because the machine was saturated.
+
+The runs on real databases are single runs of 15 to 25 s on 32 reserved threads, with network seed 4 and the mix without
+churn. [docs/performance.md](../docs/performance.md#dispatch-routes) has those with predicted results. These preceded
+them (commit 89509af, 200 peers). Each cell holds the p50, the p99 and the CPU per query, in ms:
+
+| Route | 100/s | 400/s |
+| --- | --- | --- |
+| **Relays, 12 ms + 4 × delay** | 20, 76, 77 | 24, 83, 38 |
+| Relays, no interval | 13, 64, 102 | 26, 114, 63 |
+| Relays, fixed 25 ms | 30, 90, 57 | 35, 100, 31 |
+| Direct | 17, 70, 93 | 51, 176, 62 |
+| Along mapping paths | 21, 86, 140 | p50 608 ms, 1.3% failed |
 
 Every peer can act as its own relay, so the direct dispatcher is the relay dispatcher
 with no relays.
@@ -83,6 +95,21 @@ At 100 peers the p99 was two intervals even under light load. The wrong guesses 
 flushes: a log at the relay showed that no call took over 35 ms. It also showed calls with a single peer. An asker with
 natural keys joins its own rows in several rounds, and each waited for a batch. Such rounds now take the urgent path.
 Alone, at 200/s with a fixed 30 ms, that took the p99 from 66 to 46 ms (one run each).
+
+## Batching policies at 800 peers
+
+Commit 5a15322 on 32 reserved threads, network seed 4, the mix without churn, one new cluster for each row. The runs took
+25 s at 400/s and 15 s at 100/s. Each cell holds the p50, the p99 and the CPU per query, in ms:
+
+| The relay's interval | 100/s | 400/s |
+| --- | --- | --- |
+| None | 17, 48, 135 | 40, 98, 65 |
+| **30 ms + 4 × delay** | 42, 69, 64 | 50, 92, 33 |
+| Fixed 50 ms | 47, 92, 58 | 57, 96, 30 |
+| 30 ms + 4 × delay, with 4 relays and 4 coordinators instead of 8 | 45, 107, 54 | 63, 138, 30 |
+
+Batching halves the CPU time, and costs no tail latency at 400/s. At these loads, adapting gains little over a fixed
+interval. The host was busier during the last row.
 
 ## Process priority
 

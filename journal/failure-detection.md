@@ -25,6 +25,21 @@ Silence is counted in 50 ms checks that the observer actually ran, so its own pa
 
 Partitions and packet loss were not measured.
 
+## The silence limit
+
+200 peers with real databases on 32 reserved threads, commit 173af34, the mix at 400/s. One ordinary peer was paused for
+8 s of a 15 s run; one run each.
+
+| `peerquery.silenceLimitMillis` | p99 | Slowest query | Failed | Suspicions during the start and the first 45 s of load |
+| --- | --- | --- | --- | --- |
+| 150 | 79 ms | 262 ms | 0 | 504 |
+| **450** | 439 ms | 587 ms | 0 | 406 |
+| 60,000, which disables detection | The deadline | The deadline | 10% | 413 |
+
+About 400 suspicions occur whatever the limit, probably of peers that have not started yet. A limit of 150 ms added about
+100 while no peer was faulty, and none once the cluster was warm. The default stays, because a false suspicion drops a
+live peer's rows, and real machines pause for longer than reserved cores.
+
 ## What went wrong
 
 **A paused relay cost 1,048 ms.** Its own subquery failed over to another relay, which then detected the same silence

@@ -88,3 +88,29 @@ Peers first started under `setsid`. With the kernel's autogroup scheduling, that
 CPU, coordinators included, so they now start under `nohup`. The effect on latency was not measured.
 
 The collectors and the profile replay were changed later, at 800 peers: see [scale.md](scale.md).
+
+## Each option alone, on reserved cores
+
+200 peers on 32 threads, commit 173af34, the mix at 400/s without churn. Each run measured 15 s, after 30 s of load on a
+new cluster.
+
+| Variant | `cluster up` | p99 | CPU per query | At ordinary peers | Their PSS |
+| --- | --- | --- | --- | --- | --- |
+| **Default** (two runs) | 28, 25 s | 63, 63 ms | 16.7, 16.0 ms | 7.4, 7.0 ms | 50 MiB |
+| No AOT cache | 37 s | 65 ms | 18.5 ms | 8.5 ms | 67 MiB |
+| C2 on ordinary peers | 46 s | 95 ms | 51.9 ms | 41.4 ms | 85 MiB |
+| G1 with two threads on ordinary peers | 24 s | 62 ms | 17.1 ms | 7.7 ms | 66 MiB |
+
+The run is too short to show C2's steady state. Huge pages were not measured alone.
+
+## A peer that is rarely asked
+
+Two by-person queries at each of 20 or 30 ordinary peers, one at a time, on 32 reserved threads:
+
+| Situation | First query: median, slowest | Second query: median |
+| --- | --- | --- |
+| 100 peers, right after load (39db8eb) | 9 ms, 16 ms | 7 ms |
+| The same after 9 minutes without a query | 11 ms, 21 ms | 7 ms |
+| 800 peers, at peers not asked since their start (5a15322) | 155 ms, 308 ms | 18 ms |
+
+Idle time costs little; an hour was not measured. A peer's very first query is slow, and was not profiled.

@@ -50,3 +50,16 @@ The first design pushed deltas over a long poll, with a second loop for a coordi
 loaded the first 5.7 MB. Now the long poll returns only a status, as a confirmation does, and any status that shows a
 newer version starts one paged fetch from that voter. That adds a round trip to a push, but a paused voter cannot hold a
 coordinator back. A follower had compiled an edit 8 ms (p50) and at most 22 ms after its acknowledgement, over 60 edits.
+
+## The cost within a query
+
+200 peers on 32 reserved threads, commit 173af34 with a temporary switch in `Coordinator`, the mix at 400/s without churn,
+15 s on a new cluster for each run:
+
+| Confirmation | p50 | p99 | CPU per query | At the voters |
+| --- | --- | --- | --- | --- |
+| **Overlapped with execution** (two runs) | 36, 35 ms | 63, 63 ms | 16.7, 16.0 ms | 0.9, 0.8 ms |
+| Before execution | 36 ms | 64 ms | 16.8 ms | 0.9 ms |
+| None, which breaks the guarantee | 36 ms | 64 ms | 16.8 ms | 0.6 ms |
+
+On loopback only the voters' 0.3 ms is visible. Overlapping can pay only with distant voters, which was not measured.
