@@ -54,9 +54,34 @@ Three alternating runs each at 800 peers, on reserved cores. The baseline printe
 limit of 420 s, and two ran as long as the 175 s allowed for a 140 s benchmark, with the machine saturated. The new version
 had a p99 of 292 to 313 ms. A 10-minute run on an ordinary machine gave 488 ms, so the margin to 500 ms is thin there.
 
-## What is left
+## After wide plans and predicted results
 
-The targets of 40 ms of CPU, and of a tenth of the CPU and a third of the p99 of postgres_fdw, are missed. On an idle machine the
-batch interval shrinks until peers take 34 ms a query. Under contention coordinators take about 24 ms a query, most of it for never-seen shapes ([planner.md](planner.md)). Peers take about 24 ms,
-a third of it for the 50 subqueries that have rows. A cold network still refuses most queries for its first 20 s at full
-load, and some of those end as 503 after their deadline where a quick 429 is due.
+At that point a query took 60 ms of CPU, and never-seen shapes set the p99. [Wide plans](wide-plans.md) and
+[predicted results](predicted-results.md) removed both costs, and collection pauses came next. A coordinator is also a member that
+every query waits for, so the pauses of all eight add up.
+
+One coordinator's share of the mix, without a network, on two cores of a busy machine, one run each:
+
+| Collector | CPU a query | Pauses |
+| --- | --- | --- |
+| G1, young generation up to 256 MB | 4.2 ms | Mean 49 ms |
+| G1, 32 MB, no survivor space | 4.5 ms | Mean 4.7 ms; 39 ms in mixed collections |
+| **G1, 24 MB, mixed collections in 64 parts** | 4.4 ms | Mean 5.2 ms |
+| ZGC | 6.8 ms | At most 4 ms |
+| Generational Shenandoah | 6.3 ms | At most 9 ms |
+
+Shenandoah was also tried on 800 peers beside other work, where coordinators took 28 ms a query and the load did not fit.
+ZGC was not tried there. G1's remark pause of 20 to 65 ms remains. We infer that it comes from the half million weak
+references of the planner's memo.
+
+## A fifth feedback loop
+
+A benchmark at 400 queries a second was started on 8 cores by mistake. The coordinators looked silent for more than 30 s, so
+the askers stood in after all. Many grew to 600 MB, the host ran out of memory, the voters went through 450 elections, and
+nothing recovered in 12 minutes. No delay is long enough, so askers in a large network no longer stand in. In a second
+start on 8 cores, memory was still at 49 GB after two minutes of load. That run was stopped there, so its goodput is not known.
+
+## A relay that returns
+
+With a hub, a relay and the registry leader killed, the outage itself cost little. The restarted relay got its whole load
+in a cold JVM, though, and those 10 s had a p99 of 1,564 ms. It now regains its share over 20 s. [docs/performance.md](../docs/performance.md) has the result.

@@ -62,9 +62,13 @@ One coordinator's share of the mix, with an edit every 30 s, on seed 2:
 | 4 | 1.5 ms | 11 ms | 6.7 ms | 11 ms |
 | Without wide plans, warm | | | 63 ms | 90 ms |
 
-The price is an asker's first query. It used to replay another asker's memo in 8 ms, and now takes a wide search of 80 to
-350 ms, because askers number their wide columns differently. A canonical order would not help much, since their code
-lists differ too.
+In those runs an asker's first query waited for its wide search, 80 to 350 ms, where it used to replay another asker's memo
+in 8 ms. Wide plans share no memo, because askers number their columns differently and have different code lists. On 800
+real peers beside other work, that design refused queries for 80 s after a cold start (commit 0d1ac0e).
+
+So the wide search moved to a background thread that uses at most half a core. It starts after a center's second miss,
+the most missed center first, and queries are searched directly until it ends. The next cold start refused queries for under
+20 s, though with less other work on the machine and with faster peers.
 
 An edit now costs one repair for each asker, where it cost one for each shape.
 

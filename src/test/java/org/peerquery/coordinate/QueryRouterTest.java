@@ -119,6 +119,20 @@ final class QueryRouterTest {
   }
 
   @Test
+  void askerInALargeNetworkWaitsForANewCoordinator() throws Exception {
+    startCoordinators().forEach(Node::stop);
+    for (int index = 0; index < 64; index++) {
+      addressBook.putMember(new Member("member" + index, asker.member.host(), asker.member.port(), Set.of(), ""));
+    }
+    assertFailure(submitBody(BODY), ErrorCode.UNAVAILABLE);
+    Node replacement = startNode("kassel");
+    replacement.publishAsCoordinator();
+    replacement.waitUntilWarm();
+    assertThat(requestAnswer(BODY).path("rows")).hasSize(2);
+    assertThat(asker.deadlines).isEmpty();
+  }
+
+  @Test
   void startingCoordinatorIsUsedOnlyIfNoOtherIsReady() throws Exception {
     Node starting = startNode("aachen");
     starting.graphs.latestGraph = null;
