@@ -54,6 +54,7 @@ final class QueryClient implements AutoCloseable {
   private final EventLoopGroup group = EventLoops.createGroup(2);
   private final List<Endpoint> endpoints = new ArrayList<>();
   private final Duration responseTimeout;
+  private final boolean gzip;
 
   /**
    * A response, or a failure to get one.
@@ -63,8 +64,10 @@ final class QueryClient implements AutoCloseable {
   @SuppressWarnings("ArrayRecordComponent") // A body has one reader, and copying it costs CPU.
   record Response(int status, byte[] body, long finishedNanos) {}
 
-  QueryClient(List<ClusterFile.Peer> peers, @Nullable Path caFile, Duration responseTimeout)
+  QueryClient(
+      List<ClusterFile.Peer> peers, @Nullable Path caFile, Duration responseTimeout, boolean gzip)
       throws IOException {
+    this.gzip = gzip;
     this.responseTimeout = responseTimeout;
     SslContext tls =
         caFile == null ? null : SslContextBuilder.forClient().trustManager(caFile.toFile()).build();
@@ -120,6 +123,9 @@ final class QueryClient implements AutoCloseable {
           .set(HttpHeaderNames.AUTHORIZATION, authorization)
           .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
           .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+      if (gzip) {
+        request.headers().set(HttpHeaderNames.ACCEPT_ENCODING, HttpHeaderValues.GZIP);
+      }
       Connection idle = idleConnections.pollLast();
       (idle == null ? new Connection(this) : idle).sendRequest(request, response);
     }

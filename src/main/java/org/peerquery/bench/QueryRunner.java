@@ -1,7 +1,9 @@
 package org.peerquery.bench;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -14,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.zip.GZIPInputStream;
 import org.peerquery.bench.QueryClient.Response;
 import org.peerquery.client.Json;
 import org.peerquery.generate.AnswerOracle;
@@ -67,7 +70,10 @@ final class QueryRunner implements AutoCloseable {
     reader = new AnswerReader(network);
     client =
         new QueryClient(
-            cluster.getPeers(), cluster.getCaFile(), profile.timeout().plus(RESPONSE_MARGIN));
+            cluster.getPeers(),
+            cluster.getCaFile(),
+            profile.timeout().plus(RESPONSE_MARGIN),
+            scenario.gzip());
   }
 
   /** Makes {@code query} take the next scheduled start. */
@@ -136,7 +142,7 @@ final class QueryRunner implements AutoCloseable {
     Verdict failure;
     if (response.status() == 200) {
       try {
-        ReceivedAnswer answer = reader.readAnswer(response.body(), query.asker());
+        ReceivedAnswer answer = reader.readAnswer(decodeBody(response), query.asker());
         return history
             .findOracle(answer.version())
             .thenApply(
@@ -158,6 +164,15 @@ final class QueryRunner implements AutoCloseable {
     }
     return CompletableFuture.completedFuture(
         createSample(attempt, finishedNanos, failure, 0, responseBytes));
+  }
+
+  private byte[] decodeBody(Response response) throws IOException {
+    if (!scenario.gzip()) {
+      return response.body();
+    }
+    try (InputStream input = new GZIPInputStream(new ByteArrayInputStream(response.body()))) {
+      return input.readAllBytes();
+    }
   }
 
   private Verdict checkAnswer(

@@ -13,6 +13,7 @@ import org.peerquery.model.PeerQueryException;
  *
  * @param onlyKind the one kind of query to send, or null for the full mix
  * @param hotShare the share of queries asked at the largest hub for the most frequent person
+ * @param gzip whether the client asks for compressed answers
  * @param restartsPerHour the share of the peers that restarts each hour
  * @param editInterval zero for no edits
  * @param roleFault what happens to a hub, a relay and the registry leader at once, or null
@@ -20,6 +21,7 @@ import org.peerquery.model.PeerQueryException;
 public record Scenario(
     @Nullable QueryKind onlyKind,
     double hotShare,
+    boolean gzip,
     double restartsPerHour,
     Duration downtime,
     Duration editInterval,

@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.bench.Benchmark;
 import org.peerquery.bench.LoadProfile;
@@ -20,11 +19,8 @@ import org.peerquery.generate.NetworkSpec;
 import org.peerquery.generate.QueryKind;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 @Command(
     name = "bench",
@@ -33,9 +29,7 @@ import picocli.CommandLine.Spec;
       "It checks every answer, and exits with status 1 if one is wrong."
     })
 @SuppressWarnings("NullAway.Init")
-final class BenchCommand implements Callable<Integer> {
-  @Spec private CommandSpec spec;
-
+final class BenchCommand extends ReportingCommand {
   @Parameters(paramLabel = "NETWORK", description = "The directory that 'generate' wrote.")
   private Path networkDirectory;
 
@@ -60,6 +54,9 @@ final class BenchCommand implements Callable<Integer> {
       description =
           "Share of queries asked at the largest hub for one person. Default: ${DEFAULT-VALUE}.")
   private double hotShare = 0;
+
+  @Option(names = "--gzip", description = "Ask for compressed answers.")
+  private boolean gzip;
 
   @Option(
       names = "--restarts-per-hour",
@@ -106,14 +103,15 @@ final class BenchCommand implements Callable<Integer> {
         new Scenario(
             onlyKind,
             hotShare,
+            gzip,
             restartsPerHour,
             Duration.ofSeconds(downtimeSeconds),
             Duration.ofSeconds(editIntervalSeconds),
             roleFault,
             outages.stream().map(this::parseOutage).toList());
     GeneratedNetwork network = new GeneratedNetwork(NetworkSpec.readManifest(networkDirectory));
-    PrintWriter out = spec.commandLine().getOut();
-    PrintWriter err = spec.commandLine().getErr();
+    PrintWriter out = getOut();
+    PrintWriter err = getErr();
     err.println(
         "Sending queries for "
             + profile.warmUp().plus(profile.duration()).toSeconds()
@@ -133,8 +131,7 @@ final class BenchCommand implements Callable<Integer> {
     String[] parts = text.split(",", -1);
     if (!text.matches("[^,]+,\\d{1,10},\\d{1,10}")
         || Long.parseLong(parts[1]) >= Long.parseLong(parts[2])) {
-      throw new ParameterException(
-          spec.commandLine(),
+      throw createUsageError(
           "--outage must be NAME,START,END with START before END, but is '" + text + "'");
     }
     return new Scenario.ExternalOutage(

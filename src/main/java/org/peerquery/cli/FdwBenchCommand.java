@@ -3,7 +3,6 @@ package org.peerquery.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.util.concurrent.Callable;
 import org.peerquery.bench.FdwBenchmark;
 import org.peerquery.generate.GeneratedNetwork;
 import org.peerquery.generate.NetworkSpec;
@@ -11,11 +10,8 @@ import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 @Command(
     name = "bench-fdw",
@@ -24,9 +20,7 @@ import picocli.CommandLine.Spec;
       "It creates one database per peer on a scratch PostgreSQL server; bench/compare-fdw starts one."
     })
 @SuppressWarnings("NullAway.Init")
-final class FdwBenchCommand implements Callable<Integer> {
-  @Spec private CommandSpec spec;
-
+final class FdwBenchCommand extends ReportingCommand {
   @Parameters(paramLabel = "NETWORK", description = "The directory that 'generate' wrote.")
   private Path networkDirectory;
 
@@ -49,17 +43,14 @@ final class FdwBenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     if (poolSize < 1) {
-      throw new ParameterException(
-          spec.commandLine(), "--pool must be at least 1, but is " + poolSize);
+      throw createUsageError("--pool must be at least 1, but is " + poolSize);
     }
     FdwBenchmark benchmark =
         new FdwBenchmark(
             new GeneratedNetwork(NetworkSpec.readManifest(networkDirectory)),
             loadOptions.createProfile());
     try {
-      return benchmark.runBenchmark(port, poolSize, spec.commandLine().getOut())
-          ? Main.EXIT_SUCCESS
-          : Main.EXIT_ERROR;
+      return benchmark.runBenchmark(port, poolSize, getOut()) ? Main.EXIT_SUCCESS : Main.EXIT_ERROR;
     } catch (SQLException exception) {
       throw new PeerQueryException(
           ErrorCode.DATABASE_ERROR,

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -20,22 +19,17 @@ import org.peerquery.generate.NetworkWriter;
 import org.peerquery.generate.QueryKind;
 import org.peerquery.generate.Workload;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 @Command(
     name = "generate",
     description = "Writes a seeded network of synthetic archives whose answers 'bench' can check.")
 @SuppressWarnings("NullAway.Init")
-final class GenerateCommand implements Callable<Integer> {
+final class GenerateCommand extends ReportingCommand {
   private static final Pattern SIZE_PATTERN =
       Pattern.compile("(\\d{1,12}(?:\\.\\d+)?) ?([KMG]?)B?", Pattern.CASE_INSENSITIVE);
   private static final long MAX_DATABASE_BYTES = 40_000_000_000L;
-
-  @Spec private CommandSpec spec;
 
   @Parameters(
       paramLabel = "NETWORK",
@@ -105,10 +99,10 @@ final class GenerateCommand implements Callable<Integer> {
         () -> {
           int count = writtenCount.incrementAndGet();
           if (count * 10 / peers.size() > (count - 1) * 10 / peers.size()) {
-            spec.commandLine().getErr().println(count + " of " + peers.size() + " databases");
+            getErr().println(count + " of " + peers.size() + " databases");
           }
         });
-    PrintWriter out = spec.commandLine().getOut();
+    PrintWriter out = getOut();
     out.println(
         "Wrote "
             + peerCount
@@ -132,14 +126,13 @@ final class GenerateCommand implements Callable<Integer> {
 
   private List<Integer> selectPeers(List<String> peerNames) throws IOException {
     if ((host == null) != (stateDirectory == null)) {
-      throw new ParameterException(spec.commandLine(), "--host and --state must be given together");
+      throw createUsageError("--host and --state must be given together");
     }
     List<String> selected =
         new ArrayList<>(new LinkedHashSet<>(onlyPeers == null ? peerNames : onlyPeers));
     for (String peer : selected) {
       if (!peerNames.contains(peer)) {
-        throw new ParameterException(
-            spec.commandLine(),
+        throw createUsageError(
             "--only names '"
                 + peer
                 + "', which is no peer of this network; --no-data writes all peers' directories");
@@ -149,8 +142,7 @@ final class GenerateCommand implements Callable<Integer> {
       ClusterFile cluster = ClusterFile.read(stateDirectory);
       selected.removeIf(peer -> !cluster.getPeer(peer).host().equals(host));
       if (selected.isEmpty()) {
-        throw new ParameterException(
-            spec.commandLine(),
+        throw createUsageError(
             stateDirectory + " assigns no selected peer to --host '" + host + "'");
       }
     }
@@ -169,8 +161,7 @@ final class GenerateCommand implements Callable<Integer> {
                             .indexOf(matcher.group(2).toUpperCase(Locale.ROOT))))
             : 0;
     if (bytes < 10_000 || bytes > MAX_DATABASE_BYTES) {
-      throw new ParameterException(
-          spec.commandLine(),
+      throw createUsageError(
           "--size must be from 10KB to 40GB, such as 10MB, but is '" + size + "'");
     }
     return bytes;

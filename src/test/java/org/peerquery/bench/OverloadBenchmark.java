@@ -69,7 +69,10 @@ public final class OverloadBenchmark {
     try (ClusterUnderTest cluster = new ClusterUnderTest(network, Path.of(arguments[1]));
         QueryClient client =
             new QueryClient(
-                cluster.getPeers(), cluster.getCaFile(), Duration.ofMillis(2 * timeoutMillis))) {
+                cluster.getPeers(),
+                cluster.getCaFile(),
+                Duration.ofMillis(2 * timeoutMillis),
+                /* gzip= */ false)) {
       OverloadBenchmark benchmark = new OverloadBenchmark(network, client, timeoutMillis);
       benchmark.runPhases(List.of(arguments).subList(3, arguments.length));
       benchmark.printResults();
