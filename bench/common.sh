@@ -21,6 +21,15 @@ start_cluster() {
   echo "cluster up took $((SECONDS - start_seconds)) s" >&2
 }
 
+run_benchmark() {
+  "$peerquery" bench "$network_directory" --state "$state_directory" "$@"
+}
+
+# At a low rate, JIT compilation would dominate the CPU time of a new cluster for many minutes.
+warm_up_cluster() {
+  run_benchmark --rate "${JIT_RATE:-400}" --warm-up 0 --duration "${JIT_WARM_UP:-120}" --seed 0 "$@" >/dev/null
+}
+
 # Keeps the peers' logs if exit_status is not 0.
 stop_cluster() {
   local exit_status=$1
@@ -31,5 +40,6 @@ stop_cluster() {
     else
       echo "The peers' logs are in $state_directory" >&2
     fi
+    state_directory=
   fi
 }
