@@ -122,7 +122,8 @@ final class QueryRouterTest {
   void askerInALargeNetworkWaitsForANewCoordinator() throws Exception {
     startCoordinators().forEach(Node::stop);
     for (int index = 0; index < 64; index++) {
-      addressBook.putMember(new Member("member" + index, asker.member.host(), asker.member.port(), Set.of(), ""));
+      addressBook.putMember(
+          new Member("member" + index, asker.member.host(), asker.member.port(), Set.of(), ""));
     }
     assertFailure(submitBody(BODY), ErrorCode.UNAVAILABLE);
     Node replacement = startNode("kassel");
