@@ -13,31 +13,7 @@ with the range in parentheses. HTTP includes the start of curl. Peers and client
 machine that other work saturated (load average 27 to 192), so the times are high and noisy. The console's times are
 from a click in headless Chromium to the frame that shows the result, or to the saved file, also the median of 5.
 
-| Feature | HTTP | Command line | Console |
-| --- | --- | --- | --- |
-| Query, 50 rows, JSON | 34 (32-39) | 515 (503-544) | 24 more |
-| Query, 50 rows, CSV | | 497 (487-547) | 25 more |
-| Query, 50 rows, table | | 536 (498-560) | 49 |
-| Query, 100,000 rows, JSON | 908 (741-1,179) | 1,755 (1,609-1,953) | 119 more |
-| Query, 100,000 rows, CSV | | 1,762 (1,582-2,151) | 622 more |
-| Query, 100,000 rows, table | | 1,845 (1,504-2,121) | 1,115 |
-| Explain, 8 peers | 22 (18-23) | 418 (332-454) | |
-| Explain, 800 peers | 105 (98-125) | 558 (552-607) | |
-| Mapping draft, 2 peers | 28 (27-32) | 410 (356-445) | 38 |
-| Mapping draft, 800 peers | 30 (27-37) | 499 (479-539) | 63 |
-| Mapping check, 50 rows | 37 (35-51) | 533 (447-538) | |
-| Mapping check, 1,000,000 rows | 101 (84-121) | 577 (539-633) | 101 and 131 |
-| Mapping check, 800 peers | 109 (96-115) | 606 (596-659) | 168 |
-| Mapping put, 2 peers | 31 (26-32) | 435 (411-572) | 50 |
-| Mapping put, 800 peers | 68 (63-89) | 603 (569-619) | 154 |
-| Network check, 8 peers | 27 (25-38) | 389 (370-432) | |
-| Network check, 800 peers | 955 (665-1,026) | 1,430 (1,245-1,529) | |
-| Peer import, 50 rows | | 679 (655-813) | |
-| Peer import, 1,000,000 rows (73 MB) | | 17,464 (16,055-18,617) | |
-| Peer init, 50 rows | | 556 (503-571) | |
-| Peer init, 1,000,000 rows | | 515 (481-669) | |
-| Reference, 50 rows | | 684 (527-695) | |
-| Reference, 100,000 of 1,000,000 rows | | 7,501 (7,246-7,787) | |
+[docs/performance.md](../docs/performance.md#features) has the table.
 
 The graphs of 8 and 800 peers are generated, and two of their peers run. The asking peer is the only voter and plans
 for itself. Such a peer reports `/ready` before it has compiled the graph: at 800 peers its first two requests got 503
