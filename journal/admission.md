@@ -138,6 +138,14 @@ To reproduce it, both coordinators were paused for 5 s at 700 queries a second, 
 | An asker's window of three times its use, at least 16 | Still 550 answers of 503 a second in the first 10 s |
 | Ordinary peers' compiler threads at nice 19 | 185/s against 21/s in the first 10 s, but 11/s against 135/s in a second pair at 2,500/s |
 
+## One peer on each machine
+
+[A short run](../docs/guarantees.md#one-peer-on-each-machine) kept its goodput at 2.5 times capacity, after a dip when
+the overload began. Its client was `OverloadBenchmark` with five event loops instead of two, and a record of its lag.
+The warm-up client, with ZGC and a 10 GB heap, did not finish 70 s of load in 100 s and printed nothing, so it is unknown
+how warm the peers were. The output of a burst of 5,000/s was lost. `cluster up` took over 2 minutes on one core,
+because each host created its ahead-of-time caches.
+
 ## What is left
 
 - Goodput at five times capacity [misses its target](../docs/guarantees.md#overload), most of all in the first 10 s. An

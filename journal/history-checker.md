@@ -82,7 +82,24 @@ violation of any promise, and a longest wait of 2,015 ms.
 
 ## The second check
 
-Its figures are in [the guarantees](../docs/guarantees.md#results). The recorder had three gaps:
+Its figures on twelve machines are in [the guarantees](../docs/guarantees.md#results). Those on one machine follow.
+Seeds 34 and 35 use `--writes 0 --edits 0.1 --faults 0.1`, the first with `--cache-probes 0.6 --query-variants 20`, the
+second with `--cache-probes 4 --queries 400`.
+
+| Run | Commit | Queries | Complete | Partial | Faults | Saved edits | Violations of 1, 2 or 3 | Late responses | Longest wait |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Seed 12 | `745a9cf` | 69,647 | 27,285 | 27,542 | 66 | 255 | 0 | 0 | 2,006 ms |
+| Seed 13 | `745a9cf` | 69,187 | 30,307 | 28,835 | 54 | 299 | 0 | 0 | 2,247 ms |
+| Seed 14 | `745a9cf` | 69,515 | 36,103 | 24,843 | 60 | 287 | 0 | 0 | 2,219 ms |
+| Seed 31 | `745a9cf` | 69,260 | 30,846 | 33,023 | 62 | 260 | 0 | 0 | 2,103 ms |
+| Seed 32 | `745a9cf` | 69,848 | 25,126 | 29,791 | 53 | 202 | 0 | 2 | 2,304 ms |
+| Seed 33 | `745a9cf` | 69,298 | 25,465 | 34,748 | 55 | 271 | 0 | 3 | 2,335 ms |
+| Seed 34 | `745a9cf` | 72,956 | 54,575 | 14,575 | 19 | 27 | 0 | 11 | 2,805 ms |
+| Seed 35 | `745a9cf` | 136,801 | 103,525 | 29,396 | 25 | 41 | 0 | 0 | 1,994 ms |
+| Seed 36 | `745a9cf` | 69,734 | 23,036 | 34,729 | 71 | 258 | 0 | 4 | 2,450 ms |
+| Total | | 696,246 | 356,268 | 257,482 | 465 | 1,900 | 0 | 20 | |
+
+The recorder had three gaps:
 
 | Gap | Change |
 | --- | --- |
@@ -114,6 +131,14 @@ No metric counts wide plans; a heap histogram showed 57 to 553 projected plans a
 The 7 waited for one `CollectForMetadataAllocation` pause of 879 ms, in a peer with Serial GC that had begun to
 coordinate. With the larger threshold no peer logged such a pause. Three seeds passed without it, so one passing run
 does not show that it removes all late responses.
+
+## The third check
+
+Commit `d16a01e`; [the guarantees](../docs/guarantees.md#one-machine) have the figures. The same seven seeds had 9 late
+responses instead of 20, all in seed 33. So `-XX:MetaspaceSize=128m` does not remove them all.
+
+The base and wide runs on twelve machines were recorded and audited, but `verify` was stopped before it gave a result.
+The cached and roles runs were not repeated.
 
 ## Open
 
