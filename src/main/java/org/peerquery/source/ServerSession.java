@@ -30,6 +30,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ServerSession implements Session {
   private static final int WATCHDOG_PERIOD_MILLIS = 10;
+  private static final String AUTHORIZATION_ERROR_CLASS = "28";
   private static final int CONTROL_TIMEOUT_MILLIS = 30_000;
   private static final int MIN_DIGEST_INTERVAL_MILLIS = 1000;
 
@@ -176,7 +177,21 @@ final class ServerSession implements Session {
     if (password != null) {
       properties.setProperty("password", password);
     }
-    Connection opened = dialect.openConnection(config.database().location(), properties);
+    Connection opened;
+    try {
+      opened = dialect.openConnection(config.database().location(), properties);
+    } catch (SQLException e) {
+      boolean isLoginRefused =
+          String.valueOf(e.getSQLState()).startsWith(AUTHORIZATION_ERROR_CLASS);
+      if (isLoginRefused && password != null && !password.equals(password.strip())) {
+        throw new SQLException(
+            e.getMessage()
+                + ". The password begins or ends with white space, which counts as part of it; remove that if it is unintended",
+            e.getSQLState(),
+            e);
+      }
+      throw e;
+    }
     if (opened == null) {
       throw createConfigurationError("`database` is not a valid JDBC URL.");
     }

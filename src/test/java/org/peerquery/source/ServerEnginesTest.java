@@ -81,6 +81,23 @@ class ServerEnginesTest {
   }
 
   @Test
+  void refusedLoginNamesWhiteSpaceAroundThePassword() throws Exception {
+    Path passwordFile = directory.resolve("password");
+    String peerYaml =
+        server
+                .formatSettings(server.getSystemDatabase())
+                .replaceFirst("password_file: .*", "password_file: password")
+            + "tables: []";
+    Files.writeString(passwordFile, "test password  \n");
+    assertThatThrownBy(() -> SqliteFixture.openCatalog(directory, peerYaml))
+        .hasMessageContaining("begins or ends with white space")
+        .hasMessageNotContaining("test password");
+    Files.writeString(passwordFile, "wrong password\n");
+    assertThatThrownBy(() -> SqliteFixture.openCatalog(directory, peerYaml))
+        .hasMessageNotContaining("white space");
+  }
+
+  @Test
   void equalsNestedLoopsOnRandomGoals() throws Exception {
     StringBuilder sql =
         new StringBuilder(
