@@ -45,11 +45,16 @@ export async function openConsole(test, browser, url, token) {
     await page.close();
     assert.deepEqual(violations, []);
   });
+  await signIn(page, url, token);
+  return page;
+}
+
+/** @param {Page} page @param {string} url @param {string} token */
+export async function signIn(page, url, token) {
   await page.goto(url);
   await page.getByLabel("Access token").waitFor();
   await page.keyboard.type(token);
   await page.keyboard.press("Enter");
-  return page;
 }
 
 /** @param {Page} page @param {string} name */
