@@ -12,6 +12,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <netty.version>4.2.21.Final</netty.version>
     <jackson.version>2.23.0</jackson.version>
+    <picocli.version>4.7.7</picocli.version>
+    <picocli.directory>${project.build.directory}/picocli</picocli.directory>
   </properties>
 
   <dependencies>
@@ -107,12 +109,12 @@
     <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
-      <version>4.7.7</version>
+      <version>${picocli.version}</version>
     </dependency>
     <dependency>
-      <groupId>org.apache.commons</groupId>
-      <artifactId>commons-csv</artifactId>
-      <version>1.14.1</version>
+      <groupId>de.siegmar</groupId>
+      <artifactId>fastcsv</artifactId>
+      <version>4.4.1</version>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>
@@ -194,6 +196,65 @@
   </build>
 
   <profiles>
+    <!--
+      Used by bin/peerquery. Compiles picocli's unmodified source into peerquery-picocli.jar, because
+      the JVM's ahead-of-time cache excludes its published Java 5 class files (journal/feature-timings.md).
+    -->
+    <profile>
+      <id>recompile-picocli</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-dependency-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>picocli</id>
+                <phase>generate-sources</phase>
+                <goals>
+                  <goal>unpack</goal>
+                </goals>
+                <configuration>
+                  <artifact>info.picocli:picocli:${picocli.version}:jar:sources</artifact>
+                  <includes>picocli/CommandLine.java</includes>
+                  <outputDirectory>${picocli.directory}/sources</outputDirectory>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>picocli</id>
+                <goals>
+                  <goal>compile</goal>
+                </goals>
+                <configuration>
+                  <compileSourceRoots>${picocli.directory}/sources</compileSourceRoots>
+                  <outputDirectory>${picocli.directory}/classes</outputDirectory>
+                  <useIncrementalCompilation>false</useIncrementalCompilation>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <artifactId>maven-jar-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>picocli</id>
+                <goals>
+                  <goal>jar</goal>
+                </goals>
+                <configuration>
+                  <classesDirectory>${picocli.directory}/classes</classesDirectory>
+                  <classifier>picocli</classifier>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Error Prone checks all code. NullAway checks src/main alone. -->
     <profile>
       <id>lint</id>

@@ -1,5 +1,8 @@
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecord;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,9 +17,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.commons.csv.CSVFormat;
-import org.apache.commons.csv.CSVParser;
-import org.apache.commons.csv.CSVRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +42,7 @@ record LetterRow(
      * Splits "Surname, Forename" at its first comma, and any other name at its last space before
      * any "(".
      */
-    static Person parse(String name, String uris) {
+    static Person parsePerson(String name, String uris) {
       Matcher uri = GND_URI.matcher(uris);
       String gnd = uri.find() ? uri.group(1) : null;
       int remark = name.contains(" (") ? name.indexOf(" (") : name.length();
@@ -77,7 +77,7 @@ record LetterRow(
         } catch (CharacterCodingException e) {
           throw new IllegalArgumentException(
               file + " is not valid UTF-8; save it with that encoding", e);
-        } catch (UncheckedIOException | IllegalArgumentException e) {
+        } catch (CsvParseException | IllegalArgumentException e) {
           throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
         }
       }
@@ -92,16 +92,22 @@ record LetterRow(
   private static void readFile(Path file, List<LetterRow> rows) throws IOException {
     String fileName = file.getFileName().toString();
     String prefix = fileName.substring(0, fileName.lastIndexOf('.')) + "/";
-    try (CSVParser parser =
-        CSVParser.parse(Files.readString(file).replaceFirst("^\uFEFF", ""), CSVFormat.DEFAULT)) {
+    try (CsvReader<CsvRecord> parser =
+        CsvReader.builder()
+            .allowUnclosedQuote(false)
+            .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+            .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+            .ofCsvRecord(Files.readString(file).replaceFirst("^\uFEFF", ""))) {
       List<String> header = List.of();
-      for (CSVRecord record : parser) {
+      for (CsvRecord record : parser) {
         List<String> cells =
-            record.stream().map(cell -> cell.replaceAll("[\\h\\v]+", " ").strip()).toList();
+            record.getFields().stream()
+                .map(cell -> cell.replaceAll("[\\h\\v]+", " ").strip())
+                .toList();
         if (cells.stream().allMatch(String::isEmpty)) {
           continue;
         }
-        String location = "line " + parser.getCurrentLineNumber();
+        String location = "line " + record.getStartingLineNumber();
         if (header.isEmpty()) {
           header = cells.stream().map(name -> name.toLowerCase(Locale.ROOT)).toList();
           if (!header.containsAll(REQUIRED_COLUMNS)) {
@@ -141,8 +147,8 @@ record LetterRow(
           prefix + fields.get("letter_id"),
           PARTIAL_DATE.matcher(date).matches() ? null : LocalDate.parse(date),
           holder.isEmpty() ? null : holder,
-          Person.parse(fields.get("sender"), fields.get("sender_ref")),
-          Person.parse(fields.get("addressee"), fields.get("addressee_ref")));
+          Person.parsePerson(fields.get("sender"), fields.get("sender_ref")),
+          Person.parsePerson(fields.get("addressee"), fields.get("addressee_ref")));
     } catch (DateTimeParseException e) {
       throw new IllegalArgumentException(
           location + ": date_when is '" + date + "'; write YYYY-MM-DD, YYYY-MM or YYYY", e);

@@ -102,7 +102,7 @@ public final class CheckNetwork {
             new Request.Insert(letter), () -> new LetterDatabase(root, peer).insertLetter(letter));
       }
     }
-    return NetworkDirectory.open(root);
+    return NetworkDirectory.scanDirectory(root);
   }
 
   /** Most letters reply to their sender's first one, which is usually at another peer. */

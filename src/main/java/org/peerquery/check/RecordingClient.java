@@ -31,7 +31,7 @@ final class RecordingClient implements AutoCloseable {
 
   RecordingClient(Path stateDirectory, Path historyDirectory) throws IOException {
     cluster = ClusterFile.read(stateDirectory);
-    network = NetworkDirectory.open(Path.of(cluster.network()));
+    network = NetworkDirectory.scanDirectory(Path.of(cluster.network()));
     history = new History(historyDirectory);
     sharedClient = new PeerClient(cluster.peers().getFirst().url(), "", Path.of(cluster.caFile()));
   }

@@ -88,7 +88,7 @@ final class StoredLetters {
                     new Row(
                         columns.stream().map(column -> letter.getCell(column.name())).toArray()));
           }
-          return ReferenceEvaluator.chase(graph, storedRows);
+          return ReferenceEvaluator.chaseNetwork(graph, storedRows);
         });
   }
 }

@@ -1,20 +1,29 @@
 package org.peerquery.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import de.siegmar.fastcsv.writer.CsvWriter;
+import de.siegmar.fastcsv.writer.QuoteStrategy;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
-import org.apache.commons.csv.CSVFormat;
-import org.apache.commons.csv.CSVPrinter;
-import org.apache.commons.csv.QuoteMode;
 
 /** Prints the JSON answer of {@code POST /v1/query} for people and for spreadsheets. */
 final class AnswerPrinter {
   /** Quotes all but NULL, which keeps NULL apart from empty text. */
-  private static final CSVFormat CSV_FORMAT =
-      CSVFormat.RFC4180.builder().setQuoteMode(QuoteMode.ALL_NON_NULL).get();
+  private static final QuoteStrategy QUOTE_NON_NULL =
+      new QuoteStrategy() {
+        @Override
+        public boolean quoteEmpty(int lineNumber, int fieldIndex) {
+          return true;
+        }
+
+        @Override
+        public boolean quoteValue(int lineNumber, int fieldIndex, String value) {
+          return true;
+        }
+      };
 
   /**
    * Where the list separator is a semicolon, a spreadsheet can start a cell after each of these.
@@ -45,14 +54,12 @@ final class AnswerPrinter {
   }
 
   static void printCsv(JsonNode answer, PrintWriter out) throws IOException {
-    // The printer appends in small pieces, and a PrintWriter would lock for each.
-    StringBuilder text = new StringBuilder();
-    CSVPrinter printer = new CSVPrinter(text, CSV_FORMAT);
-    printCsvRecord(printer, answer.path("columns"));
+    CsvWriter writer = CsvWriter.builder().quoteStrategy(QUOTE_NON_NULL).build(out);
+    printCsvRecord(writer, answer.path("columns"));
     for (JsonNode row : answer.path("rows")) {
-      printCsvRecord(printer, row);
+      printCsvRecord(writer, row);
     }
-    out.append(text).flush();
+    writer.flush();
   }
 
   /** Prints the status and the version, then each unreached peer and each warning. */
@@ -91,17 +98,20 @@ final class AnswerPrinter {
   }
 
   static List<String> listTexts(JsonNode array) {
-    return array.valueStream().map(JsonNode::asText).toList();
+    List<String> texts = new ArrayList<>(array.size());
+    array.forEach(element -> texts.add(element.asText()));
+    return texts;
   }
 
-  private static void printCsvRecord(CSVPrinter printer, JsonNode cells) throws IOException {
+  private static void printCsvRecord(CsvWriter writer, JsonNode cells) {
+    CsvWriter.CsvWriterRecord record = writer.writeRecord();
     for (JsonNode cell : cells) {
-      printer.print(
+      record.writeField(
           cell.isNull()
               ? null
               : cell.isTextual() ? neutralizeFormulas(cell.asText()) : formatCell(cell));
     }
-    printer.println();
+    record.endRecord();
   }
 
   /**

@@ -94,7 +94,7 @@ final class ClusterCommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-      NetworkDirectory network = NetworkDirectory.open(networkDirectory);
+      NetworkDirectory network = NetworkDirectory.scanDirectory(networkDirectory);
       List<String> options = jvmOptions.listEntries();
       Path clusterFile = stateDirectory.resolve(ClusterFile.FILE_NAME);
       if (host == null && !Files.exists(clusterFile)) {
@@ -163,7 +163,7 @@ final class ClusterCommand {
     @Override
     public Integer call() throws IOException {
       ClusterFile cluster =
-          createInitializer(NetworkDirectory.open(networkDirectory))
+          createInitializer(NetworkDirectory.scanDirectory(networkDirectory))
               .initializeHosts(HostsFile.readHosts(hostsFile), basePort, getErr()::println);
       getOut().println("wrote " + stateDirectory + " for " + cluster.peers().size() + " peers");
       return Main.EXIT_SUCCESS;

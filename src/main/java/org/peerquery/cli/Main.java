@@ -57,8 +57,9 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    // Otherwise picocli searches every jar file for Groovy.
+    // Otherwise picocli searches every jar file for Groovy, and creates unused converters.
     System.setProperty("picocli.disable.closures", "true");
+    System.setProperty("picocli.converters.excludes", "java\\.(sql|time)\\..*");
     StandardOutput output = new StandardOutput();
     PrintWriter err = new PrintWriter(System.err, true, StandardCharsets.UTF_8);
     int exitStatus =

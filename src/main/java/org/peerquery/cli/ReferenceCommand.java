@@ -49,10 +49,10 @@ final class ReferenceCommand extends ReportingCommand {
     for (JsonNode value : params.parseValues()) {
       values.add(Json.MAPPER.treeToValue(value, Object.class));
     }
-    NetworkDirectory directory = NetworkDirectory.open(networkDirectory);
+    NetworkDirectory directory = NetworkDirectory.scanDirectory(networkDirectory);
     // An unknown peer is reported before any database opens.
     directory.getPeerConfigFile(peer);
-    NetworkData network = NetworkData.load(directory);
+    NetworkData network = NetworkData.loadNetwork(directory);
     Query query = network.parseQuery(peer, sql, values);
     ReferenceAnswer answer = network.chaseStoredRows().evaluateQuery(peer, query);
     getOut()

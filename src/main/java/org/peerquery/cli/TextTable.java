@@ -20,8 +20,16 @@ final class TextTable {
 
   /** Keeps another member's text from moving the cursor or forging a line. */
   static String escapeControls(String text) {
-    StringBuilder escaped = new StringBuilder(text.length());
-    for (int index = 0; index < text.length(); index++) {
+    int firstControlIndex = 0;
+    while (firstControlIndex < text.length()
+        && !Character.isISOControl(text.charAt(firstControlIndex))) {
+      firstControlIndex++;
+    }
+    if (firstControlIndex == text.length()) {
+      return text;
+    }
+    StringBuilder escaped = new StringBuilder().append(text, 0, firstControlIndex);
+    for (int index = firstControlIndex; index < text.length(); index++) {
       char character = text.charAt(index);
       if (Character.isISOControl(character)) {
         escaped.append("\\x%02x".formatted((int) character));
@@ -29,11 +37,12 @@ final class TextTable {
         escaped.append(character);
       }
     }
-    return escaped.length() == text.length() ? text : escaped.toString();
+    return escaped.toString();
   }
 
   void addRow(List<String> cells) {
-    List<String> row = cells.stream().map(TextTable::escapeControls).toList();
+    List<String> row = new ArrayList<>(cells);
+    row.replaceAll(TextTable::escapeControls);
     for (int column = 0; column < widths.length; column++) {
       widths[column] =
           Math.max(widths[column], Math.min(MAX_COLUMN_WIDTH, measureWidth(row.get(column))));

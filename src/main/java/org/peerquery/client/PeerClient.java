@@ -3,7 +3,6 @@ package org.peerquery.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.net.ConnectException;
 import java.net.URI;
@@ -13,18 +12,10 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
-import javax.net.ssl.TrustManager;
-import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
@@ -43,7 +34,7 @@ public final class PeerClient implements AutoCloseable {
   private final Duration timeout;
 
   public PeerClient(String url, String token, @Nullable Path caFile) throws IOException {
-    this(createHttpClient(url, caFile), url, token, DEFAULT_TIMEOUT);
+    this(HttpClients.createHttpClient(url, caFile), url, token, DEFAULT_TIMEOUT);
   }
 
   private PeerClient(HttpClient httpClient, String url, String token, Duration timeout) {
@@ -175,51 +166,6 @@ public final class PeerClient implements AutoCloseable {
       return url.matches("https?://[^@?#]+") && uri.getHost() != null && uri.getPort() <= MAX_PORT;
     } catch (URISyntaxException exception) {
       return false;
-    }
-  }
-
-  private static HttpClient createHttpClient(String url, @Nullable Path caFile) throws IOException {
-    HttpClient.Builder builder =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .connectTimeout(Duration.ofSeconds(10));
-    if (caFile != null) {
-      builder.sslContext(createSslContext(caFile));
-    } else if (url.startsWith("http:")) {
-      // The default context would parse the JDK's CA certificates, which plain HTTP never uses.
-      builder.sslContext(createSslContext(new TrustManager[0]));
-    }
-    return builder.build();
-  }
-
-  /** Returns a context that trusts the certificates in the PEM file {@code caFile} alone. */
-  public static SSLContext createSslContext(Path caFile) throws IOException {
-    try (InputStream input = Files.newInputStream(caFile)) {
-      KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
-      trustStore.load(null, null);
-      for (Certificate certificate :
-          CertificateFactory.getInstance("X.509").generateCertificates(input)) {
-        trustStore.setCertificateEntry("ca" + trustStore.size(), certificate);
-      }
-      TrustManagerFactory factory =
-          TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-      factory.init(trustStore);
-      return createSslContext(factory.getTrustManagers());
-    } catch (GeneralSecurityException exception) {
-      throw new PeerQueryException(
-          ErrorCode.INVALID_CONFIGURATION,
-          caFile + " is not a PEM certificate: " + exception.getMessage(),
-          exception);
-    }
-  }
-
-  private static SSLContext createSslContext(TrustManager[] trustManagers) {
-    try {
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, trustManagers, null);
-      return context;
-    } catch (GeneralSecurityException exception) {
-      throw new IllegalStateException("every JDK provides TLS", exception);
     }
   }
 }

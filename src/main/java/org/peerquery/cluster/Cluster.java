@@ -242,7 +242,7 @@ public final class Cluster implements AutoCloseable {
   private Peer addPeer(ClusterFile cluster, String name) throws IOException {
     Catalog.open(
         PeerConfig.loadFile(
-            NetworkDirectory.open(Path.of(cluster.network())).getPeerConfigFile(name)));
+            NetworkDirectory.scanDirectory(Path.of(cluster.network())).getPeerConfigFile(name)));
     return ClusterFile.update(
             directory.root(),
             current -> {

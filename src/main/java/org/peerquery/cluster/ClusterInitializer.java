@@ -160,7 +160,7 @@ public final class ClusterInitializer {
       if (!PeerSettings.isLoopback(host)) {
         authority
             .issueServerIdentity("host", List.of(host, "localhost", PeerSettings.LOOPBACK_HOST))
-            .save(directory.getHostIdentityFile(host));
+            .saveFile(directory.getHostIdentityFile(host));
       }
     }
   }

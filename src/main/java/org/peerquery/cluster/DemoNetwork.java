@@ -34,7 +34,7 @@ public final class DemoNetwork {
         }
       }
     }
-    return NetworkDirectory.open(destination);
+    return NetworkDirectory.scanDirectory(destination);
   }
 
   /** Deletes {@code directory} with its contents, without following links. */

@@ -17,13 +17,25 @@ public final class Values {
   /** The most digits that a decimal can have on either side of its point. */
   public static final int MAX_DECIMAL_DIGITS = 1000;
 
+  public static final char FIRST_COMBINING_MARK = 0x0300;
+
   private static final BigDecimal MIN_LONG = BigDecimal.valueOf(Long.MIN_VALUE);
   private static final BigDecimal MAX_LONG = BigDecimal.valueOf(Long.MAX_VALUE);
 
   private Values() {}
 
   public static String normalizeText(String text) {
-    return Normalizer.normalize(text, Normalizer.Form.NFC);
+    return isBelowCombiningMarks(text) ? text : Normalizer.normalize(text, Normalizer.Form.NFC);
+  }
+
+  /** Such text is in NFC, and no character of it combines with its neighbor. */
+  public static boolean isBelowCombiningMarks(String text) {
+    for (int index = 0; index < text.length(); index++) {
+      if (text.charAt(index) >= FIRST_COMBINING_MARK) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns the canonical form of {@code number}, or null if it exceeds the digit limit. */
@@ -58,23 +70,32 @@ public final class Values {
       return null;
     }
     try {
-      Object value =
-          switch (type) {
-            case TEXT -> text;
-            case INTEGER -> Long.valueOf(text);
-            case DECIMAL -> normalizeNumber(new BigDecimal(text));
-            case DATE -> parseDate(text);
-            case BOOLEAN -> Boolean.valueOf(text);
-          };
-      return value != null && formatValue(value).equals(text) ? value : null;
+      return switch (type) {
+        case TEXT -> text;
+        case INTEGER -> keepIfSpelled(Long.valueOf(text), text);
+        case DECIMAL -> keepIfSpelled(normalizeNumber(new BigDecimal(text)), text);
+        case DATE -> parseDate(text);
+        case BOOLEAN -> keepIfSpelled(Boolean.valueOf(text), text);
+      };
     } catch (NumberFormatException | ArithmeticException | DateTimeException e) {
       return null;
     }
   }
 
+  private static @Nullable Object keepIfSpelled(@Nullable Object value, String text) {
+    return value != null && formatValue(value).equals(text) ? value : null;
+  }
+
   private static @Nullable LocalDate parseDate(String text) {
     if (text.length() != 10) {
       return null;
+    }
+    for (int index = 0; index < text.length(); index++) {
+      char character = text.charAt(index);
+      boolean isSeparator = index == 4 || index == 7;
+      if (isSeparator ? character != '-' : (character < '0' || character > '9')) {
+        return null;
+      }
     }
     int year = Integer.parseInt(text, 0, 4, 10);
     return year < 1

@@ -68,7 +68,7 @@ final class Chase {
       List<Instance> expanded =
           closure.instances().computeIfAbsent(arrival.peer(), _ -> new ArrayList<>());
       if (instance.countRows() == 0
-          || expanded.stream().anyMatch(earlier -> Homomorphism.exists(instance, earlier))) {
+          || expanded.stream().anyMatch(earlier -> Homomorphism.canMapInto(instance, earlier))) {
         continue;
       }
       if (expanded.size() == limits.instanceCount()) {
@@ -124,7 +124,7 @@ final class Chase {
                 uniteInstances(mapping.source(), closures.get()),
                 storedRows,
                 previous.unfinishedPeers());
-        if (Homomorphism.exists(output, previous.start())) {
+        if (Homomorphism.canMapInto(output, previous.start())) {
           continue;
         }
         if (round >= limits.roundCount()) {
@@ -140,7 +140,7 @@ final class Chase {
 
   /** Returns the union of all paths that end at {@code peer}. */
   Instance uniteInstances(String peer, List<Closure> closures) {
-    return Instance.unite(
+    return Instance.uniteInstances(
         graph.getLayout(peer),
         closures.stream()
             .flatMap(closure -> closure.instances().getOrDefault(peer, List.of()).stream())

@@ -47,7 +47,7 @@ final class Homomorphism {
     this.remainingStepCount = stepCount;
   }
 
-  static boolean exists(Instance source, Instance target) {
+  static boolean canMapInto(Instance source, Instance target) {
     List<Fact> facts = new ArrayList<>();
     for (int tableIndex = 0; tableIndex < source.tables().size(); tableIndex++) {
       for (Row row : source.tables().get(tableIndex)) {

@@ -14,10 +14,13 @@ import org.peerquery.model.Row;
  */
 record Instance(List<List<Row>> tables) {
   static Instance createEmpty(Layout layout) {
-    return unite(layout, List.of());
+    return uniteInstances(layout, List.of());
   }
 
-  static Instance unite(Layout layout, List<Instance> instances) {
+  static Instance uniteInstances(Layout layout, List<Instance> instances) {
+    if (instances.size() == 1) {
+      return instances.getFirst();
+    }
     List<List<Row>> tables = new ArrayList<>();
     for (int tableIndex = 0; tableIndex < layout.tables().size(); tableIndex++) {
       Set<Row> rows = new LinkedHashSet<>();

@@ -24,7 +24,7 @@ import org.peerquery.sql.QueryParser;
  */
 public record NetworkData(SortedMap<String, Catalog> catalogs, MappingGraph graph) {
   /** Reads the layouts and the mappings of {@code directory}, and no rows. */
-  public static NetworkData load(NetworkDirectory directory) {
+  public static NetworkData loadNetwork(NetworkDirectory directory) {
     SortedMap<String, Catalog> catalogs = new TreeMap<>();
     directory
         .peerConfigFiles()
@@ -59,7 +59,7 @@ public record NetworkData(SortedMap<String, Catalog> catalogs, MappingGraph grap
 
   /** Reads all rows and chases them. */
   public ReferenceEvaluator chaseStoredRows() {
-    return ReferenceEvaluator.chase(graph, readStoredRows());
+    return ReferenceEvaluator.chaseNetwork(graph, readStoredRows());
   }
 
   public Query parseQuery(String peer, String sql, List<@Nullable Object> params) {

@@ -34,7 +34,7 @@ public record NetworkDirectory(
   }
 
   /** Lists the network under {@code directory}, with absolute paths. */
-  public static NetworkDirectory open(Path directory) {
+  public static NetworkDirectory scanDirectory(Path directory) {
     Path root = directory.toAbsolutePath().normalize();
     SortedMap<String, Path> peerConfigFiles = new TreeMap<>();
     for (Path entry : listEntries(root.resolve("peers"))) {

@@ -40,12 +40,12 @@ public final class ReferenceEvaluator {
    * @param storedRows for each peer, the rows of each table in layout order; an absent peer has
    *     none
    */
-  public static ReferenceEvaluator chase(
+  public static ReferenceEvaluator chaseNetwork(
       MappingGraph graph, Map<String, List<List<Row>>> storedRows) {
-    return chase(graph, storedRows, ChaseLimits.DEFAULT);
+    return chaseNetwork(graph, storedRows, ChaseLimits.DEFAULT);
   }
 
-  public static ReferenceEvaluator chase(
+  public static ReferenceEvaluator chaseNetwork(
       MappingGraph graph, Map<String, List<List<Row>>> storedRows, ChaseLimits limits) {
     Chase chase = new Chase(graph, limits);
     Map<String, Chase.Closure> storedClosures = new TreeMap<>();

@@ -29,17 +29,17 @@ public final class Rows {
           .computeIfAbsent(findKnownColumns(row), _ -> new LinkedHashSet<>())
           .add(row);
     }
+    // Subsumption is transitive, so a removed row is not needed to remove others.
     List<Row> kept = new ArrayList<>();
     rowsByKnownColumns.forEach(
         (columns, group) -> {
-          Set<Row> unsubsumed = new LinkedHashSet<>(group);
           rowsByKnownColumns.forEach(
               (otherColumns, others) -> {
                 if (!otherColumns.equals(columns) && columns.stream().allMatch(otherColumns::get)) {
-                  others.forEach(other -> unsubsumed.remove(projectRow(other, columns)));
+                  others.forEach(other -> group.remove(projectRow(other, columns)));
                 }
               });
-          kept.addAll(unsubsumed);
+          kept.addAll(group);
         });
     return kept;
   }

@@ -39,14 +39,14 @@ public final class Identity {
   }
 
   /** Generates a new key for the member {@code name}. */
-  public static Identity generate(String name) {
+  public static Identity generateIdentity(String name) {
     return Certificates.createMemberIdentity(name);
   }
 
   /** Loads {@code file}, or generates an identity and saves it there if the file does not exist. */
   public static Identity loadOrGenerate(Path file, String name) throws IOException {
     if (!Files.exists(file)) {
-      generate(name).save(file);
+      generateIdentity(name).saveFile(file);
     }
     Identity identity = loadFile(file);
     if (!identity.getName().equals(name)) {
@@ -93,7 +93,7 @@ public final class Identity {
     return Secrets.computeDigest(certificate.getPublicKey().getEncoded());
   }
 
-  public void save(Path file) throws IOException {
+  public void saveFile(Path file) throws IOException {
     Secrets.writeSecretFile(
         file, encodePem(KEY_LABEL, privateKey.getEncoded()) + formatCertificate());
   }

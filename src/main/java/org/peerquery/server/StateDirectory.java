@@ -131,7 +131,7 @@ public record StateDirectory(Path path) {
           .issueServerIdentity(
               settings.name(),
               List.of(settings.httpHost(), "localhost", PeerSettings.LOOPBACK_HOST))
-          .save(getHttpsIdentityFile());
+          .saveFile(getHttpsIdentityFile());
     }
     return TlsContexts.createHttpsContext(Identity.loadFile(getHttpsIdentityFile()));
   }

@@ -2,6 +2,7 @@ package org.peerquery.source;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.peerquery.model.Values;
 
 /**
  * Enumerates the canonically equivalent spellings of text, so that an index over text as it is
@@ -13,22 +14,10 @@ import java.util.List;
  * @param complete whether {@code texts} are whole spellings, and not prefixes that cover them
  */
 record Spellings(List<String> texts, boolean complete) {
-  static final char FIRST_COMBINING_MARK = 0x300;
-
   /** The ASCII characters that are the NFC form of another character. */
   static final String AMBIGUOUS_ASCII = "K;`";
 
   private static final int MAX_SPELLINGS = 32;
-
-  /** Such text is in NFC, and no character of it combines with its neighbor. */
-  static boolean isBelowCombiningMarks(String text) {
-    for (int index = 0; index < text.length(); index++) {
-      if (text.charAt(index) >= FIRST_COMBINING_MARK) {
-        return false;
-      }
-    }
-    return true;
-  }
 
   static Spellings listSpellings(String text) {
     return expandSegments(text, false);
@@ -70,7 +59,7 @@ record Spellings(List<String> texts, boolean complete) {
   private static int findSegmentEnd(String text, int start) {
     int end = start + Character.charCount(text.codePointAt(start));
     while (end < text.length()
-        && text.charAt(end) >= FIRST_COMBINING_MARK
+        && text.charAt(end) >= Values.FIRST_COMBINING_MARK
         && Compositions.continuesSegment(text.codePointAt(end))) {
       end += Character.charCount(text.codePointAt(end));
     }

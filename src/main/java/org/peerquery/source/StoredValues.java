@@ -38,7 +38,7 @@ final class StoredValues {
 
   private static @Nullable Object parseText(String text, ValueType type) {
     return switch (type) {
-      case TEXT -> normalizeText(text);
+      case TEXT -> Values.normalizeText(text);
       case INTEGER, DECIMAL -> {
         String numeral = text.strip();
         boolean valid =
@@ -60,10 +60,6 @@ final class StoredValues {
             default -> null;
           };
     };
-  }
-
-  private static String normalizeText(String text) {
-    return Spellings.isBelowCombiningMarks(text) ? text : Values.normalizeText(text);
   }
 
   private static @Nullable Object convertNumber(Object number, ValueType type) {

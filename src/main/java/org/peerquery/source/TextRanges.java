@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Prefixes;
+import org.peerquery.model.Values;
 
 /**
  * Covers a range of NFC text with ranges of SQLite text as it is stored.
@@ -46,7 +47,7 @@ final class TextRanges {
         if (base <= '>' || Character.isLetter(base)) {
           String head = lowStart.substring(0, index) + base;
           consumer.accept(
-              toBounds(head + Spellings.FIRST_COMBINING_MARK, Prefixes.findSuccessor(head)));
+              toBounds(head + Values.FIRST_COMBINING_MARK, Prefixes.findSuccessor(head)));
         }
       }
     }

@@ -27,6 +27,9 @@ import org.peerquery.model.Values;
 record CellFormat(ValueType type, String option, Function<String, @Nullable Object> parser) {
   static final CellFormat TEXT = new CellFormat(ValueType.TEXT, "", cell -> cell);
 
+  /** A double keeps this many digits, so a plain number of this length needs no further check. */
+  private static final int MAX_PLAIN_NUMBER_LENGTH = 15;
+
   private static final String ISO_DATE_PATTERN = "yyyy-M-d";
   private static final List<String> DATE_PATTERNS =
       List.of(
@@ -86,8 +89,15 @@ record CellFormat(ValueType type, String option, Function<String, @Nullable Obje
         type,
         "--decimal-separator " + separator,
         cell -> {
-          if (isPlainInteger(cell)) {
-            return Long.valueOf(cell);
+          int integerLength = findDigitsEnd(cell, 0);
+          if (cell.length() <= MAX_PLAIN_NUMBER_LENGTH
+              && (integerLength == 1 || (integerLength > 1 && cell.charAt(0) != '0'))) {
+            if (integerLength == cell.length()) {
+              return Long.valueOf(cell);
+            }
+            if (type == ValueType.DECIMAL && isFraction(cell, integerLength, separator)) {
+              return Values.normalizeNumber(new BigDecimal(cell.replace(separator, '.')));
+            }
           }
           if (!numeral.matcher(cell).matches()) {
             return null;
@@ -104,14 +114,18 @@ record CellFormat(ValueType type, String option, Function<String, @Nullable Obje
         });
   }
 
-  /** Returns whether {@code cell} is 1 to 18 digits without a leading zero, and so fits a long. */
-  private static boolean isPlainInteger(String cell) {
-    for (int index = 0; index < cell.length(); index++) {
-      if (cell.charAt(index) < (index == 0 ? '1' : '0') || cell.charAt(index) > '9') {
-        return false;
-      }
+  private static boolean isFraction(String cell, int startIndex, char separator) {
+    return cell.charAt(startIndex) == separator
+        && startIndex + 1 < cell.length()
+        && findDigitsEnd(cell, startIndex + 1) == cell.length();
+  }
+
+  private static int findDigitsEnd(String cell, int startIndex) {
+    int index = startIndex;
+    while (index < cell.length() && cell.charAt(index) >= '0' && cell.charAt(index) <= '9') {
+      index++;
     }
-    return !cell.isEmpty() && cell.length() <= 18;
+    return index;
   }
 
   private static CellFormat createDateFormat(String pattern) {

@@ -1,5 +1,9 @@
 package org.peerquery.spreadsheet;
 
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecord;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,10 +17,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongConsumer;
-import org.apache.commons.csv.CSVException;
-import org.apache.commons.csv.CSVFormat;
-import org.apache.commons.csv.CSVParser;
-import org.apache.commons.csv.CSVRecord;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Values;
@@ -29,17 +31,7 @@ final class CsvFile {
   private static final int SAMPLE_ROW_COUNT = 50;
   private static final int BYTE_ORDER_MARK = 0xFEFF;
   private static final int MAX_COLUMNS = 1000;
-
-  /** A row that is not blank, with stripped cells and without trailing empty ones. */
-  record CsvRow(long line, List<String> cells) {
-    String getCell(int column) {
-      return column < cells.size() ? cells.get(column) : "";
-    }
-
-    long countValues() {
-      return cells.stream().filter(cell -> !cell.isEmpty()).count();
-    }
-  }
+  private static final Pattern LINE_IN_PARSER_ERROR = Pattern.compile("line (\\d+)");
 
   /** Returns whether to continue reading. */
   interface RowVisitor {
@@ -56,6 +48,10 @@ final class CsvFile {
     this.options = options;
     if (Files.isDirectory(path)) {
       throw createError("this is a directory. Name the CSV files in it.");
+    }
+    if (!Files.isRegularFile(path)) {
+      throw createError(
+          "this is a pipe or a device, which cannot be read twice. Save it as a file.");
     }
     if (path.toString().matches("(?i).*\\.(xlsx?|ods|numbers)")) {
       throw createError("this is a workbook. Save each sheet as CSV in UTF-8.");
@@ -176,9 +172,13 @@ final class CsvFile {
 
   private void parseRows(char separator, RowVisitor visitor, LongConsumer progress)
       throws IOException, SQLException {
-    CSVFormat format =
-        CSVFormat.RFC4180.builder().setDelimiter(separator).setIgnoreSurroundingSpaces(true).get();
-    long line = 1;
+    CsvReader.CsvReaderBuilder format =
+        CsvReader.builder()
+            .fieldSeparator(separator)
+            .trimWhitespacesAroundQuotes(true)
+            .allowUnclosedQuote(false)
+            .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+            .missingFieldStrategy(FieldMismatchStrategy.IGNORE);
     try (FileChannel channel = FileChannel.open(path);
         BufferedReader reader =
             new BufferedReader(Channels.newReader(channel, options.encoding()))) {
@@ -186,15 +186,14 @@ final class CsvFile {
       if (reader.read() != BYTE_ORDER_MARK) {
         reader.reset();
       }
-      CSVParser parser = format.parse(reader);
       try {
-        for (CSVRecord record : parser) {
-          CsvRow row = cleanRow(line, record);
+        long recordCount = 0;
+        for (CsvRecord record : format.ofCsvRecord(reader)) {
+          CsvRow row = cleanRow(record);
           if (!row.cells().isEmpty() && !visitor.visitRow(row)) {
             return;
           }
-          line = parser.getCurrentLineNumber() + 1;
-          if (record.getRecordNumber() % 1024 == 0) {
+          if (++recordCount % 1024 == 0) {
             progress.accept(channel.position());
           }
         }
@@ -204,25 +203,38 @@ final class CsvFile {
       progress.accept(channel.size());
     } catch (CharacterCodingException e) {
       throw createEncodingError();
-    } catch (CSVException e) {
-      throw createError(
-          line,
-          "a quoted cell is not closed, or text follows its closing quote. Write a quote inside a cell twice, or set --delimiter.");
+    } catch (CsvParseException e) {
+      throw createSyntaxError(e);
     }
   }
 
-  private CsvRow cleanRow(long line, CSVRecord record) {
-    List<String> cells = new ArrayList<>(record.size());
-    for (String cell : record) {
-      if (cell.indexOf('\0') >= 0) {
-        throw createEncodingError();
-      }
-      cells.add(Values.normalizeText(cell.replace("\r\n", "\n").replace('\r', '\n').strip()));
+  private CsvRow cleanRow(CsvRecord record) {
+    List<String> cells = new ArrayList<>(record.getFieldCount());
+    for (int column = 0; column < record.getFieldCount(); column++) {
+      cells.add(cleanCell(record.getField(column)));
     }
     while (!cells.isEmpty() && cells.getLast().isEmpty()) {
       cells.removeLast();
     }
-    return new CsvRow(line, cells);
+    return new CsvRow(record.getStartingLineNumber(), cells);
+  }
+
+  private String cleanCell(String cell) {
+    if (cell.indexOf('\0') >= 0) {
+      throw createEncodingError();
+    }
+    String text = cell.indexOf('\r') < 0 ? cell : cell.replace("\r\n", "\n").replace('\r', '\n');
+    return Values.normalizeText(text.strip());
+  }
+
+  private PeerQueryException createSyntaxError(CsvParseException exception) {
+    String message = String.valueOf(exception.getMessage());
+    Matcher line = LINE_IN_PARSER_ERROR.matcher(message);
+    return createError(
+        line.find() ? Long.parseLong(line.group(1)) : 1,
+        message.contains("quote")
+            ? "a quoted cell is not closed, or text follows its closing quote. Write a quote inside a cell twice, or set --delimiter."
+            : "the row has more than 16,384 cells, or a cell has more than 16 million characters. Check for an unclosed quote.");
   }
 
   private PeerQueryException createEncodingError() {

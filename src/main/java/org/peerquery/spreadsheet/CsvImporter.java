@@ -1,16 +1,11 @@
 package org.peerquery.spreadsheet;
 
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
 import java.sql.SQLException;
-import java.sql.Statement;
-import java.time.LocalDate;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,9 +13,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.DoubleConsumer;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
@@ -35,9 +28,6 @@ import org.sqlite.SQLiteConfig;
 public final class CsvImporter {
   /** The passes over a file's bytes that progress counts: types, rows and indexes. */
   private static final int PASS_COUNT = 3;
-
-  /** The extra threads on which SQLite sorts the keys of a new index. */
-  private static final int SORTER_THREAD_COUNT = 3;
 
   /** {@code note} says why a column is text although it looks like another type, or is empty. */
   public record ImportedColumn(String name, ValueType type, String note) {}
@@ -140,11 +130,12 @@ public final class CsvImporter {
             .toList();
     readRows(
         file,
-        row -> {
+        rows -> {
           for (int column = 0; column < names.size(); column++) {
-            profiles.get(column).addCell(row.line(), row.getCell(column));
+            for (CsvRow row : rows) {
+              profiles.get(column).addCell(row.line(), row.getCell(column));
+            }
           }
-          return true;
         });
     List<CellFormat> formats =
         profiles.stream().map(profile -> profile.chooseFormat(file)).toList();
@@ -159,60 +150,32 @@ public final class CsvImporter {
                             ? profiles.get(column).explainText()
                             : ""))
             .toList();
-    try (Statement statement = connection.createStatement()) {
-      // Identifiers hold only letters, digits and underscores, so quoting them needs no escape.
-      statement.execute(
-          "CREATE TABLE \"%s\" (%s)"
-              .formatted(
-                  table,
-                  columns.stream()
-                      .map(column -> "\"" + column.name() + "\" " + column.type())
-                      .collect(Collectors.joining(", "))));
-      long rowCount = insertRows(connection, table, file, formats);
-      statement.execute("PRAGMA threads = " + SORTER_THREAD_COUNT);
-      long fileBytes = Files.size(file.getPath());
-      for (int column = 0; column < names.size(); column++) {
-        if (profiles.get(column).needsIndex()) {
-          statement.execute(
-              "CREATE INDEX \"%1$s.%2$s\" ON \"%1$s\" (\"%2$s\")"
-                  .formatted(table, names.get(column)));
-        }
-        reportProgress(fileBytes * (column + 1) / names.size());
+    TableLoader loader = new TableLoader(connection, file, table, names, formats);
+    loader.createTable();
+    readRows(file, loader::insertRows);
+    long fileBytes = Files.size(file.getPath());
+    for (int column = 0; column < names.size(); column++) {
+      if (profiles.get(column).needsIndex()) {
+        loader.createIndex(column);
       }
-      finishedBytes += fileBytes;
-      return new ImportedTable(table, file.getPath(), file.getHeader().line(), rowCount, columns);
+      reportProgress(fileBytes * (column + 1) / names.size());
     }
+    finishedBytes += fileBytes;
+    return new ImportedTable(
+        table, file.getPath(), file.getHeader().line(), loader.getRowCount(), columns);
   }
 
-  private long insertRows(
-      Connection connection, String table, CsvFile file, List<CellFormat> formats)
+  private void readRows(CsvFile file, RowPipeline.BatchConsumer consumer)
       throws IOException, SQLException {
-    AtomicLong rowCount = new AtomicLong();
-    try (PreparedStatement insert =
-        connection.prepareStatement(
-            "INSERT INTO \"%s\" VALUES (%s)"
-                .formatted(table, String.join(", ", Collections.nCopies(formats.size(), "?"))))) {
-      readRows(
-          file,
+    try (RowPipeline pipeline = new RowPipeline(file.getHeader().cells().size(), consumer)) {
+      file.readRows(
           row -> {
-            for (int column = 0; column < formats.size(); column++) {
-              String cell = row.getCell(column);
-              Object value = cell.isEmpty() ? null : formats.get(column).parser().apply(cell);
-              insert.setObject(
-                  column + 1,
-                  value instanceof BigDecimal decimal
-                      ? (Object) decimal.doubleValue()
-                      : value instanceof LocalDate date ? date.toString() : value);
-            }
-            rowCount.addAndGet(insert.executeUpdate());
+            pipeline.addRow(row);
             return true;
-          });
+          },
+          this::reportProgress);
+      pipeline.flushRows();
     }
-    return rowCount.get();
-  }
-
-  private void readRows(CsvFile file, CsvFile.RowVisitor visitor) throws IOException, SQLException {
-    file.readRows(visitor, this::reportProgress);
     finishedBytes += Files.size(file.getPath());
   }
 

@@ -74,6 +74,19 @@ class PeerImportCommandTest {
   }
 
   @Test
+  void keepsEveryRowOfSeveralBatchesInOrder() throws IOException {
+    StringBuilder text = new StringBuilder("number,price,code\n");
+    List<String> expected = new ArrayList<>(List.of("[number INTEGER, price DECIMAL, code TEXT]"));
+    for (int number = 0; number <= 30_000; number++) {
+      String code = number < 30_000 ? "1" : "a, b";
+      text.append(number).append(',').append(number).append(".25, \"").append(code).append("\" \n");
+      expected.add("[" + number + ", " + number + ".25, " + code + "]");
+    }
+    assertThat(importText(text.toString())).as(output::toString).isZero();
+    assertThat(readRows()).isEqualTo(expected);
+  }
+
+  @Test
   void keepsAsTextWhatATypeWouldChange() throws IOException {
     assertThat(
             importText(

@@ -77,6 +77,6 @@ class MultipleHostsTest {
       Files.createDirectories(destination.getParent());
       Files.move(demo.resolve(part), destination);
     }
-    return NetworkDirectory.open(directory.resolve("network"));
+    return NetworkDirectory.scanDirectory(directory.resolve("network"));
   }
 }

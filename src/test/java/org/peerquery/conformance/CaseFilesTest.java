@@ -32,7 +32,7 @@ final class CaseFilesTest {
                     caseFile.name(),
                     () -> {
                       NetworkData network =
-                          NetworkData.load(
+                          NetworkData.loadNetwork(
                               caseFile.writeNetwork(scratchDirectory.resolve(caseFile.name())));
                       ReferenceEvaluator reference = network.chaseStoredRows();
                       for (CaseFile.CaseQuery query : caseFile.queries()) {

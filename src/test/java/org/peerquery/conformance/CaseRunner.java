@@ -127,7 +127,7 @@ final class CaseRunner {
         caseQuery.edits().forEach(network::saveMapping);
       }
       if (reference == null || caseQuery.edits() != null) {
-        reference = ReferenceEvaluator.chase(network.getGraph(), storedRows, CHASE_LIMITS);
+        reference = ReferenceEvaluator.chaseNetwork(network.getGraph(), storedRows, CHASE_LIMITS);
       }
       Query query = network.parseQuery(caseQuery.peer(), caseQuery.sql(), caseQuery.params());
       ReferenceAnswer expected = reference.evaluateQuery(caseQuery.peer(), query);

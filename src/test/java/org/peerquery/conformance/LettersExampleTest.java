@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.NamedCsvRecord;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -14,8 +16,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
-import org.apache.commons.csv.CSVFormat;
-import org.apache.commons.csv.CSVParser;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -75,7 +75,7 @@ final class LettersExampleTest {
   static void buildAndChaseTheSqliteNetwork() throws Exception {
     assumeTrue(Files.isDirectory(LETTERS), LETTERS + " is absent");
     sqliteNetwork = buildNetwork("sqlite");
-    data = NetworkData.load(sqliteNetwork);
+    data = NetworkData.loadNetwork(sqliteNetwork);
     reference = data.chaseStoredRows();
   }
 
@@ -84,16 +84,14 @@ final class LettersExampleTest {
     Set<String> expected = new TreeSet<>();
     try (Stream<Path> files = Files.list(LETTERS)) {
       for (Path file : files.filter(path -> path.toString().endsWith(".csv")).toList()) {
-        try (CSVParser rows =
-            CSVParser.parse(
-                Files.readString(file), CSVFormat.DEFAULT.builder().setHeader().get())) {
+        try (CsvReader<NamedCsvRecord> rows = CsvReader.builder().ofNamedCsvRecord(file)) {
           rows.stream()
-              .filter(row -> row.get("sender_ref").contains("gnd/" + FORSTER_GND))
+              .filter(row -> row.getField("sender_ref").contains("gnd/" + FORSTER_GND))
               .forEach(
                   row ->
                       expected.add(
                           file.getFileName().toString().replace(".csv", "/")
-                              + row.get("letter_id")));
+                              + row.getField("letter_id")));
         }
       }
     }
@@ -222,6 +220,6 @@ final class LettersExampleTest {
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     assertThat(process.waitFor()).as(output).isZero();
-    return NetworkDirectory.open(network);
+    return NetworkDirectory.scanDirectory(network);
   }
 }

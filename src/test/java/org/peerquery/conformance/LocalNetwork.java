@@ -48,7 +48,7 @@ public final class LocalNetwork implements AutoCloseable {
   }
 
   LocalNetwork(NetworkDirectory directory, Planning planning) {
-    this.data = NetworkData.load(directory);
+    this.data = NetworkData.loadNetwork(directory);
     this.graph = data.graph();
     this.planning = planning;
     data.catalogs()

@@ -122,7 +122,7 @@ final class PlantedBugTest {
     CaseFile.JSON.writeValue(
         file.toFile(), CaseShrinker.shrinkCase(runner, failing, runner.runCase(failing)));
 
-    CaseFile shrunk = CaseFile.read(file);
+    CaseFile shrunk = CaseFile.readCase(file);
     assertThat(shrunk.queries()).hasSize(1);
     assertThat(shrunk.peers().size()).isLessThanOrEqualTo(3);
     assertThat(runner.runCase(shrunk)).isNotNull();

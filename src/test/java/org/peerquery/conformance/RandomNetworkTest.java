@@ -89,7 +89,8 @@ final class RandomNetworkTest {
   @Test
   @EnabledIfSystemProperty(named = "case", matches = ".+")
   void answersAgreeWithTheReferenceOnOneCaseFile() {
-    assertThat(createRunner().runCase(CaseFile.read(Path.of(System.getProperty("case"))))).isNull();
+    assertThat(createRunner().runCase(CaseFile.readCase(Path.of(System.getProperty("case")))))
+        .isNull();
   }
 
   private CaseRunner createRunner() {

@@ -83,7 +83,7 @@ final class WidePlanTest {
    */
   private LocalNetwork openNetwork(Planner planner, Set<GoalPlan.Statistics> searches) {
     return new LocalNetwork(
-        NetworkDirectory.open(directory),
+        NetworkDirectory.scanDirectory(directory),
         (graph, peer, query, deadline) -> {
           QueryPlan plan = planner.planQuery(graph, peer, query, deadline);
           plan.goalPlans().values().stream()

@@ -298,7 +298,7 @@ final class QueryRouterTest {
 
     Node(String name, StaticAddressBook addressBook) {
       this.addressBook = addressBook;
-      peer = new TestPeer(Identity.generate(name), addressBook);
+      peer = new TestPeer(Identity.generateIdentity(name), addressBook);
       router = QueryRouter.start(peer.getTransport(), addressBook, graphs, this);
       member = peer.listen(0);
       addressBook.putMember(member);

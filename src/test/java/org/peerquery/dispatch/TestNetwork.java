@@ -34,7 +34,7 @@ final class TestNetwork implements AutoCloseable {
     this.mode = mode;
     this.relayCount = relayCount;
     for (int index = 0; index < PEER_COUNT; index++) {
-      startPeer(index, Identity.generate("p" + index), 0);
+      startPeer(index, Identity.generateIdentity("p" + index), 0);
     }
   }
 

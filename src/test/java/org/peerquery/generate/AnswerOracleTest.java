@@ -65,7 +65,7 @@ class AnswerOracleTest {
   private record Reference(NetworkData data, ReferenceEvaluator evaluator) {}
 
   private Reference chaseNetwork() {
-    NetworkData data = NetworkData.load(NetworkDirectory.open(directory));
+    NetworkData data = NetworkData.loadNetwork(NetworkDirectory.scanDirectory(directory));
     return new Reference(data, data.chaseStoredRows());
   }
 

@@ -116,14 +116,14 @@ public record CaseFile(
       return files
           .filter(file -> file.toString().endsWith(".json"))
           .sorted()
-          .map(CaseFile::read)
+          .map(CaseFile::readCase)
           .toList();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  public static CaseFile read(Path file) {
+  public static CaseFile readCase(Path file) {
     try {
       return JSON.readValue(file.toFile(), CaseFile.class);
     } catch (IOException e) {
@@ -149,7 +149,7 @@ public record CaseFile(
     } catch (IOException | SQLException e) {
       throw new IllegalStateException("cannot write case " + name + " to " + root, e);
     }
-    return NetworkDirectory.open(root);
+    return NetworkDirectory.scanDirectory(root);
   }
 
   private static void createDatabase(Path file, String script) throws SQLException {

@@ -24,7 +24,8 @@ final class HomomorphismTest {
               random, Stream.of(sourceKeys, sourceKeys, VALUES).flatMap(List::stream).toList(), 4);
       List<Row> target = generateRows(random, images, 8);
       boolean expected = tryAllImages(source, target, sourceKeys, images);
-      assertThat(Homomorphism.exists(new Instance(List.of(source)), new Instance(List.of(target))))
+      assertThat(
+              Homomorphism.canMapInto(new Instance(List.of(source)), new Instance(List.of(target))))
           .as("seed %d", seed)
           .isEqualTo(expected);
       foundCount += expected ? 1 : 0;

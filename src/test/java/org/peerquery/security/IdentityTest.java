@@ -32,7 +32,7 @@ class IdentityTest {
         .isEqualTo(PosixFilePermissions.fromString("rw-------"));
     assertThat(Identity.loadOrGenerate(file, "bonn_2").getFingerprint())
         .isEqualTo(identity.getFingerprint())
-        .isNotEqualTo(Identity.generate("bonn_2").getFingerprint());
+        .isNotEqualTo(Identity.generateIdentity("bonn_2").getFingerprint());
     assertThatThrownBy(() -> Identity.loadOrGenerate(file, "jena"))
         .hasMessageContaining("key of peer bonn_2");
   }
@@ -40,7 +40,7 @@ class IdentityTest {
   @Test
   void damagedFileIsNamedAndKept() throws IOException {
     Path file = directory.resolve("identity.pem");
-    Identity.generate("bonn").save(file);
+    Identity.generateIdentity("bonn").saveFile(file);
     String text = Files.readString(file);
     for (int length = 0; length < text.length() - 1; length += 37) {
       Files.writeString(file, text.substring(0, length));

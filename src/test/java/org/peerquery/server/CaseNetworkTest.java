@@ -37,7 +37,7 @@ class CaseNetworkTest {
     List<CaseFile> cases = CaseFile.readExternalCases();
     assumeFalse(cases.isEmpty(), "there is no directory of cases beside the checkout");
     cases.forEach(caseFile -> caseFile.writeNetwork(directory.resolve("network")));
-    startCluster(NetworkDirectory.open(directory.resolve("network")));
+    startCluster(NetworkDirectory.scanDirectory(directory.resolve("network")));
     return cases.stream()
         .map(
             caseFile ->

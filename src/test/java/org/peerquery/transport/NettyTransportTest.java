@@ -38,8 +38,8 @@ class NettyTransportTest {
   private final List<TestPeer> peers = new ArrayList<>();
   private final BlockingQueue<Message> received = new LinkedBlockingQueue<>();
   private final CompletableFuture<byte[]> heldResponse = new CompletableFuture<>();
-  private final TestPeer bonn = startMember(Identity.generate("bonn"), 0);
-  private final TestPeer jena = startMember(Identity.generate("jena"), 0);
+  private final TestPeer bonn = startMember(Identity.generateIdentity("bonn"), 0);
+  private final TestPeer jena = startMember(Identity.generateIdentity("jena"), 0);
 
   @AfterEach
   void stopPeers() {
@@ -79,7 +79,7 @@ class NettyTransportTest {
   void largeRepliesFromManyPeersAllArrive() {
     byte[] payload = new byte[20 << 20];
     List<String> names = List.of("kiel", "ulm", "trier");
-    names.forEach(name -> startMember(Identity.generate(name), 0));
+    names.forEach(name -> startMember(Identity.generateIdentity(name), 0));
     var responses = names.stream().map(name -> sendRequest(bonn, name, HOLD)).toList();
     waitUntil("all requests have arrived", () -> received.size() == names.size());
     heldResponse.complete(payload);
@@ -197,7 +197,7 @@ class NettyTransportTest {
   @Test
   void guestCanOnlyJoin() {
     for (String name : List.of("ulm", "bonn")) {
-      TestPeer guest = createPeer(Identity.generate(name));
+      TestPeer guest = createPeer(Identity.generateIdentity(name));
       guest.getTransport().sendMessage("jena", NOTICE, PAYLOAD);
       assertThat(getErrorCode(sendRequest(guest, "jena", ECHO))).isEqualTo(ErrorCode.FORBIDDEN);
       assertThat(sendRequest(guest, "jena", JOIN).join())
@@ -225,7 +225,7 @@ class NettyTransportTest {
             "127.0.0.1",
             jena.getPort(),
             Set.of(),
-            Identity.generate("jena").getFingerprint());
+            Identity.generateIdentity("jena").getFingerprint());
     assertThat(
             getErrorCode(
                 bonn.getTransport().sendRequest(expected, HOLD, PAYLOAD, createDeadline())))
@@ -235,12 +235,12 @@ class NettyTransportTest {
 
   @Test
   void staleAddressBookIsRefreshedForUnknownSendersAndDestinations() {
-    TestPeer sender = createPeer(Identity.generate("ulm"));
+    TestPeer sender = createPeer(Identity.generateIdentity("ulm"));
     addressBook.stageMember(sender.listen(0));
     byte[] payload = new byte[2 * Transport.MAX_JOIN_PAYLOAD_BYTES];
     assertThat(sender.getTransport().sendRequest("jena", ECHO, payload, createDeadline()).join())
         .hasSameSizeAs(payload);
-    addressBook.stageMember(createPeer(Identity.generate("kiel")).listen(0));
+    addressBook.stageMember(createPeer(Identity.generateIdentity("kiel")).listen(0));
     assertThat(sendRequest(bonn, "kiel", ECHO).join()).isEqualTo(PAYLOAD);
     assertThat(getErrorCode(sendRequest(bonn, "nobody", ECHO))).isEqualTo(ErrorCode.UNAVAILABLE);
   }

@@ -34,16 +34,16 @@ class MembershipTest {
       Registry bonn = network.getNode("bonn");
       assertFails(bonn.invitePeer("voter", false, createDeadline()), ErrorCode.NAME_TAKEN);
       String invitation = bonn.invitePeer("jena", false, createDeadline()).join();
-      Identity identity = Identity.generate("jena");
+      Identity identity = Identity.generateIdentity("jena");
 
-      assertThatThrownBy(() -> network.joinPeer(invitation, Identity.generate("halle")))
+      assertThatThrownBy(() -> network.joinPeer(invitation, Identity.generateIdentity("halle")))
           .hasMessageContaining("not for peer 'halle'");
       assertThatThrownBy(() -> network.joinPeer(invitation.substring(0, 100), identity))
           .hasMessageContaining("copy the whole output");
       network.joinPeer(
           "\uFEFF" + invitation.substring(0, 70) + "\r\n" + invitation.substring(70) + "\r\n",
           identity);
-      assertThatThrownBy(() -> network.joinPeer(invitation, Identity.generate("jena")))
+      assertThatThrownBy(() -> network.joinPeer(invitation, Identity.generateIdentity("jena")))
           .hasMessageContaining("used");
 
       network
@@ -81,7 +81,7 @@ class MembershipTest {
           () -> network.getNode("bonn").getAddressBook().findMember("jena") == null);
       assertFails(
           jena.publishLayout(RegistryNetwork.LAYOUT, createDeadline()), ErrorCode.FORBIDDEN);
-      assertThatThrownBy(() -> network.joinPeer(invitation, Identity.generate("halle")))
+      assertThatThrownBy(() -> network.joinPeer(invitation, Identity.generateIdentity("halle")))
           .hasMessageContaining("ask a member");
       assertThat(network.getNode("voter").removePeer("bonn", createDeadline()).join().version())
           .isEqualTo(version + 1);
@@ -106,7 +106,7 @@ class MembershipTest {
       long version =
           network.joinPeer(
               network.getNode("a").invitePeer(lostVoter, true, createDeadline()).join(),
-              Identity.generate(lostVoter));
+              Identity.generateIdentity(lostVoter));
 
       network.startNodes(lostVoter).awaitVersion(lostVoter, version);
       assertThat(network.getNode(lostVoter).getCurrentGraph(createDeadline()).join().mappings())
@@ -123,7 +123,7 @@ class MembershipTest {
           network.getNode(follower).invitePeer("jena", true, createDeadline()).join();
       network.getNode(follower).setRole(follower, Role.VOTER, false, createDeadline()).join();
 
-      assertThatThrownBy(() -> network.joinPeer(invitation, Identity.generate("jena")))
+      assertThatThrownBy(() -> network.joinPeer(invitation, Identity.generateIdentity("jena")))
           .hasMessageContaining("is not a voter");
     }
   }

@@ -172,7 +172,7 @@ public final class RegistryNetwork implements AutoCloseable {
     long version =
         NetworkJoiner.joinNetwork(
             invitation, identity, HOST, findFreePort(), resolveState(identity.getName()));
-    identity.save(resolveKeyFile(identity.getName()));
+    identity.saveFile(resolveKeyFile(identity.getName()));
     return version;
   }
 

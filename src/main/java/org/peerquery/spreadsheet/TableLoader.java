@@ -1,0 +1,111 @@
+package org.peerquery.spreadsheet;
+
+import java.math.BigDecimal;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.LocalDate;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the rows of one CSV file into a new SQLite table. Its identifiers hold only letters,
+ * digits and underscores, so quoting them needs no escape.
+ */
+final class TableLoader {
+  /** The extra threads on which SQLite sorts the keys of a new index. */
+  private static final int SORTER_THREAD_COUNT = 3;
+
+  /** A statement with many rows opens SQLite's cursor once for all of them. */
+  private static final int PARAMETERS_PER_INSERT = 256;
+
+  private final Connection connection;
+  private final CsvFile file;
+  private final String table;
+  private final List<String> columnNames;
+  private final List<CellFormat> formats;
+  private long rowCount;
+
+  TableLoader(
+      Connection connection,
+      CsvFile file,
+      String table,
+      List<String> columnNames,
+      List<CellFormat> formats) {
+    this.connection = connection;
+    this.file = file;
+    this.table = table;
+    this.columnNames = columnNames;
+    this.formats = formats;
+  }
+
+  long getRowCount() {
+    return rowCount;
+  }
+
+  void createTable() throws SQLException {
+    String definitions =
+        IntStream.range(0, columnNames.size())
+            .mapToObj(column -> "\"" + columnNames.get(column) + "\" " + formats.get(column).type())
+            .collect(Collectors.joining(", "));
+    executeSql("CREATE TABLE \"%s\" (%s)".formatted(table, definitions));
+  }
+
+  void insertRows(List<CsvRow> rows) throws SQLException {
+    int rowsPerInsert = Math.max(1, PARAMETERS_PER_INSERT / formats.size());
+    int remainderIndex = rows.size() - rows.size() % rowsPerInsert;
+    insertGroups(rows.subList(0, remainderIndex), rowsPerInsert);
+    insertGroups(rows.subList(remainderIndex, rows.size()), 1);
+  }
+
+  void createIndex(int column) throws SQLException {
+    executeSql("PRAGMA threads = " + SORTER_THREAD_COUNT);
+    executeSql(
+        "CREATE INDEX \"%1$s.%2$s\" ON \"%1$s\" (\"%2$s\")"
+            .formatted(table, columnNames.get(column)));
+  }
+
+  private void executeSql(String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  /** The size of {@code rows} is a multiple of {@code rowsPerInsert}. */
+  private void insertGroups(List<CsvRow> rows, int rowsPerInsert) throws SQLException {
+    String tuple = "(" + String.join(",", Collections.nCopies(formats.size(), "?")) + ")";
+    String tuples = String.join(",", Collections.nCopies(rowsPerInsert, tuple));
+    try (PreparedStatement insert =
+        connection.prepareStatement("INSERT INTO \"" + table + "\" VALUES " + tuples)) {
+      int parameterCount = 0;
+      for (CsvRow row : rows) {
+        for (int column = 0; column < formats.size(); column++) {
+          insert.setObject(++parameterCount, convertCell(row, column));
+        }
+        if (parameterCount == rowsPerInsert * formats.size()) {
+          rowCount += insert.executeUpdate();
+          parameterCount = 0;
+        }
+      }
+    }
+  }
+
+  private @Nullable Object convertCell(CsvRow row, int column) {
+    String cell = row.getCell(column);
+    if (cell.isEmpty()) {
+      return null;
+    }
+    return switch (formats.get(column).parser().apply(cell)) {
+      case null ->
+          throw file.createError(
+              row.line(), "the file changed during the import. Import it again.");
+      case BigDecimal decimal -> decimal.doubleValue();
+      case LocalDate date -> date.toString();
+      case Object value -> value;
+    };
+  }
+}
