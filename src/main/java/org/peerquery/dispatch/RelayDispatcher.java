@@ -60,7 +60,9 @@ final class RelayDispatcher implements Dispatcher {
     private final List<PeerSubquery> subqueries;
     private final RelayGroups routes;
     private final ResultCollector collector;
-    private final BitSet excludedRelays = new BitSet();
+
+    /** Excludes the relays that slow start avoids, because they remain available for failover. */
+    private final BitSet downRelays = new BitSet();
 
     Dispatch(RequestHeader header, List<PeerSubquery> subqueries, RelayGroups routes) {
       this.header = header;
@@ -70,31 +72,32 @@ final class RelayDispatcher implements Dispatcher {
     }
 
     List<TargetGroup> groupAllSubqueries() {
-      excludeSuspectedRelays();
-      excludedRelays.or(
+      markSuspectedRelays();
+      BitSet excludedRelays =
           slowStart.selectAvoidedRelays(
               routes.getRelays(),
-              excludedRelays,
+              downRelays,
               System.nanoTime(),
-              ThreadLocalRandom.current().nextDouble()));
-      Supplier<List<TargetGroup>> groupFactory =
-          () -> groupSubqueries(IntStream.range(0, subqueries.size()).toArray());
-      return excludedRelays.isEmpty()
-          ? groupCache.getGroups(subqueries, routes, groupFactory)
-          : groupFactory.get();
+              ThreadLocalRandom.current().nextDouble());
+      excludedRelays.or(downRelays);
+      return groupCache.getGroups(
+          subqueries,
+          routes,
+          excludedRelays,
+          () -> groupSubqueries(IntStream.range(0, subqueries.size()).toArray(), excludedRelays));
     }
 
-    private void excludeSuspectedRelays() {
+    private void markSuspectedRelays() {
       List<String> relays = routes.getRelays();
       for (int relay = 0; relay < relays.size(); relay++) {
         if (transport.isSuspected(relays.get(relay))) {
-          excludedRelays.set(relay);
+          downRelays.set(relay);
         }
       }
     }
 
     /** Returns the group of each relay, then the group that this peer sends itself. */
-    private List<TargetGroup> groupSubqueries(int[] indexes) {
+    private List<TargetGroup> groupSubqueries(int[] indexes, BitSet excludedRelays) {
       IntStream.Builder[] groups = new IntStream.Builder[routes.getRelays().size() + 1];
       Arrays.setAll(groups, _ -> IntStream.builder());
       for (int index : indexes) {
@@ -183,9 +186,9 @@ final class RelayDispatcher implements Dispatcher {
             collector.addResult(index, Results.encodeFailure(reason));
           }
         } else {
-          excludedRelays.set(relay);
-          excludeSuspectedRelays();
-          sendGroups(groupSubqueries(pendingIndexes));
+          downRelays.set(relay);
+          markSuspectedRelays();
+          sendGroups(groupSubqueries(pendingIndexes, downRelays));
         }
       }
     }

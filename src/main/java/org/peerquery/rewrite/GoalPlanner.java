@@ -28,6 +28,9 @@ final class GoalPlanner {
   /** About ten times what a peer of the benchmark network needs. */
   private static final long WORK_BUDGET_PER_PEER = 5_000;
 
+  /** For a wide search or a projection, after which a direct search may still be needed. */
+  static final long SPECULATIVE_WORK_BUDGET_PER_PEER = WORK_BUDGET_PER_PEER / 2;
+
   private static final int MAX_RETRY_COUNT = 4;
   private static final int SIZE_ALLOWANCE = 24;
   private static final int MAX_NAMED_MAPPING_COUNT = 5;
@@ -54,7 +57,7 @@ final class GoalPlanner {
   static GoalPlanner createSpeculative(
       CompiledGraph graph, GoalTable goalTable, Deadline deadline) {
     return new GoalPlanner(
-        graph, goalTable, deadline, WORK_BUDGET_PER_PEER / 2 * graph.getPeerCount());
+        graph, goalTable, deadline, SPECULATIVE_WORK_BUDGET_PER_PEER * graph.getPeerCount());
   }
 
   Result planGoal(RootGoal root) {

@@ -15,8 +15,6 @@ import org.peerquery.model.MappingPath;
 
 /** Applies one {@link Projection} to each subquery of a plan. */
 final class PlanProjector {
-  private static final long WORK_LIMIT_PER_PEER = 2_500;
-
   private final GoalProjector projector;
   private final Workspace workspace = new Workspace();
 
@@ -49,7 +47,8 @@ final class PlanProjector {
           results.add(result);
         }
       } else if (!addProjection(input, results)
-          || workspace.getSpentWork() > WORK_LIMIT_PER_PEER * wide.subqueries().size()) {
+          || workspace.getSpentWork()
+              > GoalPlanner.SPECULATIVE_WORK_BUDGET_PER_PEER * wide.subqueries().size()) {
         return null;
       }
     }

@@ -8,8 +8,10 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.UnreachedReason;
 
@@ -22,16 +24,35 @@ final class WideGoals {
 
   private record Center(CompiledPeer peer, int tableIndex) {}
 
-  /** What is known about one center. The lock of the enclosing instance guards it. */
+  /** What is known about one center. Thread-safe. */
   private static final class Demand {
     final CompiledPeer peer;
-    @Nullable WideGoal requested;
+    volatile @Nullable WideGoal requested;
     volatile @Nullable WideGoal planned;
-    int missCount;
-    Deadline retryTime = Deadline.afterMillis(0);
+    final AtomicInteger missCount = new AtomicInteger();
+    private Deadline retryTime = Deadline.afterMillis(0);
 
     Demand(Center center) {
       peer = center.peer();
+    }
+
+    /** Widens {@code requested} to yield {@code root}, and returns whether a search is due. */
+    synchronized boolean recordMiss(StarGoal star, RootGoal root) {
+      if (!retryTime.isExpired()) {
+        return false;
+      }
+      WideGoal wider = WideGoal.widenGoal(requested, star, peer.getLayout());
+      if (wider.cells().size() > MAX_CELL_COUNT || !wider.yieldsGoal(star, root.goal())) {
+        return false;
+      }
+      requested = wider;
+      return missCount.incrementAndGet() >= MIN_MISS_COUNT;
+    }
+
+    synchronized void abandonGoal() {
+      requested = null;
+      planned = null;
+      retryTime = Deadline.afterMillis(RETRY_DELAY.toMillis());
     }
   }
 
@@ -73,22 +94,15 @@ final class WideGoals {
       GoalPlan plan = planGoal(demand, wide, graph, deadline);
       return plan == null ? null : new Match(plan, star.projectFrom(wide.cells()));
     }
-    if (recordMiss(demand, star, root)) {
+    if (demand.recordMiss(star, root) && enqueueDemand(demand)) {
       background.execute(this::planMostMissedGoal);
     }
     return null;
   }
 
   /** Returns whether {@code demand} began to wait for a search. */
-  private synchronized boolean recordMiss(Demand demand, StarGoal star, RootGoal root) {
-    WideGoal wider = WideGoal.widenGoal(demand.requested, star, demand.peer.getLayout());
-    if (!demand.retryTime.isExpired()
-        || wider.cells().size() > MAX_CELL_COUNT
-        || !wider.yieldsGoal(star, root.goal())) {
-      return false;
-    }
-    demand.requested = wider;
-    return ++demand.missCount >= MIN_MISS_COUNT && waitingDemands.add(demand);
+  private synchronized boolean enqueueDemand(Demand demand) {
+    return waitingDemands.add(demand);
   }
 
   private void planMostMissedGoal() {
@@ -96,7 +110,8 @@ final class WideGoals {
     WideGoal wide;
     synchronized (this) {
       demand =
-          Collections.max(waitingDemands, Comparator.comparingInt(waiting -> waiting.missCount));
+          Collections.max(
+              waitingDemands, Comparator.comparingInt(waiting -> waiting.missCount.get()));
       waitingDemands.remove(demand);
       wide = demand.requested;
     }
@@ -125,7 +140,10 @@ final class WideGoals {
       plan =
           plans.getPlan(
               root, graph, GoalPlanner.createSpeculative(graph, goalTable, deadline), deadline);
-    } catch (PeerQueryException overloaded) {
+    } catch (PeerQueryException e) {
+      if (e.getCode() != ErrorCode.OVERLOADED) {
+        throw e;
+      }
       return null;
     }
     if (plan.derivations().isEmpty()
@@ -135,14 +153,8 @@ final class WideGoals {
     }
     if (!deadline.isExpired()) {
       plans.discardPlan(root);
-      abandonGoal(demand);
+      demand.abandonGoal();
     }
     return null;
-  }
-
-  private synchronized void abandonGoal(Demand demand) {
-    demand.requested = null;
-    demand.planned = null;
-    demand.retryTime = Deadline.afterMillis(RETRY_DELAY.toMillis());
   }
 }

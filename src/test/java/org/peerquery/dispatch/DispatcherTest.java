@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.transport.NettyTransport;
 import org.peerquery.transport.TransportCounters;
 
 @Timeout(60)
@@ -117,6 +118,23 @@ class DispatcherTest {
       network.getPeer(1).resumeEventLoop();
       network.getPeer(5).resumeEventLoop();
       waitUntil("all peers are covered", () -> dispatchEcho(network).isEmpty());
+    }
+  }
+
+  @Test
+  void relayInSlowStartIsUsedForFailover() {
+    try (TestNetwork network = new TestNetwork(DispatchMode.AUTO, 2)) {
+      NettyTransport coordinator = network.getPeer(0).getTransport();
+      network.getPeer(1).close();
+      assertThat(dispatchEcho(network)).containsOnlyKeys(1);
+      assertThat(dispatchEcho(network)).containsOnlyKeys(1);
+      network.restartPeer(1);
+      waitUntil("p1 is reachable", () -> !coordinator.isSuspected("p1"));
+      long handshakeCount = coordinator.getCounters().handshakes();
+      network.getPeer(2).pauseEventLoop();
+      assertThat(dispatchEcho(network)).containsOnlyKeys(2);
+      // Only p1 may connect to p0. Without a relay, p0 would connect to each of the other peers.
+      assertThat(coordinator.getCounters().handshakes()).isLessThanOrEqualTo(handshakeCount + 1);
     }
   }
 

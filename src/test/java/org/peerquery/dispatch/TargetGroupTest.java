@@ -2,6 +2,7 @@ package org.peerquery.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -29,7 +30,10 @@ class TargetGroupTest {
         TargetGroup group =
             cache
                 .getGroups(
-                    plan, RelayGroups.NONE, () -> List.of(new TargetGroup(new int[] {0, 2, 3})))
+                    plan,
+                    RelayGroups.NONE,
+                    new BitSet(),
+                    () -> List.of(new TargetGroup(new int[] {0, 2, 3})))
                 .getFirst();
         ByteWriter writer = new ByteWriter();
         group.writeTargets(writer, written, plan);
