@@ -20,7 +20,7 @@ enum JvmProfile {
    */
   ORDINARY(
       "evaluation",
-      "-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:CICompilerCount=1 -Xms20m -Xmn4m -Xmx512m -XX:+UnlockExperimentalVMOptions -XX:+AOTCompileEagerly -XX:+UseTransparentHugePages -XX:TrimNativeHeapInterval=30000 -XX:AsyncDeflationInterval=0 -XX:CompileThresholdScaling=0.2 -XX:Tier3BackEdgeThreshold=2500"),
+      JvmProfile.SERIAL_OPTIONS + " -XX:TieredStopAtLevel=1 -XX:CICompilerCount=1 -Xms20m -Xmn4m -Xmx512m -XX:+UnlockExperimentalVMOptions -XX:+AOTCompileEagerly -XX:+UseTransparentHugePages -XX:TrimNativeHeapInterval=30000 -XX:AsyncDeflationInterval=0 -XX:CompileThresholdScaling=0.2 -XX:Tier3BackEdgeThreshold=2500"),
   /** Handles the subqueries of a whole group, so its code is hot. Its pauses delay every query. */
   RELAY("evaluation", JvmProfile.G1_OPTIONS + " -Xms64m -Xmx768m"),
   /** Holds the log and compiles each change. A pause here delays every query. */
@@ -31,7 +31,7 @@ enum JvmProfile {
    */
   COORDINATOR("planning", JvmProfile.G1_OPTIONS + " -Xms128m -Xmx2g"),
   /** Does every job, in a network that has no coordinator. */
-  GENERAL("planning", "-XX:+UseSerialGC -XX:CICompilerCount=2 -Xms32m -Xmx2g");
+  GENERAL("planning", JvmProfile.SERIAL_OPTIONS + " -XX:CICompilerCount=2 -Xms32m -Xmx2g");
 
   /** An ahead-of-time cache is valid only with the options under which it was created. */
   static final List<String> COMMON_OPTIONS =
@@ -46,6 +46,14 @@ enum JvmProfile {
           "-XX:MetaspaceSize=128m",
           "-Dio.netty.leakDetection.level=disabled",
           "-Dio.netty.jfr.enabled=false");
+
+  /**
+   * By default, each growth of the code cache by 15% of its capacity starts a full collection, which
+   * stops the deadline timers. With this threshold only a nearly full code cache does. See
+   * journal/deadlines.md.
+   */
+  private static final String SERIAL_OPTIONS =
+      "-XX:+UseSerialGC -XX:SweeperThreshold=90 -XX:ReservedCodeCacheSize=128m";
 
   /**
    * Every query waits for every member, so pauses must be short: each copies one small young

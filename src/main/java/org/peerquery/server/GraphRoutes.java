@@ -95,7 +95,7 @@ final class GraphRoutes {
                 .deleteMapping(
                     call.getPathParameter("name"), call.getIfMatch(), call.createChangeDeadline())
                 .thenApply(GraphRoutes::encodeChange));
-    routes.addRoute(
+    routes.addWorkerRoute(
         "POST",
         "/v1/mappings",
         Access.ADMIN,

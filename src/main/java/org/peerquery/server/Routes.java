@@ -39,11 +39,21 @@ public final class Routes {
   /** Adds a route whose handler may block or compute. A full queue answers 429. */
   public void addBlockingRoute(
       String method, String pattern, Access access, Function<ApiCall, ApiResponse> handler) {
+    addWorkerRoute(
+        method, pattern, access, call -> CompletableFuture.completedFuture(handler.apply(call)));
+  }
+
+  /**
+   * Adds a route whose handler starts on a worker, which is free again once the handler has
+   * returned its future. A full queue answers 429.
+   */
+  public void addWorkerRoute(String method, String pattern, Access access, Handler handler) {
     addRoute(
         method,
         pattern,
         access,
-        call -> CompletableFuture.supplyAsync(() -> handler.apply(call), workers));
+        call ->
+            CompletableFuture.completedFuture(call).thenComposeAsync(handler::handleCall, workers));
   }
 
   public List<Route> listRoutes() {
