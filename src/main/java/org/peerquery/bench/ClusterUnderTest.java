@@ -28,7 +28,7 @@ final class ClusterUnderTest implements AutoCloseable {
   ClusterUnderTest(GeneratedNetwork network, Path stateDirectory) throws IOException {
     this.network = network;
 
-    ClusterFile file = ClusterFile.read(stateDirectory);
+    ClusterFile file = ClusterFile.readFile(stateDirectory);
     peers = new CopyOnWriteArrayList<>(network.getPeerNames().stream().map(file::getPeer).toList());
     caFile =
         peers.stream().anyMatch(peer -> peer.url().startsWith("https:"))

@@ -191,15 +191,15 @@ final class AnswerVerifier {
     return peer.equals(origin);
   }
 
-  private void reportAny(int promise, String description, List<?> offenders) {
-    if (!offenders.isEmpty()) {
+  private void reportAny(int promise, String description, List<?> violatingItems) {
+    if (!violatingItems.isEmpty()) {
       violations.add(
           new Violation(
               promise,
               operation.formatId(),
               description
                   + ": "
-                  + offenders
+                  + violatingItems
                   + " ("
                   + ask.peer()
                   + ", version "

@@ -52,7 +52,7 @@ final class ChangeVerifier {
   Optional<Violation> checkFreshness(Operation operation, long version) {
     return newestFirst.stream()
         .takeWhile(change -> change.version() > version)
-        .filter(change -> change.operation().precedes(operation, skewMicros))
+        .filter(change -> change.operation().endsBefore(operation, skewMicros))
         .findFirst()
         .map(
             change ->

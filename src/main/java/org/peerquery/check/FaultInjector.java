@@ -22,8 +22,8 @@ import org.peerquery.cluster.PeerProcesses;
 import org.peerquery.registry.protocol.Configuration;
 
 /**
- * Disturbs this host's peers. A call returns once its peers run again, and a peer has one fault at
- * a time. Thread-safe.
+ * Injects faults into this host's peers. A call returns once its peers run again, and a peer has
+ * one fault at a time. Thread-safe.
  */
 final class FaultInjector implements AutoCloseable {
   private static final int MAX_OUTAGE_MILLIS = 3000;
@@ -100,7 +100,7 @@ final class FaultInjector implements AutoCloseable {
       default ->
           client.history.recordOperation(
               new Request.Fault(kind.name().toLowerCase(Locale.ROOT), names),
-              () -> disturbPeers(kind, names, outageMillis));
+              () -> applyFault(kind, names, outageMillis));
     }
     synchronized (busyPeers) {
       names.forEach(busyPeers::remove);
@@ -144,9 +144,9 @@ final class FaultInjector implements AutoCloseable {
     };
   }
 
-  private Response disturbPeers(Kind kind, List<String> names, int outageMillis)
+  private Response applyFault(Kind kind, List<String> names, int outageMillis)
       throws IOException, InterruptedException {
-    ClusterFile current = ClusterFile.read(stateDirectory);
+    ClusterFile current = ClusterFile.readFile(stateDirectory);
     ClusterFile.Peer peer = current.getPeer(names.getFirst());
     List<ProcessHandle> processes =
         names.stream()

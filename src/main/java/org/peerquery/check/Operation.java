@@ -24,7 +24,7 @@ record Operation(
    * Returns whether this ended before {@code other} began, even if two recorders' clocks differ by
    * {@code skewMicros}.
    */
-  boolean precedes(Operation other, long skewMicros) {
+  boolean endsBefore(Operation other, long skewMicros) {
     return endMicros < other.startMicros - (recorder.equals(other.recorder) ? 0 : skewMicros);
   }
 

@@ -30,7 +30,7 @@ final class RecordingClient implements AutoCloseable {
   private final PeerClient sharedClient;
 
   RecordingClient(Path stateDirectory, Path historyDirectory) throws IOException {
-    cluster = ClusterFile.read(stateDirectory);
+    cluster = ClusterFile.readFile(stateDirectory);
     network = NetworkDirectory.scanDirectory(Path.of(cluster.network()));
     history = new History(historyDirectory);
     sharedClient = new PeerClient(cluster.peers().getFirst().url(), "", Path.of(cluster.caFile()));

@@ -51,8 +51,8 @@ final class StoredLetters {
         sender,
         lifetime ->
             lifetime.insert().hasSucceeded()
-                && lifetime.insert().precedes(query, skewMicros)
-                && (lifetime.delete() == null || query.precedes(lifetime.delete(), skewMicros)));
+                && lifetime.insert().endsBefore(query, skewMicros)
+                && (lifetime.delete() == null || query.endsBefore(lifetime.delete(), skewMicros)));
   }
 
   /** Chases the rows that may have been stored at some moment of {@code query}. */
@@ -61,10 +61,10 @@ final class StoredLetters {
         graph,
         sender,
         lifetime ->
-            !query.precedes(lifetime.insert(), skewMicros)
+            !query.endsBefore(lifetime.insert(), skewMicros)
                 && !(lifetime.delete() != null
                     && lifetime.delete().hasSucceeded()
-                    && lifetime.delete().precedes(query, skewMicros)));
+                    && lifetime.delete().endsBefore(query, skewMicros)));
   }
 
   private ReferenceEvaluator chaseLetters(

@@ -156,8 +156,8 @@ public final class Verifier {
             .anyMatch(
                 fault ->
                     fault.recorder().equals(operation.recorder())
-                        && !fault.precedes(operation, 0)
-                        && !operation.precedes(fault, 0)
+                        && !fault.endsBefore(operation, 0)
+                        && !operation.endsBefore(fault, 0)
                         && ((Request.Fault) fault.request()).peers().contains(ask.peer()))) {
       return Optional.empty();
     }

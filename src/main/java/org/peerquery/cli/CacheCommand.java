@@ -13,7 +13,7 @@ import picocli.CommandLine.Command;
 final class CacheCommand extends ReportingCommand {
   @Override
   public Integer call() throws IOException, InterruptedException {
-    CacheTrainer.train(new RuntimeCache(Path.of("target", "cache")), getErr()::println);
+    CacheTrainer.createCaches(new RuntimeCache(Path.of("target", "cache")), getErr()::println);
     getOut().println("the start-up caches are current");
     return Main.EXIT_SUCCESS;
   }

@@ -53,7 +53,7 @@ final class DemoCommand extends ReportingCommand {
       }
       DemoNetwork.deleteTree(state);
       DemoNetwork.deleteTree(directory.resolve("network"));
-      NetworkDirectory network = DemoNetwork.create(directory.resolve("network"));
+      NetworkDirectory network = DemoNetwork.createNetwork(directory.resolve("network"));
       getErr().println("starting " + network.peerConfigFiles().size() + " peers");
       new ClusterInitializer(network, state, RoleCounts.AUTOMATIC).initializeLoopback(basePort);
       return askQuery(

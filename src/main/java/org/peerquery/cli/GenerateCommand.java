@@ -139,7 +139,7 @@ final class GenerateCommand extends ReportingCommand {
       }
     }
     if (stateDirectory != null) {
-      ClusterFile cluster = ClusterFile.read(stateDirectory);
+      ClusterFile cluster = ClusterFile.readFile(stateDirectory);
       selected.removeIf(peer -> !cluster.getPeer(peer).host().equals(host));
       if (selected.isEmpty()) {
         throw createUsageError(

@@ -29,18 +29,18 @@ final class PeerCreateCommand extends ReportingCommand {
   @Override
   public Integer call() throws IOException {
     StateDirectory state = address.getState();
-    if (MemberDirectory.exists(state.path())) {
+    if (MemberDirectory.isStoredIn(state.path())) {
       throw new PeerQueryException(
           ErrorCode.INVALID_CONFIGURATION,
           state.path()
               + " already belongs to a network; start it with 'peer run', or pass a new --state directory");
     }
     PeerSettings settings = address.createSettings(name);
-    Identity identity = state.initialize(settings);
+    Identity identity = state.initializeFiles(settings);
     Member founder =
         new Member(
             name, settings.host(), settings.port(), Set.of(Role.VOTER), identity.getFingerprint());
-    Founding.create(List.of(founder), Map.of(), Map.of()).writeState(name, state.path());
+    Founding.createNetwork(List.of(founder), Map.of(), Map.of()).writeState(name, state.path());
     getOut()
         .println(
             "created a network with the member "

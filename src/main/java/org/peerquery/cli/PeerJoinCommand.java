@@ -34,7 +34,7 @@ final class PeerJoinCommand extends ReportingCommand {
     NetworkJoiner.checkSameNetwork(text, state.path());
     long version =
         NetworkJoiner.joinNetwork(
-            text, state.initialize(settings), settings.host(), settings.port(), state.path());
+            text, state.initializeFiles(settings), settings.host(), settings.port(), state.path());
     getOut()
         .println(
             "joined as "

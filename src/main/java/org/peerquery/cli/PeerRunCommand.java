@@ -37,6 +37,7 @@ final class PeerRunCommand extends ReportingCommand {
     PeerLauncher launcher =
         new PeerLauncher(new RuntimeCache(state.path().resolve("cache")), jvmOptions.listEntries());
     throw ProcessImage.replaceWith(
-        launcher.createProcessBuilder(name, MemberDirectory.load(state.path()), state, configFile));
+        launcher.createProcessBuilder(
+            name, MemberDirectory.loadDirectory(state.path()), state, configFile));
   }
 }

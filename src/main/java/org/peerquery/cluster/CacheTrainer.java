@@ -43,14 +43,14 @@ public final class CacheTrainer {
   /** The caches only save time and memory, so a failure is reported and is not an error. */
   static void tryTraining(RuntimeCache cache, Consumer<String> log) throws InterruptedException {
     try {
-      train(cache, log);
+      createCaches(cache, log);
     } catch (IOException | PeerQueryException exception) {
       log.accept("continuing without the start-up caches: " + exception.getMessage());
     }
   }
 
   /** Creates the caches unless they exist. Concurrent commands train once. */
-  public static synchronized void train(RuntimeCache cache, Consumer<String> log)
+  public static synchronized void createCaches(RuntimeCache cache, Consumer<String> log)
       throws IOException, InterruptedException {
     Path workDirectory = Files.createDirectories(cache.getDirectory()).resolve("training");
     try (FileChannel lockFile =
@@ -97,7 +97,7 @@ public final class CacheTrainer {
 
   private static void recordProcesses(Path workDirectory, Consumer<String> log)
       throws IOException, InterruptedException {
-    NetworkDirectory network = DemoNetwork.create(workDirectory.resolve("network"));
+    NetworkDirectory network = DemoNetwork.createNetwork(workDirectory.resolve("network"));
     Path state = workDirectory.resolve("state");
     new ClusterInitializer(network, state, ROLE_COUNTS).initializeLoopback(null);
     List<String> jvmOptions = new ArrayList<>();
@@ -125,14 +125,14 @@ public final class CacheTrainer {
                 "--state",
                 state.toString()));
       } finally {
-        Cluster.stopPeers(ClusterFile.read(state).peers(), RECORDING_GRACE_MILLIS);
+        Cluster.stopPeers(ClusterFile.readFile(state).peers(), RECORDING_GRACE_MILLIS);
       }
     }
   }
 
   private static void sendRequests(ClusterFile cluster, ClusterClient client) throws IOException {
-    PeerClient asker = client.connect(cluster.getPeer(DemoNetwork.ASKING_PEER));
-    PeerClient relay = client.connect(cluster.getPeer("dresden"));
+    PeerClient asker = client.getPeerClient(cluster.getPeer(DemoNetwork.ASKING_PEER));
+    PeerClient relay = client.getPeerClient(cluster.getPeer("dresden"));
     Parallel.mapAll(
         IntStream.range(0, QUERY_COUNT).boxed().toList(),
         CONCURRENT_QUERY_COUNT,

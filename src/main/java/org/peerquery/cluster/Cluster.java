@@ -53,7 +53,7 @@ public final class Cluster implements AutoCloseable {
       throws IOException, InterruptedException {
     JvmProfile.checkExtraOptions(jvmOptions);
     ClusterFile cluster =
-        ClusterFile.update(
+        ClusterFile.updateFile(
             directory.root(),
             current ->
                 new ClusterFile(
@@ -94,7 +94,7 @@ public final class Cluster implements AutoCloseable {
                 return launched;
               });
       ClusterFile updated =
-          ClusterFile.update(directory.root(), current -> current.withPeers(running));
+          ClusterFile.updateFile(directory.root(), current -> current.withPeers(running));
       watcher.awaitMembers(updated, running, deadline);
       return updated;
     } catch (IOException | RuntimeException failure) {
@@ -107,7 +107,7 @@ public final class Cluster implements AutoCloseable {
 
   /** Starts a member unless it is running, or joins {@code name} if it is new or has left. */
   public Peer startPeer(String name) throws IOException, InterruptedException {
-    ClusterFile cluster = ClusterFile.read(directory.root());
+    ClusterFile cluster = ClusterFile.readFile(directory.root());
     Optional<Peer> known = cluster.findPeer(name);
     boolean wasRunning = known.flatMap(PeerProcesses::findProcess).isPresent();
     if (known.isEmpty()) {
@@ -135,7 +135,7 @@ public final class Cluster implements AutoCloseable {
 
   /** Stops every peer that runs on this host, and returns their number. */
   public int stopAll() throws IOException, InterruptedException {
-    return stopPeers(ClusterFile.read(directory.root()).peers(), STOP_GRACE_MILLIS);
+    return stopPeers(ClusterFile.readFile(directory.root()).peers(), STOP_GRACE_MILLIS);
   }
 
   @Override
@@ -183,7 +183,7 @@ public final class Cluster implements AutoCloseable {
   }
 
   private Peer restartPeer(String name) throws IOException {
-    return ClusterFile.update(
+    return ClusterFile.updateFile(
             directory.root(),
             current -> {
               Peer peer = current.getPeer(name);
@@ -213,12 +213,12 @@ public final class Cluster implements AutoCloseable {
       return relocated;
     }
     state.restoreFrom(directory.getCredentials(peer.name()));
-    if (!MemberDirectory.exists(state.path())) {
-      Path donor =
+    if (!MemberDirectory.isStoredIn(state.path())) {
+      Path sourceDirectory =
           cluster.peers().stream()
               .sorted(Comparator.comparing(other -> PeerProcesses.findProcess(other).isEmpty()))
               .map(other -> directory.getPeerState(other.name()).path())
-              .filter(MemberDirectory::exists)
+              .filter(MemberDirectory::isStoredIn)
               .findFirst()
               .orElseThrow(
                   () ->
@@ -227,9 +227,9 @@ public final class Cluster implements AutoCloseable {
                           "no state directory under "
                               + directory.root()
                               + " lists the members; copy it from another host"));
-      MemberDirectory.copy(donor, state.path());
+      MemberDirectory.copyDirectory(sourceDirectory, state.path());
     }
-    MemberDirectory members = MemberDirectory.load(state.path());
+    MemberDirectory members = MemberDirectory.loadDirectory(state.path());
     Path configFile = Path.of(cluster.network(), "peers", peer.name(), PeerConfig.FILE_NAME);
     ProcessHandle process =
         PeerProcesses.startDetached(
@@ -243,7 +243,7 @@ public final class Cluster implements AutoCloseable {
     Catalog.open(
         PeerConfig.loadFile(
             NetworkDirectory.scanDirectory(Path.of(cluster.network())).getPeerConfigFile(name)));
-    return ClusterFile.update(
+    return ClusterFile.updateFile(
             directory.root(),
             current -> {
               int httpPort = current.peers().stream().mapToInt(Peer::port).max().orElseThrow() + 1;
@@ -262,7 +262,7 @@ public final class Cluster implements AutoCloseable {
   private boolean joinPeer(Peer peer) throws IOException, InterruptedException {
     String invitation =
         client.requestInvitation(
-            client.findSponsor(ClusterFile.read(directory.root()), peer.name()), peer.name());
+            client.findInviter(ClusterFile.readFile(directory.root()), peer.name()), peer.name());
     if (invitation == null) {
       return false;
     }

@@ -35,7 +35,7 @@ final class ClusterClient implements AutoCloseable {
   @Nullable PeerPhase fetchPhase(ClusterFile.Peer peer) {
     try {
       return PeerPhase.valueOf(
-          connect(peer)
+          getPeerClient(peer)
               .withTimeout(STATUS_TIMEOUT)
               .getJson("/v1/status")
               .path("phase")
@@ -47,7 +47,7 @@ final class ClusterClient implements AutoCloseable {
   }
 
   /** Returns a ready peer other than {@code name}. */
-  ClusterFile.Peer findSponsor(ClusterFile cluster, String name) {
+  ClusterFile.Peer findInviter(ClusterFile cluster, String name) {
     return cluster.peers().stream()
         .filter(peer -> !peer.name().equals(name) && fetchPhase(peer) == PeerPhase.READY)
         .findFirst()
@@ -61,9 +61,9 @@ final class ClusterClient implements AutoCloseable {
   }
 
   /** Returns null if {@code name} is a member already. */
-  @Nullable String requestInvitation(ClusterFile.Peer sponsor, String name) throws IOException {
+  @Nullable String requestInvitation(ClusterFile.Peer inviter, String name) throws IOException {
     try {
-      return connect(sponsor)
+      return getPeerClient(inviter)
           .postJson("/v1/invitations", Map.of("name", name))
           .path("invitation")
           .asText();
@@ -84,7 +84,7 @@ final class ClusterClient implements AutoCloseable {
             .collect(Collectors.toCollection(TreeSet::new));
     while (!unpublished.isEmpty()) {
       JsonNode network =
-          retryCall(() -> connect(targets.getFirst()).getJson("/v1/network"), deadline);
+          retryCall(() -> getPeerClient(targets.getFirst()).getJson("/v1/network"), deadline);
       network.path("peers").findValuesAsText("name").forEach(unpublished::remove);
       if (!unpublished.isEmpty()) {
         if (deadline.isExpired()) {
@@ -100,7 +100,7 @@ final class ClusterClient implements AutoCloseable {
     for (ClusterFile.Peer target : targets) {
       Path file = directory.getPendingMappingsFile(target.name());
       JsonNode mappings = Json.MAPPER.readTree(file.toFile());
-      retryCall(() -> connect(target).postJson("/v1/mappings", mappings), deadline);
+      retryCall(() -> getPeerClient(target).postJson("/v1/mappings", mappings), deadline);
       Files.delete(file);
     }
   }
@@ -126,7 +126,7 @@ final class ClusterClient implements AutoCloseable {
   }
 
   /** Creates the client on first use, when the peer's JVM is already starting. */
-  synchronized PeerClient connect(ClusterFile.Peer peer) throws IOException {
+  synchronized PeerClient getPeerClient(ClusterFile.Peer peer) throws IOException {
     if (sharedClient == null) {
       sharedClient = new PeerClient(peer.url(), peer.adminToken(), directory.getCaFile());
     }

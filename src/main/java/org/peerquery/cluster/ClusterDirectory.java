@@ -49,7 +49,7 @@ record ClusterDirectory(Path root) {
   ClusterFile.Peer createPeer(String name, String host, int httpPort) throws IOException {
     PeerSettings settings = new PeerSettings(name, host, httpPort + 1, host, httpPort);
     StateDirectory credentials = getCredentials(name);
-    credentials.initialize(settings);
+    credentials.initializeFiles(settings);
     if (settings.usesHttps()) {
       Secrets.writeSecretFile(
           credentials.getHttpsIdentityFile(), Files.readString(getHostIdentityFile(host)));

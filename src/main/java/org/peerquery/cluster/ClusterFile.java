@@ -102,7 +102,7 @@ public record ClusterFile(
     peers = List.copyOf(peers);
   }
 
-  public static ClusterFile read(Path directory) throws IOException {
+  public static ClusterFile readFile(Path directory) throws IOException {
     Path file = directory.resolve(FILE_NAME);
     if (!Files.exists(file)) {
       throw new PeerQueryException(
@@ -132,9 +132,9 @@ public record ClusterFile(
   /**
    * Reads, changes and replaces the file under a lock, so that concurrent commands lose nothing.
    */
-  static synchronized ClusterFile update(Path directory, Update update) throws IOException {
+  static synchronized ClusterFile updateFile(Path directory, Update update) throws IOException {
     if (!Files.exists(directory.resolve(FILE_NAME))) {
-      return read(directory);
+      return readFile(directory);
     }
     try (FileChannel lockFile =
         FileChannel.open(
@@ -142,14 +142,14 @@ public record ClusterFile(
             StandardOpenOption.CREATE,
             StandardOpenOption.WRITE)) {
       lockFile.lock();
-      ClusterFile updated = update.applyUpdate(read(directory));
-      updated.write(directory);
+      ClusterFile updated = update.applyUpdate(readFile(directory));
+      updated.writeFile(directory);
       return updated;
     }
   }
 
   /** Replaces the file atomically, so that a concurrent reader sees one whole version. */
-  public void write(Path directory) throws IOException {
+  public void writeFile(Path directory) throws IOException {
     Secrets.writeSecretFile(
         directory.resolve(FILE_NAME),
         Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n");

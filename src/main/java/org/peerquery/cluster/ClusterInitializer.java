@@ -62,7 +62,7 @@ public final class ClusterInitializer {
                       + portCount
                       + " free ports from it");
             });
-    return initialize(List.of(PeerSettings.LOOPBACK_HOST), firstPort, readLayouts());
+    return initializeCluster(List.of(PeerSettings.LOOPBACK_HOST), firstPort, readLayouts());
   }
 
   /** Prepares a cluster in which peer i, by sorted name, runs on host i modulo the host count. */
@@ -80,11 +80,11 @@ public final class ClusterInitializer {
           exception.getMessage()
               + "\nThe layouts and mappings will be saved by 'cluster up', which must then run on all hosts at the same time.");
     }
-    return initialize(hosts, firstPort, layouts);
+    return initializeCluster(hosts, firstPort, layouts);
   }
 
-  private ClusterFile initialize(List<String> hosts, int basePort, Map<String, Layout> layouts)
-      throws IOException {
+  private ClusterFile initializeCluster(
+      List<String> hosts, int basePort, Map<String, Layout> layouts) throws IOException {
     if (Files.exists(directory.root().resolve(ClusterFile.FILE_NAME))) {
       throw createError(
           directory.root() + " already holds a cluster; pass a new --state directory");
@@ -116,7 +116,8 @@ public final class ClusterInitializer {
                   Identity.loadFile(directory.getPeerState(peer.name()).getIdentityFile())
                       .getFingerprint());
             });
-    Founding founding = Founding.create(members, layouts, layouts.isEmpty() ? Map.of() : mappings);
+    Founding founding =
+        Founding.createNetwork(members, layouts, layouts.isEmpty() ? Map.of() : mappings);
     if (layouts.isEmpty()) {
       writePendingMappings(mappings);
     }
@@ -136,7 +137,7 @@ public final class ClusterInitializer {
             null,
             List.of(),
             peers);
-    cluster.write(directory.root());
+    cluster.writeFile(directory.root());
     return cluster;
   }
 

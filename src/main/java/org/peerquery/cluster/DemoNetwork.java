@@ -20,7 +20,7 @@ public final class DemoNetwork {
   private DemoNetwork() {}
 
   /** Writes the network into {@code destination}, which must not hold one. */
-  public static NetworkDirectory create(Path destination) throws IOException {
+  public static NetworkDirectory createNetwork(Path destination) throws IOException {
     Path source = Path.of(System.getProperty("peerquery.home", "."), "examples", "demo");
     try (Stream<Path> files = Files.walk(source)) {
       for (Path file : files.toList()) {

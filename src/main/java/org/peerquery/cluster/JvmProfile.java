@@ -20,7 +20,8 @@ enum JvmProfile {
    */
   ORDINARY(
       "evaluation",
-      JvmProfile.SERIAL_OPTIONS + " -XX:TieredStopAtLevel=1 -XX:CICompilerCount=1 -Xms20m -Xmn4m -Xmx512m -XX:+UnlockExperimentalVMOptions -XX:+AOTCompileEagerly -XX:+UseTransparentHugePages -XX:TrimNativeHeapInterval=30000 -XX:AsyncDeflationInterval=0 -XX:CompileThresholdScaling=0.2 -XX:Tier3BackEdgeThreshold=2500"),
+      JvmProfile.SERIAL_OPTIONS
+          + " -XX:TieredStopAtLevel=1 -XX:CICompilerCount=1 -Xms20m -Xmn4m -Xmx512m -XX:+UnlockExperimentalVMOptions -XX:+AOTCompileEagerly -XX:+UseTransparentHugePages -XX:TrimNativeHeapInterval=30000 -XX:AsyncDeflationInterval=0 -XX:CompileThresholdScaling=0.2 -XX:Tier3BackEdgeThreshold=2500"),
   /** Handles the subqueries of a whole group, so its code is hot. Its pauses delay every query. */
   RELAY("evaluation", JvmProfile.G1_OPTIONS + " -Xms64m -Xmx768m"),
   /** Holds the log and compiles each change. A pause here delays every query. */
@@ -48,8 +49,8 @@ enum JvmProfile {
           "-Dio.netty.jfr.enabled=false");
 
   /**
-   * By default, each growth of the code cache by 15% of its capacity starts a full collection, which
-   * stops the deadline timers. With this threshold only a nearly full code cache does. See
+   * By default, each growth of the code cache by 15% of its capacity starts a full collection,
+   * which stops the deadline timers. With this threshold only a nearly full code cache does. See
    * journal/deadlines.md.
    */
   private static final String SERIAL_OPTIONS =

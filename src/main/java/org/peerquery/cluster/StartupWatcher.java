@@ -66,7 +66,7 @@ final class StartupWatcher {
   PeerPhase awaitRestart(Peer peer) throws IOException, InterruptedException {
     awaitListening(peer, Deadline.afterMillis(RESTART_TIMEOUT_MILLIS));
     List<Peer> voters =
-        ClusterFile.read(directory.root()).peers().stream().filter(Peer::voter).toList();
+        ClusterFile.readFile(directory.root()).peers().stream().filter(Peer::voter).toList();
     long stoppedCount =
         voters.stream()
             .filter(

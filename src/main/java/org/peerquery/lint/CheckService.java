@@ -66,7 +66,7 @@ public final class CheckService {
     this.catalog = catalog;
   }
 
-  public static CheckService start(
+  public static CheckService startService(
       Transport transport,
       AddressBook addressBook,
       GraphSource graphs,

@@ -71,7 +71,10 @@ public record ApiCall(
     }
   }
 
-  /** Returns the body, which must be a JSON object. Call it on a worker, because the first call loads the object mapper, which takes over 100 ms. */
+  /**
+   * Returns the body, which must be a JSON object. Call it on a worker, because the first call
+   * loads the object mapper, which takes over 100 ms.
+   */
   public JsonNode getBodyJson() {
     try {
       JsonNode json = Json.MAPPER.readTree(body);

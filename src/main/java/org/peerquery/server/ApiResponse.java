@@ -2,6 +2,13 @@ package org.peerquery.server;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -74,5 +81,21 @@ public record ApiResponse(
     Map<String, String> extended = new LinkedHashMap<>(headers);
     extended.put(name, value);
     return new ApiResponse(status, contentType, body, extended);
+  }
+
+  FullHttpResponse toHttpResponse(boolean keepsAlive) {
+    FullHttpResponse encoded =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), Unpooled.wrappedBuffer(body));
+    HttpHeaders encodedHeaders =
+        encoded
+            .headers()
+            .set("Content-Type", contentType)
+            .setInt("Content-Length", body.length)
+            .set("Cache-Control", "no-store")
+            .set("X-Content-Type-Options", "nosniff");
+    headers.forEach(encodedHeaders::set);
+    HttpUtil.setKeepAlive(encoded, keepsAlive);
+    return encoded;
   }
 }

@@ -1,24 +1,19 @@
 package org.peerquery.server;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.timeout.IdleStateEvent;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
@@ -37,11 +32,13 @@ import org.slf4j.LoggerFactory;
  * discarded, because closing the socket could reset it before the client has read the refusal.
  */
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
-  static final int MAX_BODY_BYTES = 4 << 20;
   static final int IDLE_INTERVAL_SECONDS = 30;
   private static final int KEEP_ALIVE_INTERVAL_COUNT = 40;
   private static final long MAX_BUFFERED_BODY_BYTES =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 16, MAX_BODY_BYTES + (1 << 20), 32 << 20);
+      Math.clamp(
+          Runtime.getRuntime().maxMemory() / 16,
+          AuthorizedRequest.MAX_BODY_BYTES + (1 << 20),
+          32 << 20);
   private static final int MAX_PIPELINED_REQUESTS = 32;
 
   /** One request, from its first line until its response is written. */
@@ -57,14 +54,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
-  /** An authorized request whose body is still arriving. */
-  private record Upload(
-      Exchange exchange,
-      Routes.Match match,
-      Access access,
-      QueryStringDecoder uri,
-      HttpHeaders headers,
-      ByteArrayOutputStream body) {}
+  /** A request whose body is still arriving. */
+  private record Upload(Exchange exchange, AuthorizedRequest request) {}
 
   private final Routes routes;
   private final Tokens tokens;
@@ -155,31 +146,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       throw new PeerQueryException(
           ErrorCode.UNAVAILABLE, "the peer is shutting down; retry once it has restarted");
     }
-    QueryStringDecoder uri = new QueryStringDecoder(request.uri());
-    Routes.Match match;
-    try {
-      var _ = uri.parameters();
-      match = routes.matchRoute(request.method().name(), uri.path());
-    } catch (IllegalArgumentException exception) {
-      throw new PeerQueryException(
-          ErrorCode.INVALID_REQUEST, "the URL is malformed: " + exception.getMessage(), exception);
-    }
     Access access = tokens.resolveAccess(request.headers().get(HttpHeaderNames.AUTHORIZATION));
     isAuthenticated |= access != Access.PUBLIC;
-    if (access.compareTo(match.route().access()) < 0) {
-      throw access == Access.PUBLIC
-          ? new PeerQueryException(
-              ErrorCode.UNAUTHENTICATED,
-              "send this peer's query token or admin token in the header 'Authorization: Bearer TOKEN'")
-          : new PeerQueryException(
-              ErrorCode.FORBIDDEN,
-              request.method()
-                  + " "
-                  + uri.path()
-                  + " requires this peer's admin token, not its query token");
-    }
-    checkBodySize(access, HttpUtil.getContentLength(request, 0L));
-    return new Upload(exchange, match, access, uri, request.headers(), new ByteArrayOutputStream());
+    return new Upload(exchange, AuthorizedRequest.authorizeRequest(request, access, routes));
   }
 
   private static void checkDecoding(Exchange exchange, HttpObject message) {
@@ -192,17 +161,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
-  private static void checkBodySize(Access access, long byteCount) {
-    int limit = access == Access.PUBLIC ? 0 : MAX_BODY_BYTES;
-    if (byteCount > limit) {
-      throw new PeerQueryException(
-          ErrorCode.TOO_LARGE, "the request body exceeds the limit of " + limit + " bytes");
-    }
-  }
-
   private void appendBody(Upload current, ByteBuf content) throws IOException {
     int byteCount = content.readableBytes();
-    checkBodySize(current.access(), (long) current.body().size() + byteCount);
+    current.request().appendBody(content);
     current.exchange().bodyByteCount += byteCount;
     if (counters.bufferedBodyBytes.addAndGet(byteCount) > MAX_BUFFERED_BODY_BYTES
         && byteCount > 0) {
@@ -212,26 +173,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
               + MAX_BUFFERED_BODY_BYTES
               + " bytes; retry later");
     }
-    content.readBytes(current.body(), byteCount);
   }
 
-  private void dispatchCall(ChannelHandlerContext context, Upload request) {
-    Exchange exchange = request.exchange();
-    ApiCall call =
-        new ApiCall(
-            request.access(),
-            request.match().pathParameters(),
-            request.uri(),
-            request.headers(),
-            request.body().toByteArray(),
-            exchange.arrivalNanos,
-            exchange.disconnection);
+  private void dispatchCall(ChannelHandlerContext context, Upload finished) {
+    Exchange exchange = finished.exchange();
     var _ =
-        request
-            .match()
-            .route()
-            .handler()
-            .handleCall(call)
+        finished
+            .request()
+            .callHandler(exchange.arrivalNanos, exchange.disconnection)
             .whenComplete(
                 (response, failure) -> {
                   if (exchange.disconnection.isDone()) {
@@ -262,7 +211,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     counters.recordResponse(exchange.response.status(), System.nanoTime() - exchange.arrivalNanos);
     var _ =
         context
-            .writeAndFlush(encodeResponse(exchange.response, keepsAlive))
+            .writeAndFlush(exchange.response.toHttpResponse(keepsAlive))
             .addListener(
                 written -> {
                   isWriting = false;
@@ -275,24 +224,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                     closeChannel(context);
                   }
                 });
-  }
-
-  private static FullHttpResponse encodeResponse(ApiResponse response, boolean keepsAlive) {
-    FullHttpResponse encoded =
-        new DefaultFullHttpResponse(
-            HttpVersion.HTTP_1_1,
-            HttpResponseStatus.valueOf(response.status()),
-            Unpooled.wrappedBuffer(response.body()));
-    HttpHeaders headers =
-        encoded
-            .headers()
-            .set("Content-Type", response.contentType())
-            .setInt("Content-Length", response.body().length)
-            .set("Cache-Control", "no-store")
-            .set("X-Content-Type-Options", "nosniff");
-    response.headers().forEach(headers::set);
-    HttpUtil.setKeepAlive(encoded, keepsAlive);
-    return encoded;
   }
 
   private void releaseExchange(Exchange exchange) {

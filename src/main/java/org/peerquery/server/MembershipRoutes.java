@@ -33,7 +33,8 @@ final class MembershipRoutes {
                 .handle(
                     (refreshed, failure) ->
                         encodeMembers(addressBook.listMembers(), failure == null)));
-    routes.addWorkerRoute("POST", "/v1/invitations", Access.ADMIN, call -> invitePeer(registry, call));
+    routes.addWorkerRoute(
+        "POST", "/v1/invitations", Access.ADMIN, call -> invitePeer(registry, call));
     routes.addRoute("PUT", ROLE_PATH, Access.ADMIN, call -> setRole(registry, call, true));
     routes.addRoute("DELETE", ROLE_PATH, Access.ADMIN, call -> setRole(registry, call, false));
   }

@@ -62,7 +62,7 @@ public final class Peer implements AutoCloseable {
           CompletableFuture.supplyAsync(
               () -> Catalog.openForServing(PeerConfig.loadFile(configFile)),
               task -> Thread.ofPlatform().daemon().start(task));
-      members = MemberDirectory.load(state.path());
+      members = MemberDirectory.loadDirectory(state.path());
       EventLoopGroup eventLoops = addEventLoops();
       NettyTransport transport =
           addComponent(
@@ -82,7 +82,9 @@ public final class Peer implements AutoCloseable {
           routes, registry, removed -> hasLeft |= removed.equals(settings.name()));
       MembershipRoutes.addRoutes(routes, registry);
       CheckRoutes.addRoutes(
-          routes, registry, CheckService.start(transport, members, registry, dispatcher, catalog));
+          routes,
+          registry,
+          CheckService.startService(transport, members, registry, dispatcher, catalog));
       ConsoleRoutes.addRoutes(routes, catalog.getConfig().searches());
       new StatusRoutes(registry, transport, this::getPhase)
           .addRoutes(
@@ -98,7 +100,7 @@ public final class Peer implements AutoCloseable {
               });
 
       transport.listen(PeerSettings.getListenHost(settings.host()), settings.port());
-      registry.start();
+      registry.startRoles();
       catalog.addLayoutListener(layout -> publisher.publishChanges());
       publisher.publishChanges();
       InetSocketAddress httpAddress =

@@ -80,7 +80,7 @@ public record PeerSettings(String name, String host, int port, String httpHost, 
         .formatted(FORMAT_VERSION, name, host, port, httpHost, httpPort);
   }
 
-  static PeerSettings read(Path file) throws IOException {
+  static PeerSettings readFile(Path file) throws IOException {
     Properties properties = new Properties();
     try (Reader reader = Files.newBufferedReader(file, StandardCharsets.ISO_8859_1)) {
       properties.load(reader);

@@ -34,7 +34,7 @@ public record StateDirectory(Path path) {
   /**
    * Writes the settings, generates the key and the tokens unless they exist, and returns the key.
    */
-  public Identity initialize(PeerSettings settings) throws IOException {
+  public Identity initializeFiles(PeerSettings settings) throws IOException {
     createDirectory();
     Identity identity = Identity.loadOrGenerate(getIdentityFile(), settings.name());
     for (String tokenFile : List.of(QUERY_TOKEN_FILE, ADMIN_TOKEN_FILE)) {
@@ -73,7 +73,7 @@ public record StateDirectory(Path path) {
           path
               + " is not a peer's state directory; create it with 'peerquery peer join' or 'peerquery peer create'");
     }
-    return PeerSettings.read(path.resolve(SETTINGS_FILE));
+    return PeerSettings.readFile(path.resolve(SETTINGS_FILE));
   }
 
   public Tokens readTokens() throws IOException {

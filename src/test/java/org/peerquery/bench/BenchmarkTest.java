@@ -48,7 +48,7 @@ class BenchmarkTest {
 
     // These runs start only if the first one has restored the mappings.
     ClusterFile.Peer lastPeer =
-        ClusterFile.read(directory.resolve("state"))
+        ClusterFile.readFile(directory.resolve("state"))
             .getPeer(
                 new GeneratedNetwork(NetworkSpec.readManifest(directory.resolve("network")))
                     .getPeerNames()

@@ -50,7 +50,7 @@ class MembershipCommandTest {
 
   @Test
   void invitesJoinsReplacesExpelsAndRecovers() throws Exception {
-    NetworkDirectory demo = DemoNetwork.create(directory.resolve("demo"));
+    NetworkDirectory demo = DemoNetwork.createNetwork(directory.resolve("demo"));
     Path configFile = demo.getPeerConfigFile(DemoNetwork.ASKING_PEER);
     assertThat(createState("create", "bonn", "bonn").exitStatus()).isZero();
     try (Peer _ = startPeer("bonn", configFile)) {

@@ -33,7 +33,7 @@ class ClusterLifecycleTest {
   static void startCluster() throws Exception {
     cluster =
         TestCluster.start(
-            DemoNetwork.create(directory.resolve("network")),
+            DemoNetwork.createNetwork(directory.resolve("network")),
             directory.resolve("state"),
             new RoleCounts(3, 1, 1));
   }

@@ -65,7 +65,7 @@ class ClusterSetupTest {
       Files.writeString(directory.resolve("hosts"), "one.example\ntwo.example\n")
     };
     assertThat(runCommand(command).exitStatus()).isZero();
-    ClusterFile cluster = ClusterFile.read(state);
+    ClusterFile cluster = ClusterFile.readFile(state);
     assertThat(cluster.peers())
         .extracting(ClusterFile.Peer::url)
         .startsWith(
@@ -127,7 +127,7 @@ class ClusterSetupTest {
       ClusterFile.Peer peer = cluster.peers().getFirst();
       cluster
           .withPeers(List.of(peer.withProcess(unrelated.pid(), Path.of(peer.stateDir()))))
-          .write(state);
+          .writeFile(state);
       assertThat(runCommand("cluster", "down", "--state", state).out()).contains("stopped 0 peers");
       assertThat(unrelated.isAlive()).isTrue();
     } finally {
@@ -145,6 +145,6 @@ class ClusterSetupTest {
   }
 
   private NetworkDirectory createNetwork() throws IOException {
-    return DemoNetwork.create(directory.resolve("network"));
+    return DemoNetwork.createNetwork(directory.resolve("network"));
   }
 }

@@ -71,7 +71,7 @@ class MultipleHostsTest {
   }
 
   private NetworkDirectory createTwoPeerNetwork() throws IOException {
-    Path demo = DemoNetwork.create(directory.resolve("demo")).root();
+    Path demo = DemoNetwork.createNetwork(directory.resolve("demo")).root();
     for (String part : List.of("peers/bonn", "peers/weimar", "mappings/weimar_to_bonn.sql")) {
       Path destination = directory.resolve("network").resolve(part);
       Files.createDirectories(destination.getParent());

@@ -48,12 +48,12 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public ClusterFile.Peer getPeer(String name) throws IOException {
-    return ClusterFile.read(stateDirectory).getPeer(name);
+    return ClusterFile.readFile(stateDirectory).getPeer(name);
   }
 
   /** Returns a client with the admin token. It is closed with the cluster. */
   public PeerClient getClient(String name) throws IOException {
-    return client.connect(getPeer(name));
+    return client.getPeerClient(getPeer(name));
   }
 
   /** Asks with a timeout that a cold JVM on a busy machine meets. */
@@ -95,7 +95,7 @@ public final class TestCluster implements AutoCloseable {
   private void killAll() {
     try {
       if (Files.exists(stateDirectory.resolve(ClusterFile.FILE_NAME))) {
-        killPeers(ClusterFile.read(stateDirectory).peers());
+        killPeers(ClusterFile.readFile(stateDirectory).peers());
       }
     } catch (IOException | InterruptedException exception) {
       throw new IllegalStateException("cannot stop the cluster in " + stateDirectory, exception);

@@ -109,7 +109,7 @@ class HttpServerTest {
     assertError(admin.sendRequest("GET", "/echo/a", ""), 405, "method_not_allowed");
     assertError(admin.sendRequest("PUT", "/echo/a?version=new", ""), 400, "invalid_request");
     assertError(
-        admin.sendRequest("PUT", "/echo/a", "x".repeat(HttpConnection.MAX_BODY_BYTES + 1)),
+        admin.sendRequest("PUT", "/echo/a", "x".repeat(AuthorizedRequest.MAX_BODY_BYTES + 1)),
         413,
         "too_large");
     HttpResponse<String> defect = admin.sendRequest("GET", "/defect", "");

@@ -20,7 +20,8 @@ class PeerTest {
 
   @Test
   void servesItsDescribedRoutesOverTlsOffLoopback() throws Exception {
-    Path configFile = DemoNetwork.create(directory.resolve("network")).getPeerConfigFile("jena");
+    Path configFile =
+        DemoNetwork.createNetwork(directory.resolve("network")).getPeerConfigFile("jena");
     StateDirectory state = new StateDirectory(directory.resolve("state"));
     int port = PortRange.findFreeRange(2);
     Object[] create = {

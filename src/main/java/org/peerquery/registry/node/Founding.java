@@ -23,7 +23,7 @@ public final class Founding {
    *
    * @param layouts the layouts that are known; the other members publish theirs when they start
    */
-  public static Founding create(
+  public static Founding createNetwork(
       List<Member> members, Map<String, Layout> layouts, Map<String, String> sqlByMapping) {
     return new Founding(InitialLog.createForNewNetwork(members, layouts, sqlByMapping));
   }
@@ -35,7 +35,7 @@ public final class Founding {
    * @return the version from which the network continues
    */
   public static long recoverNetwork(String voter, Path stateDirectory) throws IOException {
-    Founding founding = new Founding(InitialLog.createForSoleSurvivor(stateDirectory, voter));
+    Founding founding = new Founding(InitialLog.createForSoleVoter(stateDirectory, voter));
     founding.writeState(voter, stateDirectory);
     return founding.log.getState().getVersion();
   }

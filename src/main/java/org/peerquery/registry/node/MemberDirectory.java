@@ -51,14 +51,14 @@ public final class MemberDirectory implements AddressBook {
   }
 
   /** Returns whether {@code stateDirectory} belongs to a peer that has joined a network. */
-  public static boolean exists(Path stateDirectory) {
+  public static boolean isStoredIn(Path stateDirectory) {
     return Files.exists(resolveFile(stateDirectory));
   }
 
-  public static MemberDirectory load(Path stateDirectory) throws IOException {
+  public static MemberDirectory loadDirectory(Path stateDirectory) throws IOException {
     Path file = resolveFile(stateDirectory);
     List<byte[]> records =
-        exists(stateDirectory)
+        isStoredIn(stateDirectory)
             ? RecordFile.decodeFile(Files.readAllBytes(file), file.toString()).records()
             : List.of();
     if (records.isEmpty()) {
@@ -72,8 +72,9 @@ public final class MemberDirectory implements AddressBook {
   }
 
   /** Gives a member that lost its state directory the directory of another. It holds no secret. */
-  public static void copy(Path sourceStateDirectory, Path targetStateDirectory) throws IOException {
-    saveDirectory(targetStateDirectory, load(sourceStateDirectory).getDirectory());
+  public static void copyDirectory(Path sourceStateDirectory, Path targetStateDirectory)
+      throws IOException {
+    saveDirectory(targetStateDirectory, loadDirectory(sourceStateDirectory).getDirectory());
   }
 
   static void saveDirectory(Path stateDirectory, Directory directory) throws IOException {

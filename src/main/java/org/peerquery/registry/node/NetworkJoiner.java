@@ -62,7 +62,7 @@ public final class NetworkJoiner {
     Set<String> knownKeys;
     try {
       knownKeys =
-          MemberDirectory.load(stateDirectory).listMembers().stream()
+          MemberDirectory.loadDirectory(stateDirectory).listMembers().stream()
               .map(Member::fingerprint)
               .collect(Collectors.toSet());
     } catch (PeerQueryException missingOrDamagedFile) {

@@ -7,15 +7,12 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
-import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Layout;
 import org.peerquery.model.MappingGraph;
-import org.peerquery.model.PeerQueryException;
 import org.peerquery.registry.MappingRevision;
 import org.peerquery.registry.NetworkListing;
 import org.peerquery.registry.Registry;
@@ -23,17 +20,12 @@ import org.peerquery.registry.RegistryStatus;
 import org.peerquery.registry.SavedChange;
 import org.peerquery.registry.protocol.ChangeCommand;
 import org.peerquery.registry.protocol.NodeStatus;
-import org.peerquery.registry.protocol.Protocol;
 import org.peerquery.registry.protocol.QuorumReader;
 import org.peerquery.registry.protocol.Tasks;
-import org.peerquery.registry.state.Directory;
 import org.peerquery.registry.state.RegistryState;
 import org.peerquery.transport.AddressBook;
 import org.peerquery.transport.Role;
 import org.peerquery.transport.Transport;
-import org.peerquery.wire.ByteReader;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The registry as one member runs it. Every member keeps the directory. A coordinator, or a process
@@ -43,17 +35,13 @@ import org.slf4j.LoggerFactory;
  * this process lacks.
  */
 public final class RegistryNode implements Registry, AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(RegistryNode.class);
   private static final long REFRESH_TIMEOUT_MILLIS = 3_000;
-  private static final long DIRECTORY_TIMEOUT_MILLIS = 10_000;
-  private static final long GRAPH_PROBE_MILLIS = 200;
-  private static final long DIRECTORY_RETRY_MILLIS = 1_000;
 
   private final MemberDirectory directory;
   private final Transport transport;
-  private final ScheduledExecutorService timer;
-  private final GraphFollower follower;
-  private final Fetcher directoryFetcher;
+  private final GraphFollower graphFollower;
+  private final DirectoryFollower directoryFollower;
+  private final GraphLoader graphLoader;
   private final VersionConfirmer confirmer;
   private final Watcher watcher;
   private final RegistryService service;
@@ -62,12 +50,6 @@ public final class RegistryNode implements Registry, AutoCloseable {
   private final MemberChanges memberChanges;
   private final AtomicLong highestVersion = new AtomicLong();
   private final ExecutorService requestPool = Tasks.createPool("registry-request", 16, 1_024);
-
-  // One waiting task is enough, since it acts on the newest directory.
-  private final ExecutorService directoryThread = Tasks.createPool("registry-directory", 1, 1);
-  private final AtomicBoolean isDirectoryRetryScheduled = new AtomicBoolean();
-  // Confined to directoryThread.
-  private long failedDirectoryVersion;
 
   /**
    * Registers the registry's handlers with {@code transport}.
@@ -78,9 +60,8 @@ public final class RegistryNode implements Registry, AutoCloseable {
       MemberDirectory directory, Transport transport, ScheduledExecutorService timer) {
     this.directory = directory;
     this.transport = transport;
-    this.timer = timer;
-    follower = new GraphFollower(transport);
-    directoryFetcher = new Fetcher(directory::getVersion, this::fetchDirectory);
+    graphFollower = new GraphFollower(transport);
+    directoryFollower = new DirectoryFollower(directory, transport, timer, this::applyRoles);
     QuorumReader quorumReader =
         new QuorumReader(
             transport,
@@ -89,9 +70,10 @@ public final class RegistryNode implements Registry, AutoCloseable {
             reply -> {
               var _ = fetchMissingData(reply);
             });
-    watcher = new Watcher(transport, timer, directory, follower, this::fetchMissingData);
+    watcher = new Watcher(transport, timer, directory, graphFollower, this::fetchMissingData);
     confirmer =
         new VersionConfirmer(quorumReader, timer, directory::getVersion, watcher::isLockedOut);
+    graphLoader = new GraphLoader(graphFollower, watcher, confirmer, timer, highestVersion::get);
     service =
         new RegistryService(directory, transport, timer, quorumReader, this::handleVoterState);
     reads = new RemoteReads(transport, directory, confirmer, highestVersion::get);
@@ -102,10 +84,9 @@ public final class RegistryNode implements Registry, AutoCloseable {
   }
 
   /** Takes up this member's roles. It reads a voter's log, but waits for no other member. */
-  public void start() throws IOException {
-    directory.addChangeListener(this::submitDirectoryTask);
-    applyRoles();
-    watcher.start();
+  public void startRoles() throws IOException {
+    directoryFollower.startFollowing();
+    watcher.startPolling();
   }
 
   @Override
@@ -113,8 +94,8 @@ public final class RegistryNode implements Registry, AutoCloseable {
     watcher.close();
     requestPool.shutdownNow();
     service.close();
-    directoryThread.close();
-    follower.close();
+    directoryFollower.close();
+    graphFollower.close();
   }
 
   @Override
@@ -124,7 +105,7 @@ public final class RegistryNode implements Registry, AutoCloseable {
 
   @Override
   public @Nullable MappingGraph getLatestGraph() {
-    return follower.getLatestGraph();
+    return graphFollower.getLatestGraph();
   }
 
   @Override
@@ -134,33 +115,12 @@ public final class RegistryNode implements Registry, AutoCloseable {
 
   @Override
   public CompletableFuture<MappingGraph> getGraph(long version, Deadline deadline) {
-    MappingGraph compiled = follower.findCompiledGraph(version);
-    if (compiled != null) {
-      return CompletableFuture.completedFuture(compiled);
-    }
-    boolean isFetchRunning = !startFollowing() && version <= highestVersion.get();
-    CompletableFuture<MappingGraph> request = follower.requestGraph(version);
-    Tasks.failAtDeadline(
-        request,
-        deadline,
-        timer,
-        () ->
-            new PeerQueryException(
-                ErrorCode.VERSION_UNCONFIRMED,
-                "version "
-                    + version
-                    + " of the mapping graph did not load in time; retry the request"));
-    Tasks.scheduleUnlessDone(
-        request,
-        timer,
-        isFetchRunning ? GRAPH_PROBE_MILLIS : 0,
-        () -> probeVersion(request, version, deadline));
-    return request;
+    return graphLoader.loadGraph(version, deadline);
   }
 
   @Override
   public void addGraphListener(Consumer<MappingGraph> listener) {
-    follower.addListener(listener);
+    graphFollower.addListener(listener);
   }
 
   @Override
@@ -252,107 +212,30 @@ public final class RegistryNode implements Registry, AutoCloseable {
         });
   }
 
-  private boolean startFollowing() {
-    boolean started = follower.startFollowing();
-    if (started) {
-      watcher.restartPoll();
-    }
-    return started;
-  }
-
-  /** Asks the voters until one can supply {@code version}, or a majority shows that none can. */
-  private void probeVersion(
-      CompletableFuture<MappingGraph> request, long version, Deadline deadline) {
-    var _ =
-        confirmer
-            .confirmStatus(deadline)
-            .thenRun(
-                () -> {
-                  if (version > highestVersion.get()) {
-                    request.completeExceptionally(
-                        RemoteReads.createUnknownVersionError(version, highestVersion.get()));
-                  } else {
-                    Tasks.scheduleUnlessDone(
-                        request,
-                        timer,
-                        GRAPH_PROBE_MILLIS,
-                        () -> probeVersion(request, version, deadline));
-                  }
-                });
-  }
-
   private void handleVoterState(RegistryState state) {
     highestVersion.accumulateAndGet(state.getVersion(), Math::max);
-    follower.offerState(state);
+    graphFollower.offerState(state);
   }
 
   private CompletableFuture<?> fetchMissingData(QuorumReader.Reply reply) {
     NodeStatus status = reply.status();
     highestVersion.accumulateAndGet(status.version(), Math::max);
-    CompletableFuture<Long> directoryFetch =
-        directoryFetcher.fetchVersion(reply.voter(), status.directoryVersion());
-    return follower.isFollowing()
+    CompletableFuture<Long> directoryFetch = directoryFollower.fetchReportedVersion(reply);
+    return graphFollower.isFollowing()
         ? CompletableFuture.allOf(
-            directoryFetch, follower.fetchVersion(reply.voter(), status.version()))
+            directoryFetch, graphFollower.fetchVersion(reply.voter(), status.version()))
         : directoryFetch;
   }
 
   private CompletableFuture<?> refreshDirectory() {
     return confirmer
         .confirmStatus(Deadline.afterMillis(REFRESH_TIMEOUT_MILLIS))
-        .thenCompose(
-            reply ->
-                directoryFetcher.fetchVersion(reply.voter(), reply.status().directoryVersion()));
-  }
-
-  private CompletableFuture<?> fetchDirectory(String source) {
-    return transport
-        .sendRequest(
-            source,
-            Protocol.DIRECTORY,
-            Protocol.encodeEmptyRequest(),
-            Deadline.afterMillis(DIRECTORY_TIMEOUT_MILLIS))
-        .thenAccept(reply -> directory.offerDirectory(Directory.readFrom(new ByteReader(reply))));
-  }
-
-  private void submitDirectoryTask() {
-    var _ = Tasks.submitTask(directoryThread, this::applyDirectory);
-  }
-
-  /** Returns whether the directory was stored and its roles taken up. A failure is retried. */
-  private boolean applyDirectory() {
-    try {
-      try {
-        MemberDirectory.saveDirectory(directory.getStateDirectory(), directory.getDirectory());
-      } finally {
-        applyRoles();
-      }
-      return true;
-    } catch (IOException | RuntimeException e) {
-      if (failedDirectoryVersion != directory.getVersion()) {
-        failedDirectoryVersion = directory.getVersion();
-        LOGGER.error(
-            "cannot store or apply version {} of the member directory; retrying. {}",
-            failedDirectoryVersion,
-            e.toString());
-      }
-      if (!isDirectoryRetryScheduled.getAndSet(true)) {
-        Tasks.scheduleUnlessDone(
-            new CompletableFuture<>(),
-            timer,
-            DIRECTORY_RETRY_MILLIS,
-            () -> {
-              isDirectoryRetryScheduled.set(false);
-              submitDirectoryTask();
-            });
-      }
-      return false;
-    }
+        .thenCompose(directoryFollower::fetchReportedVersion);
   }
 
   private void applyRoles() throws IOException {
     if (directory.hasRole(transport.getLocalName(), Role.COORDINATOR)) {
-      startFollowing();
+      graphLoader.startFollowing();
     }
     service.applyVoterRole();
   }

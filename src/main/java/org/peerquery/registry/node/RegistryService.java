@@ -101,7 +101,7 @@ final class RegistryService implements AutoCloseable {
               directory::getDirectory,
               this::handleState);
       voter = created;
-      created.start();
+      created.startThreads();
     } else if (!hasRole && voter != null) {
       // The role is revoked only after the Raft group has dropped this member.
       stopVoter();

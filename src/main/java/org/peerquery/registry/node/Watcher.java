@@ -55,7 +55,7 @@ final class Watcher implements AutoCloseable {
     this.replyHandler = replyHandler;
   }
 
-  void start() {
+  void startPolling() {
     pollVoter(MIN_RETRY_MILLIS);
   }
 

@@ -12,7 +12,7 @@ import org.peerquery.wire.ByteReader;
 
 /**
  * All that a process needs to join as {@code peer}. The voters' fingerprints in it authenticate the
- * network to the newcomer, and {@code secret} authenticates the newcomer to the network.
+ * network to the joining peer, and {@code secret} authenticates the joining peer to the network.
  */
 public record Invitation(String peer, String secret, List<Member> voters) {
   private static final String PREFIX = "pq_";

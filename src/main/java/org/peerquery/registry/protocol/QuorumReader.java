@@ -72,7 +72,7 @@ public final class QuorumReader {
   public CompletableFuture<Reply> readMajority(
       Predicate<NodeStatus> condition, long timeoutMillis) {
     Read read = new Read(condition, Deadline.afterMillis(timeoutMillis));
-    Tasks.scheduleUnlessDone(read.result, timer, HEDGE_DELAY_MILLIS, read::hedge);
+    Tasks.scheduleUnlessDone(read.result, timer, HEDGE_DELAY_MILLIS, read::askRemainingVoters);
     List<String> firstVoters = fastestVoters;
     read.askVoters(firstVoters.isEmpty() ? listedVoters.get() : firstVoters);
     return read.result;
@@ -103,13 +103,13 @@ public final class QuorumReader {
     }
 
     /** Repeats until the deadline, since the directory may list new voters meanwhile. */
-    void hedge() {
+    void askRemainingVoters() {
       if (deadline.isExpired()) {
         result.completeExceptionally(createUnconfirmedError());
         return;
       }
       askVoters(listedVoters.get());
-      Tasks.scheduleUnlessDone(result, timer, FAILED_RETRY_MILLIS, this::hedge);
+      Tasks.scheduleUnlessDone(result, timer, FAILED_RETRY_MILLIS, this::askRemainingVoters);
     }
 
     void askVoters(List<String> voters) {

@@ -36,7 +36,7 @@ final class ChangeProcessor {
   private static final int MAX_QUEUED_BYTES = 32 << 20;
 
   /** A process that is not a member cannot fill the queue beyond this count. */
-  private static final int MAX_QUEUED_COUNT_FOR_NEWCOMER = 16;
+  private static final int MAX_QUEUED_COUNT_FOR_NON_MEMBER = 16;
 
   private static final long BATCH_MILLIS = 100;
   private static final long IDLE_POLL_MILLIS = 1_000;
@@ -79,7 +79,7 @@ final class ChangeProcessor {
     int byteCount = message.payload().length;
     var _ = change.reply().whenComplete((reply, failure) -> queuedByteCount.addAndGet(-byteCount));
     if (queuedByteCount.addAndGet(byteCount) > MAX_QUEUED_BYTES
-        || (!isMember && queue.size() >= MAX_QUEUED_COUNT_FOR_NEWCOMER)
+        || (!isMember && queue.size() >= MAX_QUEUED_COUNT_FOR_NON_MEMBER)
         || !queue.offer(change)) {
       change
           .reply()

@@ -81,7 +81,7 @@ public final class InitialLog {
   }
 
   /** Continues from all entries in the log of {@code voter}, which becomes the only voter. */
-  public static InitialLog createForSoleSurvivor(Path stateDirectory, String voter)
+  public static InitialLog createForSoleVoter(Path stateDirectory, String voter)
       throws IOException {
     LogImage image = loadImage(stateDirectory);
     RegistryState state = image.computeState(Long.MAX_VALUE);
@@ -111,8 +111,7 @@ public final class InitialLog {
   }
 
   /**
-   * Returns whether {@link #createForSoleSurvivor} wrote {@code image}, and no leader has added to
-   * it.
+   * Returns whether {@link #createForSoleVoter} wrote {@code image}, and no leader has added to it.
    */
   static boolean isUnusedSurvivorLog(LogImage image) {
     long index = image.snapshot().getIndex();

@@ -35,7 +35,7 @@ final class RaftExecutor implements RaftNodeExecutor {
   /**
    * Drops the timers. Queued tasks still run, since they complete futures that callers wait for.
    */
-  void shutdown() {
+  void stopThread() {
     executor.shutdown();
   }
 }

@@ -107,7 +107,7 @@ final class Replica implements StateMachine {
     } finally {
       // Joining ignores the interrupt that stops the voter, so the log is closed after the node.
       node.terminate().exceptionally(failure -> null).join();
-      executor.shutdown();
+      executor.stopThread();
     }
   }
 

@@ -91,7 +91,7 @@ public final class Voter implements AutoCloseable {
     Files.deleteIfExists(LogStore.resolveFile(stateDirectory));
   }
 
-  public void start() {
+  public void startThreads() {
     threads.forEach(Thread::start);
   }
 

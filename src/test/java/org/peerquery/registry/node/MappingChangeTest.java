@@ -254,10 +254,12 @@ class MappingChangeTest {
             .join()
             .version();
     waitUntil("jena has tried to store its role", () -> jena.getLatestGraph() != null);
-    assertThat(MemberDirectory.load(state).getVersion()).isLessThan(version);
+    assertThat(MemberDirectory.loadDirectory(state).getVersion()).isLessThan(version);
 
     Files.delete(blockingDirectory);
-    waitUntil("the directory is stored", () -> MemberDirectory.load(state).getVersion() == version);
+    waitUntil(
+        "the directory is stored",
+        () -> MemberDirectory.loadDirectory(state).getVersion() == version);
   }
 
   @Test

@@ -66,7 +66,7 @@ public final class RegistryNetwork implements AutoCloseable {
               Identity.loadOrGenerate(resolveKeyFile(name), name).getFingerprint()));
       layouts.put(name, LAYOUT);
     }
-    Founding founding = Founding.create(members, layouts, Map.of());
+    Founding founding = Founding.createNetwork(members, layouts, Map.of());
     for (Member member : members) {
       founding.writeState(member.name(), resolveState(member.name()));
     }

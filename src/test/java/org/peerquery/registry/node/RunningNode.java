@@ -23,13 +23,13 @@ public record RunningNode(
   static RunningNode startNode(Path keyFile, Path stateDirectory, Set<List<String>> cutLinks)
       throws IOException {
     Identity identity = Identity.loadFile(keyFile);
-    MemberDirectory directory = MemberDirectory.load(stateDirectory);
+    MemberDirectory directory = MemberDirectory.loadDirectory(stateDirectory);
     EventLoopGroup eventLoops = EventLoops.createGroup(1);
     NettyTransport transport = new NettyTransport(identity, directory, eventLoops);
     RegistryNode registry =
         new RegistryNode(directory, new PartitionedTransport(transport, cutLinks), eventLoops);
     transport.listen(RegistryNetwork.HOST, directory.findMember(identity.getName()).port());
-    registry.start();
+    registry.startRoles();
     return new RunningNode(registry, transport, eventLoops);
   }
 

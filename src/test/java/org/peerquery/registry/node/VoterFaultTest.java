@@ -208,7 +208,7 @@ class VoterFaultTest {
       assertUnconfirmed(network.getNode("a"));
 
       network.stopNodes("a");
-      MemberDirectory.copy(network.resolveState("b"), network.resolveState("a"));
+      MemberDirectory.copyDirectory(network.resolveState("b"), network.resolveState("a"));
       network.getCutLinks().addAll(linksFromA);
       assertUnconfirmed(network.startNodes("a").getNode("a"));
       assertThat(network.resolveLog("a")).hasBinaryContent(oldLog);

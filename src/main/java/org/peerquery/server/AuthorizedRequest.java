@@ -1,0 +1,87 @@
+package org.peerquery.server;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.PeerQueryException;
+
+/**
+ * A request that its token permits. It collects the body for its route's handler. Not thread-safe.
+ */
+final class AuthorizedRequest {
+  static final int MAX_BODY_BYTES = 4 << 20;
+
+  private final Routes.Match match;
+  private final Access access;
+  private final QueryStringDecoder uri;
+  private final HttpHeaders headers;
+  private final ByteArrayOutputStream body = new ByteArrayOutputStream();
+
+  private AuthorizedRequest(
+      Routes.Match match, Access access, QueryStringDecoder uri, HttpHeaders headers) {
+    this.match = match;
+    this.access = access;
+    this.uri = uri;
+    this.headers = headers;
+  }
+
+  /** Refuses a request without a route, with too little {@code access}, or with too long a body. */
+  static AuthorizedRequest authorizeRequest(HttpRequest request, Access access, Routes routes) {
+    QueryStringDecoder uri = new QueryStringDecoder(request.uri());
+    Routes.Match match;
+    try {
+      var _ = uri.parameters();
+      match = routes.matchRoute(request.method().name(), uri.path());
+    } catch (IllegalArgumentException exception) {
+      throw new PeerQueryException(
+          ErrorCode.INVALID_REQUEST, "the URL is malformed: " + exception.getMessage(), exception);
+    }
+    if (access.compareTo(match.route().access()) < 0) {
+      throw access == Access.PUBLIC
+          ? new PeerQueryException(
+              ErrorCode.UNAUTHENTICATED,
+              "send this peer's query token or admin token in the header 'Authorization: Bearer TOKEN'")
+          : new PeerQueryException(
+              ErrorCode.FORBIDDEN,
+              request.method()
+                  + " "
+                  + uri.path()
+                  + " requires this peer's admin token, not its query token");
+    }
+    checkBodySize(access, HttpUtil.getContentLength(request, 0L));
+    return new AuthorizedRequest(match, access, uri, request.headers());
+  }
+
+  void appendBody(ByteBuf content) throws IOException {
+    checkBodySize(access, (long) body.size() + content.readableBytes());
+    content.readBytes(body, content.readableBytes());
+  }
+
+  CompletableFuture<ApiResponse> callHandler(
+      long arrivalNanos, CompletableFuture<Boolean> disconnection) {
+    ApiCall call =
+        new ApiCall(
+            access,
+            match.pathParameters(),
+            uri,
+            headers,
+            body.toByteArray(),
+            arrivalNanos,
+            disconnection);
+    return match.route().handler().handleCall(call);
+  }
+
+  private static void checkBodySize(Access access, long byteCount) {
+    int limit = access == Access.PUBLIC ? 0 : MAX_BODY_BYTES;
+    if (byteCount > limit) {
+      throw new PeerQueryException(
+          ErrorCode.TOO_LARGE, "the request body exceeds the limit of " + limit + " bytes");
+    }
+  }
+}
