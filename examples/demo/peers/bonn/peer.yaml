@@ -5,6 +5,11 @@ searches:
       SELECT d.year, d.title, d.institution FROM document d
       JOIN creator c ON c.document_id = d.id WHERE c.name = ? ORDER BY d.year
     parameters: ["Name, as in: Goethe, Johann Wolfgang von"]
+  - title: Letters by the start of a name
+    sql: >-
+      SELECT d.year, d.title, c.name AS author, d.institution FROM document d
+      JOIN creator c ON c.document_id = d.id WHERE c.name ILIKE ? || '%' ORDER BY d.year
+    parameters: ["Start of the name, as in: goethe"]
   - title: Letters of a period
     sql: >-
       SELECT d.year, d.title, c.name AS author, d.institution FROM document d

@@ -87,7 +87,11 @@ export function createResultTable(answer, onSelectPeers) {
   const element = createElement("div", { className: "results" });
   if (pageCount === 0) {
     const scope = answer.status === "complete" ? "" : " in the archives that answered";
-    element.append(createNote(`No rows match${scope}. Spelling and letter case may matter.`));
+    element.append(
+      createNote(
+        `No rows match${scope}. A search may need the whole text, in its exact spelling and letter case.`,
+      ),
+    );
   } else {
     for (const [index, header] of headers.entries()) {
       header.classList.toggle(

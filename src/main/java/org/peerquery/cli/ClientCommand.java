@@ -18,6 +18,14 @@ abstract class ClientCommand extends ReportingCommand {
     try (PeerClient client = connection.openClient()) {
       try {
         return callPeer(client);
+      } catch (PeerQueryException exception) {
+        throw exception.getCode() != ErrorCode.UNAUTHENTICATED
+            ? exception
+            : new PeerQueryException(
+                ErrorCode.UNAUTHENTICATED,
+                connection.url
+                    + " refused the token; each peer has its own, so pass the content of query.token or admin.token from its state directory in --token or PEERQUERY_TOKEN",
+                exception);
       } catch (IOException exception) {
         throw new PeerQueryException(
             ErrorCode.UNAVAILABLE,

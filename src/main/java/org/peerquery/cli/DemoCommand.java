@@ -114,12 +114,18 @@ final class DemoCommand extends ReportingCommand {
     // The token stays out of the link and the output, which end up in histories and logs.
     out.println("Web console:    " + peer.url() + "/");
     out.println(
-        "Its token:      cat " + Path.of(peer.stateDir()).resolve(StateDirectory.QUERY_TOKEN_FILE));
+        "Its token:      cat "
+            + quoteForShell(Path.of(peer.stateDir()).resolve(StateDirectory.QUERY_TOKEN_FILE)));
     out.println(
         "Ask your own:   source "
-            + environmentFile
+            + quoteForShell(environmentFile)
             + " && bin/peerquery query 'SELECT title, year FROM document'");
-    out.println("Stop the peers: bin/peerquery cluster down --state " + state);
+    out.println("Stop the peers: bin/peerquery cluster down --state " + quoteForShell(state));
     return AnswerPrinter.isComplete(answer) ? Main.EXIT_SUCCESS : Main.EXIT_PARTIAL;
+  }
+
+  private static String quoteForShell(Path path) {
+    String text = path.toString();
+    return text.matches("[\\w./-]+") ? text : "'" + text.replace("'", "'\\''") + "'";
   }
 }

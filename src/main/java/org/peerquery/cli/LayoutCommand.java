@@ -24,11 +24,19 @@ final class LayoutCommand extends ClientCommand {
     String name = peer != null ? peer : client.getJson("/v1/status").path("name").asText();
     TextTable output =
         new TextTable(List.of("table", "column", "type", "kind", "indexed", "references"));
-    for (JsonNode table :
+    JsonNode tables =
         client
             .getJson(
                 "/v1/peers/" + PeerClient.encodeSegment(name) + graphVersion.formatQueryString())
-            .path("tables")) {
+            .path("tables");
+    if (tables.isEmpty()) {
+      getErr()
+          .println(
+              "warning: "
+                  + TextTable.escapeControls(name)
+                  + " publishes no table; its administrator lists them under `tables` in peer.yaml, then restarts the peer");
+    }
+    for (JsonNode table : tables) {
       for (JsonNode column : table.path("columns")) {
         output.addRow(
             List.of(

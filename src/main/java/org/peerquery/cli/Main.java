@@ -2,21 +2,13 @@ package org.peerquery.cli;
 
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.AccessDeniedException;
-import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
-import org.peerquery.model.PeerQueryException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
-import picocli.CommandLine.UnmatchedArgumentException;
 
 /**
  * The command line interface. Every subcommand inherits {@code --help}, writes through {@code
@@ -78,8 +70,10 @@ public final class Main {
           .setErr(err)
           .setExpandAtFiles(false)
           .setCaseInsensitiveEnumValuesAllowed(true)
-          .setParameterExceptionHandler((exception, _) -> reportUsageError(exception, err))
-          .setExecutionExceptionHandler((exception, _, _) -> reportFailure(exception, err))
+          .setParameterExceptionHandler(
+              (exception, _) -> ErrorReporter.reportUsageError(exception, err))
+          .setExecutionExceptionHandler(
+              (exception, _, _) -> ErrorReporter.reportFailure(exception, err))
           .execute(arguments);
     } catch (OutOfMemoryError error) {
       err.printf(
@@ -106,40 +100,6 @@ public final class Main {
     CommandLine commandLine = new CommandLine(new Main());
     (named.isEmpty() ? SUBCOMMANDS : named).forEach(commandLine::addSubcommand);
     return commandLine;
-  }
-
-  private static int reportUsageError(ParameterException exception, PrintWriter err) {
-    CommandLine command = exception.getCommandLine();
-    err.println("peerquery: " + exception.getMessage());
-    if (!UnmatchedArgumentException.printSuggestions(exception, err)
-        && !command.getSubcommands().isEmpty()) {
-      command.usage(err);
-    } else {
-      err.println("Run '" + command.getCommandSpec().qualifiedName() + " --help' for the options.");
-    }
-    return EXIT_USAGE;
-  }
-
-  private static int reportFailure(Throwable failure, PrintWriter err) {
-    Throwable cause = failure.getCause();
-    if (cause != null
-        && (failure instanceof CompletionException
-            || failure instanceof ExecutionException
-            || failure instanceof UncheckedIOException)) {
-      return reportFailure(cause, err);
-    }
-    switch (failure) {
-      case PeerQueryException coded ->
-          err.println(
-              "peerquery: " + coded.getMessage() + " (" + coded.getCode().getWireName() + ")");
-      case NoSuchFileException missing ->
-          err.println("peerquery: " + missing.getFile() + " does not exist");
-      case AccessDeniedException denied ->
-          err.println("peerquery: permission denied for " + denied.getFile());
-      case IOException other -> err.println("peerquery: " + other);
-      default -> failure.printStackTrace(err);
-    }
-    return EXIT_ERROR;
   }
 
   static final class ManifestVersion implements CommandLine.IVersionProvider {

@@ -75,12 +75,7 @@ final class MappingCheckCommand extends ClientCommand {
     if (!names.isEmpty() && !rule.path("rows").isEmpty()) {
       TextTable rows = new TextTable(names);
       rule.path("rows")
-          .forEach(
-              row ->
-                  rows.addRow(
-                      row.valueStream()
-                          .map(cell -> cell.isNull() ? "NULL" : cell.asText())
-                          .toList()));
+          .forEach(row -> rows.addRow(row.valueStream().map(AnswerPrinter::formatCell).toList()));
       rows.printTo(getOut());
       getOut().println();
     }

@@ -14,6 +14,7 @@ import org.peerquery.model.ValueType;
 import org.peerquery.source.PeerConfig;
 import org.peerquery.spreadsheet.CsvImporter;
 import org.peerquery.spreadsheet.ImportOptions;
+import org.peerquery.sql.Keywords;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -23,7 +24,6 @@ import picocli.CommandLine.Parameters;
     description = "Turns CSV files into a new SQLite catalog, with one table for each file.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 final class PeerImportCommand extends ReportingCommand {
-  private static final int BAR_WIDTH = 40;
 
   @Parameters(
       index = "0",
@@ -81,8 +81,6 @@ final class PeerImportCommand extends ReportingCommand {
       description = "Draw a progress bar (default: on a terminal).")
   private @Nullable Boolean progress;
 
-  private int drawnPercent = -1;
-
   @Override
   @SuppressWarnings("SystemConsoleNull") // JDK 25 again returns null without a terminal.
   public Integer call() throws IOException {
@@ -98,18 +96,15 @@ final class PeerImportCommand extends ReportingCommand {
     }
     Console console = System.console();
     boolean drawsProgress = progress != null ? progress : console != null && console.isTerminal();
+    ProgressBar progressBar = new ProgressBar(getErr());
     CsvImporter importer =
         new CsvImporter(
             new ImportOptions(
                 encoding, delimiter, headerLine, decimalSeparator, datePattern, types),
-            drawsProgress ? this::drawProgress : _ -> {});
+            drawsProgress ? progressBar::drawProgress : _ -> {});
     List<CsvImporter.ImportedTable> tables;
-    try {
+    try (progressBar) {
       tables = importer.importFiles(files, directory.resolve(PeerConfig.DEFAULT_DATABASE));
-    } finally {
-      if (drawnPercent >= 0) {
-        getErr().println();
-      }
     }
     tables.forEach(this::printTable);
     if (!Files.exists(directory.resolve(PeerConfig.FILE_NAME))) {
@@ -134,20 +129,9 @@ final class PeerImportCommand extends ReportingCommand {
     for (CsvImporter.ImportedColumn column : table.columns()) {
       out.printf(
           "  %s %s%s%n",
-          column.name(),
+          Keywords.isReserved(column.name()) ? '"' + column.name() + '"' : column.name(),
           column.type().getWireName(),
           column.note().isEmpty() ? "" : " (" + column.note() + ")");
-    }
-  }
-
-  private void drawProgress(double share) {
-    int percent = Math.min(100, (int) (100 * share));
-    if (percent != drawnPercent) {
-      drawnPercent = percent;
-      int filled = percent * BAR_WIDTH / 100;
-      getErr()
-          .printf("\r[%s%s] %3d%%", "#".repeat(filled), " ".repeat(BAR_WIDTH - filled), percent)
-          .flush();
     }
   }
 }

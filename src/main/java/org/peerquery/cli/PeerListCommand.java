@@ -3,7 +3,6 @@ package org.peerquery.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
-import java.util.stream.Collectors;
 import org.peerquery.client.PeerClient;
 import picocli.CommandLine.Command;
 
@@ -19,11 +18,7 @@ final class PeerListCommand extends ClientCommand {
               member.path("name").asText(),
               member.path("host").asText(),
               member.path("port").asText(),
-              member
-                  .path("roles")
-                  .valueStream()
-                  .map(JsonNode::asText)
-                  .collect(Collectors.joining(", "))));
+              String.join(", ", AnswerPrinter.listTexts(member.path("roles")))));
     }
     table.printTo(getOut());
     if (!directory.path("confirmed").asBoolean()) {

@@ -38,7 +38,7 @@ final class QueryCommand extends ClientCommand {
     switch (format) {
       case JSON -> getOut().println(Json.MAPPER.writeValueAsString(answer));
       case CSV -> {
-        AnswerPrinter.printCsv(answer, getOut());
+        CsvPrinter.printCsv(answer, getOut());
         AnswerPrinter.printStatus(answer, getErr());
       }
       case TABLE -> {

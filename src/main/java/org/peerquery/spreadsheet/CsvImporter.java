@@ -195,7 +195,7 @@ public final class CsvImporter {
     return List.copyOf(names);
   }
 
-  /** Returns a name that needs no quotes in a query. */
+  /** Returns a name that needs no quotes in a query, unless it is a reserved word. */
   private static String toIdentifier(String text, String fallback) {
     String name =
         Values.normalizeText(text)

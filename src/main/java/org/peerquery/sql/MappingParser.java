@@ -97,10 +97,7 @@ public final class MappingParser {
     int depth = 0;
     int selectDepth = -1;
     for (int index = 2; index < rule.getTokenCount(); index++) {
-      String image =
-          rule.getImage(index - 1).equals(".") || rule.getImage(index + 1).equals(".")
-              ? ""
-              : rule.getUpperCaseImage(index);
+      String image = rule.isNameByPosition(index) ? "" : rule.getUpperCaseImage(index);
       depth += rule.getImage(index).equals("(") ? 1 : rule.getImage(index).equals(")") ? -1 : 0;
       if (image.equals("SELECT") && selectDepth < 0) {
         selectDepth = depth;

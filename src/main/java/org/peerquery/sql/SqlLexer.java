@@ -14,6 +14,7 @@ import net.sf.jsqlparser.parser.StringProvider;
 import net.sf.jsqlparser.parser.Token;
 import net.sf.jsqlparser.parser.TokenMgrException;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.PeerQueryException;
 
 /** Splits SQL text into statements with JSqlParser's lexer, without its dialect extensions. */
 final class SqlLexer {
@@ -23,6 +24,7 @@ final class SqlLexer {
    */
   static final char BACKSLASH_MASK = '\0';
 
+  private final String text;
   private final CCJSqlParserTokenManager tokenManager;
   private final SimpleCharStream characters;
 
@@ -40,7 +42,7 @@ final class SqlLexer {
     if (ValueConverter.hasUnpairedSurrogate(sql)) {
       throw createInvalid(1, "the SQL text contains an unpaired surrogate; send valid Unicode");
     }
-    String text = sql.startsWith("\uFEFF") ? sql.substring(1) : sql;
+    text = sql.startsWith("\uFEFF") ? sql.substring(1) : sql;
     // StringProvider rejects empty text.
     characters =
         new SimpleCharStream(new StringProvider(text.replace('\\', BACKSLASH_MASK) + " "), 1, 1);
@@ -73,11 +75,7 @@ final class SqlLexer {
     try {
       token = tokenManager.getNextToken();
     } catch (TokenMgrException e) {
-      throw createInvalid(
-          characters.getBeginLine(),
-          "unterminated quote or comment, or invalid character, at column "
-              + characters.getBeginColumn()
-              + "; enclose text in straight single quotes and names in straight double quotes");
+      throw createLexicalError();
     }
     for (Token comment = token.specialToken; comment != null; comment = comment.specialToken) {
       if (comment.image.startsWith("//") || comment.image.startsWith("#")) {
@@ -89,5 +87,24 @@ final class SqlLexer {
     // The parser would otherwise read some comments as hints.
     token.specialToken = null;
     return token;
+  }
+
+  private PeerQueryException createLexicalError() {
+    int line = characters.getBeginLine();
+    int column = characters.getBeginColumn();
+    String lineText = text.lines().skip(Math.max(0, line - 1)).findFirst().orElse("");
+    int codePoint =
+        column >= 1 && column <= lineText.length() ? lineText.codePointAt(column - 1) : 0;
+    if (Character.isSpaceChar(codePoint) || Character.getType(codePoint) == Character.FORMAT) {
+      return createInvalid(
+          line,
+          "column %d has the invisible character U+%04X %s, as in text copied from a web page; replace it with a plain space"
+              .formatted(column, codePoint, Character.getName(codePoint)));
+    }
+    return createInvalid(
+        line,
+        "unterminated quote or comment, or invalid character, at column "
+            + column
+            + "; enclose text in straight single quotes and names in straight double quotes");
   }
 }

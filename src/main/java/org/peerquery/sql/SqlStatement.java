@@ -57,6 +57,20 @@ final class SqlStatement {
     return getImage(index).toUpperCase(Locale.ROOT);
   }
 
+  /**
+   * Returns whether a word at {@code index} is a name even if it is reserved: beside a dot, or
+   * alone in a list.
+   */
+  boolean isNameByPosition(int index) {
+    String previous = getImage(index - 1);
+    String next = getImage(index + 1);
+    boolean isListed =
+        (previous.equals("(") || previous.equals(",")) && (next.equals(")") || next.equals(","));
+    return previous.equals(".")
+        || next.equals(".")
+        || (isListed && !Keywords.isLiteral(getImage(index)));
+  }
+
   /** Parses the tokens, which it modifies. Call it once. */
   Parse parseStatement() {
     TokenScreen screen = new TokenScreen(this, tokens);

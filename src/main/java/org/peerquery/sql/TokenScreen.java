@@ -22,18 +22,8 @@ import net.sf.jsqlparser.parser.Token;
  * first table.
  */
 final class TokenScreen {
-  private static final Set<String> SUBSET_WORDS =
-      splitWords(
-          "AND AS ASC BETWEEN BY CASE CROSS DESC DISTINCT ELSE END ESCAPE FALSE FROM ILIKE IN INNER INSERT INTO IS JOIN LEFT LIKE LIMIT NOT NULL OFFSET ON ONLY OR ORDER OUTER SELECT THEN TRUE UNION WHEN WHERE");
-
-  /** These stay keywords so that they are refused, where an identifier would pass for an alias. */
-  private static final Set<String> UNSUPPORTED_WORDS =
-      splitWords(
-          "ALL ANTI ANY ASOF COLLATE EXCEPT EXISTS FETCH FOR FULL HAVING INTERSECT ISNULL LATERAL MINUS NATURAL NOTNULL OVER RETURNING RIGHT SEMI STRAIGHT_JOIN TABLESAMPLE USING VALUES WITH");
-
-  private static final Set<String> OPERATORS = splitWords("AND OR NOT || + - * / ::");
-  private static final Set<String> PUNCTUATION = splitWords("( ) , . ? = < > <= >= <> !=");
-  private static final Set<String> LITERAL_WORDS = splitWords("NULL TRUE FALSE");
+  private static final Set<String> OPERATORS = Keywords.splitWords("AND OR NOT || + - * / ::");
+  private static final Set<String> PUNCTUATION = Keywords.splitWords("( ) , . ? = < > <= >= <> !=");
 
   private final SqlStatement statement;
   private final List<Token> screenedTokens = new ArrayList<>();
@@ -84,10 +74,6 @@ final class TokenScreen {
     return storedOnlySelects.get(selectIndex);
   }
 
-  private static Set<String> splitWords(String words) {
-    return Set.of(words.split(" ", -1));
-  }
-
   private static boolean isWord(String image) {
     return (Character.isLetter(image.codePointAt(0)) || image.charAt(0) == '_')
         && image.chars().noneMatch(unit -> unit == '\'' || Character.isWhitespace(unit));
@@ -96,9 +82,7 @@ final class TokenScreen {
   private boolean isIdentifier(int index, String word) {
     String previous = statement.getUpperCaseImage(index - 1);
     String next = statement.getUpperCaseImage(index + 1);
-    boolean isListed =
-        (previous.equals("(") || previous.equals(",")) && (next.equals(")") || next.equals(","));
-    if (previous.equals(".") || next.equals(".") || (isListed && !LITERAL_WORDS.contains(word))) {
+    if (statement.isNameByPosition(index)) {
       return true;
     }
     return switch (word) {
@@ -109,7 +93,7 @@ final class TokenScreen {
       case "FIRST", "LAST", "NEXT" -> !previous.equals("NULLS") && !previous.equals("FETCH");
       case "ROW", "ROWS" -> !statement.getUpperCaseImage(index - 2).matches("OFFSET|FIRST|NEXT");
       case "TOP" -> !next.matches("[0-9]+");
-      default -> !SUBSET_WORDS.contains(word) && !UNSUPPORTED_WORDS.contains(word);
+      default -> !Keywords.isReserved(word);
     };
   }
 

@@ -14,7 +14,7 @@ class AnswerPrinterTest {
 
   @Test
   void csvKeepsTextFromBecomingFormulasAndNullApartFromEmptyText() throws IOException {
-    AnswerPrinter.printCsv(
+    CsvPrinter.printCsv(
         parseAnswer(
             "[[\"=1+1\", -5], [\" @x\", 0.00000001], [\"\", null], [\"a,\\\"b\\\"\\n\", 9007199254740993]]"),
         new PrintWriter(output));
@@ -25,7 +25,7 @@ class AnswerPrinterTest {
 
   @Test
   void csvTextIsNoFormulaUnderAnotherListSeparator() throws IOException {
-    AnswerPrinter.printCsv(
+    CsvPrinter.printCsv(
         parseAnswer("[[\"a;=1+1;$1\", \"\\t=1\"], [\"a\\r\\n@b\", \"a; b-c\"]]"),
         new PrintWriter(output));
     assertThat(output.toString())

@@ -22,6 +22,16 @@ class ClientCommandTest {
   }
 
   @Test
+  void unmatchedArgumentsGetAHint() {
+    assertThat(
+            runCommand("query", "--url=http://127.0.0.1:1", "--token=token", "SELECT", "title")
+                .err())
+        .contains("Put the SQL in quotes");
+    assertThat(runCommand("import", "letters.csv").err())
+        .contains("Did you mean: peerquery peer import?");
+  }
+
+  @Test
   void closedConnectionNamesTheUrl() throws IOException {
     HttpServer server =
         HttpServer.create(

@@ -109,10 +109,12 @@ class DocumentationTest {
           if cat lib/cache/*.failed 2> /dev/null; then exit 1; fi
           sleep 0.1
         done
-        PEERQUERY_JAVA_OPTIONS=-Xlog:class+load bin/peerquery --help | grep 'cli.QueryCommand '
+        PEERQUERY_JAVA_OPTIONS=-Xlog:class+load bin/peerquery --help | grep -E 'cli.(QueryCommand|CommandLine) '
         """;
     assertThat(runScript(installation, script))
-        .contains("QueryCommand source: shared objects file");
+        .contains(
+            "QueryCommand source: shared objects file",
+            "picocli.CommandLine source: shared objects file");
   }
 
   @Test

@@ -58,9 +58,13 @@ class MembershipCommandTest {
       assertThat(callPeer("bonn", "admin.token", "invite Jena").err())
           .contains("peer name 'Jena' is invalid");
       String invitation = callPeer("bonn", "admin.token", "invite jena").out();
-      assertThat(createState("join", invitation, "jena").out()).startsWith("joined as jena");
+      Path invitationFile = Files.writeString(directory.resolve("invitation"), invitation);
+      assertThat(createState("join", invitationFile.toString(), "jena").out())
+          .startsWith("joined as jena");
       assertThat(createState("join", invitation, "copy").err()).contains("the invitation is used");
 
+      assertThat(callPeer("bonn", "../jena/admin.token", "list").err())
+          .contains("each peer has its own");
       try (Peer _ = startPeer("jena", configFile)) {
         assertThat(callPeer("jena", "admin.token", "expel bonn").err()).contains("is not a voter");
         assertThat(callPeer("bonn", "admin.token", "role grant relay jena").out())

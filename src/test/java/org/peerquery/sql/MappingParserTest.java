@@ -34,6 +34,16 @@ class MappingParserTest {
   }
 
   @Test
+  void acceptsReservedWordsInTheColumnList() {
+    Layout layout = TestLayouts.parseLayout("order: select, from");
+    String sql = "INSERT INTO b.order (select, from) SELECT s.from, s.select FROM w.order s";
+    Mapping mapping = MappingParser.parseMapping("w_to_b", sql, _ -> layout);
+    assertThat(mapping.source()).isEqualTo("w");
+    assertThat(mapping.rules().getFirst().select().outputs())
+        .containsExactly(new ColumnRef(0, 1), new ColumnRef(0, 0));
+  }
+
+  @Test
   void ordersOutputsByTargetColumn() {
     Mapping mapping =
         parseMapping(

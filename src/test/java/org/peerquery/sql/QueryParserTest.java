@@ -176,6 +176,7 @@ class QueryParserTest {
       SELECT title FROM letter WHERE title = $1                           ~ is not supported
       SELECT title FROM letter WHERE year = 4 // 2                        ~ is not an SQL comment
       SELECT title FROM letter WHERE title = 'open                        ~ unterminated quote
+      SELECT title FROM\u00A0letter                                       ~ column 18 has the invisible character U+00A0
       SELECT title FROM letter /* WHERE year = 1                          ~ line 1
       SELECT title FROM letter WHERE                                      ~ line 1
       SELECT title FROM letter; DROP TABLE letter                         ~ a second statement starts with 'DROP'
