@@ -24,6 +24,13 @@ final class Corpus {
   private static final int PRIVATE_LETTERS_PER_PERSON = 20;
   private static final int PLACE_COUNT = 300;
 
+  /**
+   * Later letters, which no database of 10 MB has, go to persons whom no query asks for. Otherwise
+   * every large archive would hold hundreds of letters to each queried person
+   * (journal/large-databases.md).
+   */
+  private static final int LETTERS_TO_SHARED_PERSONS = 64_000;
+
   private final NetworkSpec spec;
   private final long seed;
   private final List<String> peerNames;
@@ -108,20 +115,23 @@ final class Corpus {
           number,
           findSlotOwner(slots.mapForward((long) peer * spec.sharedLetterCount() + number)));
     }
-    int firstPrivatePerson = (personCount + 1) / 2 * 2;
     return createLetter(
-        peer,
-        number,
-        firstPrivatePerson
-            + computeIndex(
-                seed + 3000 + peer,
-                number / PRIVATE_LETTERS_PER_PERSON,
-                2 * Vocabulary.SURNAME_COUNT - firstPrivatePerson));
+        peer, number, choosePrivatePerson(seed + 3000 + peer, number / PRIVATE_LETTERS_PER_PERSON));
+  }
+
+  private int choosePrivatePerson(long hashSeed, long value) {
+    int firstPrivatePerson = (personCount + 1) / 2 * 2;
+    return firstPrivatePerson
+        + computeIndex(hashSeed, value, 2 * Vocabulary.SURNAME_COUNT - firstPrivatePerson);
   }
 
   private Letter createLetter(int peer, long number, int sender) {
     long hash = computeHash(seed + 5000 + peer, number);
-    int recipient = computeIndex(seed + 25 + computeIndex(hash, 0, 6), sender, personCount);
+    long recipientSeed = seed + 25 + computeIndex(hash, 0, 6);
+    int recipient =
+        number < LETTERS_TO_SHARED_PERSONS
+            ? computeIndex(recipientSeed, sender, personCount)
+            : choosePrivatePerson(recipientSeed, sender);
     String town = Vocabulary.capitalizeWord(peerNames.get(peer));
     Letter letter = new Letter(peer, sender, recipient);
     letter.setValue(Field.SHELFMARK, town + " " + (number / 100 + 1) + "/" + (number % 100 + 1));
