@@ -24,6 +24,12 @@ import org.peerquery.model.SortKey;
 final class GoalExecution {
   private static final long MAX_BLOCK_BYTES = 8 << 20;
 
+  /**
+   * A frequent name has thousands of rows in a large table. Once they are all buffered, no other
+   * index is tried, and the task's other goals reuse them.
+   */
+  private static final int SELECTIVE_READ_AHEAD_BYTES = 512 << 10;
+
   private final CompiledGoal compiled;
   private final Goal goal;
   private final RowFetcher fetcher;
@@ -68,22 +74,32 @@ final class GoalExecution {
       return;
     }
     AccessPath best = paths.isEmpty() ? null : paths.get(0);
-    // The ranks are guesses. If the best path has many rows, another index may have few.
-    for (int index = 0; index < paths.size(); index++) {
+    boolean isSelective = best != null && best.cost() < AccessPath.RANGE_COST;
+    try (RowStream rows =
+        openRows(best, isSelective ? SELECTIVE_READ_AHEAD_BYTES : RowStream.READ_AHEAD_BYTES)) {
+      if (rows.isFullyBuffered() || !joinAlternativePath(paths)) {
+        joinRows(best == null ? 0 : best.atomIndex(), rows, false);
+      }
+    }
+  }
+
+  /**
+   * The ranks are guesses. If the first of {@code paths} has many rows, another index may have few.
+   * Returns whether one had.
+   */
+  private boolean joinAlternativePath(List<AccessPath> paths) throws SQLException {
+    for (int index = 1; index < paths.size(); index++) {
       AccessPath path = paths.get(index);
-      if (index == 0 || path.usesIndex()) {
-        try (RowStream rows = openRows(path)) {
-          if (rows.isFullyBuffered() || paths.size() == 1) {
+      if (path.usesIndex()) {
+        try (RowStream rows = openRows(path, RowStream.READ_AHEAD_BYTES)) {
+          if (rows.isFullyBuffered()) {
             joinRows(path.atomIndex(), rows, false);
-            return;
+            return true;
           }
         }
       }
     }
-    int atomIndex = best == null ? 0 : best.atomIndex();
-    try (RowStream rows = openRows(best)) {
-      joinRows(atomIndex, rows, false);
-    }
+    return false;
   }
 
   /**
@@ -162,11 +178,11 @@ final class GoalExecution {
     return paths;
   }
 
-  private RowStream openRows(@Nullable AccessPath path) throws SQLException {
+  private RowStream openRows(@Nullable AccessPath path, int readAheadBytes) throws SQLException {
     return fetcher.openRows(
         goal.required().atoms().get(path == null ? 0 : path.atomIndex()).getTableIndex(),
         path,
-        true);
+        readAheadBytes);
   }
 
   private void joinRows(int atomIndex, RowStream rows, boolean stopsAtFullPage)

@@ -56,7 +56,12 @@ final class JoinOperator extends BlockOperator {
     for (boolean finished = false; !finished && !buckets.isEmpty(); ) {
       AccessPath path = choosePath(buckets.keySet());
       try (RowStream rows =
-          execution.getFetcher().openRows(step.atom().getTableIndex(), path, !step.existential())) {
+          execution
+              .getFetcher()
+              .openRows(
+                  step.atom().getTableIndex(),
+                  path,
+                  step.existential() ? 0 : RowStream.READ_AHEAD_BYTES)) {
         finished =
             joinRows(rows, buckets, path != null && path.usesIndex() && path.isFromRequest());
       }

@@ -113,12 +113,12 @@ final class RowFetcher {
   }
 
   /**
-   * Opens the rows on {@code path}, or all rows if it is null. Reads the first few if {@code
-   * readsAhead}.
+   * Opens the rows on {@code path}, or all rows if it is null. Buffers the first {@code
+   * readAheadBytes}.
    */
   @SuppressWarnings(
       "ReferenceEquality") // A shortcut for a filter that reaches several goals unchanged.
-  RowStream openRows(int tableIndex, @Nullable AccessPath path, boolean readsAhead)
+  RowStream openRows(int tableIndex, @Nullable AccessPath path, int readAheadBytes)
       throws SQLException {
     int column = path == null ? -1 : path.column();
     Domain domain = path == null ? Domain.NOT_NULL : path.domain();
@@ -149,8 +149,8 @@ final class RowFetcher {
             path == null
                 ? List.of(Probe.SCAN)
                 : ProbePlanner.planProbes(table.columns().get(column), column, domain));
-    if (readsAhead
-        && rows.readAhead()
+    if (readAheadBytes > 0
+        && rows.readAhead(readAheadBytes)
         && sharedResults.size() < MAX_SHARED_RESULTS
         && domain.intervals().size() <= MAX_SHARED_INTERVALS) {
       sharedResults.add(new SharedResult(tableIndex, column, domain, rows.getBufferedRows()));

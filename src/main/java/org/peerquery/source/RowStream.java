@@ -10,7 +10,7 @@ import org.peerquery.model.Row;
  * The converted rows of a list of probes, indexed by table column. A row can occur more than once.
  */
 final class RowStream implements AutoCloseable {
-  private static final int READ_AHEAD_BYTES = 64 << 10;
+  static final int READ_AHEAD_BYTES = 64 << 10;
 
   private final RowFetcher fetcher;
   private final PublishedTable table;
@@ -39,7 +39,7 @@ final class RowStream implements AutoCloseable {
   }
 
   /** Buffers the first rows, and returns whether they are all. Closes the stream if it fails. */
-  boolean readAhead() throws SQLException {
+  boolean readAhead(int maxBytes) throws SQLException {
     try {
       long bytes = 0;
       for (Row row = fetchRow(); row != null; row = fetchRow()) {
@@ -48,7 +48,7 @@ final class RowStream implements AutoCloseable {
         }
         bufferedRows.add(row);
         bytes += MemoryEstimates.estimateBytes(row);
-        if (bytes >= READ_AHEAD_BYTES) {
+        if (bytes >= maxBytes) {
           break;
         }
       }
