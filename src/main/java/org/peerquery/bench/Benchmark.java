@@ -42,10 +42,10 @@ public final class Benchmark {
       GeneratedNetwork network, Path stateDirectory, LoadProfile profile, Scenario scenario)
       throws IOException {
     try (ClusterUnderTest cluster = new ClusterUnderTest(network, stateDirectory)) {
-      if (!cluster.isLocal() && scenario.roleFault() != null) {
+      if (!cluster.isLocal() && (scenario.roleFault() != null || scenario.writesPerSecond() > 0)) {
         throw new PeerQueryException(
             ErrorCode.INVALID_CONFIGURATION,
-            "--role-fault needs a cluster whose peers all run on this machine");
+            "--role-fault and --writes need a cluster whose peers all run on this machine");
       }
       scenario.externalOutages().forEach(outage -> cluster.findPeers(outage.peerOrHost()));
       return new Benchmark(cluster, profile, scenario).runLoad();
@@ -74,6 +74,9 @@ public final class Benchmark {
           scheduleOutages(loop, faults);
         }
         scenario.externalOutages().forEach(outage -> scheduleExternalOutage(loop, outage, runner));
+        WriteLoad writes = new WriteLoad(cluster, scenario.writesPerSecond(), profile.seed() + 2);
+        CompletableFuture<LatencySummary> commitLatency =
+            CompletableFuture.supplyAsync(() -> writes.runWrites(loop), Thread.ofVirtual()::start);
         OpenLoop.Result result =
             loop.runQueries(scheduledNanos -> runner.startQuery(loop, scheduledNanos));
         meter.stopMeasurement();
@@ -84,7 +87,8 @@ public final class Benchmark {
             scenario,
             result,
             meter.collectUsage(loop.getEndNanos()),
-            events);
+            events,
+            commitLatency.join());
       } finally {
         restoreCluster.run();
         Runtime.getRuntime().removeShutdownHook(shutdownHook);

@@ -13,12 +13,14 @@ import org.peerquery.cluster.Cluster;
 import org.peerquery.cluster.ClusterFile;
 import org.peerquery.cluster.PeerProcesses;
 import org.peerquery.generate.GeneratedNetwork;
+import org.peerquery.generate.NetworkWriter;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 
 /** A running cluster of a generated network, addressed by the generator's peer indexes. */
 final class ClusterUnderTest implements AutoCloseable {
   private final GeneratedNetwork network;
+  private final Path networkDirectory;
   private final Cluster processes;
   private final List<ClusterFile.Peer> peers;
   private final @Nullable Path caFile;
@@ -29,6 +31,7 @@ final class ClusterUnderTest implements AutoCloseable {
     this.network = network;
 
     ClusterFile file = ClusterFile.readFile(stateDirectory);
+    networkDirectory = Path.of(file.network());
     peers = new CopyOnWriteArrayList<>(network.getPeerNames().stream().map(file::getPeer).toList());
     caFile =
         peers.stream().anyMatch(peer -> peer.url().startsWith("https:"))
@@ -44,6 +47,10 @@ final class ClusterUnderTest implements AutoCloseable {
 
   List<ClusterFile.Peer> getPeers() {
     return peers;
+  }
+
+  Path getDatabaseFile(int peer) {
+    return new NetworkWriter(network, networkDirectory).getDatabaseFile(peer);
   }
 
   OutageLog getOutages() {

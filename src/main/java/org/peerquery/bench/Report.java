@@ -19,6 +19,7 @@ import org.peerquery.generate.QueryKind;
  *
  * @param roleFaultMinute the 60 s from the failure of a hub, a relay and the registry leader
  * @param measuredPeerCount the peers whose CPU time or memory could be read
+ * @param commitLatency that of the writes to the members' databases
  */
 public record Report(
     int peerCount,
@@ -38,7 +39,8 @@ public record Report(
     double busiestPeerCores,
     double sqlExecutionsPerPeerAndQuery,
     double clientCpuMsPerQuery,
-    LatencySummary schedulingLag) {
+    LatencySummary schedulingLag,
+    LatencySummary commitLatency) {
   private static final long TIMELINE_STEP_SECONDS = 10;
 
   /** A set of queries. The means are over those that got an answer. */
@@ -85,7 +87,8 @@ public record Report(
       Scenario scenario,
       OpenLoop.Result result,
       UsageMeter.Usage usage,
-      List<Event> events) {
+      List<Event> events,
+      LatencySummary commitLatency) {
     List<Sample> measured = selectInterval(result.samples(), Duration.ZERO, profile.duration());
     double queriesPerMs = Math.max(1, measured.size()) / (double) profile.duration().toMillis();
     Map<String, QueryGroup> byKind = new LinkedHashMap<>();
@@ -138,7 +141,8 @@ public record Report(
         usage.peers().stream().mapToDouble(PeerUsage::sqlExecutionCount).average().orElse(0)
             / Math.max(1, result.samples().size()),
         usage.clientCpuSeconds() * 1000 / Math.max(1, measured.size()),
-        result.lag());
+        result.lag(),
+        commitLatency);
   }
 
   static String formatName(Enum<?> constant) {

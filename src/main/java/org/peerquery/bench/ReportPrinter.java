@@ -67,6 +67,10 @@ public final class ReportPrinter {
         report.clientCpuMsPerQuery(),
         report.schedulingLag().formatPercentiles(),
         report.total().redirectedCount());
+    LatencySummary commits = report.commitLatency();
+    if (commits.count() > 0) {
+      out.println("writes: " + commits.count() + " commits, " + commits.formatPercentiles());
+    }
     out.println(formatHeadline(report));
   }
 

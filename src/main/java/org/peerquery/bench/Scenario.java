@@ -14,6 +14,7 @@ import org.peerquery.model.PeerQueryException;
  * @param onlyKind the one kind of query to send, or null for the full mix
  * @param hotShare the share of queries asked at the largest hub for the most frequent person
  * @param gzip whether the client asks for compressed answers
+ * @param writesPerSecond the commits to all members' databases together
  * @param restartsPerHour the share of the peers that restarts each hour
  * @param editInterval zero for no edits
  * @param roleFault what happens to a hub, a relay and the registry leader at once, or null
@@ -22,11 +23,14 @@ public record Scenario(
     @Nullable QueryKind onlyKind,
     double hotShare,
     boolean gzip,
+    double writesPerSecond,
     double restartsPerHour,
     Duration downtime,
     Duration editInterval,
     @Nullable Fault roleFault,
     List<ExternalOutage> externalOutages) {
+  private static final int MAX_WRITES_PER_SECOND = 10_000;
+
   /** A kill closes a peer's connections, while a pause leaves them open and silent. */
   public enum Fault {
     KILL,
@@ -37,6 +41,11 @@ public record Scenario(
   public record ExternalOutage(String peerOrHost, Instant start, Instant end) {}
 
   public Scenario {
+    if (!(writesPerSecond >= 0 && writesPerSecond <= MAX_WRITES_PER_SECOND)) {
+      throw new PeerQueryException(
+          ErrorCode.INVALID_CONFIGURATION,
+          "--writes must be from 0 to " + MAX_WRITES_PER_SECOND + ", but is " + writesPerSecond);
+    }
     if (!(hotShare >= 0 && hotShare <= 1 && restartsPerHour >= 0)
         || downtime.isNegative()
         || editInterval.isNegative()) {

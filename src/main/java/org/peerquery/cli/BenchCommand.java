@@ -59,6 +59,13 @@ final class BenchCommand extends ReportingCommand {
   private boolean gzip;
 
   @Option(
+      names = "--writes",
+      paramLabel = "RATE",
+      description =
+          "Commits per second, each to the database of a random local peer. Default: ${DEFAULT-VALUE}.")
+  private double writesPerSecond = 0;
+
+  @Option(
       names = "--restarts-per-hour",
       paramLabel = "SHARE",
       description =
@@ -104,6 +111,7 @@ final class BenchCommand extends ReportingCommand {
             onlyKind,
             hotShare,
             gzip,
+            writesPerSecond,
             restartsPerHour,
             Duration.ofSeconds(downtimeSeconds),
             Duration.ofSeconds(editIntervalSeconds),

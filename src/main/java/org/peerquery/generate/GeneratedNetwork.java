@@ -97,6 +97,21 @@ public final class GeneratedNetwork {
         .toList();
   }
 
+  /**
+   * Returns SQL that replaces a biography at {@code peer}, and so writes an index that joins
+   * search. No letter has its identifier, so no expected answer changes.
+   */
+  public String formatWrite(int peer, long revision) {
+    PeerSchema schema = getSchema(peer);
+    return "DELETE FROM %1$s WHERE %2$s = '%3$s'; INSERT INTO %1$s (%2$s, %4$s) VALUES ('%3$s', 'Revision %5$s')"
+        .formatted(
+            schema.biographyTable(),
+            schema.biographyIdentifier(),
+            schema.conventions().encodeValue(Field.SENDER_IDENTIFIER, corpus.getIdentifier(-1)),
+            schema.getStorage(Field.BIOGRAPHY).column(),
+            revision);
+  }
+
   PeerSchema getSchema(int peer) {
     return schemas.get(peer);
   }

@@ -61,7 +61,7 @@ public final class NetworkWriter {
     peers.parallelStream()
         .forEach(
             peer -> {
-              Path file = getPeerDirectory(peer).resolve("catalog.db");
+              Path file = getDatabaseFile(peer);
               try {
                 DatabaseWriter.writeDatabase(network, peer, file, minBytes);
               } catch (IOException exception) {
@@ -74,6 +74,10 @@ public final class NetworkWriter {
               }
               onWritten.run();
             });
+  }
+
+  public Path getDatabaseFile(int peer) {
+    return getPeerDirectory(peer).resolve("catalog.db");
   }
 
   private Path getPeerDirectory(int peer) {

@@ -38,13 +38,24 @@ class BenchmarkTest {
     JsonNode report =
         Json.MAPPER.readTree(
             assertSuccess(
-                "bench NETWORK --state STATE --seed 1 --rate 20 --warm-up 0 --duration 6 --edit-interval 2 --restarts-per-hour 300 --downtime 1 --json"));
+                "bench NETWORK --state STATE --seed 1 --rate 20 --warm-up 0 --duration 6 --edit-interval 2 --restarts-per-hour 300 --downtime 1 --writes 2 --json"));
 
     assertThat(report.at("/wrong_count").asInt()).isZero();
     assertThat(report.at("/total/complete_count").asInt()).isPositive();
     assertThat(report.at("/cpu_ms_per_query").asDouble()).isPositive();
     assertThat(report.at("/sql_executions_per_peer_and_query").asDouble()).isPositive();
     assertThat(report.get("events").toString()).contains("edit ", "kill ");
+    assertThat(report.at("/commit_latency/count").asInt()).isPositive();
+
+    String quietRun =
+        "bench NETWORK --state STATE --seed 3 --rate 10 --warm-up 0 --duration 1 --edit-interval 0 --kind by_person --json";
+    JsonNode plain = Json.MAPPER.readTree(assertSuccess(quietRun)).get("total");
+    JsonNode compressed = Json.MAPPER.readTree(assertSuccess(quietRun + " --gzip")).get("total");
+    assertThat(compressed.get("complete_count").asInt()).isPositive();
+    assertThat(compressed.get("mean_row_count")).isEqualTo(plain.get("mean_row_count"));
+    assertThat(compressed.get("mean_response_bytes").asDouble())
+        .isLessThan(plain.get("mean_response_bytes").asDouble() / 2);
+    assertThat(runCommand(quietRun + " --writes -1").err()).contains("--writes must be from 0");
 
     // These runs start only if the first one has restored the mappings.
     ClusterFile.Peer lastPeer =
