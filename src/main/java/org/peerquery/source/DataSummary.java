@@ -107,6 +107,9 @@ public final class DataSummary {
   }
 
   DataSummary withFilter(long key, ValueFilter filter) {
+    if (keys.length == MAX_FILTERS) {
+      return this;
+    }
     long[] newKeys = Arrays.copyOf(keys, keys.length + 1);
     ValueFilter[] newFilters = Arrays.copyOf(filters, keys.length + 1);
     newKeys[keys.length] = key;

@@ -42,10 +42,11 @@ final class NativeFile {
     }
   }
 
-  /** The inode, size, ctime, mtime and device in {@code struct statx}. */
-  private static final int[] STATUS_FIELD_OFFSETS = {32, 40, 96, 104, 112, 120, 136};
+  /** The inode, device, size, mtime and ctime in {@code struct statx}. */
+  private static final int[] STATUS_FIELD_OFFSETS = {32, 136, 40, 112, 120, 96, 104};
 
   static final int STATUS_WORD_COUNT = STATUS_FIELD_OFFSETS.length;
+  static final int STATUS_WORD_COUNT_WITHOUT_CTIME = STATUS_WORD_COUNT - 2;
 
   private static final long AT_FDCWD = -100;
   private static final long STATX_BASIC_STATS = 0x7FF;
@@ -60,13 +61,16 @@ final class NativeFile {
   private static final int LOCK_LENGTH_OFFSET = LOCK_OFFSET + 16;
   private static final int LOCK_PID_OFFSET = LOCK_OFFSET + 24;
   private static final int CONTENT_OFFSET = LOCK_OFFSET + 32;
-  static final int CONTENT_WORD_COUNT = 4;
+  static final int CONTENT_WORD_COUNT = 6;
   private static final int PATH_OFFSET = CONTENT_OFFSET + CONTENT_WORD_COUNT * Long.BYTES;
 
   private final Path path;
   private final ByteBuffer buffer;
   private final long address;
   private int descriptor = -1;
+
+  /** The status just before {@code descriptor} was opened. */
+  private long[] openedStatus = new long[STATUS_WORD_COUNT];
 
   NativeFile(Path path) {
     this.path = path;
@@ -88,9 +92,19 @@ final class NativeFile {
         && Linker.nativeLinker().defaultLookup().find("statx").isPresent();
   }
 
-  /** Opens the file that the path names now, in place of any open one. */
-  void openDescriptor() throws IOException {
+  /** Returns whether the open file has the inode and device of {@code status}. */
+  boolean isOpenFor(long[] status) {
+    return descriptor >= 0 && status[0] == openedStatus[0] && status[1] == openedStatus[1];
+  }
+
+  /**
+   * Opens the file that the path names now, in place of any open one.
+   *
+   * @param status the latest result of {@link #readStatus}
+   */
+  void openDescriptor(long[] status) throws IOException {
     closeDescriptor();
+    openedStatus = status.clone();
     descriptor = callFunction(Library.OPEN, address + PATH_OFFSET, O_RDONLY_CLOEXEC, 0, 0, 0);
     checkCall(descriptor >= 0, "open");
   }
@@ -114,11 +128,6 @@ final class NativeFile {
     for (int index = 0; index < STATUS_WORD_COUNT; index++) {
       words[index] = buffer.getLong(STATUS_FIELD_OFFSETS[index]);
     }
-  }
-
-  /** Returns whether two results of {@link #readStatus} have the same inode and device. */
-  static boolean isSameInode(long[] left, long[] right) {
-    return left[0] == right[0] && left[STATUS_WORD_COUNT - 1] == right[STATUS_WORD_COUNT - 1];
   }
 
   /**

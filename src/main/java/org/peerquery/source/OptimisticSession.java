@@ -1,12 +1,10 @@
 package org.peerquery.source;
 
-import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.BitSet;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
-import org.peerquery.model.Deadline;
 import org.peerquery.source.SqliteFileWatch.Status;
 import org.peerquery.source.SqliteFileWatch.Version;
 import org.slf4j.LoggerFactory;
@@ -14,49 +12,45 @@ import org.slf4j.LoggerFactory;
 /**
  * Reads an SQLite file without locks while nobody writes it, and with locks otherwise.
  *
- * <p>A version is adopted under a shared lock, so the file is consistent, and only once it is older
- * than the resolution of file times, so any later write changes it, even one that is rolled back.
- * As with a seqlock, a read is then valid if the version is the same before and after it. The first
- * check that fails returns the session to locking.
+ * <p>A {@linkplain SqliteFileWatch stable version} is adopted under a shared lock, so the file is
+ * consistent. As with a seqlock, a read is then valid if the version is the same before and after
+ * it. The first check that fails returns the session to locking.
+ *
+ * <p>A connection without locks ignores the write-ahead log, so in WAL mode every read takes them.
+ * A snapshot then has the adopted version's data if that version is current after it began.
  */
 final class OptimisticSession implements Session {
-  /** Some file systems store times in whole seconds, from a clock that lags by a timer tick. */
-  private static final long MIN_VERSION_AGE_MILLIS = 1100;
-
   private final SqliteSession locking;
   private final SqliteSession immutable;
   private final SqliteFileWatch watch;
+
+  /** Null while none is adopted, as is {@code lookupCache}. */
   private @Nullable Version version;
-  private Deadline adoptionDeadline = Deadline.afterMillis(0);
 
-  /** Not null exactly while {@code version} is adopted. */
   private @Nullable LookupCache lookupCache;
-
   private BooleanSupplier interruption = () -> false;
   private long schemaDigest;
 
-  OptimisticSession(Path file) {
+  OptimisticSession(Path file, SqliteFileWatch watch) {
     this.locking = new SqliteSession(file, /* immutable= */ false);
     this.immutable = new SqliteSession(file, /* immutable= */ true);
-    this.watch = new SqliteFileWatch(file);
+    this.watch = watch;
   }
 
-  /** Adopts the file's version if an earlier call saw it too. Requires an open snapshot. */
-  void observeVersion() {
+  /** Requires an open snapshot. */
+  void adoptVersion(Version stableVersion) {
+    if (version != null) {
+      return;
+    }
     try {
-      if (isAdopted()) {
-        return;
-      }
-      if (version == null || !watch.isCurrent(version)) {
-        version = watch.readVersion();
-        adoptionDeadline = Deadline.afterMillis(MIN_VERSION_AGE_MILLIS);
-      } else if (adoptionDeadline.isExpired()) {
+      if (!stableVersion.isWal()) {
         // This snapshot holds no lock, and stays open.
         schemaDigest = immutable.beginSnapshot(() -> interruption.getAsBoolean());
         locking.close();
-        lookupCache = new LookupCache();
       }
-    } catch (IOException | SQLException e) {
+      version = stableVersion;
+      lookupCache = new LookupCache();
+    } catch (SQLException e) {
       immutable.close();
       LoggerFactory.getLogger(OptimisticSession.class).debug("Reads continue to take locks", e);
     }
@@ -65,18 +59,22 @@ final class OptimisticSession implements Session {
   @Override
   public long beginSnapshot(BooleanSupplier interruption) throws SQLException {
     this.interruption = interruption;
-    if (isAdopted()) {
+    if (isLockFree()) {
       if (checkVersion() == Status.CURRENT) {
         return schemaDigest;
       }
       close();
     }
-    return locking.beginSnapshot(interruption);
+    long digest = locking.beginSnapshot(interruption);
+    if (checkVersion() != Status.CURRENT) {
+      dropVersion();
+    }
+    return digest;
   }
 
   @Override
   public boolean validateSnapshot() {
-    return !isAdopted() || checkVersion() != Status.CHANGED;
+    return !isLockFree() || checkVersion() != Status.CHANGED;
   }
 
   @Override
@@ -86,7 +84,7 @@ final class OptimisticSession implements Session {
 
   @Override
   public void endSnapshot() throws SQLException {
-    if (!isAdopted()) {
+    if (!isLockFree()) {
       locking.endSnapshot();
     }
   }
@@ -94,7 +92,7 @@ final class OptimisticSession implements Session {
   /** A layout is published before it could be validated, so it is read only under a lock. */
   @Override
   public SchemaReader createSchemaReader() throws SQLException {
-    if (isAdopted()) {
+    if (isLockFree()) {
       throw new SQLException("another connection has seen a different schema");
     }
     return locking.createSchemaReader();
@@ -102,7 +100,7 @@ final class OptimisticSession implements Session {
 
   @Override
   public Cursor openCursor(PublishedTable table, BitSet columns, Probe probe) throws SQLException {
-    return (isAdopted() ? immutable : locking).openCursor(table, columns, probe);
+    return (isLockFree() ? immutable : locking).openCursor(table, columns, probe);
   }
 
   @Override
@@ -117,27 +115,24 @@ final class OptimisticSession implements Session {
 
   @Override
   public boolean isBlockingWriter() {
-    return !isAdopted() && locking.isBlockingWriter();
+    return !isLockFree() && locking.isBlockingWriter();
   }
 
   /** Leaves the watch open, since closing it drops the locks of the process's other sessions. */
   @Override
   public void close() {
-    lookupCache = null;
+    dropVersion();
     immutable.close();
     locking.close();
   }
 
-  void closeWatch() {
-    try {
-      watch.closeFile();
-    } catch (IOException e) {
-      LoggerFactory.getLogger(OptimisticSession.class).debug("Closing the file watch failed", e);
-    }
+  private void dropVersion() {
+    version = null;
+    lookupCache = null;
   }
 
-  private boolean isAdopted() {
-    return lookupCache != null;
+  private boolean isLockFree() {
+    return version != null && !version.isWal();
   }
 
   private Status checkVersion() {

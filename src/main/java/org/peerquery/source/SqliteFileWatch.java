@@ -7,15 +7,23 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Deadline;
+import org.slf4j.LoggerFactory;
 
 /**
  * Tells, without taking a lock, whether an SQLite file has changed or is locked. Thread-safe.
  *
  * <p>In the rollback journal modes each commit raises the change counter in the file's header
  * before it completes. The file's identity, size and times show a replacement or an overwrite.
- * Commits in WAL mode leave the header alone, so such a file has no version.
+ * Commits in WAL mode leave the file alone, so its version includes the {@link WalFiles}.
+ *
+ * <p>A version is stable once it is older than the resolution of file times. Any later write then
+ * changes a time, even one that is rolled back, so a stable version never recurs.
  */
 final class SqliteFileWatch {
+  /** Some file systems store times in whole seconds, from a clock that lags by a timer tick. */
+  static final long MIN_STABLE_AGE_MILLIS = 1100;
+
   /** Network file systems cache a file's pages and attributes until a lock is taken. */
   private static final Set<String> LOCAL_FILE_SYSTEMS =
       Set.of(
@@ -32,9 +40,16 @@ final class SqliteFileWatch {
   private static final long RESERVED_BYTE = PENDING_BYTE + 1;
   private static final long LOCK_BYTE_COUNT = 512;
 
-  /** {@code words} hold the file's status, and its header with the change counter. */
-  @SuppressWarnings("ArrayRecordComponent") // Compared only by checkVersion.
-  record Version(long[] words, long replacementCount) {}
+  /**
+   * @param words the file's status, and its header with the change counter
+   * @param walWords the state of the log, or null in a rollback journal mode
+   */
+  @SuppressWarnings("ArrayRecordComponent") // A version equals only itself.
+  record Version(long[] words, long @Nullable [] walWords, long replacementCount) {
+    boolean isWal() {
+      return walWords != null;
+    }
+  }
 
   /** The state of the file relative to a version. */
   enum Status {
@@ -56,8 +71,11 @@ final class SqliteFileWatch {
   private final long[] words =
       new long[NativeFile.STATUS_WORD_COUNT + NativeFile.CONTENT_WORD_COUNT];
 
-  /** The status just before the file was opened, or null while it is closed. */
-  private long @Nullable [] openedStatus;
+  /** Belongs to the open {@code file}, and is null until that is seen in WAL mode. */
+  private @Nullable WalFiles walFiles;
+
+  private @Nullable Version observedVersion;
+  private Deadline stabilityDeadline = Deadline.afterMillis(0);
 
   SqliteFileWatch(Path path) {
     this.path = path;
@@ -65,28 +83,53 @@ final class SqliteFileWatch {
     this.file = new NativeFile(path);
   }
 
+  /**
+   * Returns the current version if it is stable, which takes an earlier call that saw it too. Call
+   * it within a snapshot, so that the file is consistent and has its WAL index.
+   */
+  synchronized @Nullable Version findStableVersion() {
+    if (observedVersion != null && checkVersion(observedVersion) != Status.CHANGED) {
+      return stabilityDeadline.isExpired() && isCurrent(observedVersion) ? observedVersion : null;
+    }
+    observedVersion = null;
+    try {
+      observedVersion = readVersion();
+      stabilityDeadline = Deadline.afterMillis(MIN_STABLE_AGE_MILLIS);
+    } catch (IOException e) {
+      LoggerFactory.getLogger(SqliteFileWatch.class).debug("Reading the file's version failed", e);
+    }
+    return null;
+  }
+
   /** Returns null if changes of this file cannot be watched. */
-  @Nullable Version readVersion() throws IOException {
-    if (!LOCAL_FILE_SYSTEMS.contains(Files.getFileStore(path).type())
-        || !NativeFile.isSupported()) {
+  synchronized @Nullable Version readVersion() throws IOException {
+    if (!NativeFile.isSupported()) {
       return null;
     }
-    synchronized (this) {
-      replacements.recordFile(Files.readAttributes(path, BasicFileAttributes.class));
-      long replacementCount = replacements.getCount();
-      file.readStatus(words);
-      if (openedStatus == null || !NativeFile.isSameInode(words, openedStatus)) {
-        closeFile();
-        file.openDescriptor();
-        // If the file was replaced in between, the status is stale: no version is current, and the
-        // next call reopens.
-        openedStatus = words.clone();
+    replacements.recordFile(Files.readAttributes(path, BasicFileAttributes.class));
+    long replacementCount = replacements.getCount();
+    file.readStatus(words);
+    if (!file.isOpenFor(words)) {
+      closeFiles();
+      if (!LOCAL_FILE_SYSTEMS.contains(Files.getFileStore(path).type())) {
+        return null;
       }
-      file.readContent(words, NativeFile.STATUS_WORD_COUNT);
-      return (byte) (words[WRITE_VERSION_WORD] >>> WRITE_VERSION_SHIFT) == ROLLBACK_JOURNAL_VERSION
-          ? new Version(words.clone(), replacementCount)
-          : null;
+      // If the file was replaced in between, the status is stale: no version is current, and the
+      // next call reopens.
+      file.openDescriptor(words);
     }
+    file.readContent(words, NativeFile.STATUS_WORD_COUNT);
+    if ((byte) (words[WRITE_VERSION_WORD] >>> WRITE_VERSION_SHIFT) == ROLLBACK_JOURNAL_VERSION) {
+      return new Version(words.clone(), null, replacementCount);
+    }
+    if (walFiles == null) {
+      walFiles = new WalFiles(path.toRealPath());
+    } else if (!walFiles.getDatabasePath().equals(path.toRealPath())) {
+      // The file has moved. Reopening its index would drop the locks of the open connections.
+      return null;
+    }
+    walFiles.openIndex();
+    return new Version(words.clone(), walFiles.readState().clone(), replacementCount);
   }
 
   /**
@@ -97,16 +140,15 @@ final class SqliteFileWatch {
     return checkVersion(version) == Status.CURRENT;
   }
 
-  /** Takes three system calls. */
+  /** Takes three system calls, or five in WAL mode. */
   synchronized Status checkVersion(Version version) {
-    if (openedStatus == null) {
-      return Status.CHANGED;
-    }
     try {
       boolean locked = file.isWriteLocked(PENDING_BYTE, LOCK_BYTE_COUNT, RESERVED_BYTE);
       file.readStatus(words);
       file.readContent(words, NativeFile.STATUS_WORD_COUNT);
       if (!Arrays.equals(words, version.words())
+          || (version.isWal()
+              && (walFiles == null || !Arrays.equals(walFiles.readState(), version.walWords())))
           || replacements.getCount() != version.replacementCount()) {
         return Status.CHANGED;
       }
@@ -116,8 +158,17 @@ final class SqliteFileWatch {
     }
   }
 
-  synchronized void closeFile() throws IOException {
-    openedStatus = null;
-    file.closeDescriptor();
+  /** Drops this process's locks on the database. No version is current afterwards. */
+  synchronized void closeFiles() {
+    WalFiles closing = walFiles;
+    walFiles = null;
+    try {
+      file.closeDescriptor();
+      if (closing != null) {
+        closing.closeIndex();
+      }
+    } catch (IOException e) {
+      LoggerFactory.getLogger(SqliteFileWatch.class).debug("Closing the database file failed", e);
+    }
   }
 }

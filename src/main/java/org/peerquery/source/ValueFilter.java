@@ -1,8 +1,8 @@
 package org.peerquery.source;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Interval;
 import org.peerquery.logic.LikePattern;
@@ -14,23 +14,63 @@ import org.peerquery.wire.ByteWriter;
 /**
  * A Bloom filter of one column's values. For text it also holds each value's first word and first
  * three characters, which decide most {@code LIKE} prefixes. All bits of an entry lie in one word,
- * so a test touches one cache line. Immutable once built.
+ * so a test touches one cache line. Immutable.
  */
 final class ValueFilter {
-  private static final int MAX_WORDS = 1 << 15;
+  private static final int MAX_WORDS = 1 << 18;
   private static final int SHORT_PREFIX_LENGTH = 3;
 
-  /** With four bits an entry, an eighth of the bits set gives about 0.1% false positives. */
-  private static final int TARGET_BITS_PER_WORD = 8;
+  /** With four bits an entry, this gives about 0.1% false positives. */
+  private static final int TARGET_ENTRIES_PER_WORD = 2;
 
-  private static final int MAX_BITS_PER_WORD = 28;
+  /** This gives about 5%. */
+  private static final int MAX_ENTRIES_PER_WORD = 9;
 
-  private long[] words;
-  private int setBitCount;
+  /** Collects the hashes of a filter, whose size follows from their number. Used once. */
+  static final class Entries {
+    private final IntStream.Builder hashes = IntStream.builder();
+    private int entryCount;
 
-  ValueFilter() {
-    this(MAX_WORDS);
+    // Values mostly arrive in index order, so equal prefixes are adjacent.
+    private long lastWordHash = Long.MIN_VALUE;
+    private long lastShortPrefixHash = Long.MIN_VALUE;
+
+    /** Returns false once the largest filter would be too full to be of use. */
+    boolean addValue(Object value) {
+      addEntry(hashValue(value));
+      if (value instanceof String text) {
+        lastWordHash = addPrefix(text, findWordEnd(text), lastWordHash);
+        lastShortPrefixHash =
+            addPrefix(text, Math.min(text.length(), SHORT_PREFIX_LENGTH), lastShortPrefixHash);
+      }
+      return entryCount <= MAX_WORDS * MAX_ENTRIES_PER_WORD;
+    }
+
+    ValueFilter createFilter() {
+      int wordCount = 1;
+      while (wordCount < MAX_WORDS && wordCount * TARGET_ENTRIES_PER_WORD < entryCount) {
+        wordCount *= 2;
+      }
+      ValueFilter filter = new ValueFilter(wordCount);
+      hashes.build().forEach(filter::addHash);
+      return filter;
+    }
+
+    private int addPrefix(String text, int length, long previousHash) {
+      int hash = hashPrefix(text, length);
+      if (hash != previousHash) {
+        addEntry(hash);
+      }
+      return hash;
+    }
+
+    private void addEntry(int hash) {
+      hashes.add(hash);
+      entryCount++;
+    }
   }
+
+  private final long[] words;
 
   private ValueFilter(int wordCount) {
     this.words = new long[wordCount];
@@ -56,30 +96,6 @@ final class ValueFilter {
 
   int getByteCount() {
     return words.length * Long.BYTES;
-  }
-
-  /** Returns false once the filter is too full to be of use. */
-  boolean addValue(Object value) {
-    addHash(hashValue(value));
-    if (value instanceof String text) {
-      addHash(hashPrefix(text, findWordEnd(text)));
-      addHash(hashPrefix(text, Math.min(text.length(), SHORT_PREFIX_LENGTH)));
-    }
-    return setBitCount <= MAX_WORDS * MAX_BITS_PER_WORD;
-  }
-
-  /**
-   * Halves the filter while it stays sparse. A word's index is the low bits of a hash, so halves
-   * merge by OR.
-   */
-  void shrinkWords() {
-    int length = words.length;
-    for (; length > 1 && 2 * setBitCount <= length * TARGET_BITS_PER_WORD; length /= 2) {
-      for (int index = 0; index < length / 2; index++) {
-        words[index] |= words[index + length / 2];
-      }
-    }
-    words = Arrays.copyOf(words, length);
   }
 
   /** Returns true only if no value is in {@code domain}. */
@@ -147,7 +163,6 @@ final class ValueFilter {
   private void addHash(int hash) {
     long mixed = mixHash(hash);
     int index = (int) mixed & (words.length - 1);
-    setBitCount += Long.bitCount(selectBits(mixed) & ~words[index]);
     words[index] |= selectBits(mixed);
   }
 

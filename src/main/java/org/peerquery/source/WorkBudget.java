@@ -96,6 +96,11 @@ final class WorkBudget {
     return stopReason != null;
   }
 
+  /** Returns the work that was counted so far, as a time. */
+  synchronized long getWorkNanos() {
+    return polledUnits * NANOS_PER_UNIT;
+  }
+
   StoppedException stopAtRowLimit() {
     stopReason = StopReason.ROW_LIMIT;
     return new StoppedException();

@@ -14,9 +14,9 @@ import org.peerquery.wire.ByteWriter;
 class DataSummaryTest {
   @Test
   void summaryKeepsItsFiltersOrIsReportedAsMalformed() {
-    ValueFilter filter = new ValueFilter();
-    filter.addValue("Goethe");
-    filter.shrinkWords();
+    ValueFilter.Entries entries = new ValueFilter.Entries();
+    entries.addValue("Goethe");
+    ValueFilter filter = entries.createFilter();
     ByteWriter writer = new ByteWriter();
     DataSummary.createEmpty(Schema.UNKNOWN, _ -> {})
         .withFilter(0, filter)

@@ -156,7 +156,7 @@ class DatabaseEvaluatorTest {
 
   @Test
   void largeSubqueryIsNotCompiledInTheCallersThread() {
-    Goal[] goals = new Goal[DatabaseEvaluator.MAX_INLINE_SUBQUERY_BYTES / 8];
+    Goal[] goals = new Goal[QuickLane.MAX_INLINE_SUBQUERY_BYTES / 8];
     Arrays.fill(goals, BY_PERSON);
     assertThat(countInlineCompletions(List.of(createTask(selectValue(0, "Kant"), goals)))).isZero();
   }

@@ -41,16 +41,16 @@ class OptimisticSessionTest {
   private void adoptDatabase(String sql) throws Exception {
     catalog = SqliteFixture.createCatalog(directory, sql, "tables: all");
     file = directory.resolve("catalog.db");
-    session = new OptimisticSession(file);
-    worker = new Worker(catalog, counters, 64 << 20, session);
     watch = new SqliteFileWatch(file);
+    session = new OptimisticSession(file, watch);
+    worker = new Worker(catalog, counters, 64 << 20, session);
     assumeTrue(
         watch.readVersion() != null, "the temporary directory is not on a local file system");
     waitUntil(
         "the session reads without locks",
         () -> {
           assertThat(worker.tryBeginBatch()).isTrue();
-          session.observeVersion();
+          new QuickLane.WatchedFile(watch, session, null).adoptStableVersion();
           worker.endBatch();
           return session.findLookupCache() != null;
         });
@@ -59,8 +59,7 @@ class OptimisticSessionTest {
   @AfterEach
   void closeSession() throws Exception {
     worker.close();
-    session.closeWatch();
-    watch.closeFile();
+    watch.closeFiles();
   }
 
   private SubqueryResult runTask(Task task) {
@@ -92,6 +91,20 @@ class OptimisticSessionTest {
     try (Connection writer = SqliteFixture.openWriter(directory)) {
       Jdbc.executeSql(writer, "PRAGMA journal_mode = " + journalMode);
       Jdbc.executeSql(writer, "UPDATE person SET name = 'new' WHERE id = 1");
+      assertThat(formatRows(findPerson())).containsExactly("[1, new]");
+    }
+  }
+
+  @Test
+  void cachedLookupInWalModeSeesACommitAndNoUncommittedRow() throws Exception {
+    SqliteFixture.executeSql(directory, "PRAGMA journal_mode = WAL");
+    adoptDatabase(PERSONS);
+    cachePerson();
+    try (Connection writer = SqliteFixture.openWriter(directory)) {
+      Jdbc.executeSql(writer, "BEGIN");
+      Jdbc.executeSql(writer, "UPDATE person SET name = 'new' WHERE id = 1");
+      cachePerson();
+      Jdbc.executeSql(writer, "COMMIT");
       assertThat(formatRows(findPerson())).containsExactly("[1, new]");
     }
   }

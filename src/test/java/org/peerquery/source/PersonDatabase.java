@@ -31,7 +31,7 @@ public final class PersonDatabase implements AutoCloseable {
             peerYaml);
     SqliteFileWatch watch = new SqliteFileWatch(directory.resolve("catalog.db"));
     boolean watchable = watch.readVersion() != null;
-    watch.closeFile();
+    watch.closeFiles();
     assumeTrue(watchable, "the temporary directory is not on a local file system");
     evaluator = new DatabaseEvaluator(catalog);
     writer = SqliteFixture.openWriter(directory);

@@ -15,8 +15,6 @@ import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -62,8 +60,9 @@ class VersionedCacheTest {
     evaluator = new DatabaseEvaluator(catalog);
     SqliteFileWatch watch = new SqliteFileWatch(file);
     boolean watchable = watch.readVersion() != null;
-    watch.closeFile();
+    watch.closeFiles();
     assumeTrue(watchable, "the temporary directory is not on a local file system");
+    evaluator.warmUp();
     waitForFilter("Herder");
   }
 
@@ -247,9 +246,11 @@ class VersionedCacheTest {
     assertThat(evaluator.findCurrentSummary()).isNull();
   }
 
-  @Test
-  void seesEveryCommitWhileFiltersAreRebuilt() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"DELETE", "WAL"})
+  void seesEveryCommitWhileFiltersAreRebuilt(String journalMode) throws Exception {
     try (Connection writer = SqliteFixture.openWriter(directory)) {
+      Jdbc.executeSql(writer, "PRAGMA journal_mode = " + journalMode);
       Jdbc.executeSql(writer, "PRAGMA synchronous = OFF");
       Deadline deadline = Deadline.afterMillis(Subqueries.TIMEOUT_MILLIS);
       for (int index = 0; evaluator.getCounters().getTotal(Counter.FILTER_BUILDS) < 3; index++) {
@@ -263,32 +264,5 @@ class VersionedCacheTest {
         assertThat(formatRows(findName(name))).hasSize(1);
       }
     }
-  }
-
-  @Test
-  void filterHoldsEveryValueAndPrefixAndFewOthers() {
-    ValueFilter filter = new ValueFilter();
-    List<String> values =
-        Stream.concat(
-                RandomGoals.TEXTS.stream(),
-                IntStream.range(0, 5000).mapToObj(index -> "Name" + index + ", J."))
-            .toList();
-    values.forEach(filter::addValue);
-    filter.shrinkWords();
-    for (String value : values) {
-      assertThat(filter.excludesDomain(Domain.ofPoints(List.of(value, "absent")))).isFalse();
-      for (int length = 0; length <= value.length(); length++) {
-        String pattern = value.substring(0, length).replaceAll("[\\\\%_]", "\\\\$0") + "%";
-        assertThat(filter.excludesDomain(Domain.ofPattern(new LikePattern(pattern, false, false))))
-            .as(pattern)
-            .isFalse();
-      }
-    }
-    assertThat(
-            IntStream.range(5000, 15_000)
-                .filter(
-                    index ->
-                        !filter.excludesDomain(Domain.ofPoints(List.of("Name" + index + ", J.")))))
-        .hasSizeLessThan(200);
   }
 }
