@@ -102,21 +102,25 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
   @Override
   public @Nullable DataSummary findCurrentSummary() {
     quickLane.recordActivity();
-    if (cache == null) {
-      return null;
-    }
-    DataSummary summary = cache.findCurrentSummary();
-    if (summary == null) {
+    VersionedCache.Contents contents = findContents();
+    return cache != null && contents != null && cache.confirmContents(contents)
+        ? contents.summary()
+        : null;
+  }
+
+  private VersionedCache.@Nullable Contents findContents() {
+    VersionedCache.Contents contents = cache == null ? null : cache.findContents();
+    if (cache != null && contents == null) {
       quickLane.shortenPollInterval();
     }
-    return summary;
+    return contents;
   }
 
   /** Completes the tasks that need no SQL. */
   private Batch createBatch(List<Task> tasks, Consumer<List<Completion>> listener) {
     List<Completion> completions = new ArrayList<>(tasks.size());
     List<Task> remaining = new ArrayList<>();
-    VersionedCache.Contents contents = cache == null ? null : cache.findContents();
+    VersionedCache.Contents contents = findContents();
     for (int index = 0; index < tasks.size(); index++) {
       Task task = tasks.get(index);
       if (contents != null

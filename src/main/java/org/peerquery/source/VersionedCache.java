@@ -65,12 +65,6 @@ final class VersionedCache {
     return status == Status.CURRENT;
   }
 
-  /** Returns the summary if it describes the database as it is now. */
-  @Nullable DataSummary findCurrentSummary() {
-    Contents contents = findContents();
-    return contents != null && confirmContents(contents) ? contents.summary : null;
-  }
-
   void closeCache() {
     builder.closeBuilder();
   }

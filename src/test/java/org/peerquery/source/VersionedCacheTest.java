@@ -15,6 +15,7 @@ import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -84,7 +85,7 @@ class VersionedCacheTest {
     waitUntil(
         "the filter answers for the absent name",
         () ->
-            findName(absentName).equals(SubqueryResult.EMPTY)
+            IntStream.range(0, 20).allMatch(_ -> findName(absentName).equals(SubqueryResult.EMPTY))
                 && evaluator.getCounters().getTotal(Counter.CACHED_SUBQUERIES) > filteredCount);
   }
 
