@@ -51,7 +51,7 @@ import org.peerquery.transport.EventLoops;
 final class QueryClient implements AutoCloseable {
   private static final int MAX_RESPONSE_BYTES = 16 << 20;
 
-  private final EventLoopGroup group = EventLoops.createGroup(2);
+  private final EventLoopGroup group = EventLoops.createGroup(4);
   private final List<Endpoint> endpoints = new ArrayList<>();
   private final Duration responseTimeout;
   private final boolean gzip;

@@ -54,6 +54,7 @@ public final class OverloadBenchmark {
   private final Random random = new Random();
   private final Workload workload;
   private final List<CompletableFuture<Result>> results = new ArrayList<>();
+  private long maxLagNanos;
 
   private OverloadBenchmark(GeneratedNetwork network, QueryClient client, long timeoutMillis) {
     this.network = network;
@@ -112,6 +113,7 @@ public final class OverloadBenchmark {
     LetterQuery query = drawQuery(traffic);
     byte[] body = encodeQuery(query);
     OpenLoop.waitUntil(scheduledNanos);
+    maxLagNanos = Math.max(maxLagNanos, System.nanoTime() - scheduledNanos);
     results.add(
         client
             .postQuery(query.asker(), body)
@@ -180,5 +182,6 @@ public final class OverloadBenchmark {
               latencies[(int) (latencies.length * 0.99)] / 1e6,
               latencies[latencies.length - 1] / 1e6);
         });
+    System.out.printf(Locale.ROOT, "longest scheduling lag: %.0f ms%n", maxLagNanos / 1e6);
   }
 }
