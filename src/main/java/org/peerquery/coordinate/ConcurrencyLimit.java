@@ -4,16 +4,25 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The number of queries that a coordinator runs at once, adapted by additive increase and
- * multiplicative decrease. The bottleneck can be on any peer, so the only signal is what becomes of
- * the queries. Not thread-safe.
+ * multiplicative decrease. The bottleneck can be on any peer, so the main signal is what becomes of
+ * the queries. Only {@link #recordStartDelay} is thread-safe.
+ *
+ * <p>That signal takes seconds. While the coordinator's own threads wait for a core, it therefore
+ * runs no more queries than it finishes in {@link #SATURATED_LATENCY_NANOS}. More would add no
+ * throughput, and would starve its event loop, for which every query of the network waits.
  */
 final class ConcurrencyLimit implements AdmissionLimit {
   static final int MIN_LIMIT = 8;
+  static final int MIN_SATURATED_LIMIT = 16;
   static final int INITIAL_LIMIT = 32;
   static final int MAX_LIMIT = 256;
 
   /** The longest stall whose queries an uncongested limit grows to hold. */
   private static final double STALL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private static final double SATURATED_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+  private static final double SATURATED_START_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+  private static final double START_DELAY_WEIGHT = 1.0 / 32;
 
   /** What a finished query says about the load on the network. */
   enum LoadSignal {
@@ -30,13 +39,30 @@ final class ConcurrencyLimit implements AdmissionLimit {
   private double limit = INITIAL_LIMIT;
   private long lastDecreaseNanos = System.nanoTime();
 
-  /** The quick answers in about the last {@link #STALL_NANOS}, as an exponentially decaying sum. */
+  /** The quick answers, and all finished queries, in about the last {@link #STALL_NANOS}. */
   private double recentAnswerCount;
 
-  private long lastAnswerNanos = System.nanoTime();
+  private double recentQueryCount;
+  private long lastSignalNanos = System.nanoTime();
+
+  /** A moving average. Concurrent updates can lose a sample. */
+  private volatile double startDelayNanos;
 
   int getLimit() {
-    return (int) limit;
+    return (int)
+        (startDelayNanos < SATURATED_START_DELAY_NANOS
+            ? limit
+            : Math.min(
+                limit,
+                Math.max(
+                    MIN_SATURATED_LIMIT,
+                    recentQueryCount * SATURATED_LATENCY_NANOS / STALL_NANOS)));
+  }
+
+  /** Records how long an admitted query waited until its thread ran. */
+  void recordStartDelay(long delayNanos) {
+    double averageNanos = startDelayNanos;
+    startDelayNanos = averageNanos + START_DELAY_WEIGHT * (delayNanos - averageNanos);
   }
 
   /** No asker gets more than three quarters of the limit. */
@@ -52,7 +78,8 @@ final class ConcurrencyLimit implements AdmissionLimit {
 
   @Override
   public void recordSignal(LoadSignal signal, long startNanos, int runningCount) {
-    boolean isTooLowForStall = signal == LoadSignal.HEADROOM && countAnswer() > limit;
+    updateRecentCounts(signal);
+    boolean isTooLowForStall = signal == LoadSignal.HEADROOM && recentAnswerCount > limit;
     // A limit that is mostly unused is not the cause of congestion.
     if (2 * runningCount < limit && !isTooLowForStall) {
       return;
@@ -66,13 +93,12 @@ final class ConcurrencyLimit implements AdmissionLimit {
     }
   }
 
-  /** Returns the updated {@link #recentAnswerCount}. */
-  private double countAnswer() {
+  private void updateRecentCounts(LoadSignal signal) {
     long nowNanos = System.nanoTime();
-    recentAnswerCount =
-        1 + recentAnswerCount * Math.exp((lastAnswerNanos - nowNanos) / STALL_NANOS);
-    lastAnswerNanos = nowNanos;
-    return recentAnswerCount;
+    double decay = Math.exp((lastSignalNanos - nowNanos) / STALL_NANOS);
+    lastSignalNanos = nowNanos;
+    recentQueryCount = 1 + decay * recentQueryCount;
+    recentAnswerCount = (signal == LoadSignal.HEADROOM ? 1 : 0) + decay * recentAnswerCount;
   }
 
   private void decreaseLimit(double factor, long startNanos) {

@@ -33,7 +33,8 @@ final class Coordinator implements AutoCloseable {
   private final GraphSource graphs;
   private final Dispatcher dispatcher;
   private final QueryCounters counters;
-  private final Admission admission = new Admission(new ConcurrencyLimit());
+  private final ConcurrencyLimit limit = new ConcurrencyLimit();
+  private final Admission admission = new Admission(limit);
   private final AtomicInteger activeCount = new AtomicInteger();
   private final ExecutorService workers =
       Executors.newCachedThreadPool(
@@ -163,6 +164,7 @@ final class Coordinator implements AutoCloseable {
 
   private byte[] runAdmitted(
       QueryCall call, MappingGraph graph, Deadline deadline, Admission.Permit permit) {
+    limit.recordStartDelay(System.nanoTime() - permit.startNanos());
     LoadSignal signal = LoadSignal.NONE;
     try {
       QueryPipeline.Outcome outcome = getPipeline().runQuery(call, graph, deadline);

@@ -49,6 +49,8 @@ final class QueryPipeline {
   private final AnswerWriter answerWriter = new AnswerWriter();
   private final AtomicInteger planningCount = new AtomicInteger();
   private final int maxPlanningCount = Runtime.getRuntime().availableProcessors();
+  private final Admission largeQueries =
+      new Admission(new LargeQueryLimit(Runtime.getRuntime().availableProcessors()));
 
   QueryPipeline(Dispatcher dispatcher, QueryCounters counters) {
     this(new QueryParser(), new Planner(), dispatcher, counters);
@@ -86,7 +88,7 @@ final class QueryPipeline {
   Outcome runQuery(QueryCall call, MappingGraph graph, Deadline deadline) {
     String asker = call.request().asker();
     long startNanos = System.nanoTime();
-    try {
+    try (LargeQueryPermit largePermit = new LargeQueryPermit(largeQueries, asker, deadline)) {
       checkNotCancelled(deadline);
       Query query =
           parser.parseQuery(call.body().sql(), call.body().params(), asker, graph.getLayout(asker));
@@ -98,7 +100,8 @@ final class QueryPipeline {
             ExplanationWriter.writeExplanation(call, graph, query, plan, warnings),
             LoadSignal.NONE);
       }
-      Answer answer = executor.executeQuery(asker, query, plan, deadline);
+      Answer answer =
+          executor.executeQuery(asker, query, plan, deadline, largePermit::acquirePermit);
       checkNotCancelled(deadline);
       long executedNanos = counters.addElapsed(Counter.EXECUTION_MICROSECONDS, plannedNanos);
       byte[] body =
@@ -106,12 +109,15 @@ final class QueryPipeline {
       counters.addElapsed(Counter.SERIALIZATION_MICROSECONDS, executedNanos);
       recordAnswer(call, graph, answer);
       hasAnswered = true;
+      // A large query is slow, and can be refused memory, on an idle network too.
       return new Outcome(
           body,
-          classifyLoad(
-              answer,
-              TimeUnit.NANOSECONDS.toMillis(executedNanos - startNanos),
-              call.body().timeoutMillis()));
+          largePermit.wasRequested()
+              ? LoadSignal.NONE
+              : classifyLoad(
+                  answer,
+                  TimeUnit.NANOSECONDS.toMillis(executedNanos - startNanos),
+                  call.body().timeoutMillis()));
     } catch (PeerQueryException e) {
       throw e;
     } catch (RuntimeException | StackOverflowError e) {

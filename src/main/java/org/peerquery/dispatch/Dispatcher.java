@@ -2,6 +2,7 @@ package org.peerquery.dispatch;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.SubqueryResult;
@@ -23,4 +24,17 @@ public interface Dispatcher {
    */
   CompletableFuture<List<SubqueryResult>> dispatchSubqueries(
       String asker, List<PeerSubquery> subqueries, Selection selection, Deadline deadline);
+
+  /**
+   * Also passes subqueries that fail with {@code ROW_LIMIT} to {@code overflowListener}, on any
+   * thread, without waiting for slower peers. A route may report some of them only in the results.
+   */
+  default CompletableFuture<List<SubqueryResult>> dispatchSubqueries(
+      String asker,
+      List<PeerSubquery> subqueries,
+      Selection selection,
+      Deadline deadline,
+      Consumer<PeerSubquery> overflowListener) {
+    return dispatchSubqueries(asker, subqueries, selection, deadline);
+  }
 }

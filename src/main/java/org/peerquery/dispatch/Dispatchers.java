@@ -8,10 +8,10 @@ import org.peerquery.transport.NettyTransport;
 /** Assembles the dispatch layer of one peer. */
 public final class Dispatchers {
   // A new format takes a new code, so that the registry keeps working while releases are mixed.
-  // Codes 1 and 2 were the streams without checks of summaries.
-  static final MessageType EVALUATE = new MessageType(4, "evaluate", true);
-  static final MessageType RELAY = new MessageType(5, "relay", true);
-  static final MessageType FORWARD = new MessageType(3, "forward", true);
+  // Codes 1 to 5 are retired.
+  static final MessageType EVALUATE = new MessageType(6, "evaluate", true);
+  static final MessageType RELAY = new MessageType(7, "relay", true);
+  static final MessageType FORWARD = new MessageType(8, "forward", true);
 
   private Dispatchers() {}
 

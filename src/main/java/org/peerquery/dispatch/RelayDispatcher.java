@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.peerquery.logic.PeerSubquery;
@@ -46,9 +47,20 @@ final class RelayDispatcher implements Dispatcher {
   @Override
   public CompletableFuture<List<SubqueryResult>> dispatchSubqueries(
       String asker, List<PeerSubquery> subqueries, Selection selection, Deadline deadline) {
+    return dispatchSubqueries(asker, subqueries, selection, deadline, _ -> {});
+  }
+
+  @Override
+  public CompletableFuture<List<SubqueryResult>> dispatchSubqueries(
+      String asker,
+      List<PeerSubquery> subqueries,
+      Selection selection,
+      Deadline deadline,
+      Consumer<PeerSubquery> overflowListener) {
     Dispatch dispatch =
         new Dispatch(
             RequestHeader.encode(asker, selection, deadline), subqueries, groupSupplier.get());
+    dispatch.collector.setOverflowListener(index -> overflowListener.accept(subqueries.get(index)));
     // The caller's thread does the grouping, which the event loop then need not do.
     List<TargetGroup> groups = dispatch.groupAllSubqueries();
     return dispatch.collector.collectResults(

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Deadline;
@@ -28,6 +29,7 @@ final class ResultCollector {
   private final MemoryBudget budget;
   private final CompletableFuture<List<SubqueryResult>> future = new CompletableFuture<>();
   private final List<Runnable> cancellations = new ArrayList<>();
+  private IntConsumer overflowListener = _ -> {};
   private int pendingCount;
   private long reservedBytes;
 
@@ -38,6 +40,11 @@ final class ResultCollector {
     this.results = new SubqueryResult[subqueryCount];
     this.pendingCount = subqueryCount;
     this.budget = budget;
+  }
+
+  /** Sets the receiver of the index of each result that arrives with {@code ROW_LIMIT}. */
+  void setOverflowListener(IntConsumer listener) {
+    overflowListener = listener;
   }
 
   /** Runs {@code dispatch} on {@code eventLoop}, and returns the results by {@code deadline}. */
@@ -117,6 +124,9 @@ final class ResultCollector {
 
   private void setResult(int index, SubqueryResult result) {
     results[index] = result;
+    if (result.failure() == UnreachedReason.ROW_LIMIT) {
+      overflowListener.accept(index);
+    }
     if (--pendingCount == 0) {
       failPending(UnreachedReason.TIMEOUT);
     }

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.dispatch.Dispatcher;
 import org.peerquery.logic.Domain;
@@ -48,6 +49,7 @@ final class Execution {
   private final Coverage coverage;
   private final ExecutionLimits limits;
   private final MemoryAccount memory;
+  private final Runnable largeQueryGate;
   private final Deadline answerDeadline;
 
   /** The end of the peers' time, which leaves some to merge a partial answer. */
@@ -67,6 +69,7 @@ final class Execution {
       Coverage coverage,
       ExecutionLimits limits,
       MemoryAccount memory,
+      Runnable largeQueryGate,
       Deadline answerDeadline,
       boolean hasSeveralRounds) {
     this.dispatcher = dispatcher;
@@ -74,6 +77,7 @@ final class Execution {
     this.coverage = coverage;
     this.limits = limits;
     this.memory = memory;
+    this.largeQueryGate = largeQueryGate;
     this.answerDeadline = answerDeadline;
     this.deadline =
         answerDeadline.shortenBy(
@@ -127,15 +131,21 @@ final class Execution {
   /** Returns one result for each subquery. The caller passes each to {@link #acceptResult}. */
   CompletableFuture<List<SubqueryResult>> dispatchSubqueries(
       List<PeerSubquery> subqueries, Selection selection) {
+    return dispatchSubqueries(subqueries, selection, _ -> {});
+  }
+
+  /** Also runs the {@link Dispatcher}'s {@code overflowListener}, on the query's thread. */
+  CompletableFuture<List<SubqueryResult>> dispatchSubqueries(
+      List<PeerSubquery> subqueries, Selection selection, Consumer<PeerSubquery> overflowListener) {
     dispatchedLists.add(subqueries);
     if (timedOutPeers.isEmpty()) {
-      return sendSubqueries(subqueries, selection);
+      return sendSubqueries(subqueries, selection, overflowListener);
     }
     // A peer that used up one round is unreached already, and would use up this round too.
     Set<String> skipped = Set.copyOf(timedOutPeers);
     List<PeerSubquery> sent =
         subqueries.stream().filter(subquery -> !skipped.contains(subquery.peer())).toList();
-    return sendSubqueries(sent, selection)
+    return sendSubqueries(sent, selection, overflowListener)
         .thenApply(
             results -> {
               Iterator<SubqueryResult> remaining = results.iterator();
@@ -150,14 +160,17 @@ final class Execution {
             });
   }
 
-  /** Records the failure of {@code result}, and adds its rows to {@code target} if they fit. */
-  void acceptResult(String peer, SubqueryResult result, SourcedRows target) {
+  /**
+   * Records the failure of {@code result}, and adds its rows to {@code target} if they fit. Returns
+   * why they do not, or null.
+   */
+  @Nullable UnreachedReason acceptResult(String peer, SubqueryResult result, SourcedRows target) {
     UnreachedReason failure = result.failure();
     if (failure != null) {
       markUnreached(peer, failure);
     }
     if (result.rows().isEmpty()) {
-      return;
+      return null;
     }
     UnreachedReason refusal =
         checkRowCount(target.size() + result.rows().size(), MERGED_ROWS_PER_MILLI);
@@ -166,13 +179,14 @@ final class Execution {
     }
     if (refusal != null) {
       markUnreached(peer, refusal);
-      return;
+      return refusal;
     }
     BitSet sources = new BitSet();
     sources.set(coverage.findPeerIndex(peer));
     for (Row row : result.rows()) {
       target.addRow(row, sources);
     }
+    return null;
   }
 
   /** Returns why a join result of {@code rowCount} rows must not grow, or null. */
@@ -226,21 +240,16 @@ final class Execution {
                   root.goal().columnCount() == 0
                       ? Filters.NONE
                       : Filters.NONE.withDomain(0, Domain.ofPoints(List.of()));
-              replies.add(fetchRows(skipped, noRows, new SourcedRows()));
+              replies.add(RowFetch.fetchRows(this, skipped, noRows, new SourcedRows()));
             });
     awaitFuture(combineFutures(replies));
   }
 
-  /** Adds all rows of {@code subqueries} that pass {@code filters} to {@code target}. */
-  CompletableFuture<Void> fetchRows(
-      List<PeerSubquery> subqueries, Filters filters, SourcedRows target) {
-    return dispatchSubqueries(subqueries, filters.createSelection(null, limits.maxRowCount()))
-        .thenAccept(
-            results -> {
-              for (int index = 0; index < results.size(); index++) {
-                acceptResult(subqueries.get(index).peer(), results.get(index), target);
-              }
-            });
+  /** Blocks until the query may work on {@code rowCount} rows, or throws {@code OVERLOADED}. */
+  void admitRowCount(int rowCount) {
+    if (rowCount > QueryExecutor.MAX_SMALL_ROW_COUNT) {
+      largeQueryGate.run();
+    }
   }
 
   /** Refuses more rows than the limit, or than can still be merged and written in time. */
@@ -248,13 +257,14 @@ final class Execution {
     if (rowCount > limits.maxRowCount()) {
       return UnreachedReason.ROW_LIMIT;
     }
+    admitRowCount(rowCount);
     return rowCount > rowsPerMilli * (GRACE_MILLIS + answerDeadline.getRemainingMillis())
         ? UnreachedReason.TIMEOUT
         : null;
   }
 
   private CompletableFuture<List<SubqueryResult>> sendSubqueries(
-      List<PeerSubquery> subqueries, Selection selection) {
+      List<PeerSubquery> subqueries, Selection selection, Consumer<PeerSubquery> overflowListener) {
     List<SubqueryResult> timeouts =
         Collections.nCopies(subqueries.size(), SubqueryResult.ofFailure(UnreachedReason.TIMEOUT));
     if (subqueries.isEmpty() || deadline.isExpired()) {
@@ -264,7 +274,12 @@ final class Execution {
     Deadline roundDeadline =
         hasSeveralRounds ? deadline.shortenBy(deadline.getRemainingMillis() / 4) : deadline;
     CompletableFuture<List<SubqueryResult>> reply =
-        dispatcher.dispatchSubqueries(asker, subqueries, selection, roundDeadline);
+        dispatcher.dispatchSubqueries(
+            asker,
+            subqueries,
+            selection,
+            roundDeadline,
+            subquery -> enqueueTask(() -> overflowListener.accept(subquery)));
     CompletableFuture<List<SubqueryResult>> delivered = new CompletableFuture<>();
     Runnable timeoutAction = () -> reply.complete(timeouts);
     timeoutActions.add(timeoutAction);

@@ -56,9 +56,18 @@ record Filters(SortedMap<Integer, Domain> domains) {
   }
 
   Selection createSelection(Selection.@Nullable Page page, int rowLimit) {
+    return new Selection(listFilters(), page, rowLimit);
+  }
+
+  /** Returns the selection of all rows if there are at most {@code rowLimit}, and else of none. */
+  Selection createProbe(int rowLimit) {
+    return new Selection(listFilters(), null, rowLimit, true);
+  }
+
+  private List<Selection.Filter> listFilters() {
     List<Selection.Filter> filters = new ArrayList<>();
     domains.forEach((column, domain) -> filters.add(new Selection.Filter(column, domain)));
-    return new Selection(filters, page, rowLimit);
+    return filters;
   }
 
   /**

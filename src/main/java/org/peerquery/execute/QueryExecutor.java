@@ -23,6 +23,8 @@ import org.peerquery.rewrite.RootGoal;
 
 /** Evaluates query plans on the network. Thread-safe. */
 public final class QueryExecutor {
+  /** A query that holds or requests more rows than this is large. */
+  static final int MAX_SMALL_ROW_COUNT = 20_000;
 
   private final Dispatcher dispatcher;
   private final ExecutionLimits limits;
@@ -57,6 +59,15 @@ public final class QueryExecutor {
    * tenth of the time is left, so that a partial answer is ready by {@code deadline}.
    */
   public Answer executeQuery(String asker, Query query, QueryPlan fullPlan, Deadline deadline) {
+    return executeQuery(asker, query, fullPlan, deadline, () -> {});
+  }
+
+  /**
+   * Also runs {@code largeQueryGate} on the calling thread, whenever the query is about to work on
+   * many rows. The gate may block, or throw to end the query.
+   */
+  public Answer executeQuery(
+      String asker, Query query, QueryPlan fullPlan, Deadline deadline, Runnable largeQueryGate) {
     QueryPlan plan = removeEmptyJoins(fullPlan);
     Coverage coverage = getCoverage(plan);
     long limit = query.limit().orElse(Long.MAX_VALUE);
@@ -65,7 +76,14 @@ public final class QueryExecutor {
         new MemoryAccount(usedBytes, capacityBytes, query.columnNames().size())) {
       Execution execution =
           new Execution(
-              dispatcher, asker, coverage, limits, memory, deadline, hasSeveralRounds(query, plan));
+              dispatcher,
+              asker,
+              coverage,
+              limits,
+              memory,
+              largeQueryGate,
+              deadline,
+              hasSeveralRounds(query, plan));
       RowMerger merger =
           new RowMerger(
               execution,

@@ -63,7 +63,7 @@ final class RootTable {
    */
   CompletableFuture<Integer> probeStoredRows(Filters filters, int rowLimit) {
     return execution
-        .dispatchSubqueries(plan.subqueries(), filters.createSelection(null, rowLimit))
+        .dispatchSubqueries(plan.subqueries(), filters.createProbe(rowLimit))
         .thenApply(
             results -> {
               int overflowCount =
@@ -88,8 +88,7 @@ final class RootTable {
 
   private CompletableFuture<Void> loadBatches(Iterator<Filters> batches) {
     return batches.hasNext()
-        ? execution
-            .fetchRows(plan.subqueries(), batches.next(), storedRows)
+        ? RowFetch.fetchRows(execution, plan.subqueries(), batches.next(), storedRows)
             .thenComposeAsync(_ -> loadBatches(batches), execution::enqueueTask)
         : CompletableFuture.completedFuture(null);
   }

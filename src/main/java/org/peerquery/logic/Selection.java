@@ -10,10 +10,15 @@ import org.peerquery.model.SortKey;
  * both arrive as filters, so neither changes the subquery.
  *
  * @param rowLimit the most rows to return; without a page, more is {@code ROW_LIMIT}
+ * @param isProbe whether a result that fails with {@code ROW_LIMIT} omits its rows
  */
-public record Selection(List<Filter> filters, @Nullable Page page, int rowLimit) {
+public record Selection(List<Filter> filters, @Nullable Page page, int rowLimit, boolean isProbe) {
   public Selection {
     filters = List.copyOf(filters);
+  }
+
+  public Selection(List<Filter> filters, @Nullable Page page, int rowLimit) {
+    this(filters, page, rowLimit, false);
   }
 
   /** Keeps the rows whose cell in {@code column} is in {@code domain}. */

@@ -36,6 +36,7 @@ public final class SelectionCodec {
         writer.writeRow(after);
       }
     }
+    writer.writeBoolean(selection.isProbe());
   }
 
   public static Selection readSelection(ByteReader reader) {
@@ -48,7 +49,8 @@ public final class SelectionCodec {
     return new Selection(
         filters,
         reader.readBoolean() ? readPage(reader) : null,
-        Math.clamp(rowLimit, 0, Integer.MAX_VALUE));
+        Math.clamp(rowLimit, 0, Integer.MAX_VALUE),
+        reader.readBoolean());
   }
 
   public static void writeResult(ByteWriter writer, SubqueryResult result) {

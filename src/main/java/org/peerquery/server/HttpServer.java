@@ -20,15 +20,19 @@ import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.transport.EventLoops;
 
-/** Serves {@link Routes} over HTTP/1.1 on event loops that it shares with the transport. */
+/**
+ * Serves {@link Routes} over HTTP/1.1. Its event loop is not the transport's, so that a flood of
+ * clients does not make the peer silent to the network.
+ */
 final class HttpServer implements AutoCloseable {
   private static final int MAX_CONNECTIONS = 8192;
 
   /**
    * By default Netty's epoll transport accepts one connection for each poll, so a busy event loop
-   * leaves the others in the backlog for seconds.
+   * leaves the others in the backlog for seconds. With hundreds, their TLS handshakes delay the
+   * open connections, whose clients then open more.
    */
-  private static final int MAX_ACCEPTS_PER_POLL = 1024;
+  private static final int MAX_ACCEPTS_PER_POLL = 16;
 
   private static final long DRAIN_TIMEOUT_MILLIS = 6000;
   private static final long DRAIN_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);

@@ -63,7 +63,7 @@ public final class Peer implements AutoCloseable {
               () -> Catalog.openForServing(PeerConfig.loadFile(configFile)),
               task -> Thread.ofPlatform().daemon().start(task));
       members = MemberDirectory.loadDirectory(state.path());
-      EventLoopGroup eventLoops = addEventLoops();
+      EventLoopGroup eventLoops = addEventLoops(countTransportThreads());
       NettyTransport transport =
           addComponent(
               new NettyTransport(Identity.loadFile(state.getIdentityFile()), members, eventLoops));
@@ -113,7 +113,7 @@ public final class Peer implements AutoCloseable {
               routes,
               state.readTokens(),
               httpCounters,
-              eventLoops));
+              addEventLoops(1)));
       var _ = publisher.getFirstPublication().thenRun(() -> prepareRouter(router, eventLoops));
     } catch (IOException | RuntimeException failure) {
       closeComponents();
@@ -179,13 +179,15 @@ public final class Peer implements AutoCloseable {
                 });
   }
 
-  private EventLoopGroup addEventLoops() {
+  private int countTransportThreads() {
     Member self = members.findMember(settings.name());
-    EventLoopGroup eventLoops =
-        EventLoops.createGroup(
-            self != null && self.hasRole(Role.COORDINATOR)
-                ? Math.min(MAX_COORDINATOR_EVENT_LOOPS, Runtime.getRuntime().availableProcessors())
-                : 1);
+    return self != null && self.hasRole(Role.COORDINATOR)
+        ? Math.min(MAX_COORDINATOR_EVENT_LOOPS, Runtime.getRuntime().availableProcessors())
+        : 1;
+  }
+
+  private EventLoopGroup addEventLoops(int threadCount) {
+    EventLoopGroup eventLoops = EventLoops.createGroup(threadCount);
     components.add(
         () -> eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly());
     return eventLoops;

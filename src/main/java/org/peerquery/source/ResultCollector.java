@@ -99,7 +99,9 @@ final class ResultCollector {
   /** The rows of an unfinished page are dropped, since they are not its first rows. */
   SubqueryResult buildTruncatedResult() {
     return new SubqueryResult(
-        rows == null || selection.page() != null ? List.of() : new ArrayList<>(rows),
+        rows == null || selection.page() != null || selection.isProbe()
+            ? List.of()
+            : new ArrayList<>(rows),
         false,
         UnreachedReason.ROW_LIMIT);
   }

@@ -19,7 +19,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 public final class EventLoops {
   private EventLoops() {}
 
-  /** Creates daemon threads that the transport and the HTTP server can share. */
+  /** Creates a group of daemon threads. */
   public static EventLoopGroup createGroup(int threadCount) {
     return new MultiThreadIoEventLoopGroup(
         threadCount,

@@ -61,7 +61,7 @@ final class CaseRunner {
 
   /** Makes a few rows need several pages and several batches of a bind join. */
   private static final ExecutionLimits SMALL_BATCHES =
-      new ExecutionLimits(ExecutionLimits.DEFAULT.maxRowCount(), 1, 2);
+      new ExecutionLimits(ExecutionLimits.DEFAULT.maxRowCount(), 1, 2, 1);
 
   /**
    * Some random cycles use any time that they get. A plan that is cut short must still be sound.

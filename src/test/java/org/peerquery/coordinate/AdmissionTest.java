@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.peerquery.coordinate.Admission.Permit;
 import org.peerquery.coordinate.ConcurrencyLimit.LoadSignal;
+import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 
 final class AdmissionTest {
@@ -89,6 +90,32 @@ final class AdmissionTest {
     assertThat(limit.getLimit()).isEqualTo(LIMIT);
     IntStream.range(0, 5_000).forEach(_ -> limit.recordSignal(LoadSignal.HEADROOM, 0, 1));
     assertThat(limit.getLimit()).isEqualTo(ConcurrencyLimit.MAX_LIMIT);
+  }
+
+  @Test
+  void limitFollowsTheThroughputOnlyWhileThreadsWaitForACore() {
+    ConcurrencyLimit limit = new ConcurrencyLimit();
+    IntStream.range(0, 100).forEach(_ -> limit.recordStartDelay(20_000_000));
+    assertThat(limit.getLimit()).isEqualTo(ConcurrencyLimit.MIN_SATURATED_LIMIT);
+    IntStream.range(0, 100).forEach(_ -> limit.recordStartDelay(0));
+    assertThat(limit.getLimit()).isEqualTo(LIMIT);
+  }
+
+  @Test
+  void largeQueryOfOneAskerLeavesAPermitForAnother() {
+    Admission largeQueries = new Admission(new LargeQueryLimit(1));
+    Deadline deadline = Deadline.afterMillis(0);
+    try (LargeQueryPermit first = new LargeQueryPermit(largeQueries, "bonn", deadline);
+        LargeQueryPermit second = new LargeQueryPermit(largeQueries, "bonn", deadline);
+        LargeQueryPermit other = new LargeQueryPermit(largeQueries, "jena", deadline)) {
+      first.acquirePermit();
+      first.acquirePermit();
+      assertThatThrownBy(second::acquirePermit)
+          .extracting(QueryRouter::getErrorCode)
+          .isEqualTo(ErrorCode.OVERLOADED);
+      other.acquirePermit();
+    }
+    assertThat(largeQueries.acquirePermit("bonn", 0)).isCompleted();
   }
 
   @Test

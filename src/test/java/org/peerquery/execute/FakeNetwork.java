@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.dispatch.Dispatcher;
@@ -154,6 +155,21 @@ final class FakeNetwork implements Dispatcher {
         : CompletableFuture.completedFuture(results);
   }
 
+  @Override
+  public CompletableFuture<List<SubqueryResult>> dispatchSubqueries(
+      String asker,
+      List<PeerSubquery> subqueries,
+      Selection selection,
+      Deadline deadline,
+      Consumer<PeerSubquery> overflowListener) {
+    subqueries.stream()
+        .filter(
+            subquery ->
+                evaluateSubquery(subquery, selection).failure() == UnreachedReason.ROW_LIMIT)
+        .forEach(overflowListener);
+    return dispatchSubqueries(asker, subqueries, selection, deadline);
+  }
+
   private SubqueryResult evaluateSubquery(PeerSubquery subquery, Selection selection) {
     UnreachedReason failure =
         stalledPeers.contains(subquery.peer())
@@ -177,7 +193,7 @@ final class FakeNetwork implements Dispatcher {
             .toList();
     boolean hasMore = rows.size() > selection.rowLimit();
     return new SubqueryResult(
-        hasMore ? rows.subList(0, selection.rowLimit()) : rows,
+        hasMore ? rows.subList(0, selection.isProbe() ? 0 : selection.rowLimit()) : rows,
         hasMore && page != null,
         hasMore && page == null ? UnreachedReason.ROW_LIMIT : null);
   }

@@ -183,7 +183,7 @@ final class QueryExecutorTest {
                 createJoin(
                     List.of(createComponent(root, 0), createComponent(root, 1)), List.of(), 0, 1)));
     Answer answer =
-        new QueryExecutor(network, new ExecutionLimits(10_000, 16, 2_000))
+        new QueryExecutor(network, new ExecutionLimits(10_000, 16, 2_000, 256))
             .executeQuery("asker", ALL_ROWS, plan, Deadline.afterMillis(60_000));
     assertThat(answer.rows()).hasSizeBetween(10_000, 10_001);
     assertThat(answer.unreached()).isEqualTo(Map.of("bonn", UnreachedReason.ROW_LIMIT));
@@ -204,7 +204,7 @@ final class QueryExecutorTest {
     QueryPlan plan =
         network.createPlan(List.of(createJoin(List.of(createComponent(root, 0)), List.of(), 0)));
     Answer answer =
-        new QueryExecutor(network, new ExecutionLimits(10_000, 16, 2_000))
+        new QueryExecutor(network, new ExecutionLimits(10_000, 16, 2_000, 256))
             .executeQuery("asker", ALL_ROWS, plan, Deadline.afterMillis(60_000));
     assertThat(answer.rows().size()).isEqualTo(6_001);
     assertThat(answer.unreached()).isEqualTo(Map.of("jena", UnreachedReason.ROW_LIMIT));

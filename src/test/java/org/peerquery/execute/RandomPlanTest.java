@@ -65,7 +65,7 @@ final class RandomPlanTest {
               random.nextBoolean() ? OptionalLong.of(random.nextInt(6)) : OptionalLong.empty(),
               random.nextInt(2) * (long) random.nextInt(4));
       Answer answer =
-          scenario.executeQuery(query, new ExecutionLimits(100_000, 1, 1 + random.nextInt(6)));
+          scenario.executeQuery(query, new ExecutionLimits(100_000, 1, 1 + random.nextInt(6), 1));
       List<Row> expected =
           scenario.computeRows(peer -> !scenario.network.failures.containsKey(peer)).stream()
               .sorted(new RowOrder(order))
@@ -95,7 +95,7 @@ final class RandomPlanTest {
       Answer answer =
           scenario.executeQuery(
               FakeNetwork.createQuery(List.of(), OptionalLong.empty(), 0),
-              new ExecutionLimits(3 + scenario.random.nextInt(12), 1, 2));
+              new ExecutionLimits(3 + scenario.random.nextInt(12), 1, 2, 1));
       List<Row> fullRows = scenario.computeRows(_ -> true);
       assertThat(answer.rows())
           .as("seed %d", seed)

@@ -1,0 +1,91 @@
+package org.peerquery.execute;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.peerquery.execute.FakeNetwork.createComponent;
+import static org.peerquery.execute.FakeNetwork.createJoin;
+import static org.peerquery.execute.FakeNetwork.createRow;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.peerquery.model.Deadline;
+import org.peerquery.model.Row;
+import org.peerquery.model.UnreachedReason;
+import org.peerquery.rewrite.RootGoal;
+
+final class RowFetchTest {
+  private static final int MAX_ROW_COUNT = 30_000;
+
+  private final FakeNetwork network = new FakeNetwork();
+  private final Map<String, List<Row>> rowsByPeer = new HashMap<>();
+
+  @Test
+  void queryForWholeTablesReadsOnlyThoseThatFillTheAnswer() {
+    addPeers(60, 5_000);
+    addPeers(1, 10);
+    Answer answer = executeQuery(60_000, () -> {});
+    assertThat(answer.rows().size()).isBetween(25_010, MAX_ROW_COUNT);
+    assertThat(answer.listCoveredPeers()).hasSize(6).contains("peer60");
+    assertThat(answer.unreached().values()).containsOnly(UnreachedReason.ROW_LIMIT);
+    assertThat(network.shippedRowCount).isLessThanOrEqualTo(MAX_ROW_COUNT + 10_000);
+  }
+
+  @Test
+  void rowsAroundEachProbeSizeAreShippedOnce() {
+    List.of(0, 255, 256, 257, 4_095, 4_096, 4_097).forEach(rowCount -> addPeers(1, rowCount));
+    Answer answer = executeQuery(60_000, () -> {});
+    assertThat(answer.isComplete()).isTrue();
+    assertThat(answer.rows().size())
+        .isEqualTo(3 * (256 + 4_096))
+        .isEqualTo(network.shippedRowCount);
+  }
+
+  @Test
+  void stalledPeerDoesNotCostTheRowsOfALargeOne() {
+    addPeers(2, 300);
+    network.stalledPeers.add("peer0");
+    Answer answer = executeQuery(3_000, () -> {});
+    assertThat(answer.unreached()).isEqualTo(Map.of("peer0", UnreachedReason.TIMEOUT));
+    assertThat(answer.rows()).hasSize(300);
+  }
+
+  @Test
+  void gateStopsOnlyALargeQueryAndBeforeItsRowsAreShipped() {
+    RuntimeException refusal = new IllegalStateException("no permit");
+    Runnable gate =
+        () -> {
+          throw refusal;
+        };
+    addPeers(2, 1_000);
+    assertThat(executeQuery(60_000, gate).rows().size()).isEqualTo(2_000);
+    addPeers(10, 5_000);
+    network.shippedRowCount = 0;
+    assertThatThrownBy(() -> executeQuery(60_000, gate)).isSameAs(refusal);
+    assertThat(network.shippedRowCount).isLessThanOrEqualTo(2_000);
+  }
+
+  private void addPeers(int peerCount, int rowCount) {
+    for (int count = 0; count < peerCount; count++) {
+      long firstId = 1_000_000L * rowsByPeer.size();
+      rowsByPeer.put(
+          "peer" + rowsByPeer.size(),
+          IntStream.range(0, rowCount).mapToObj(index -> createRow(firstId + index)).toList());
+    }
+  }
+
+  private Answer executeQuery(long timeoutMillis, Runnable largeQueryGate) {
+    RootGoal root = network.addRoot(1, rowsByPeer);
+    return new QueryExecutor(network, new ExecutionLimits(MAX_ROW_COUNT, 16, 2_000, 256))
+        .executeQuery(
+            "asker",
+            FakeNetwork.createQuery(List.of(), OptionalLong.empty(), 0),
+            network.createPlan(
+                List.of(createJoin(List.of(createComponent(root, 0)), List.of(), 0))),
+            Deadline.afterMillis(timeoutMillis),
+            largeQueryGate);
+  }
+}
