@@ -49,7 +49,7 @@ import org.peerquery.transport.EventLoops;
  * so that no query waits in the client. Each peer's state belongs to one event loop.
  */
 final class QueryClient implements AutoCloseable {
-  private static final int MAX_RESPONSE_BYTES = 16 << 20;
+  private static final int MAX_RESPONSE_BYTES = 64 << 20;
 
   private final EventLoopGroup group = EventLoops.createGroup(4);
   private final List<Endpoint> endpoints = new ArrayList<>();

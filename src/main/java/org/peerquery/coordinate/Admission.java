@@ -162,13 +162,15 @@ final class Admission {
         .orElse(null);
   }
 
-  /** Prefers {@code newcomer} among equals, so that a refusal comes on arrival where it can. */
-  private String findLongestQueue(String newcomer) {
+  /**
+   * Prefers {@code arrivingAsker} among equals, so that a refusal comes on arrival where it can.
+   */
+  private String findLongestQueue(String arrivingAsker) {
     return Collections.max(
             queues.entrySet(),
             Comparator.comparingInt(
                     (Map.Entry<String, Deque<Waiter>> entry) -> entry.getValue().size())
-                .thenComparing(entry -> entry.getKey().equals(newcomer)))
+                .thenComparing(entry -> entry.getKey().equals(arrivingAsker)))
         .getKey();
   }
 

@@ -2,8 +2,6 @@ package org.peerquery.coordinate;
 
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +25,6 @@ final class Coordinator implements AutoCloseable {
   private static final int MAX_ACTIVE_COUNT = 2_048;
 
   private static final long FIRST_CONFIRMATION_MILLIS = 1_000;
-  private static final long WORKER_STACK_BYTES = 8 << 20;
 
   private final String name;
   private final GraphSource graphs;
@@ -36,9 +33,7 @@ final class Coordinator implements AutoCloseable {
   private final ConcurrencyLimit limit = new ConcurrencyLimit();
   private final Admission admission = new Admission(limit);
   private final AtomicInteger activeCount = new AtomicInteger();
-  private final ExecutorService workers =
-      Executors.newCachedThreadPool(
-          Thread.ofPlatform().name("query-", 1).daemon().stackSize(WORKER_STACK_BYTES).factory());
+  private final WorkerPool workers = new WorkerPool();
   private final Object pipelineLock = new Object();
   private volatile @Nullable QueryPipeline pipeline;
   private volatile @Nullable CompletableFuture<?> warmUp;
@@ -92,7 +87,7 @@ final class Coordinator implements AutoCloseable {
 
   @Override
   public void close() {
-    workers.shutdownNow();
+    workers.close();
   }
 
   /**

@@ -16,6 +16,9 @@ import org.peerquery.transport.Transport;
  * use. Thread-safe.
  */
 final class CoordinatorHost implements AutoCloseable {
+  /** The time that is reserved for sending the response to the asking peer. */
+  private static final long MAX_REPLY_MARGIN_MILLIS = 100;
+
   private final Transport transport;
   private final CoordinatorRanking ranking;
   private final RequestBudget requestBudget;
@@ -56,7 +59,7 @@ final class CoordinatorHost implements AutoCloseable {
   }
 
   private CompletableFuture<byte[]> coordinateQuery(ForwardedQuery query, Deadline deadline) {
-    long replyMarginMillis = ForwardedQuery.computeReplyMarginMillis(deadline.getRemainingMillis());
+    long replyMarginMillis = Math.min(MAX_REPLY_MARGIN_MILLIS, deadline.getRemainingMillis() / 20);
     return getCoordinator()
         .submitQuery(query.call(), query.mayDecline(), deadline.shortenBy(replyMarginMillis));
   }

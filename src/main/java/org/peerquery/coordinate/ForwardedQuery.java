@@ -14,13 +14,7 @@ import org.peerquery.wire.ByteWriter;
  */
 record ForwardedQuery(QueryCall call, boolean mayDecline) {
   static final MessageType TYPE = new MessageType(48, "forward_query", true);
-  static final long MAX_REPLY_MARGIN_MILLIS = 100;
   private static final int FORMAT_VERSION = 1;
-
-  /** Returns the time that each hop reserves for passing the response on. */
-  static long computeReplyMarginMillis(long timeoutMillis) {
-    return Math.min(MAX_REPLY_MARGIN_MILLIS, timeoutMillis / 20);
-  }
 
   /** The asker is the authenticated sender, so no peer can spend another's share of admission. */
   static ForwardedQuery decodeMessage(Message message) {

@@ -20,6 +20,11 @@ import org.peerquery.transport.Transport;
 
 /** Admits the queries that are asked at this peer, and passes them to a {@link QueryForwarder}. */
 public final class QueryRouter implements QueryService, AutoCloseable {
+  /** Covers a stall of this process just as a deadline passes; see journal/deadlines.md. */
+  private static final long MAX_REPLY_MARGIN_MILLIS = 250;
+
+  private static final long MIN_LATE_READ_MILLIS = 100;
+
   /** A query with a shorter timeout can miss its deadline on an idle network. */
   private static final long MIN_CONGESTED_TIMEOUT_MILLIS = 1_000;
 
@@ -115,11 +120,10 @@ public final class QueryRouter implements QueryService, AutoCloseable {
               ThreadLocalRandom.current().nextLong(), request, QueryBody.parseBody(request.body()));
       long timeoutMillis = call.body().timeoutMillis();
       long ageMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - request.arrivalNanos());
-      boolean wasReadLate =
-          ageMillis > Math.max(ForwardedQuery.MAX_REPLY_MARGIN_MILLIS, timeoutMillis / 10);
+      boolean wasReadLate = ageMillis > Math.max(MIN_LATE_READ_MILLIS, timeoutMillis / 10);
       Deadline deadline =
           Deadline.afterMillis(
-              timeoutMillis - ForwardedQuery.computeReplyMarginMillis(timeoutMillis) - ageMillis);
+              timeoutMillis - Math.min(MAX_REPLY_MARGIN_MILLIS, timeoutMillis / 8) - ageMillis);
       var _ =
           response.whenComplete(
               (_, failure) -> {
