@@ -48,7 +48,6 @@ final class ChangeProcessor {
   private final BlockingQueue<PendingChange> queue = new LinkedBlockingQueue<>(MAX_QUEUED_COUNT);
   private final AtomicLong queuedByteCount = new AtomicLong();
   private @Nullable ChangeValidator validator;
-  private boolean isCompilerWarm;
 
   /**
    * Creates a processor.
@@ -95,16 +94,14 @@ final class ChangeProcessor {
         PendingChange first = queue.poll(IDLE_POLL_MILLIS, TimeUnit.MILLISECONDS);
         Leadership leadership = leaderships.get();
         if (leadership == null) {
-          validator = null;
-          isCompilerWarm = false;
+          releaseValidator();
           if (first != null) {
             first.reply().complete(redirects.apply(false));
           }
         } else if (first != null) {
           processBatch(leadership, first);
-        } else if (!isCompilerWarm) {
-          isCompilerWarm = true;
-          getValidator().warmCompiler(applied.getState());
+        } else {
+          prepareValidator();
         }
       }
     } catch (InterruptedException e) {
@@ -112,11 +109,18 @@ final class ChangeProcessor {
     }
   }
 
-  private ChangeValidator getValidator() {
+  private ChangeValidator prepareValidator() {
     if (validator == null) {
-      validator = new ChangeValidator();
+      validator = new ChangeValidator(applied.getState());
     }
     return validator;
+  }
+
+  /** Keeps a validator that is warming up, so that repeated elections start one compilation. */
+  private void releaseValidator() {
+    if (validator != null && !validator.isWarmingUp()) {
+      validator = null;
+    }
   }
 
   private void processBatch(Leadership leadership, PendingChange first) {
@@ -182,7 +186,7 @@ final class ChangeProcessor {
       return new ChangeValidator.Outcome(
           draft, new ChangeReply.Retry(null, false, "the request expired in the leader's queue"));
     }
-    return getValidator().applyRequest(draft, change, System.currentTimeMillis());
+    return prepareValidator().applyRequest(draft, change, System.currentTimeMillis());
   }
 
   private static boolean changesGroup(PendingChange change) {

@@ -30,8 +30,13 @@ final class ChangeValidator {
   /** The draft after a request, and the reply that is due once that draft is saved. */
   record Outcome(RegistryState draft, ChangeReply reply) {}
 
-  void warmCompiler(RegistryState state) {
-    mappingValidator.warmCompiler(state);
+  /** Starts to compile the graph of {@code state} in the background. */
+  ChangeValidator(RegistryState state) {
+    mappingValidator.startWarmUp(state);
+  }
+
+  boolean isWarmingUp() {
+    return mappingValidator.isWarmingUp();
   }
 
   Outcome applyRequest(RegistryState state, PendingChange change, long nowMillis) {

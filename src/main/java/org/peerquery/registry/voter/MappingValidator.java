@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.lint.Finding;
 import org.peerquery.lint.MappingChecker;
@@ -28,11 +29,28 @@ import org.peerquery.registry.state.Revision;
  * thread-safe.
  */
 final class MappingValidator {
-  private final GraphCompiler compiler = new GraphCompiler();
+  private CompletableFuture<GraphCompiler> compiler =
+      CompletableFuture.completedFuture(new GraphCompiler());
 
-  /** Compiles the graph ahead of the next edit. */
-  void warmCompiler(RegistryState state) {
-    compiler.compileGraph(state, state.getVersion());
+  /**
+   * Compiles the graph on another thread, ahead of the next edit. That takes many seconds on one
+   * core, and only the changes that need the graph wait for it.
+   */
+  void startWarmUp(RegistryState state) {
+    compiler =
+        compiler
+            .thenApplyAsync(
+                cold -> {
+                  cold.compileGraph(state, state.getVersion());
+                  return cold;
+                },
+                task -> Thread.ofPlatform().daemon().name("registry-warm-up").start(task))
+            // The next edit repeats the compilation, and reports its failure.
+            .exceptionally(_ -> new GraphCompiler());
+  }
+
+  boolean isWarmingUp() {
+    return !compiler.isDone();
   }
 
   Proposal validatePut(RegistryState state, String author, ChangeCommand.PutMappings put) {
@@ -148,7 +166,7 @@ final class MappingValidator {
     }
     Set<String> brokenBefore = new HashSet<>(peerMappings);
     brokenBefore.retainAll(
-        compiler.compileGraph(state, state.getVersion()).brokenMappings().keySet());
+        awaitCompiler().compileGraph(state, state.getVersion()).brokenMappings().keySet());
     RegistryState draft = state.appendVersion("", 0, 0, List.of(layoutChange));
     // A mapping that worked is suspended only if suspending the broken ones leaves a cycle.
     for (Set<String> candidates : List.of(brokenBefore, peerMappings)) {
@@ -170,7 +188,7 @@ final class MappingValidator {
   private List<Change.MappingChange> parseChanges(
       RegistryState state, Map<String, String> sqlByName, OptionalLong ifMatch) {
     sqlByName.keySet().forEach(name -> NameCheck.checkName("mapping", name));
-    return compiler.parseMappings(state, sqlByName).values().stream()
+    return awaitCompiler().parseMappings(state, sqlByName).values().stream()
         .map(
             mapping ->
                 new Change.MappingChange(
@@ -182,9 +200,13 @@ final class MappingValidator {
         .toList();
   }
 
+  private GraphCompiler awaitCompiler() {
+    return compiler.join();
+  }
+
   private MappingGraph compileWithChanges(RegistryState state, List<Change> changes) {
     RegistryState draft = state.appendVersion("", 0, 0, changes);
-    return compiler.compileGraph(draft, draft.getVersion());
+    return awaitCompiler().compileGraph(draft, draft.getVersion());
   }
 
   private static @Nullable Revision findLastRevision(RegistryState state, String name) {
