@@ -29,6 +29,12 @@ public final class Cluster implements AutoCloseable {
   private static final long START_TIMEOUT_MILLIS = 600_000;
   static final long STOP_GRACE_MILLIS = 15_000;
 
+  /**
+   * Training the start-up caches takes two minutes of CPU, and saves about a second and 15 MiB for
+   * each peer of this host.
+   */
+  private static final int MIN_PEER_COUNT_FOR_TRAINING = 24;
+
   private final ClusterDirectory directory;
   private final ClusterClient client;
   private final StartupWatcher watcher;
@@ -65,7 +71,7 @@ public final class Cluster implements AutoCloseable {
                     current.peers()));
     List<Peer> localPeers = listLocalPeers(cluster, network);
     RuntimeCache cache = openCache();
-    if (cluster.peers().size() >= RoleCounts.LARGE_NETWORK_SIZE && cache.needsTraining()) {
+    if (localPeers.size() >= MIN_PEER_COUNT_FOR_TRAINING && cache.needsTraining()) {
       CacheTrainer.tryTraining(cache, log);
     }
     PeerLauncher launcher = new PeerLauncher(cache, jvmOptions);

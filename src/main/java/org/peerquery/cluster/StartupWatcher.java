@@ -19,6 +19,7 @@ import org.peerquery.server.PeerPhase;
 final class StartupWatcher {
   private static final long RESTART_TIMEOUT_MILLIS = 60_000;
   private static final long OTHER_HOSTS_TIMEOUT_MILLIS = 30_000;
+  private static final long RUNNING_VOTERS_TIMEOUT_MILLIS = 180_000;
   private static final long QUORUM_TIMEOUT_MILLIS = 10_000;
 
   private final ClusterDirectory directory;
@@ -43,6 +44,14 @@ final class StartupWatcher {
         awaitsOtherHosts ? Deadline.afterMillis(OTHER_HOSTS_TIMEOUT_MILLIS) : deadline;
     for (Peer peer : running) {
       PeerPhase phase = awaitSettled(peer, readyDeadline);
+      List<String> stoppedVoterHosts = List.of();
+      if (awaitsOtherHosts && !isSettled(phase)) {
+        // Hosts that are started one after another must not wait for the later ones.
+        stoppedVoterHosts = listStoppedVoterHosts(cluster);
+        if (phase == PeerPhase.WARMING_UP || stoppedVoterHosts.isEmpty()) {
+          phase = awaitSettled(peer, Deadline.afterMillis(RUNNING_VOTERS_TIMEOUT_MILLIS));
+        }
+      }
       if (phase == PeerPhase.NOT_MEMBER) {
         Cluster.stopPeers(List.of(peer), Cluster.STOP_GRACE_MILLIS);
         log.accept(
@@ -51,7 +60,10 @@ final class StartupWatcher {
                 + "' has left the network and was not restarted; 'cluster start' joins it again");
       } else if (phase != PeerPhase.READY && awaitsOtherHosts) {
         log.accept(
-            "this host's peers are running, and answer queries once the voters on the other hosts do");
+            "this host's peers are running, and answer queries once the voters on the other hosts do"
+                + (stoppedVoterHosts.isEmpty()
+                    ? ""
+                    : "; no voter responds on " + String.join(", ", stoppedVoterHosts)));
         return;
       } else if (phase != PeerPhase.READY) {
         throw createStartError(peer, "did not become ready in time");
@@ -89,10 +101,21 @@ final class StartupWatcher {
     }
   }
 
+  private List<String> listStoppedVoterHosts(ClusterFile cluster) {
+    return cluster.peers().stream()
+        .filter(peer -> peer.voter() && client.fetchPhase(peer) == null)
+        .map(Peer::host)
+        .distinct()
+        .toList();
+  }
+
+  private static boolean isSettled(@Nullable PeerPhase phase) {
+    return phase == PeerPhase.READY || phase == PeerPhase.NOT_MEMBER;
+  }
+
   private @Nullable PeerPhase awaitSettled(Peer peer, Deadline deadline)
       throws IOException, InterruptedException {
-    return pollPhase(
-        peer, phase -> phase == PeerPhase.READY || phase == PeerPhase.NOT_MEMBER, deadline);
+    return pollPhase(peer, StartupWatcher::isSettled, deadline);
   }
 
   /** Returns the first phase that is expected, or the last one seen by {@code deadline}. */
