@@ -7,7 +7,7 @@ import java.util.Locale;
 import java.util.Map;
 import org.peerquery.bench.Report.QueryGroup;
 
-/** Prints a report as text, with the headline last. */
+/** Prints a report as text, with the summary line last. */
 public final class ReportPrinter {
   private ReportPrinter() {}
 
@@ -71,10 +71,10 @@ public final class ReportPrinter {
     if (commits.count() > 0) {
       out.println("writes: " + commits.count() + " commits, " + commits.formatPercentiles());
     }
-    out.println(formatHeadline(report));
+    out.println(formatSummaryLine(report));
   }
 
-  public static String formatHeadline(Report report) {
+  public static String formatSummaryLine(Report report) {
     QueryGroup total = report.total();
     double percentPerQuery = 100.0 / Math.max(1, total.latency().count());
     return String.format(

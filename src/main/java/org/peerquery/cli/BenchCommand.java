@@ -100,7 +100,7 @@ final class BenchCommand extends ReportingCommand {
 
   @Option(
       names = "--json",
-      description = "Print the report as JSON, and the headline to standard error.")
+      description = "Print the report as JSON, and the summary line to standard error.")
   private boolean json;
 
   @Override
@@ -128,7 +128,7 @@ final class BenchCommand extends ReportingCommand {
     Report report = Benchmark.runBenchmark(network, stateDirectory, profile, scenario);
     if (json) {
       out.println(Json.MAPPER.writeValueAsString(report));
-      err.println(ReportPrinter.formatHeadline(report));
+      err.println(ReportPrinter.formatSummaryLine(report));
     } else {
       ReportPrinter.printReport(report, out);
     }

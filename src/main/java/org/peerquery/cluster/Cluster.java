@@ -246,7 +246,7 @@ public final class Cluster implements AutoCloseable {
   }
 
   private Peer addPeer(ClusterFile cluster, String name) throws IOException {
-    Catalog.open(
+    Catalog.openCatalog(
         PeerConfig.loadFile(
             NetworkDirectory.scanDirectory(Path.of(cluster.network())).getPeerConfigFile(name)));
     return ClusterFile.updateFile(

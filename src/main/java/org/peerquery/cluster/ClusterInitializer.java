@@ -148,7 +148,8 @@ public final class ClusterInitializer {
             name ->
                 Map.entry(
                     name,
-                    Catalog.open(PeerConfig.loadFile(network.getPeerConfigFile(name))).getLayout()))
+                    Catalog.openCatalog(PeerConfig.loadFile(network.getPeerConfigFile(name)))
+                        .getLayout()))
         .stream()
         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }

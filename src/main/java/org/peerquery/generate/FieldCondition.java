@@ -19,7 +19,7 @@ public record FieldCondition(Field field, Operator operator, List<String> operan
     NOT_NULL
   }
 
-  static FieldCondition create(Field field, Operator operator, String... operands) {
+  static FieldCondition createCondition(Field field, Operator operator, String... operands) {
     return new FieldCondition(field, operator, List.of(operands));
   }
 

@@ -20,12 +20,12 @@ public record MappingSpec(
   /** Every layout stores these fields in its letter table. */
   static final List<FieldCondition> FILTERS =
       List.of(
-          FieldCondition.create(Field.DATE, Operator.AT_LEAST, "1700-01-01"),
-          FieldCondition.create(Field.DATE, Operator.AT_LEAST, "1750-01-01"),
-          FieldCondition.create(Field.DATE, Operator.BELOW, "1900-01-01"),
-          FieldCondition.create(Field.KIND, Operator.IN, "letter", "postcard"),
-          FieldCondition.create(Field.KIND, Operator.NOT_EQUAL, "draft"),
-          FieldCondition.create(Field.LANGUAGE, Operator.IN, "de", "fr", "la"));
+          FieldCondition.createCondition(Field.DATE, Operator.AT_LEAST, "1700-01-01"),
+          FieldCondition.createCondition(Field.DATE, Operator.AT_LEAST, "1750-01-01"),
+          FieldCondition.createCondition(Field.DATE, Operator.BELOW, "1900-01-01"),
+          FieldCondition.createCondition(Field.KIND, Operator.IN, "letter", "postcard"),
+          FieldCondition.createCondition(Field.KIND, Operator.NOT_EQUAL, "draft"),
+          FieldCondition.createCondition(Field.LANGUAGE, Operator.IN, "de", "fr", "la"));
 
   /**
    * Returns a mapping that filters with probability 0.15, and loses a field with probability 0.1.

@@ -8,14 +8,14 @@ record Permutation(long seed, long size) {
   private static final int ROUND_COUNT = 4;
 
   long mapForward(long value) {
-    return permute(value, 0, 1);
+    return permuteValue(value, 0, 1);
   }
 
   long mapBackward(long value) {
-    return permute(value, ROUND_COUNT - 1, -1);
+    return permuteValue(value, ROUND_COUNT - 1, -1);
   }
 
-  private long permute(long value, int firstRound, int roundStep) {
+  private long permuteValue(long value, int firstRound, int roundStep) {
     int halfBits = (Long.SIZE - Long.numberOfLeadingZeros(size) + 1) / 2;
     long mask = (1L << halfBits) - 1;
     long result = value;

@@ -54,7 +54,7 @@ public final class Workload {
 
   public LetterQuery createQuery(QueryKind kind, int asker, int person) {
     FieldCondition byName =
-        FieldCondition.create(Field.SENDER, Operator.EQUAL, corpus.getName(person));
+        FieldCondition.createCondition(Field.SENDER, Operator.EQUAL, corpus.getName(person));
     return switch (kind) {
       case BY_PERSON -> createUnordered(kind, asker, List.of(person), DEFAULT_OUTPUTS, byName);
       case PERSON_AND_DATES ->
@@ -69,7 +69,7 @@ public final class Workload {
                   .boxed()
                   .toList(),
               PREFIX_OUTPUTS,
-              FieldCondition.create(
+              FieldCondition.createCondition(
                   Field.SENDER, Operator.PREFIX, corpus.getSurname(person) + ", "));
       case CROSS_PEER_JOIN -> createUnordered(kind, asker, List.of(person), JOIN_OUTPUTS, byName);
       case NEW_SHAPE -> drawNewShape(asker, person, byName);
@@ -130,24 +130,26 @@ public final class Workload {
 
   private FieldCondition drawCondition(Field field, int person) {
     List<FieldCondition> choices =
-        new ArrayList<>(List.of(FieldCondition.create(field, Operator.NOT_NULL)));
+        new ArrayList<>(List.of(FieldCondition.createCondition(field, Operator.NOT_NULL)));
     switch (field) {
       case DATE -> {
         FieldCondition range = drawDateRange(person);
         choices.add(range);
-        choices.add(FieldCondition.create(field, Operator.AT_LEAST, range.operands().getFirst()));
-        choices.add(FieldCondition.create(field, Operator.BELOW, range.operands().getLast()));
+        choices.add(
+            FieldCondition.createCondition(field, Operator.AT_LEAST, range.operands().getFirst()));
+        choices.add(
+            FieldCondition.createCondition(field, Operator.BELOW, range.operands().getLast()));
       }
       case KIND, LANGUAGE -> {
         List<String> codes = field == Field.KIND ? Vocabulary.KINDS : Vocabulary.LANGUAGES;
-        choices.add(FieldCondition.create(field, Operator.EQUAL, codes.getFirst()));
-        choices.add(FieldCondition.create(field, Operator.NOT_EQUAL, codes.getLast()));
+        choices.add(FieldCondition.createCondition(field, Operator.EQUAL, codes.getFirst()));
+        choices.add(FieldCondition.createCondition(field, Operator.NOT_EQUAL, codes.getLast()));
         choices.add(
-            FieldCondition.create(
+            FieldCondition.createCondition(
                 field, Operator.IN, codes.getFirst(), codes.get(codes.size() - 2)));
       }
-      case TITLE -> choices.add(FieldCondition.create(field, Operator.PREFIX, "On a"));
-      case PLACE -> choices.add(FieldCondition.create(field, Operator.AT_LEAST, "G"));
+      case TITLE -> choices.add(FieldCondition.createCondition(field, Operator.PREFIX, "On a"));
+      case PLACE -> choices.add(FieldCondition.createCondition(field, Operator.AT_LEAST, "G"));
       default -> {}
     }
     return SeededHash.chooseElement(random, choices);
@@ -156,7 +158,7 @@ public final class Workload {
   /** Draws 15 to 30 of the 40 years in which {@code person} wrote letters. */
   private FieldCondition drawDateRange(int person) {
     long firstYear = corpus.getBirthYear(person) + 20 + random.nextInt(11);
-    return FieldCondition.create(
+    return FieldCondition.createCondition(
         Field.DATE,
         Operator.BETWEEN,
         firstYear + "-01-01",

@@ -28,7 +28,8 @@ public record NetworkData(SortedMap<String, Catalog> catalogs, MappingGraph grap
     SortedMap<String, Catalog> catalogs = new TreeMap<>();
     directory
         .peerConfigFiles()
-        .forEach((peer, file) -> catalogs.put(peer, Catalog.open(PeerConfig.loadFile(file))));
+        .forEach(
+            (peer, file) -> catalogs.put(peer, Catalog.openCatalog(PeerConfig.loadFile(file))));
     NavigableMap<String, Layout> layouts = new TreeMap<>();
     catalogs.forEach((peer, catalog) -> layouts.put(peer, catalog.getLayout()));
     SortedMap<String, Mapping> mappings = new TreeMap<>();

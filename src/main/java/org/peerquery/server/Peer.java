@@ -70,7 +70,7 @@ public final class Peer implements AutoCloseable {
       registry = addComponent(new RegistryNode(members, transport, eventLoops));
       Catalog catalog = awaitCatalog(catalogOpening);
       DatabaseEvaluator evaluator = addComponent(new DatabaseEvaluator(catalog));
-      evaluator.warmUp();
+      evaluator.runWarmUp();
       Dispatcher dispatcher = Dispatchers.start(dispatchMode, transport, members, evaluator);
       QueryRouter router =
           addComponent(QueryRouter.start(transport, members, registry, dispatcher));

@@ -12,14 +12,14 @@ import org.peerquery.model.Row;
  * An operator that collects distinct bindings up to a memory limit, and processes them together.
  */
 abstract class BlockOperator implements Operator {
-  final GoalExecution execution;
+  final BlockJoin join;
   final Operator next;
   private List<@Nullable Object[]> block = new ArrayList<>();
   private final Set<Row> distinctBindings = new HashSet<>();
   private long blockBytes;
 
-  BlockOperator(GoalExecution execution, Operator next) {
-    this.execution = execution;
+  BlockOperator(BlockJoin join, Operator next) {
+    this.join = join;
     this.next = next;
   }
 
@@ -31,7 +31,7 @@ abstract class BlockOperator implements Operator {
     if (distinctBindings.add(row)) {
       block.add(binding);
       blockBytes += MemoryEstimates.estimateBytes(row);
-      if (blockBytes >= execution.getBlockBytes()) {
+      if (blockBytes >= join.getBlockBytes()) {
         drainBlock();
       }
     }

@@ -40,7 +40,7 @@ public final class Catalog {
    * Throws {@code INVALID_CONFIGURATION} if {@code config} does not fit the database, or {@code
    * DATABASE_ERROR}.
    */
-  public static Catalog open(PeerConfig config) {
+  public static Catalog openCatalog(PeerConfig config) {
     return new Catalog(
         config,
         readDatabase(

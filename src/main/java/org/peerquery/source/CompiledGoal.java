@@ -38,7 +38,7 @@ final class CompiledGoal {
     this.goal = goal;
     this.schema = schema;
     this.partCount = partCount;
-    this.supportsLookupJoin = LookupJoin.supportsGoal(goal, partCount);
+    this.supportsLookupJoin = VariableMasks.supportsGoal(goal, partCount);
     this.requiredOutputs = new Output[goal.columnCount()];
     for (Output output : goal.required().getOutputArray()) {
       requiredOutputs[output.column()] = output;

@@ -26,18 +26,12 @@ public final class ConfigDraft {
         Catalog.readDatabase(
             config,
             (session, _) -> {
-              SchemaBuilder builder =
-                  new SchemaBuilder(
-                      config,
-                      session.createSchemaReader(),
-                      error -> {
-                        throw error;
-                      });
-              appendSettings(draft, database, builder.getStoredNames());
-              for (String name : builder.getStoredNames()) {
-                appendTable(draft, builder, name);
+              StoredTables tables = new StoredTables(session.createSchemaReader());
+              appendSettings(draft, database, tables.getNames());
+              for (String name : tables.getNames()) {
+                appendTable(draft, tables, name);
               }
-              return builder.getStoredNames();
+              return tables.getNames();
             });
     try {
       Files.createDirectories(file.toAbsolutePath().getParent());
@@ -86,12 +80,12 @@ public final class ConfigDraft {
     }
   }
 
-  private static void appendTable(StringBuilder draft, SchemaBuilder builder, String name)
+  private static void appendTable(StringBuilder draft, StoredTables tables, String name)
       throws SQLException {
     draft.append("\n# ").append(quoteText(name)).append('\n');
     StoredTable table;
     try {
-      table = builder.getStoredTable(name);
+      table = tables.getTable(name);
     } catch (SQLException e) {
       draft
           .append("#   cannot be read: ")
@@ -105,7 +99,8 @@ public final class ConfigDraft {
             .max()
             .orElse(1);
     for (StoredColumn column : table.columns()) {
-      SchemaBuilder.Classification classification = builder.classifyColumn(table, column);
+      ColumnClassifier.Classification classification =
+          new ColumnClassifier(tables, new ColumnSettings()).classifyColumn(table, column);
       String type = column.type() == null ? "NO TYPE" : column.type().getWireName();
       draft.append(
           ("#   %-" + width + "s  %-7s  %-7s  %-6s  %s\n")

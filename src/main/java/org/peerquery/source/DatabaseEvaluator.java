@@ -82,7 +82,7 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
    * Opens the connection, and loads and compiles the subquery path with a few lookups. Blocks for
    * up to a second.
    */
-  public void warmUp() {
+  public void runWarmUp() {
     quickLane.pollDatabase();
     WarmUp.runLookups(catalog.getLayout(), this);
   }

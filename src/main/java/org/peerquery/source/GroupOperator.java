@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 final class GroupOperator extends BlockOperator {
   private final List<JoinSequence> alternatives;
 
-  GroupOperator(GoalExecution execution, List<JoinSequence> alternatives, Operator next) {
-    super(execution, next);
+  GroupOperator(BlockJoin join, List<JoinSequence> alternatives, Operator next) {
+    super(join, next);
     this.alternatives = alternatives;
   }
 
@@ -38,12 +38,11 @@ final class GroupOperator extends BlockOperator {
           }
         };
     for (JoinSequence alternative : alternatives) {
-      Operator pipeline =
-          execution.buildJoins(alternative.steps(), alternative.constantDomains(), exit);
+      Operator pipeline = join.buildJoins(alternative.steps(), alternative.constantDomains(), exit);
       for (int origin = 0; origin < bindings.size(); origin++) {
         @Nullable Object[] tagged = copyBinding(bindings.get(origin));
         tagged[originSlot] = origin;
-        execution.projectBinding(alternative.entry(), tagged, pipeline);
+        join.projectBinding(alternative.entry(), tagged, pipeline);
       }
       pipeline.flushBindings();
     }

@@ -34,11 +34,8 @@ final class JoinOperator extends BlockOperator {
   private long joinedRowBytes;
 
   JoinOperator(
-      GoalExecution execution,
-      JoinSequence.Step step,
-      @Nullable Domain[] variableDomains,
-      Operator next) {
-    super(execution, next);
+      BlockJoin join, JoinSequence.Step step, @Nullable Domain[] variableDomains, Operator next) {
+    super(join, next);
     this.step = step;
     this.variableDomains = variableDomains;
     this.rowBinding = new Object[variableDomains.length];
@@ -56,8 +53,7 @@ final class JoinOperator extends BlockOperator {
     for (boolean finished = false; !finished && !buckets.isEmpty(); ) {
       AccessPath path = choosePath(buckets.keySet());
       try (RowStream rows =
-          execution
-              .getFetcher()
+          join.getFetcher()
               .openRows(
                   step.atom().getTableIndex(),
                   path,
@@ -132,7 +128,7 @@ final class JoinOperator extends BlockOperator {
     for (int variable : step.retainedVariables()) {
       extended[variable] = rowBinding[variable];
     }
-    return execution.projectBinding(step.projection(), extended, next);
+    return join.projectBinding(step.projection(), extended, next);
   }
 
   /** Loads {@code row} into {@code rowBinding}, and tests what depends on that row alone. */
@@ -150,7 +146,7 @@ final class JoinOperator extends BlockOperator {
         return false;
       }
     }
-    return GoalExecution.testConstraints(step.rowConstraints(), rowBinding);
+    return BlockJoin.testConstraints(step.rowConstraints(), rowBinding);
   }
 
   /** Rows that agree on the retained variables would multiply a bucket into equal bindings. */
@@ -159,7 +155,7 @@ final class JoinOperator extends BlockOperator {
     for (int index = 0; index < cells.length; index++) {
       cells[index] = rowBinding[step.retainedVariables()[index]];
     }
-    if (joinedRowBytes > execution.getBlockBytes()) {
+    if (joinedRowBytes > join.getBlockBytes()) {
       forgetJoinedRows();
     }
     Row row = new Row(cells);
@@ -213,7 +209,7 @@ final class JoinOperator extends BlockOperator {
             AccessPath.estimatePath(
                 0,
                 column,
-                execution.getFetcher().getTable(atom.getTableIndex()).columns().get(column),
+                join.getFetcher().getTable(atom.getTableIndex()).columns().get(column),
                 domain,
                 keyDomains[variable] != null);
         best = path.readsFasterThan(best) ? path : best;

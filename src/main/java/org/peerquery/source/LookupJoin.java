@@ -1,9 +1,11 @@
 package org.peerquery.source;
 
+import static org.peerquery.source.VariableMasks.containsVariable;
+import static org.peerquery.source.VariableMasks.findVariables;
+
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Atom;
 import org.peerquery.logic.Conjunction;
@@ -31,73 +33,33 @@ final class LookupJoin {
   private static final int MAX_ROW_COUNT = 512;
   private static final int REQUIRED_PART = -1;
 
-  private static final class VariableMask implements IntConsumer {
-    long variables;
-
-    @Override
-    public void accept(int variable) {
-      variables |= 1L << variable;
-    }
-  }
-
-  private final CompiledGoal compiled;
+  private final GoalRequest request;
   private final Goal goal;
-  private final List<Selection.Filter> filters;
-  private final RowFetcher fetcher;
-  private final WorkBudget budget;
-  private final ResultCollector collector;
   private @Nullable Object[] binding;
   private long requiredVariables;
   private int rowCount;
   private boolean aborted;
 
-  /** Every filtered column must be a required output. */
-  LookupJoin(
-      CompiledGoal compiled,
-      List<Selection.Filter> filters,
-      RowFetcher fetcher,
-      WorkBudget budget,
-      ResultCollector collector) {
-    this.compiled = compiled;
-    this.goal = compiled.getGoal();
-    this.filters = filters;
-    this.fetcher = fetcher;
-    this.budget = budget;
-    this.collector = collector;
+  LookupJoin(GoalRequest request) {
+    this.request = request;
+    this.goal = request.compiled().getGoal();
     this.binding = new Object[goal.variableCount()];
   }
 
   /** On a server each lookup would be a round trip. */
-  static boolean appliesTo(CompiledGoal compiled, RowFetcher fetcher) {
-    return compiled.supportsLookupJoin() && fetcher.isEmbedded();
-  }
-
-  /**
-   * Returns whether {@code goal} fits the bit masks and is valid. The block joins report errors.
-   */
-  static boolean supportsGoal(Goal goal, int partCount) {
-    boolean supported =
-        goal.variableCount() <= Long.SIZE
-            && partCount < Integer.SIZE
-            && bindsAllVariables(goal.required(), 0);
-    long requiredVariables = findVariables(goal.required());
-    for (Conjunction[] group : goal.getGroupArrays()) {
-      for (Conjunction alternative : group) {
-        supported &= bindsAllVariables(alternative, requiredVariables);
-      }
-    }
-    return supported;
+  static boolean appliesTo(GoalRequest request) {
+    return request.compiled().supportsLookupJoin() && request.fetcher().isEmbedded();
   }
 
   /** Starts from the filters that fix a variable. Returns whether it collected all rows. */
   boolean joinFilterValues() throws SQLException {
     long boundVariables = 0;
-    for (int index = 0; index < filters.size(); index++) {
-      Selection.Filter filter = filters.get(index);
+    for (int index = 0; index < request.filters().size(); index++) {
+      Selection.Filter filter = request.filters().get(index);
       List<Interval> intervals = filter.domain().intervals();
       if (intervals.size() == 1
           && intervals.get(0).isPoint()
-          && Objects.requireNonNull(compiled.findRequiredOutput(filter.column())).term()
+          && Objects.requireNonNull(request.compiled().findRequiredOutput(filter.column())).term()
               instanceof Term.Variable variable) {
         binding[variable.index()] = intervals.get(0).low();
         boundVariables |= 1L << variable.index();
@@ -153,7 +115,8 @@ final class LookupJoin {
       int width = (joinedAtoms & 1 << index) == 0 ? atoms[index].getWidth() : 0;
       for (int column = 0; column < width && !unique; column++) {
         if (containsVariable(boundVariables, atoms[index].getVariable(column))) {
-          PublishedColumn candidate = fetcher.getColumn(atoms[index].getTableIndex(), column);
+          PublishedColumn candidate =
+              request.fetcher().getColumn(atoms[index].getTableIndex(), column);
           if (candidate.supportsLookups() && (atomIndex < 0 || candidate.stored().unique())) {
             atomIndex = index;
             keyColumn = column;
@@ -173,7 +136,7 @@ final class LookupJoin {
     if (key == null) {
       return false;
     }
-    Row[] rows = fetcher.lookUpRows(atom.getTableIndex(), keyColumn, key);
+    Row[] rows = request.fetcher().lookUpRows(atom.getTableIndex(), keyColumn, key);
     if (rows == null) {
       aborted = true;
       return false;
@@ -208,8 +171,8 @@ final class LookupJoin {
           variable == Output.COMPUTED ? Terms.evaluateOutput(output, binding) : binding[variable];
     }
     if (groupIndex == REQUIRED_PART) {
-      for (int index = 0; index < filters.size(); index++) {
-        Selection.Filter filter = filters.get(index);
+      for (int index = 0; index < request.filters().size(); index++) {
+        Selection.Filter filter = request.filters().get(index);
         if (!filter.domain().contains(cells[filter.column()])) {
           return false;
         }
@@ -222,7 +185,7 @@ final class LookupJoin {
 
   private void joinGroup(int groupIndex, @Nullable Object[] cells) throws SQLException {
     if (groupIndex == goal.getGroupArrays().length) {
-      collector.addRow(new Row(cells));
+      request.collector().addRow(new Row(cells));
       return;
     }
     // Alternatives of different groups can number their own variables alike.
@@ -243,7 +206,7 @@ final class LookupJoin {
 
   /** Returns false once the join has aborted. */
   private boolean chargeRow() {
-    budget.chargeRows(1);
+    request.budget().chargeRows(1);
     aborted |= ++rowCount > MAX_ROW_COUNT;
     return !aborted;
   }
@@ -280,39 +243,5 @@ final class LookupJoin {
       }
     }
     return true;
-  }
-
-  private static boolean bindsAllVariables(Conjunction part, long outerVariables) {
-    VariableMask used = new VariableMask();
-    for (int variable : part.getBoundedVariables()) {
-      used.accept(variable);
-    }
-    for (Constraint constraint : part.getOtherConstraints()) {
-      Terms.visitVariables(constraint, used);
-    }
-    for (Output output : part.getOutputArray()) {
-      Terms.visitVariables(output, used);
-    }
-    return (used.variables & ~(outerVariables | findVariables(part))) == 0;
-  }
-
-  private static long findVariables(Conjunction part) {
-    long variables = 0;
-    for (Atom atom : part.getAtomArray()) {
-      variables |= findVariables(atom);
-    }
-    return variables;
-  }
-
-  private static long findVariables(Atom atom) {
-    long variables = 0;
-    for (int column = 0; column < atom.getWidth(); column++) {
-      variables |= atom.getVariable(column) == Atom.UNUSED ? 0 : 1L << atom.getVariable(column);
-    }
-    return variables;
-  }
-
-  private static boolean containsVariable(long variables, int variable) {
-    return variable != Atom.UNUSED && (variables & 1L << variable) != 0;
   }
 }

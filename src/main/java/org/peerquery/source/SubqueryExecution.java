@@ -103,14 +103,13 @@ final class SubqueryExecution {
       int optionalColumn = findOptionalColumn(goal, filters, sample);
       if (optionalColumn >= 0) {
         evaluateGoals(goal.promoteAlternatives(optionalColumn), filters, sample);
-      } else if (sample == null) {
-        if (!LookupJoin.appliesTo(goal, fetcher)
-            || !new LookupJoin(goal, filters, fetcher, budget, collector).joinFilterValues()) {
-          new GoalExecution(goal, filters, fetcher, budget, collector).collectRows();
-        }
-      } else {
-        new GoalExecution(goal, filters, fetcher, budget, collector)
-            .sampleRows(sample.key(), sample.remaining());
+        continue;
+      }
+      GoalRequest request = new GoalRequest(goal, filters, fetcher, budget, collector);
+      if (sample != null) {
+        new GoalExecution(request).sampleRows(sample.key(), sample.remaining());
+      } else if (!LookupJoin.appliesTo(request) || !new LookupJoin(request).joinFilterValues()) {
+        new GoalExecution(request).collectRows();
       }
     }
   }

@@ -91,7 +91,7 @@ class BenchmarkTest {
   @Test
   void postgresFdwReturnsTheGeneratedLetters() throws Exception {
     assertSuccess("generate NETWORK --peers 3 --size 100KB --no-data");
-    try (DatabaseServer server = DatabaseServer.start(DatabaseServer.Engine.POSTGRESQL)) {
+    try (DatabaseServer server = DatabaseServer.startServer(DatabaseServer.Engine.POSTGRESQL)) {
       int port = URI.create(server.getUrl("postgres").substring("jdbc:".length())).getPort();
       assertThat(
               assertSuccess(

@@ -40,10 +40,10 @@ class PeerImportCommandTest {
 
   private List<String> readRows() throws IOException {
     Path peerYaml = directory.resolve("peer/peer.yaml");
-    assertThat(Catalog.open(PeerConfig.loadFile(peerYaml)).getLayout().tables()).isEmpty();
+    assertThat(Catalog.openCatalog(PeerConfig.loadFile(peerYaml)).getLayout().tables()).isEmpty();
     Files.writeString(
         peerYaml, Files.readString(peerYaml).replace("tables: []", "tables: [my_letters]"));
-    Catalog catalog = Catalog.open(PeerConfig.loadFile(peerYaml));
+    Catalog catalog = Catalog.openCatalog(PeerConfig.loadFile(peerYaml));
     List<String> rows =
         new ArrayList<>(
             List.of(
@@ -148,7 +148,7 @@ class PeerImportCommandTest {
     assertThat(Files.readString(peerYaml))
         .containsPattern("sender +integer +local +foreign key to person.ref")
         .contains("single-column primary key");
-    assertThat(Catalog.open(PeerConfig.loadFile(peerYaml)).getLayout().tables()).isEmpty();
+    assertThat(Catalog.openCatalog(PeerConfig.loadFile(peerYaml)).getLayout().tables()).isEmpty();
     Files.writeString(peerYaml, "tables: all");
     assertThat(runCommand("peer", "init", directory.toString())).isEqualTo(1);
     assertThat(peerYaml).hasContent("tables: all");

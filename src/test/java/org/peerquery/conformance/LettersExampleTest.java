@@ -128,8 +128,8 @@ final class LettersExampleTest {
 
   @Test
   void clusterOfThreeEnginesGivesTheSameAnswers() throws Exception {
-    try (DatabaseServer postgresql = DatabaseServer.start(Engine.POSTGRESQL);
-        DatabaseServer mariadb = DatabaseServer.start(Engine.MARIADB)) {
+    try (DatabaseServer postgresql = DatabaseServer.startServer(Engine.POSTGRESQL);
+        DatabaseServer mariadb = DatabaseServer.startServer(Engine.MARIADB)) {
       postgresql.createDatabase("letters", "SELECT 1");
       mariadb.createDatabase("letters", "SELECT 1");
       NetworkDirectory network =

@@ -117,7 +117,8 @@ class GeneratedNetworkTest {
     for (int peer = 0; peer < 10; peer++) {
       Path peerDirectory = directory.resolve("peers").resolve(network.getPeerNames().get(peer));
       assertThat(Files.size(peerDirectory.resolve("catalog.db"))).isGreaterThanOrEqualTo(600_000);
-      Catalog catalog = Catalog.open(PeerConfig.loadFile(peerDirectory.resolve("peer.yaml")));
+      Catalog catalog =
+          Catalog.openCatalog(PeerConfig.loadFile(peerDirectory.resolve("peer.yaml")));
       assertThat(catalog.getLayout().tables())
           .containsExactlyInAnyOrderElementsOf(network.getLayout(peer).tables());
       Set<Object> cells = new HashSet<>();

@@ -54,7 +54,7 @@ public final class DatabaseServer implements AutoCloseable {
     }
   }
 
-  public static DatabaseServer start(Engine engine)
+  public static DatabaseServer startServer(Engine engine)
       throws IOException, InterruptedException, SQLException {
     assumeTrue(findProgram(engine.serverProgram) != null, engine + " is not installed");
     DatabaseServer server = new DatabaseServer(engine);

@@ -57,11 +57,11 @@ final class EvaluatorBenchmark {
   private final int personCount;
 
   private EvaluatorBenchmark(Path directory) throws IOException {
-    Catalog catalog = Catalog.open(PeerConfig.loadFile(directory.resolve("peer.yaml")));
+    Catalog catalog = Catalog.openCatalog(PeerConfig.loadFile(directory.resolve("peer.yaml")));
     layout = catalog.getLayout();
     evaluator = new DatabaseEvaluator(catalog);
     personCount = Integer.parseInt(Files.readString(directory.resolve("person_count")));
-    evaluator.warmUp();
+    evaluator.runWarmUp();
   }
 
   public static void main(String[] arguments) throws Exception {

@@ -57,7 +57,7 @@ class ServerEnginesTest {
 
   @BeforeParameterizedClassInvocation
   static void startServer(Engine engine) throws Exception {
-    server = DatabaseServer.start(engine);
+    server = DatabaseServer.startServer(engine);
   }
 
   @AfterParameterizedClassInvocation

@@ -44,7 +44,7 @@ class SqliteEvaluationTest {
         null_values: {keyed.a: [Z], keyed.c: [-1]}
         """);
     try (DatabaseEvaluator evaluator = new DatabaseEvaluator(catalog)) {
-      evaluator.warmUp();
+      evaluator.runWarmUp();
       new RandomGoals(catalog, encoding.hashCode())
           .checkSubqueries(evaluator, Integer.getInteger("goalCount", 300));
     }

@@ -24,7 +24,7 @@ final class SqliteFixture {
   }
 
   static Catalog openCatalog(Path directory, String peerYaml) throws IOException {
-    return Catalog.open(
+    return Catalog.openCatalog(
         PeerConfig.loadFile(Files.writeString(directory.resolve("peer.yaml"), peerYaml)));
   }
 

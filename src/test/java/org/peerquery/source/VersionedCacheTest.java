@@ -63,7 +63,7 @@ class VersionedCacheTest {
     boolean watchable = watch.readVersion() != null;
     watch.closeFiles();
     assumeTrue(watchable, "the temporary directory is not on a local file system");
-    evaluator.warmUp();
+    evaluator.runWarmUp();
     waitForFilter("Herder");
   }
 

@@ -30,7 +30,7 @@ class ExternalCasesParseTest {
           .peerConfigFiles()
           .forEach(
               (peer, file) ->
-                  layouts.put(peer, Catalog.open(PeerConfig.loadFile(file)).getLayout()));
+                  layouts.put(peer, Catalog.openCatalog(PeerConfig.loadFile(file)).getLayout()));
       scenario
           .mappings()
           .forEach(
