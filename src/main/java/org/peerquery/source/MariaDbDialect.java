@@ -111,6 +111,7 @@ final class MariaDbDialect implements Dialect {
           case "BOOLEAN", "TINYINT", "SMALLINT", "MEDIUMINT", "INT", "INTEGER", "BIGINT" ->
               Storage.INTEGER;
           case "DECIMAL" -> Storage.DECIMAL;
+          case "FLOAT" -> Storage.FLOAT;
           case "DATE" -> Storage.DATE;
           case "DATETIME", "TIMESTAMP" -> Storage.TIMESTAMP;
           case "CHAR", "VARCHAR", "TINYTEXT", "TEXT", "MEDIUMTEXT", "LONGTEXT" -> Storage.TEXT;
@@ -127,13 +128,14 @@ final class MariaDbDialect implements Dialect {
     String quoted = quoteIdentifier(name);
     boolean binary =
         baseName.endsWith("BLOB") || baseName.endsWith("BINARY") || baseName.equals("GEOMETRY");
-    String textSql =
-        binary
-            ? "NULL"
-            : "CAST("
-                + quoted
-                + (baseName.equals("BIT") || baseName.equals("BOOLEAN") ? " + 0" : "")
-                + " AS CHAR)";
+    String conversion =
+        switch (baseName) {
+          case "BIT", "BOOLEAN" -> " + 0";
+          // The text of a FLOAT has only six significant digits.
+          case "FLOAT" -> " + 0e0";
+          default -> "";
+        };
+    String textSql = binary ? "NULL" : "CAST(" + quoted + conversion + " AS CHAR)";
     String readSql = ValueLimit.formatReadSql(storage, binary ? "NULL" : quoted, textSql);
     String parameterSql = "?";
     if (storage == Storage.TEXT) {

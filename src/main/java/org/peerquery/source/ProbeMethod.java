@@ -33,7 +33,7 @@ enum ProbeMethod {
       case DATE -> date ? DATE : NONE;
       case TIMESTAMP -> date ? TIMESTAMP : NONE;
       case UUID -> text ? UUID : NONE;
-      case OTHER -> NONE;
+      case FLOAT, OTHER -> NONE;
     };
   }
 

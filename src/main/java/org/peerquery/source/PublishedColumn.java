@@ -20,6 +20,16 @@ record PublishedColumn(
         // SQLite has stored every numeral as a number, and a numeric probe finds no text.
         return null;
       }
+      if (stored.storage() == Storage.FLOAT) {
+        Object number =
+            StoredValues.convertValue(
+                Float.toString((float) Double.parseDouble(text)), ValueType.DECIMAL);
+        return number == null ? null : StoredValues.convertNumber(number, type);
+      }
+      if (stored.storage() == Storage.TIMESTAMP && text.contains("-00")) {
+        // MariaDB can store a month or a day of zero.
+        return null;
+      }
       if (stored.storage() == Storage.TIMESTAMP && text.indexOf('.') >= 0) {
         // MariaDB pads fractional seconds and PostgreSQL does not.
         return StoredValues.convertValue(text.replaceFirst("\\.?0*$", ""), type);
@@ -48,6 +58,7 @@ record PublishedColumn(
               SQLITE_ANY,
               TEXT,
               TEXT_WITHOUT_LIKE,
+              FLOAT,
               TIMESTAMP,
               UUID,
               OTHER ->

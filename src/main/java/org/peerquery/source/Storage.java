@@ -18,6 +18,8 @@ enum Storage {
   TEXT_WITHOUT_LIKE,
   INTEGER,
   DECIMAL,
+  /** Single precision, which is read in double precision and never probed. */
+  FLOAT,
   DATE,
   TIMESTAMP,
   UUID,

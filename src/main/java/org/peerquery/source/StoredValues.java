@@ -62,7 +62,7 @@ final class StoredValues {
     };
   }
 
-  private static @Nullable Object convertNumber(Object number, ValueType type) {
+  static @Nullable Object convertNumber(Object number, ValueType type) {
     return switch (type) {
       case TEXT -> Values.formatValue(number);
       case INTEGER -> number instanceof Long ? number : null;

@@ -130,6 +130,21 @@ class ServerEnginesTest {
   }
 
   @Test
+  void readsAllDigitsOfSinglePrecisionAndZeroTimestampsAsNull() throws Exception {
+    String definition =
+        postgres
+            ? "CREATE TABLE item (weight REAL, changed TIMESTAMP);"
+            : "SET sql_mode = ''; CREATE TABLE item (weight FLOAT, changed DATETIME DEFAULT '0000-00-00');";
+    Catalog catalog =
+        createCatalog(
+            "single",
+            definition + "INSERT INTO item (weight) VALUES (16777216), (0.1), (-1.2345678)",
+            "tables: all");
+    assertThat(SqliteFixture.scanRows(catalog, 0))
+        .containsExactly("[16777216, null]", "[0.1, null]", "[-1.2345678, null]");
+  }
+
+  @Test
   void readsKeysTypesAndReservedNames() throws Exception {
     Catalog catalog =
         createCatalog(
