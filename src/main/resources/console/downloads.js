@@ -7,6 +7,7 @@ import { createElement } from "./dom.js";
 /** Without it, Excel reads a CSV file in a legacy code page. */
 const BYTE_ORDER_MARK = "\uFEFF";
 const CELL_PART = /[^;\t\r\n]+/g;
+const ORDINARY_TEXT = /^[\p{L}\p{N}][^;\t\r\n]*$/u;
 const OBJECT_URL_LIFETIME_MILLIS = 60_000;
 
 /** @param {Answer} answer @param {number[]} rowOrder the row indexes in the table's order */
@@ -38,7 +39,9 @@ export function downloadJson(answer) {
 export function formatCsvCell(cell) {
   if (cell === null) return "";
   const text =
-    typeof cell === "string" ? cell.replace(CELL_PART, neutralizeFormula) : formatCell(cell);
+    typeof cell === "string" && !ORDINARY_TEXT.test(cell)
+      ? cell.replace(CELL_PART, neutralizeFormula)
+      : formatCell(cell);
   return `"${text.replaceAll('"', '""')}"`;
 }
 

@@ -40,6 +40,10 @@ final class AnswerPrinter {
       out.println(
           "unreached: " + peer.path("peer").asText() + " (" + peer.path("reason").asText() + ")");
     }
+    if (answer.path("unreached").findValuesAsText("reason").contains("timeout")) {
+      out.println(
+          "hint: raise --timeout-ms, or run 'peerquery explain' with the same SQL to find missing indexes");
+    }
     printWarnings(answer, out);
   }
 

@@ -67,6 +67,10 @@ final class ExplainCommand extends ClientCommand {
               + index.path("column").asText()
               + ")");
     }
+    if (!explanation.path("missing_indexes").isEmpty()) {
+      out.println(
+          "hint: for a large table, ask that member to create the index, or filter and ORDER BY an indexed column");
+    }
     AnswerPrinter.printWarnings(explanation, out);
     printLine(
         out, "version: " + explanation.path("version").asText() + ", " + formatCounts(explanation));

@@ -1,7 +1,7 @@
 package org.peerquery.cli;
 
 import java.nio.file.Path;
-import org.peerquery.reference.NetworkDirectory;
+import org.peerquery.model.TextFiles;
 import picocli.CommandLine.Parameters;
 
 /** The mixin of the commands that send a mapping's file. */
@@ -12,7 +12,7 @@ final class MappingFileOption {
   Path file = Path.of("");
 
   String readSql() {
-    return NetworkDirectory.readText(file);
+    return TextFiles.readText(file);
   }
 
   String getMappingName() {

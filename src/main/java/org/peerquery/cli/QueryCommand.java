@@ -1,5 +1,6 @@
 package org.peerquery.cli;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import org.peerquery.client.Json;
@@ -34,23 +35,38 @@ final class QueryCommand extends ClientCommand {
 
   @Override
   int callPeer(PeerClient client) throws IOException {
-    JsonNode answer = client.postJson("/v1/query", query.createRequest());
+    String response = client.postForText("/v1/query", query.createRequest());
+    boolean isComplete = readStatus(response).equals("complete");
     switch (format) {
-      case JSON -> getOut().println(Json.MAPPER.writeValueAsString(answer));
-      case CSV -> {
-        CsvPrinter.printCsv(answer, getOut());
-        AnswerPrinter.printStatus(answer, getErr());
-      }
-      case TABLE -> {
-        AnswerPrinter.printTable(answer, getOut());
-        getOut().println();
-        if (printsCoverage) {
-          AnswerPrinter.printCoverage(answer, getOut());
-          getOut().println();
-        }
-        AnswerPrinter.printStatus(answer, getOut());
-      }
+      case JSON -> getOut().println(response.stripTrailing());
+      case CSV -> printCsv(Json.MAPPER.readTree(response));
+      case TABLE -> printTable(Json.MAPPER.readTree(response));
     }
-    return AnswerPrinter.isComplete(answer) ? Main.EXIT_SUCCESS : Main.EXIT_PARTIAL;
+    return isComplete ? Main.EXIT_SUCCESS : Main.EXIT_PARTIAL;
+  }
+
+  /** Parses {@code response} only up to its status. */
+  private static String readStatus(String response) throws IOException {
+    return Json.MAPPER
+        .reader()
+        .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+        .at("/status")
+        .readTree(response)
+        .asText();
+  }
+
+  private void printCsv(JsonNode answer) throws IOException {
+    CsvPrinter.printCsv(answer, getOut());
+    AnswerPrinter.printStatus(answer, getErr());
+  }
+
+  private void printTable(JsonNode answer) {
+    AnswerPrinter.printTable(answer, getOut());
+    getOut().println();
+    if (printsCoverage) {
+      AnswerPrinter.printCoverage(answer, getOut());
+      getOut().println();
+    }
+    AnswerPrinter.printStatus(answer, getOut());
   }
 }

@@ -82,7 +82,12 @@ public final class PeerClient implements AutoCloseable {
   }
 
   public JsonNode postJson(String path, Object body) throws IOException {
-    return requestJson(
+    return Json.MAPPER.readTree(postForText(path, body));
+  }
+
+  /** Sends {@code body} as JSON, and returns the response unparsed. */
+  public String postForText(String path, Object body) throws IOException {
+    return requestText(
         "POST", path, Json.MAPPER.writeValueAsString(body), "Content-Type", "application/json");
   }
 

@@ -7,7 +7,7 @@ import java.util.Locale;
 import java.util.Set;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
-import org.peerquery.reference.NetworkDirectory;
+import org.peerquery.model.TextFiles;
 import org.peerquery.server.PeerSettings;
 
 /** Reads a file with one host name on each line. Blank lines and {@code #} comments are ignored. */
@@ -16,8 +16,7 @@ public final class HostsFile {
 
   /** Returns the names in lower case, in the order of the file. */
   public static List<String> readHosts(Path file) {
-    List<String> lines =
-        NetworkDirectory.readText(file).replaceFirst("^\\uFEFF", "").lines().toList();
+    List<String> lines = TextFiles.readText(file).replaceFirst("^\\uFEFF", "").lines().toList();
     Set<String> hosts = new LinkedHashSet<>();
     for (int index = 0; index < lines.size(); index++) {
       String host = lines.get(index).replaceFirst("#.*", "").strip().toLowerCase(Locale.ROOT);

@@ -20,6 +20,7 @@ import org.peerquery.model.Expression.ColumnRef;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Mapping;
 import org.peerquery.model.MappingGraph;
+import org.peerquery.model.NameCheck;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Row;
 import org.peerquery.model.Rule;

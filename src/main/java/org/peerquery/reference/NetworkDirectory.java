@@ -1,19 +1,19 @@
 package org.peerquery.reference;
 
 import java.io.IOException;
-import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.peerquery.model.ErrorCode;
+import org.peerquery.model.NameCheck;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.TextFiles;
+import org.peerquery.source.PeerConfig;
 
 /**
  * The files of a network: {@code peers/<peer>/peer.yaml} and {@code mappings/<mapping>.sql}.
@@ -24,8 +24,6 @@ import org.peerquery.model.PeerQueryException;
  */
 public record NetworkDirectory(
     Path root, SortedMap<String, Path> peerConfigFiles, SortedMap<String, Path> mappingFiles) {
-  private static final Pattern NAME_PATTERN = Pattern.compile("[a-z][a-z0-9_]*");
-  private static final String CONFIG_FILE_NAME = "peer.yaml";
   private static final String MAPPING_SUFFIX = ".sql";
 
   public NetworkDirectory {
@@ -38,14 +36,16 @@ public record NetworkDirectory(
     Path root = directory.toAbsolutePath().normalize();
     SortedMap<String, Path> peerConfigFiles = new TreeMap<>();
     for (Path entry : listEntries(root.resolve("peers"))) {
-      Path configFile = entry.resolve(CONFIG_FILE_NAME);
+      Path configFile = entry.resolve(PeerConfig.FILE_NAME);
       if (Files.isRegularFile(configFile)) {
         peerConfigFiles.put(checkName(entry.getFileName().toString(), entry), configFile);
       }
     }
     if (peerConfigFiles.isEmpty()) {
       throw createError(
-          root + " holds no network: expected at least one file peers/<peer>/" + CONFIG_FILE_NAME);
+          root
+              + " holds no network: expected at least one file peers/<peer>/"
+              + PeerConfig.FILE_NAME);
     }
     SortedMap<String, Path> mappingFiles = new TreeMap<>();
     for (Path entry : listEntries(root.resolve("mappings"))) {
@@ -77,7 +77,7 @@ public record NetworkDirectory(
               + " has no file "
               + peer
               + "/"
-              + CONFIG_FILE_NAME);
+              + PeerConfig.FILE_NAME);
     }
     return configFile;
   }
@@ -85,21 +85,8 @@ public record NetworkDirectory(
   /** Returns the SQL text of each mapping, by mapping name. */
   public SortedMap<String, String> readMappings() {
     SortedMap<String, String> mappings = new TreeMap<>();
-    mappingFiles.forEach((name, file) -> mappings.put(name, readText(file)));
+    mappingFiles.forEach((name, file) -> mappings.put(name, TextFiles.readText(file)));
     return mappings;
-  }
-
-  /** Reads a UTF-8 file, and names it in any error. */
-  public static String readText(Path file) {
-    try {
-      return Files.readString(file);
-    } catch (CharacterCodingException e) {
-      throw createError(file + " is not valid UTF-8; save it with that encoding");
-    } catch (NoSuchFileException e) {
-      throw createError(file + " does not exist");
-    } catch (IOException e) {
-      throw createError("cannot read " + file + ": " + e);
-    }
   }
 
   private static List<Path> listEntries(Path directory) {
@@ -114,9 +101,14 @@ public record NetworkDirectory(
   }
 
   private static String checkName(String name, Path path) {
-    if (!NAME_PATTERN.matcher(name).matches()) {
+    if (!NameCheck.NAME_PATTERN.matcher(name).matches()) {
       throw createError(
-          path + ": the name '" + name + "' does not match " + NAME_PATTERN + "; rename it");
+          path
+              + ": the name '"
+              + name
+              + "' does not match "
+              + NameCheck.NAME_PATTERN
+              + "; rename it");
     }
     return name;
   }

@@ -10,6 +10,7 @@ import java.util.Properties;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.peerquery.model.ErrorCode;
+import org.peerquery.model.NameCheck;
 import org.peerquery.model.PeerQueryException;
 
 /**
@@ -23,15 +24,14 @@ public record PeerSettings(String name, String host, int port, String httpHost, 
   public static final String LOOPBACK_HOST = "127.0.0.1";
   private static final String FORMAT_VERSION = "1";
   private static final int MAX_PORT = 65_535;
-  private static final Pattern NAME_PATTERN = Pattern.compile("[a-z][a-z0-9_]*");
   private static final Pattern HOST_PATTERN =
       Pattern.compile("[A-Za-z0-9]([A-Za-z0-9.-]*[A-Za-z0-9])?|[0-9A-Fa-f]*(:[0-9A-Fa-f]*){2,7}");
   private static final Pattern LOOPBACK_PATTERN =
       Pattern.compile("(?i)localhost|127(\\.[0-9]{1,3}){3}|::1");
 
   public PeerSettings {
-    if (!NAME_PATTERN.matcher(name).matches()) {
-      throw createError("peer name '" + name + "' does not match " + NAME_PATTERN);
+    if (!NameCheck.NAME_PATTERN.matcher(name).matches()) {
+      throw createError("peer name '" + name + "' does not match " + NameCheck.NAME_PATTERN);
     }
     for (String address : List.of(host, httpHost)) {
       if (!isValidHost(address)) {

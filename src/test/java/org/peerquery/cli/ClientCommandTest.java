@@ -3,11 +3,15 @@ package org.peerquery.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerquery.cli.CommandResult.runCommand;
 
+import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpHandlers;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,17 +37,30 @@ class ClientCommandTest {
 
   @Test
   void closedConnectionNamesTheUrl() throws IOException {
+    assertThat(callMockPeer(HttpExchange::close, "status").err())
+        .containsPattern("^peerquery: no valid response from http://127.0.0.1:\\d+");
+  }
+
+  @Test
+  void jsonIsPrintedUnchangedWithTheExitStatusOfItsAnswer() throws IOException {
+    String json =
+        "{\"rows\":[[0.12345678901234567891]],\"covered\":[{\"status\":\"complete\"}],\"status\":\"partial\"}";
+    CommandResult result =
+        callMockPeer(HttpHandlers.of(200, new Headers(), json), "query", "--format=json", "SELECT");
+    assertThat(result).isEqualTo(new CommandResult(Main.EXIT_PARTIAL, json + "\n", ""));
+  }
+
+  private static CommandResult callMockPeer(HttpHandler handler, String... arguments)
+      throws IOException {
     HttpServer server =
         HttpServer.create(
-            new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0),
-            0,
-            "/",
-            HttpExchange::close);
+            new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0, "/", handler);
     server.start();
     try {
       String url = "http://127.0.0.1:" + server.getAddress().getPort();
-      assertThat(runCommand("status", "--url", url, "--token", "token").err())
-          .startsWith("peerquery: no valid response from " + url);
+      return runCommand(
+          Stream.concat(Stream.of(arguments), Stream.of("--url", url, "--token", "token"))
+              .toArray());
     } finally {
       server.stop(0);
     }

@@ -1,12 +1,10 @@
-package org.peerquery.lint;
+package org.peerquery.model;
 
 import java.util.regex.Pattern;
-import org.peerquery.model.ErrorCode;
-import org.peerquery.model.PeerQueryException;
 
 /** The rule for the names of peers and mappings in the registry. */
 public final class NameCheck {
-  private static final Pattern NAME_PATTERN = Pattern.compile("[a-z][a-z0-9_]{0,199}");
+  public static final Pattern NAME_PATTERN = Pattern.compile("[a-z][a-z0-9_]{0,199}");
 
   private NameCheck() {}
 
