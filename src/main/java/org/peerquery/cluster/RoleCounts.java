@@ -28,7 +28,13 @@ public record RoleCounts(
    * On a shared host, further relays and coordinators add no capacity. Each compiles the same code,
    * and coordinators repeat each other's plans.
    */
-  private static final int CORES_PER_VOLUNTEER = 4;
+  private static final int CORES_PER_ROLE_HOLDER = 4;
+
+  /**
+   * Each relay costs every query two more messages, and each further JVM compiles the query path
+   * again; see journal/postgres-fdw.md.
+   */
+  private static final int MEMBERS_PER_ROLE_HOLDER = 50;
 
   /** Leaves spare capacity even if each host has one core; see journal/real-machines.md. */
   private static final int HOSTS_PER_COORDINATOR = 10;
@@ -38,8 +44,11 @@ public record RoleCounts(
    * different hosts, so members get two roles only when there are too few of them.
    */
   List<Set<Role>> assignRoles(int memberCount, int hostCount) {
-    int maxCount =
-        Math.max(2, Math.max(hostCount / 2, hostCount * Parallel.CORE_COUNT / CORES_PER_VOLUNTEER));
+    int maxCountOnSharedHosts =
+        Math.min(
+            hostCount * Parallel.CORE_COUNT / CORES_PER_ROLE_HOLDER,
+            memberCount / MEMBERS_PER_ROLE_HOLDER);
+    int maxCount = Math.max(2, Math.max(hostCount / 2, maxCountOnSharedHosts));
     int groupCount =
         memberCount < LARGE_NETWORK_SIZE
             ? 0

@@ -41,6 +41,16 @@ class ClusterSetupTest {
   }
 
   @Test
+  void limitsRelaysByMemberCountOnlyOnSharedHosts() {
+    assertThat(RoleCounts.AUTOMATIC.assignRoles(100, 1))
+        .filteredOn(roles -> roles.contains(Role.RELAY))
+        .hasSize(2);
+    assertThat(RoleCounts.AUTOMATIC.assignRoles(100, 100))
+        .filteredOn(roles -> roles.contains(Role.RELAY))
+        .hasSize(10);
+  }
+
+  @Test
   void readsHostsFileAsEditorsSaveIt() throws IOException {
     Path file =
         Files.writeString(
