@@ -11,7 +11,8 @@ import org.peerquery.logic.EncodedSubquery;
  */
 final class ResultCache {
   private static final int SUBQUERY_CHUNK_COUNT = 8;
-  private static final int RESULT_CHUNK_COUNT = 32;
+  private static final int RESULT_CHUNK_COUNT =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 6 / RingCache.CHUNK_BYTES, 2, 128);
 
   /** A subquery is larger than most of its results, so their keys hold an id instead. */
   private record Tables(RingCache subqueryIds, RingCache results) {}

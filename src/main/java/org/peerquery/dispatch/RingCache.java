@@ -21,36 +21,48 @@ final class RingCache {
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
   private static final int SLOTS_PER_BUCKET = 4;
-  private static final int BUCKETS_PER_CHUNK = 4_096;
+  private static final int BUCKETS_PER_PAGE = 1_024;
+  private static final int PAGES_PER_CHUNK = 4;
+
+  /** A slot holds its entry's offset in the unbounded log, above this many bits of its hash. */
+  private static final int TAG_BITS = 10;
+
+  private static final int TAG_MASK = (1 << TAG_BITS) - 1;
 
   private final int chunkCount;
+  private final long capacityBytes;
   private final List<ByteBuffer> chunks = new ArrayList<>();
-  private final int[] hashes;
 
-  /** For each slot, the offset of its entry in the unbounded log, or -1. */
-  private final long[] positions;
+  /** The hash table. Allocating all of it at once would block the event loop. */
+  private final long[] @Nullable [] pages;
 
-  private long oldestPosition;
+  /** Starts above {@code capacityBytes}, so that an unused slot reads as an overwritten entry. */
   private long endPosition;
 
   RingCache(int chunkCount) {
     this.chunkCount = chunkCount;
-    this.hashes = new int[chunkCount * BUCKETS_PER_CHUNK * SLOTS_PER_BUCKET];
-    this.positions = new long[hashes.length];
-    Arrays.fill(positions, -1);
+    this.capacityBytes = (long) chunkCount * CHUNK_BYTES;
+    this.pages = new long[chunkCount * PAGES_PER_CHUNK][];
+    this.endPosition = 2 * capacityBytes;
   }
 
   /** Equal keys must come with equal hashes. */
   byte @Nullable [] findValue(int hash, byte[] key) {
-    int firstSlot = findFirstSlot(hash);
+    int bucket = findBucket(hash);
+    long[] slots = pages[bucket / BUCKETS_PER_PAGE];
+    if (slots == null) {
+      return null;
+    }
+    int firstSlot = bucket % BUCKETS_PER_PAGE * SLOTS_PER_BUCKET;
     for (int slot = firstSlot; slot < firstSlot + SLOTS_PER_BUCKET; slot++) {
+      long position = slots[slot] >>> TAG_BITS;
       byte[] value =
-          hashes[slot] == hash && positions[slot] >= oldestPosition
-              ? readValue(positions[slot], key)
+          ((slots[slot] ^ hash) & TAG_MASK) == 0 && endPosition - position <= capacityBytes
+              ? readValue(position, key)
               : null;
       if (value != null) {
-        if (endPosition - positions[slot] > (long) chunkCount * CHUNK_BYTES / 2) {
-          positions[slot] = appendEntry(key, value);
+        if (endPosition - position > capacityBytes / 2) {
+          slots[slot] = appendEntry(hash, key, value);
         }
         return value;
       }
@@ -64,20 +76,25 @@ final class RingCache {
         || findValue(hash, key) != null) {
       return;
     }
-    int firstSlot = findFirstSlot(hash);
+    int bucket = findBucket(hash);
+    long[] slots = pages[bucket / BUCKETS_PER_PAGE];
+    if (slots == null) {
+      slots = new long[BUCKETS_PER_PAGE * SLOTS_PER_BUCKET];
+      pages[bucket / BUCKETS_PER_PAGE] = slots;
+    }
+    int firstSlot = bucket % BUCKETS_PER_PAGE * SLOTS_PER_BUCKET;
     int oldestSlot = firstSlot;
     for (int slot = firstSlot + 1; slot < firstSlot + SLOTS_PER_BUCKET; slot++) {
-      if (positions[slot] < positions[oldestSlot]) {
+      if (slots[slot] < slots[oldestSlot]) {
         oldestSlot = slot;
       }
     }
-    hashes[oldestSlot] = hash;
-    positions[oldestSlot] = appendEntry(key, value);
+    slots[oldestSlot] = appendEntry(hash, key, value);
   }
 
-  private int findFirstSlot(int hash) {
+  private int findBucket(int hash) {
     long fraction = Integer.toUnsignedLong(hash * 0x9E3779B9);
-    return (int) ((fraction * chunkCount * BUCKETS_PER_CHUNK) >>> Integer.SIZE) * SLOTS_PER_BUCKET;
+    return (int) ((fraction * pages.length * BUCKETS_PER_PAGE) >>> Integer.SIZE);
   }
 
   @SuppressWarnings("ByteBufferBackingArray") // Each chunk is a whole array.
@@ -92,7 +109,8 @@ final class RingCache {
         : null;
   }
 
-  private long appendEntry(byte[] key, byte[] value) {
+  /** Returns the content of the new entry's slot. */
+  private long appendEntry(int hash, byte[] key, byte[] value) {
     int length = HEADER_BYTES + key.length + value.length;
     long remainingBytes = CHUNK_BYTES - endPosition % CHUNK_BYTES;
     long position = length <= remainingBytes ? endPosition : endPosition + remainingBytes;
@@ -101,8 +119,7 @@ final class RingCache {
     }
     seekPosition(position).putInt(key.length).putInt(value.length).put(key).put(value);
     endPosition = position + length;
-    oldestPosition = Math.max(0, endPosition - (long) chunkCount * CHUNK_BYTES);
-    return position;
+    return position << TAG_BITS | (hash & TAG_MASK);
   }
 
   private ByteBuffer seekPosition(long position) {
