@@ -14,10 +14,17 @@ import java.util.concurrent.TimeUnit;
 final class FlushScheduler {
   private static final int BURST_COUNT = 4;
 
+  /**
+   * The tokens that a flush for one query takes. A load near one query an interval would otherwise
+   * wait a whole interval and save few messages; see journal/postgres-fdw.md.
+   */
+  private static final double SINGLE_QUERY_TOKENS = 2.0 / 3;
+
   private final EventLoop eventLoop;
   private final BatchInterval interval;
   private final int flushesPerInterval;
   private Set<Runnable> pendingFlushes = new LinkedHashSet<>();
+  private int queryCount;
 
   /** The time from which the bucket holds a token. */
   private long nextFlushNanos;
@@ -36,6 +43,11 @@ final class FlushScheduler {
 
   BatchInterval getInterval() {
     return interval;
+  }
+
+  /** Counts a query that waits for the next flush. */
+  void recordQuery() {
+    queryCount++;
   }
 
   /** Requests {@code flush} after one interval, even if the bucket holds a token. */
@@ -64,7 +76,9 @@ final class FlushScheduler {
     long intervalNanos = interval.getNanos() / flushesPerInterval;
     long creditNanos =
         Math.min(System.nanoTime() - nextFlushNanos, (BURST_COUNT - 1) * intervalNanos);
-    nextFlushNanos = System.nanoTime() - creditNanos + intervalNanos;
+    long costNanos = queryCount == 1 ? (long) (SINGLE_QUERY_TOKENS * intervalNanos) : intervalNanos;
+    nextFlushNanos = System.nanoTime() - creditNanos + costNanos;
+    queryCount = 0;
     Set<Runnable> flushes = pendingFlushes;
     pendingFlushes = new LinkedHashSet<>();
     flushes.forEach(Runnable::run);

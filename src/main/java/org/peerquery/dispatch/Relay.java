@@ -99,10 +99,11 @@ final class Relay {
     }
     // A later round, or one after slow planning, has seen a batch pass and needs few messages.
     // So does a round that involves few of the peers.
-    FlushScheduler scheduler =
-        2 * remainingCalls.size() < Math.max(calls.size(), channels.size() / 4)
-            ? context.urgentScheduler()
-            : context.batchingScheduler();
+    boolean isUrgent = 2 * remainingCalls.size() < Math.max(calls.size(), channels.size() / 4);
+    FlushScheduler scheduler = isUrgent ? context.urgentScheduler() : context.batchingScheduler();
+    if (!isUrgent) {
+      scheduler.recordQuery();
+    }
     for (PeerCall call : remainingCalls) {
       call.requestResult(scheduler);
     }
