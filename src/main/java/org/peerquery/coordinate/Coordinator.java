@@ -26,12 +26,16 @@ final class Coordinator implements AutoCloseable {
 
   private static final long FIRST_CONFIRMATION_MILLIS = 1_000;
 
+  /** Below the relays' minimum batch interval, which a query under load waits for in any case. */
+  private static final long CONFIRMATION_INTERVAL_MILLIS = 20;
+
   private final String name;
   private final GraphSource graphs;
   private final Dispatcher dispatcher;
   private final QueryCounters counters;
   private final ConcurrencyLimit limit = new ConcurrencyLimit();
   private final Admission admission = new Admission(limit);
+  private final ConfirmationBatcher firstConfirmations;
   private final AtomicInteger activeCount = new AtomicInteger();
   private final WorkerPool workers = new WorkerPool();
   private final Object pipelineLock = new Object();
@@ -43,6 +47,10 @@ final class Coordinator implements AutoCloseable {
     this.graphs = graphs;
     this.dispatcher = dispatcher;
     this.counters = counters;
+    this.firstConfirmations =
+        new ConfirmationBatcher(
+            () -> graphs.confirmVersion(Deadline.afterMillis(FIRST_CONFIRMATION_MILLIS)),
+            CONFIRMATION_INTERVAL_MILLIS);
   }
 
   /** Starts the warm-up of a member with the coordinator role, unless it has started. */
@@ -107,7 +115,12 @@ final class Coordinator implements AutoCloseable {
         && QueryRouter.getErrorCode(speculation.exceptionNow()) == ErrorCode.OVERLOADED) {
       return speculation;
     }
-    return confirmVersion(mayDecline, deadline)
+    // Only queries with the same confirmation timeout can share one.
+    CompletableFuture<Long> confirmation =
+        mayDecline && deadline.getRemainingMillis() >= 2 * FIRST_CONFIRMATION_MILLIS
+            ? firstConfirmations.confirmVersion(speculation)
+            : confirmVersion(mayDecline, deadline);
+    return confirmation
         .whenComplete(
             (version, failure) -> {
               if (failure != null || version > localGraph.version()) {
