@@ -9,16 +9,10 @@ import java.util.concurrent.TimeUnit;
  * Decides when queued entries are sent: at once under light load, and once an interval otherwise.
  *
  * <p>A token bucket gains one flush for each interval. Its burst lets the successive rounds of a
- * join pass an idle relay without waiting. Confined to the event loop.
+ * join pass an idle relay without waiting. A flush for a single query takes half a token; see journal/postgres-fdw.md. Confined to the event loop.
  */
 final class FlushScheduler {
   private static final int BURST_COUNT = 4;
-
-  /**
-   * The tokens that a flush for one query takes. A load near one query an interval would otherwise
-   * wait a whole interval and save few messages; see journal/postgres-fdw.md.
-   */
-  private static final double SINGLE_QUERY_TOKENS = 2.0 / 3;
 
   private final EventLoop eventLoop;
   private final BatchInterval interval;
@@ -76,7 +70,8 @@ final class FlushScheduler {
     long intervalNanos = interval.getNanos() / flushesPerInterval;
     long creditNanos =
         Math.min(System.nanoTime() - nextFlushNanos, (BURST_COUNT - 1) * intervalNanos);
-    long costNanos = queryCount == 1 ? (long) (SINGLE_QUERY_TOKENS * intervalNanos) : intervalNanos;
+    // A load near one query an interval would otherwise wait a whole interval to save few messages.
+    long costNanos = queryCount == 1 ? intervalNanos / 2 : intervalNanos;
     nextFlushNanos = System.nanoTime() - creditNanos + costNanos;
     queryCount = 0;
     Set<Runnable> flushes = pendingFlushes;
