@@ -57,7 +57,7 @@ final class Coordinator implements AutoCloseable {
   synchronized CompletableFuture<?> startWarmUp() {
     CompletableFuture<?> started = warmUp;
     if (started == null) {
-      started = WarmUp.start(graphs, this::getPipeline, workers);
+      started = WarmUp.startWarmUp(graphs, this::getPipeline, workers);
       warmUp = started;
     }
     return started;

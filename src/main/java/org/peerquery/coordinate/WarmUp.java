@@ -60,7 +60,7 @@ final class WarmUp {
   }
 
   /** Returns a future that completes when the first run has ended. */
-  static CompletableFuture<?> start(
+  static CompletableFuture<?> startWarmUp(
       GraphSource graphs, Supplier<QueryPipeline> pipeline, Executor workers) {
     WarmUp warmUp = new WarmUp(graphs, pipeline, workers);
     graphs.addGraphListener(warmUp::offerGraph);

@@ -19,7 +19,7 @@ public final class Dispatchers {
    * Lets this peer evaluate, relay and forward subqueries for others, whatever their mode, and
    * returns the dispatcher for its own queries. Call it once, before the transport listens.
    */
-  public static Dispatcher start(
+  public static Dispatcher startDispatcher(
       DispatchMode mode,
       NettyTransport transport,
       AddressBook addressBook,

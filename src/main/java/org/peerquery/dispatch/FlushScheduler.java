@@ -9,7 +9,8 @@ import java.util.concurrent.TimeUnit;
  * Decides when queued entries are sent: at once under light load, and once an interval otherwise.
  *
  * <p>A token bucket gains one flush for each interval. Its burst lets the successive rounds of a
- * join pass an idle relay without waiting. A flush for a single query takes half a token; see journal/postgres-fdw.md. Confined to the event loop.
+ * join pass an idle relay without waiting. A flush for a single query takes half a token; see
+ * journal/postgres-fdw.md. Confined to the event loop.
  */
 final class FlushScheduler {
   private static final int BURST_COUNT = 4;

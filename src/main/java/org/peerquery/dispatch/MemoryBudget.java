@@ -23,11 +23,11 @@ final class MemoryBudget {
     if (usedBytes.addAndGet(byteCount) <= capacityBytes) {
       return true;
     }
-    release(byteCount);
+    releaseBytes(byteCount);
     return false;
   }
 
-  void release(long byteCount) {
+  void releaseBytes(long byteCount) {
     usedBytes.addAndGet(-byteCount);
   }
 }

@@ -47,7 +47,7 @@ final class PathDispatcher implements Dispatcher {
   public CompletableFuture<List<SubqueryResult>> dispatchSubqueries(
       String asker, List<PeerSubquery> subqueries, Selection selection, Deadline deadline) {
     return forwardSubqueries(
-        RequestHeader.encode(asker, selection, deadline),
+        RequestHeader.encodeHeader(asker, selection, deadline),
         subqueries.stream().map(PathDispatcher::createRoute).toList(),
         deadline);
   }

@@ -91,7 +91,7 @@ final class PeerChannel extends CallChannel<EncodedSubquery> {
   /** Holds no summary if those of the other peers have used up the budget. */
   private void replaceSummary(DataSummary replacement) {
     if (summary != null) {
-      context.summaryBudget().release(summary.getByteCount());
+      context.summaryBudget().releaseBytes(summary.getByteCount());
     }
     summary = context.summaryBudget().tryReserve(replacement.getByteCount()) ? replacement : null;
     summaryId = context.results().createSummaryId();

@@ -59,7 +59,9 @@ final class RelayDispatcher implements Dispatcher {
       Consumer<PeerSubquery> overflowListener) {
     Dispatch dispatch =
         new Dispatch(
-            RequestHeader.encode(asker, selection, deadline), subqueries, groupSupplier.get());
+            RequestHeader.encodeHeader(asker, selection, deadline),
+            subqueries,
+            groupSupplier.get());
     dispatch.collector.setOverflowListener(index -> overflowListener.accept(subqueries.get(index)));
     // The caller's thread does the grouping, which the event loop then need not do.
     List<TargetGroup> groups = dispatch.groupAllSubqueries();

@@ -88,7 +88,7 @@ final class RelaySession extends CallSession {
               () -> {
                 timer.cancel(false);
                 cancellation.run();
-                MemoryBudget.SHARED.release(header.selection().length);
+                MemoryBudget.SHARED.releaseBytes(header.selection().length);
               });
     }
 

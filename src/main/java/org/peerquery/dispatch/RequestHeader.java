@@ -18,7 +18,7 @@ import org.peerquery.wire.ByteWriter;
 record RequestHeader(byte[] asker, byte[] selection, Deadline deadline) {
   private static final int MAX_TIMEOUT_MILLIS = Integer.MAX_VALUE - 1;
 
-  static RequestHeader encode(String asker, Selection selection, Deadline deadline) {
+  static RequestHeader encodeHeader(String asker, Selection selection, Deadline deadline) {
     ByteWriter writer = new ByteWriter();
     SelectionCodec.writeSelection(writer, selection);
     return new RequestHeader(

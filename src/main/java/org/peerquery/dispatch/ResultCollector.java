@@ -147,7 +147,7 @@ final class ResultCollector {
     pendingCount = 0;
     cancellations.forEach(Runnable::run);
     cancellations.clear();
-    budget.release(reservedBytes);
+    budget.releaseBytes(reservedBytes);
     reservedBytes = 0;
     future.complete(finalResults);
   }

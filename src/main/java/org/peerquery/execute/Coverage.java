@@ -28,11 +28,11 @@ public final class Coverage {
     for (RootUse use : RootUse.listUses(plan)) {
       for (PeerSubquery subquery : use.plan().subqueries()) {
         pathsByPeer.merge(
-            subquery.peer(), use.prefixPaths(subquery.paths()), Coverage::concatenate);
+            subquery.peer(), use.prefixPaths(subquery.paths()), Coverage::concatenatePaths);
       }
       for (GoalPlan.UnplannedPeer peer : use.plan().unplanned()) {
         pathsByPeer.merge(
-            peer.peer(), use.prefixPaths(List.of(peer.path())), Coverage::concatenate);
+            peer.peer(), use.prefixPaths(List.of(peer.path())), Coverage::concatenatePaths);
       }
     }
     return new Coverage(pathsByPeer);
@@ -79,7 +79,8 @@ public final class Coverage {
     return byteCount;
   }
 
-  private static List<MappingPath> concatenate(List<MappingPath> first, List<MappingPath> second) {
+  private static List<MappingPath> concatenatePaths(
+      List<MappingPath> first, List<MappingPath> second) {
     List<MappingPath> all = new ArrayList<>(first);
     all.addAll(second);
     return all;

@@ -16,16 +16,16 @@ final class FilterUnion {
   @Nullable Filters findMissing(Filters filters) {
     Filters missing = filters.isUnsatisfiable() ? null : filters;
     for (int index = 0; missing != null && index < members.size(); index++) {
-      missing = missing.subtract(members.get(index));
+      missing = missing.subtractFilters(members.get(index));
     }
     return missing;
   }
 
   /** Adds {@code filters}, after which {@link #findMissing} returns null for them. */
   void addFilters(Filters filters) {
-    members.removeIf(member -> member.subtract(filters) == null);
+    members.removeIf(member -> member.subtractFilters(filters) == null);
     for (int index = 0; index < members.size(); index++) {
-      Filters union = members.get(index).unite(filters);
+      Filters union = members.get(index).uniteFilters(filters);
       if (union != null) {
         members.set(index, union);
         return;

@@ -25,7 +25,7 @@ record Filters(SortedMap<Integer, Domain> domains) {
     if (term instanceof Term.Variable(int variable)) {
       for (int column = 0; column < component.variables().size(); column++) {
         if (component.variables().get(column) == variable) {
-          domains.merge(column, domain, Domain::intersect);
+          domains.merge(column, domain, Domain::intersectDomain);
         }
       }
     } else if (term instanceof Term.Call call && call.arguments().size() == 1) {
@@ -74,7 +74,7 @@ record Filters(SortedMap<Integer, Domain> domains) {
    * Returns filters that select at least the rows which {@code other} does not, or null if there
    * are none.
    */
-  @Nullable Filters subtract(Filters other) {
+  @Nullable Filters subtractFilters(Filters other) {
     List<Map.Entry<Integer, Domain>> narrower = new ArrayList<>();
     for (Map.Entry<Integer, Domain> entry : other.domains.entrySet()) {
       Domain own = domains.get(entry.getKey());
@@ -96,7 +96,7 @@ record Filters(SortedMap<Integer, Domain> domains) {
   }
 
   /** Returns filters that select exactly the rows of both, or null if it finds none. */
-  @Nullable Filters unite(Filters other) {
+  @Nullable Filters uniteFilters(Filters other) {
     if (!domains.keySet().equals(other.domains.keySet())) {
       return null;
     }

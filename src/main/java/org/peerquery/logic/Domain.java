@@ -39,7 +39,7 @@ public record Domain(boolean allowsKeys, List<Interval> intervals, List<LikePatt
     sorted.sort(Interval::compareLow);
     List<Interval> merged = new ArrayList<>(sorted.size());
     for (Interval range : sorted) {
-      if (merged.isEmpty() || !merged.getLast().reaches(range)) {
+      if (merged.isEmpty() || !merged.getLast().reachesInterval(range)) {
         merged.add(range);
       } else if (merged.getLast().compareHigh(range) < 0) {
         merged.add(merged.removeLast().extendTo(range));
@@ -94,7 +94,7 @@ public record Domain(boolean allowsKeys, List<Interval> intervals, List<LikePatt
     return points;
   }
 
-  public Domain intersect(Domain other) {
+  public Domain intersectDomain(Domain other) {
     if (containsAll(other)) {
       return other;
     }

@@ -27,7 +27,7 @@ public final class DomainPushdown {
     if (term instanceof Term.Variable variable) {
       Domain previous = variableDomains[variable.index()];
       variableDomains[variable.index()] =
-          previous == null ? narrowed : previous.intersect(narrowed);
+          previous == null ? narrowed : previous.intersectDomain(narrowed);
     } else if (term instanceof Term.Call call
         && !pushReformattedPoints(call, narrowed, variableDomains)) {
       for (int index = 0; index < call.arguments().size(); index++) {
@@ -168,7 +168,7 @@ public final class DomainPushdown {
       for (String variant : pattern.ignoreCase() ? listCaseVariants(prefix) : List.of(prefix)) {
         intervals.add(variant.isEmpty() ? Interval.ALL : Prefixes.toInterval(variant));
       }
-      narrowed = narrowed.intersect(Domain.ofIntervals(intervals));
+      narrowed = narrowed.intersectDomain(Domain.ofIntervals(intervals));
     }
     return new Domain(false, narrowed.intervals(), domain.patterns());
   }

@@ -33,7 +33,8 @@ public final class Functions {
         yield parts == null ? null : parts.get(parse.placeholderIndex());
       }
       case Cast cast -> Values.parseCanonical(cast.to(), Values.formatValue(first));
-      case Arithmetic arithmetic -> first instanceof Number ? calculate(arithmetic, first) : null;
+      case Arithmetic arithmetic ->
+          first instanceof Number ? evaluateArithmetic(arithmetic, first) : null;
       case OneWay oneWay -> OneWayFunctions.applyFunction(oneWay, arguments);
     };
   }
@@ -47,7 +48,7 @@ public final class Functions {
       return findCodePreimage(codeList, domain);
     }
     if (function instanceof NullIf nullIf) {
-      return domain.intersect(Domain.ofPoints(List.of(nullIf.value())).complementValues());
+      return domain.intersectDomain(Domain.ofPoints(List.of(nullIf.value())).complementValues());
     }
     if (isTotal(function) && domain.containsAll(Domain.VALUES)) {
       return Domain.VALUES;
@@ -132,7 +133,7 @@ public final class Functions {
         selfInverse ? operator : opposite, arithmetic.operand(), selfInverse, ValueType.DECIMAL);
   }
 
-  private static @Nullable Object calculate(Arithmetic arithmetic, Object argument) {
+  private static @Nullable Object evaluateArithmetic(Arithmetic arithmetic, Object argument) {
     BigDecimal left = Values.toDecimal(arithmetic.operandFirst() ? arithmetic.operand() : argument);
     BigDecimal right =
         Values.toDecimal(arithmetic.operandFirst() ? argument : arithmetic.operand());

@@ -47,7 +47,7 @@ public record Interval(
   }
 
   /** Returns whether {@code next}, which does not start earlier, overlaps or adjoins this range. */
-  boolean reaches(Interval next) {
+  boolean reachesInterval(Interval next) {
     return high == null
         || next.low == null
         || Values.compareValues(high, next.low) >= (highInclusive || next.lowInclusive ? 0 : 1);

@@ -27,10 +27,10 @@ public final class Subsumption {
     Set<Row> kept = new LinkedHashSet<>(rows);
     rowsByKnownColumns.getOrDefault(new BitSet(), List.of()).forEach(kept::remove);
     rowsByKnownColumns.forEach(
-        (known, knowingRows) -> {
+        (known, subsumingRows) -> {
           for (BitSet subset : rowsByKnownColumns.keySet()) {
             if (isProperSubset(subset, known)) {
-              for (Row row : knowingRows) {
+              for (Row row : subsumingRows) {
                 kept.remove(projectRow(row, subset));
               }
             }

@@ -29,7 +29,7 @@ final class CompiledMapping {
     for (Rule rule : mapping.rules()) {
       int table = rule.targetTableIndex();
       rulesByTable[table] =
-          Lists.concatenate(
+          Lists.concatenateLists(
                   List.of(rulesByTable[table]),
                   RuleCompiler.compileSelect(rule.select(), source.getLayout()))
               .toArray(NO_RULES);

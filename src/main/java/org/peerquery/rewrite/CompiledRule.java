@@ -31,7 +31,7 @@ record CompiledRule(
    * Returns whether a NULL or a literal of this rule violates a domain of {@code atom} in {@code
    * part}.
    */
-  boolean contradicts(Atom atom, Conjunction part) {
+  boolean contradictsAtom(Atom atom, Conjunction part) {
     int[] bounded = part.getBoundedVariables();
     for (int column = 0; column < atom.getWidth(); column++) {
       Head head = heads[column];

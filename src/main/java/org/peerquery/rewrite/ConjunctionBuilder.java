@@ -41,7 +41,7 @@ final class ConjunctionBuilder {
       index--;
     }
     if (index > 0 && variables[index - 1] == variable) {
-      domains[index - 1] = domains[index - 1].intersect(domain);
+      domains[index - 1] = domains[index - 1].intersectDomain(domain);
       return;
     }
     if (domainCount == domains.length) {
@@ -63,7 +63,8 @@ final class ConjunctionBuilder {
           && otherConstraints.get(index) instanceof Constraint.Member other
           && member.term().equals(other.term())) {
         otherConstraints.set(
-            index, new Constraint.Member(member.term(), other.domain().intersect(member.domain())));
+            index,
+            new Constraint.Member(member.term(), other.domain().intersectDomain(member.domain())));
         return;
       }
     }

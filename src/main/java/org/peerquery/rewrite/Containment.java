@@ -37,7 +37,7 @@ final class Containment {
     cover = new OutputCover(homomorphism, premises);
   }
 
-  boolean contains(Goal container, Goal goal) {
+  boolean containsGoal(Goal container, Goal goal) {
     meter.spendWork();
     assignOwners(container);
     Output[] outputs = goal.required().getOutputArray();
@@ -49,13 +49,13 @@ final class Containment {
         return false;
       }
     }
-    homomorphism.reset(container.variableCount());
-    premises.push(goal.required());
+    homomorphism.resetImages(container.variableCount());
+    premises.pushConjunction(goal.required());
     boolean contains =
         cover.mapOutputVariables(container.required().getOutputArray(), outputs)
             && homomorphism.findExtension(
                 container.required(), () -> coversAllParts(container, goal));
-    premises.pop(goal.required());
+    premises.popConjunction(goal.required());
     return contains;
   }
 
@@ -85,9 +85,9 @@ final class Containment {
     for (Conjunction[] group : goal.getGroupArrays()) {
       for (Conjunction alternative : group) {
         if (hasColumnOf(alternative.getOutputArray(), REQUIRED)) {
-          premises.push(alternative);
+          premises.pushConjunction(alternative);
           boolean covered = cover.coversOutputs(required, alternative.getOutputArray());
-          premises.pop(alternative);
+          premises.popConjunction(alternative);
           if (!covered) {
             return false;
           }
@@ -128,7 +128,7 @@ final class Containment {
     }
     for (Conjunction alternative : groups[groupIndex]) {
       if (hasColumnOf(alternative.getOutputArray(), owner)) {
-        premises.push(alternative);
+        premises.pushConjunction(alternative);
         boolean covered =
             coversCombinations(
                 ownerGroup,
@@ -136,7 +136,7 @@ final class Containment {
                 groups,
                 groupIndex + 1,
                 appendOwned(expected, alternative, owner));
-        premises.pop(alternative);
+        premises.popConjunction(alternative);
         if (!covered) {
           return false;
         }
@@ -148,7 +148,8 @@ final class Containment {
   private Output[] appendOwned(Output[] outputs, Conjunction part, int owner) {
     Output[] extended = outputs;
     for (Output output : part.getOutputArray()) {
-      extended = owners[output.column()] == owner ? Outputs.append(extended, output) : extended;
+      extended =
+          owners[output.column()] == owner ? Outputs.appendOutput(extended, output) : extended;
     }
     return extended;
   }

@@ -132,7 +132,7 @@ final class GoalNode {
         memos.isEmpty()
             ? List.of(memo)
             : List.copyOf(
-                Lists.concatenate(
+                Lists.concatenateLists(
                     List.of(memo), memos.subList(0, Math.min(memos.size(), BASE_MEMO_SIZE - 1))));
   }
 

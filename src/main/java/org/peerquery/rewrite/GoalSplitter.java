@@ -88,7 +88,7 @@ final class GoalSplitter {
             constraint instanceof Constraint.Member(Term.Variable variable, Domain domain)
                     && !pathVariables.get(variable.index())
                     && !canHoldKeys(required.atoms(), variable.index())
-                ? new Constraint.Member(variable, domain.intersect(Domain.VALUES))
+                ? new Constraint.Member(variable, domain.intersectDomain(Domain.VALUES))
                 : constraint);
     return new Goal(
         goal.variableCount(),
@@ -107,9 +107,9 @@ final class GoalSplitter {
     for (Conjunction alternative : goal.groups().get(groupIndex)) {
       Conjunction joined =
           new Conjunction(
-              Lists.concatenate(required.atoms(), alternative.atoms()),
-              Lists.concatenate(required.constraints(), alternative.constraints()),
-              Lists.concatenate(required.outputs(), alternative.outputs()));
+              Lists.concatenateLists(required.atoms(), alternative.atoms()),
+              Lists.concatenateLists(required.constraints(), alternative.constraints()),
+              Lists.concatenateLists(required.outputs(), alternative.outputs()));
       complete &=
           splitGoal(
               workspace.minimizeGoal(
@@ -185,7 +185,7 @@ final class GoalSplitter {
       BitSet connecting = findPathVariables(alternative);
       connecting.or(pathVariables);
       int[] components =
-          findComponents(Lists.concatenate(requiredAtoms, alternative.atoms()), connecting);
+          findComponents(Lists.concatenateLists(requiredAtoms, alternative.atoms()), connecting);
       if (Arrays.stream(components).max().orElseThrow() != componentVariables.size() - 1) {
         return -1;
       }
@@ -231,7 +231,7 @@ final class GoalSplitter {
   private Goal constrainVariable(Goal goal, int variable, Domain domain) {
     Conjunction required = goal.required();
     List<Constraint> constraints =
-        Lists.concatenate(
+        Lists.concatenateLists(
             required.constraints(),
             List.of(new Constraint.Member(Variables.getVariable(variable), domain)));
     return workspace.minimizeGoal(

@@ -32,7 +32,7 @@ final class Homomorphism {
   }
 
   /** Prepares the empty map for {@code variableCount} variables. */
-  void reset(int variableCount) {
+  void resetImages(int variableCount) {
     undoMappings(0);
     resetWorkLimit();
     if (variableCount > images.length) {
@@ -203,7 +203,7 @@ final class Homomorphism {
   private boolean impliesCallConstraints(Conjunction source) {
     for (Constraint constraint : source.getOtherConstraints()) {
       if (!spendWork()
-          || !premises.implies(Variables.renameConstraint(constraint, this::getImage))) {
+          || !premises.impliesConstraint(Variables.renameConstraint(constraint, this::getImage))) {
         return false;
       }
     }

@@ -58,7 +58,7 @@ record IntegerShift(long offset) {
   Domain findPreimage(Domain domain) {
     List<Interval> shifted = new ArrayList<>();
     if (domain.patterns().isEmpty()) {
-      for (Interval range : domain.intersect(INTEGERS).intervals()) {
+      for (Interval range : domain.intersectDomain(INTEGERS).intervals()) {
         shifted.add(
             new Interval(
                 subtractOffset(range.low()),
@@ -68,7 +68,7 @@ record IntegerShift(long offset) {
       }
     }
     return Domain.ofIntervals(
-        Domain.ofIntervals(shifted).intersect(INTEGERS).intervals().stream()
+        Domain.ofIntervals(shifted).intersectDomain(INTEGERS).intervals().stream()
             .map(IntegerShift::removeTrivialBounds)
             .toList());
   }

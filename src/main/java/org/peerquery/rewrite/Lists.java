@@ -7,7 +7,7 @@ import java.util.List;
 final class Lists {
   private Lists() {}
 
-  static <T> List<T> concatenate(List<? extends T> left, List<? extends T> right) {
+  static <T> List<T> concatenateLists(List<? extends T> left, List<? extends T> right) {
     List<T> result = new ArrayList<>(left.size() + right.size());
     result.addAll(left);
     result.addAll(right);

@@ -36,8 +36,8 @@ final class Minimizer {
   Goal minimizeGoal(Goal goal) {
     Conjunction required = goal.required();
     ArrayList<Conjunction[]> groups = new ArrayList<>(goal.getGroupArrays().length);
-    homomorphism.reset(goal.variableCount());
-    premises.push(required);
+    homomorphism.resetImages(goal.variableCount());
+    premises.pushConjunction(required);
     for (Atom atom : required.getAtomArray()) {
       Variables.visitAtom(atom, pinning);
     }
@@ -49,12 +49,12 @@ final class Minimizer {
                   + kept[0].getDomains().length
                   + kept[0].getOtherConstraints().length
               == 0) {
-        outputs = Outputs.concatenate(outputs, kept[0].getOutputArray());
+        outputs = Outputs.concatenateOutputs(outputs, kept[0].getOutputArray());
       } else {
         groups.add(kept);
       }
     }
-    premises.pop(required);
+    premises.popConjunction(required);
 
     homomorphism.undoMappings(0);
     for (Conjunction[] group : groups) {
@@ -91,9 +91,9 @@ final class Minimizer {
   }
 
   private boolean subsumesAlternative(Conjunction alternative, Conjunction other) {
-    premises.push(other);
+    premises.pushConjunction(other);
     boolean subsumes = cover.findCoveringExtension(alternative, other.getOutputArray());
-    premises.pop(other);
+    premises.popConjunction(other);
     return subsumes;
   }
 
@@ -104,7 +104,7 @@ final class Minimizer {
       Terms.visitVariables(output, pinning);
     }
     int firstIndex = premises.getAtomCount();
-    premises.push(part);
+    premises.pushConjunction(part);
     boolean foldable = homomorphism.requireDomains(part);
     homomorphism.resetWorkLimit();
     Atom[] atoms = part.getAtomArray();
@@ -128,7 +128,7 @@ final class Minimizer {
         builder.addAtom(atom);
       }
     }
-    premises.pop(part);
+    premises.popConjunction(part);
     return buildRemainder(remaining);
   }
 
@@ -198,7 +198,7 @@ final class Minimizer {
       }
     }
     for (Constraint constraint : part.getOtherConstraints()) {
-      if (!premises.implies(constraint)) {
+      if (!premises.impliesConstraint(constraint)) {
         builder.addConstraint(constraint);
       }
     }

@@ -80,12 +80,12 @@ final class OutputCover {
       return true;
     }
     Conjunction whenShown = new Conjunction(List.of(), members, List.of());
-    premises.push(whenShown);
+    premises.pushConjunction(whenShown);
     boolean covers = sameTerm || agreesOnEachValue(output.term(), covered.term());
     for (int index = 0; covers && index < output.guards().size(); index++) {
-      covers = premises.implies(output.guards().get(index));
+      covers = premises.impliesConstraint(output.guards().get(index));
     }
-    premises.pop(whenShown);
+    premises.popConjunction(whenShown);
     return covers;
   }
 
@@ -111,7 +111,7 @@ final class OutputCover {
         && rightCodes != null
         && Objects.equals(leftCodes.otherwise(), rightCodes.otherwise())) {
       values =
-          Lists.concatenate(leftCodes.codes(), rightCodes.codes()).stream()
+          Lists.concatenateLists(leftCodes.codes(), rightCodes.codes()).stream()
               .map(Code::input)
               .filter(domain::contains)
               .toList();

@@ -16,14 +16,14 @@ final class Outputs {
     return null;
   }
 
-  static Output[] append(Output[] outputs, Output added) {
+  static Output[] appendOutput(Output[] outputs, Output added) {
     Output[] result = new Output[outputs.length + 1];
     System.arraycopy(outputs, 0, result, 0, outputs.length);
     result[outputs.length] = added;
     return result;
   }
 
-  static Output[] concatenate(Output[] left, Output[] right) {
+  static Output[] concatenateOutputs(Output[] left, Output[] right) {
     if (left.length == 0 || right.length == 0) {
       return left.length == 0 ? right : left;
     }

@@ -116,7 +116,7 @@ public final class PlanPrinter {
 
   private String formatOutput(Output output, List<String> conditions) {
     List<String> guards =
-        Lists.concatenate(
+        Lists.concatenateLists(
             conditions, output.guards().stream().map(this::formatConstraint).toList());
     return guards.isEmpty()
         ? formatTerm(output.term())

@@ -43,7 +43,7 @@ final class Premises {
     return variable < domains.length ? domains[variable] : null;
   }
 
-  void push(Conjunction part) {
+  void pushConjunction(Conjunction part) {
     Atom[] added = part.getAtomArray();
     int[] variables = part.getBoundedVariables();
     if (atomCount + added.length > atoms.length) {
@@ -66,7 +66,7 @@ final class Premises {
       domains[variables[index]] =
           previous == null
               ? part.getDomains()[index]
-              : previous.intersect(part.getDomains()[index]);
+              : previous.intersectDomain(part.getDomains()[index]);
     }
     for (Constraint constraint : part.getOtherConstraints()) {
       callConstraints.add(constraint);
@@ -74,7 +74,7 @@ final class Premises {
   }
 
   /** Removes {@code part}, which must be the last one pushed. */
-  void pop(Conjunction part) {
+  void popConjunction(Conjunction part) {
     atomCount -= part.getAtomArray().length;
     int[] variables = part.getBoundedVariables();
     for (int index = variables.length - 1; index >= 0; index--) {
@@ -91,7 +91,7 @@ final class Premises {
   }
 
   /** Tests implication syntactically. A true result is certain, and a false one is conservative. */
-  boolean implies(Constraint constraint) {
+  boolean impliesConstraint(Constraint constraint) {
     return switch (constraint) {
       case Constraint.Member(Term.Variable variable, Domain domain) ->
           impliesDomain(variable.index(), domain);
@@ -108,7 +108,7 @@ final class Premises {
   private boolean impliesValue(Term term) {
     List<Constraint.Member> members = new ArrayList<>();
     return TermSimplifier.simplifyMember(term, Domain.VALUES, members)
-        && members.stream().allMatch(this::implies);
+        && members.stream().allMatch(this::impliesConstraint);
   }
 
   private boolean impliesMember(Term term, Domain domain) {

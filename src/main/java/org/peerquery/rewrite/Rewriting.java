@@ -72,7 +72,7 @@ final class Rewriting {
     return goal;
   }
 
-  boolean contains(Rewriting other, int keptCount, Workspace workspace) {
+  boolean containsRewriting(Rewriting other, int keptCount, Workspace workspace) {
     return node.equals(other.node)
         || node.containsNode(
             other.node, keptCount, () -> workspace.containsGoal(getGoal(), other.getGoal()));

@@ -43,13 +43,12 @@ final class RewritingSearch {
   private final Deadline deadline;
   private final Workspace workspace = new Workspace();
   private final PriorityQueue<Rewriting> queue = new PriorityQueue<>(MOST_GENERAL_FIRST);
-  private final List<List<Rewriting>> keptByPeer = new ArrayList<>();
+  private final KeptRewritings kept;
   private final List<Rewriting> overflows = new ArrayList<>();
   private final List<Gap> gaps = new ArrayList<>();
   private final List<NetworkGoal> networkGoals = new ArrayList<>();
   private int rewritingCount;
-  private int keptCount;
-
+  private int networkGoalCount;
   private boolean timedOut;
 
   RewritingSearch(CompiledGraph graph, GoalTable goalTable, Limits limits, Deadline deadline) {
@@ -57,9 +56,7 @@ final class RewritingSearch {
     this.goalTable = goalTable;
     this.limits = limits;
     this.deadline = deadline;
-    for (int index = 0; index < graph.getPeerCount(); index++) {
-      keptByPeer.add(new ArrayList<>(2));
-    }
+    this.kept = new KeptRewritings(graph.getPeerCount(), workspace);
   }
 
   void searchFrom(GoalNode root, int peerIndex) {
@@ -72,7 +69,7 @@ final class RewritingSearch {
       }
     }
     for (Rewriting overflow : overflows) {
-      if ((isExhausted() || findContainer(overflow) == null)
+      if ((isExhausted() || kept.findContainer(overflow) == null)
           && overflow.getPath() instanceof MappingPath.Step step) {
         gaps.add(
             new Gap(
@@ -83,7 +80,7 @@ final class RewritingSearch {
 
   /** Returns the goals kept at a peer, superseded ones included, in order of arrival. */
   List<Rewriting> getRewritings(int peerIndex) {
-    return keptByPeer.get(peerIndex);
+    return kept.getRewritings(peerIndex);
   }
 
   List<Gap> getGaps() {
@@ -96,18 +93,14 @@ final class RewritingSearch {
 
   /** Returns the nodes that the memo needs to replay this search. */
   List<GoalNode> listNodes() {
-    List<GoalNode> nodes = new ArrayList<>(keptCount + overflows.size());
-    for (List<Rewriting> rewritings : keptByPeer) {
-      for (Rewriting rewriting : rewritings) {
-        nodes.add(rewriting.getNode());
-      }
-    }
+    List<GoalNode> nodes = kept.listNodes();
     overflows.forEach(overflow -> nodes.add(overflow.getNode()));
     return nodes;
   }
 
   GoalPlan.Statistics getStatistics() {
-    return new GoalPlan.Statistics(rewritingCount, rewritingCount - keptCount);
+    return new GoalPlan.Statistics(
+        rewritingCount, rewritingCount - kept.getCount() - networkGoalCount);
   }
 
   boolean isExhausted() {
@@ -180,7 +173,7 @@ final class RewritingSearch {
     for (int index = 0; index < outcomes.length; index++) {
       rewritingCount++;
       GoalNode.Outcome outcome = outcomes[index];
-      if (isKept(outcome.containerIds(), edge.source())) {
+      if (kept.hasAnyNode(outcome.containerIds(), edge.source())) {
         continue;
       }
       if (isClosed(edge.source())) {
@@ -214,42 +207,24 @@ final class RewritingSearch {
 
   /** Returns whether a limit keeps further goals from a peer that already has one. */
   private boolean isClosed(int peerIndex) {
-    return isExhausted() && !keptByPeer.get(peerIndex).isEmpty();
-  }
-
-  private boolean isKept(long[] nodeIds, int peerIndex) {
-    List<Rewriting> kept = keptByPeer.get(peerIndex);
-    for (int index = 0; index < kept.size(); index++) {
-      for (long nodeId : nodeIds) {
-        if (kept.get(index).getNodeId() == nodeId) {
-          return true;
-        }
-      }
-    }
-    return false;
+    return isExhausted() && !kept.getRewritings(peerIndex).isEmpty();
   }
 
   /** Tests containment before it minimizes, because most goals are pruned. */
   private GoalNode.Outcome offerGoal(
       Goal raw, Rewriting parent, CompiledGraph.Edge edge, GoalNode.Outcome outcome) {
-    for (Rewriting kept : keptByPeer.get(edge.source())) {
-      if (!kept.isSuperseded() && workspace.containsGoal(kept.getGoal(), raw)) {
-        return outcome.withContainer(kept.getNode());
-      }
+    Rewriting container = kept.findContainer(raw, edge.source());
+    if (container != null) {
+      return outcome.withContainer(container.getNode());
     }
     Rewriting rewriting = createRewriting(raw, edge.source(), extendPath(parent, edge), parent);
-    for (Rewriting kept : keptByPeer.get(edge.source())) {
-      if (!kept.isSuperseded()) {
-        kept.getNode()
-            .containsNode(rewriting.getNode(), keptByPeer.get(edge.source()).size(), () -> false);
-      }
-    }
+    kept.memoizeNotContained(rewriting);
     return offerNode(rewriting, parent, outcome.withResult(rewriting.getNode()));
   }
 
   private GoalNode.Outcome offerNode(
       Rewriting rewriting, Rewriting parent, GoalNode.Outcome outcome) {
-    Rewriting container = findContainer(rewriting);
+    Rewriting container = kept.findContainer(rewriting);
     if (container != null) {
       return outcome.withContainer(container.getNode());
     }
@@ -270,13 +245,13 @@ final class RewritingSearch {
       if (isClosed(folded.getPeerIndex())) {
         return;
       }
-      if (findContainer(folded) != null) {
+      if (kept.findContainer(folded) != null) {
         continue;
       }
       if (merging == RowMerging.SHARED_COLUMN && !fitsLimits(folded)) {
         keepFolded(folded, parent, RowMerging.ALL);
       } else if (fitsLimits(folded)
-          || (keptByPeer.get(folded.getPeerIndex()).isEmpty()
+          || (kept.getRewritings(folded.getPeerIndex()).isEmpty()
               && folded.getNode().getMeasures().size() <= limits.size())) {
         keepRewriting(folded);
       }
@@ -299,26 +274,8 @@ final class RewritingSearch {
                         / 2));
   }
 
-  private @Nullable Rewriting findContainer(Rewriting rewriting) {
-    List<Rewriting> candidates = keptByPeer.get(rewriting.getPeerIndex());
-    for (Rewriting kept : candidates) {
-      if (kept.getNode().equals(rewriting.getNode())
-          || (!kept.isSuperseded() && kept.contains(rewriting, candidates.size(), workspace))) {
-        return kept;
-      }
-    }
-    return null;
-  }
-
   private void keepRewriting(Rewriting rewriting) {
-    List<Rewriting> kept = keptByPeer.get(rewriting.getPeerIndex());
-    for (Rewriting earlier : kept) {
-      if (!earlier.isSuperseded() && rewriting.contains(earlier, kept.size(), workspace)) {
-        earlier.markSuperseded();
-      }
-    }
-    kept.add(rewriting);
-    keptCount++;
+    kept.addRewriting(rewriting);
     if (rewriting.getNode().getMeasures().expandable()) {
       queue.add(rewriting);
     }
@@ -346,7 +303,7 @@ final class RewritingSearch {
             other ->
                 other.peerIndex() == edge.source() && workspace.containsGoal(goal, other.goal()));
         networkGoals.add(new NetworkGoal(edge.source(), extendPath(parent, edge), goal));
-        keptCount++;
+        networkGoalCount++;
       }
     }
   }

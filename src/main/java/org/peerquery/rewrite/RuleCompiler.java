@@ -84,12 +84,13 @@ final class RuleCompiler {
       List<List<Constraint>> disjuncts =
           convertCondition(from.optional() ? from.on() : Condition.TRUE, false);
       variants =
-          multiply(variants, wrapEach(disjuncts.isEmpty() ? List.of(UNSATISFIABLE) : disjuncts));
+          computeProduct(
+              variants, wrapEach(disjuncts.isEmpty() ? List.of(UNSATISFIABLE) : disjuncts));
       if (!from.optional()) {
         required.add(from.on());
       }
     }
-    return multiply(variants, wrapEach(convertCondition(new Condition.And(required), false)))
+    return computeProduct(variants, wrapEach(convertCondition(new Condition.And(required), false)))
         .stream()
         .map(this::compileVariant)
         .toList();
@@ -193,7 +194,7 @@ final class RuleCompiler {
     if (conjunctive) {
       List<List<Constraint>> product = List.of(List.of());
       for (Condition operand : operands) {
-        product = multiply(product, convertCondition(operand, negated));
+        product = computeProduct(product, convertCondition(operand, negated));
       }
       return product;
     }
@@ -230,7 +231,8 @@ final class RuleCompiler {
       merged =
           merged == null
               ? member
-              : new Constraint.Member(member.term(), merged.domain().intersect(member.domain()));
+              : new Constraint.Member(
+                  member.term(), merged.domain().intersectDomain(member.domain()));
     }
     return merged;
   }
@@ -292,7 +294,7 @@ final class RuleCompiler {
   }
 
   /** Returns each concatenation of one list from {@code left} with one from {@code right}. */
-  private static <T> List<List<T>> multiply(List<List<T>> left, List<List<T>> right) {
+  private static <T> List<List<T>> computeProduct(List<List<T>> left, List<List<T>> right) {
     if ((long) left.size() * right.size() > MAX_DISJUNCT_COUNT) {
       throw new PeerQueryException(
           ErrorCode.TOO_LARGE,
@@ -303,7 +305,7 @@ final class RuleCompiler {
     List<List<T>> product = new ArrayList<>();
     for (List<T> prefix : left) {
       for (List<T> suffix : right) {
-        product.add(List.copyOf(Lists.concatenate(prefix, suffix)));
+        product.add(List.copyOf(Lists.concatenateLists(prefix, suffix)));
       }
     }
     return product;

@@ -131,10 +131,12 @@ final class StarGoal {
         fixedVariables.set(variable);
       }
     }
-    for (Constraint constraint : Lists.concatenate(required.constraints(), part.constraints())) {
+    for (Constraint constraint :
+        Lists.concatenateLists(required.constraints(), part.constraints())) {
       if (constraint instanceof Constraint.Member(Term.Variable(int variable), Domain domain)
           && fixedVariables.get(variable)) {
-        domains.merge(Objects.requireNonNull(variables.get(variable)), domain, Domain::intersect);
+        domains.merge(
+            Objects.requireNonNull(variables.get(variable)), domain, Domain::intersectDomain);
       }
     }
     List<Constraint> constraints = new ArrayList<>();
@@ -172,7 +174,7 @@ final class StarGoal {
         filters.add(
             Map.entry(
                 new Cell(branch, Variables.getVariable(number)),
-                part.getDomains()[index].intersect(Domain.VALUES)));
+                part.getDomains()[index].intersectDomain(Domain.VALUES)));
       }
     }
   }

@@ -151,7 +151,8 @@ final class Substitution {
     return switch (constraint) {
       case Constraint.Member member -> {
         Term term = requireTerm(member.term());
-        yield term != null && unifier.constrainTerm(term, member.domain().intersect(Domain.VALUES));
+        yield term != null
+            && unifier.constrainTerm(term, member.domain().intersectDomain(Domain.VALUES));
       }
       case Constraint.Equal equal -> {
         Term left = requireTerm(equal.left());
@@ -252,7 +253,7 @@ final class Substitution {
   private @Nullable Output reduceGuards(int column, Term term, List<Constraint.Member> guards) {
     Map<Term, Domain> domains = new LinkedHashMap<>();
     for (Constraint.Member guard : guards) {
-      domains.merge(guard.term(), guard.domain(), Domain::intersect);
+      domains.merge(guard.term(), guard.domain(), Domain::intersectDomain);
     }
     List<Constraint.Member> kept = new ArrayList<>();
     for (Map.Entry<Term, Domain> entry : domains.entrySet()) {
@@ -261,7 +262,7 @@ final class Substitution {
           entry.getKey() instanceof Term.Variable variable
               ? unifier.getDomain(variable.index())
               : null;
-      if ((known == null ? domain : known.intersect(domain)).isEmpty()) {
+      if ((known == null ? domain : known.intersectDomain(domain)).isEmpty()) {
         return null;
       }
       boolean implied =

@@ -115,7 +115,7 @@ final class TermSimplifier {
       members.add(new Constraint.Member(term, domain));
       return !domain.isEmpty();
     }
-    Domain values = domain.intersect(Domain.VALUES);
+    Domain values = domain.intersectDomain(Domain.VALUES);
     IntegerShift shift = IntegerShift.ofFunction(call.function());
     Domain preimage =
         shift != null

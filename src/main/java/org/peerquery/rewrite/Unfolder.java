@@ -69,7 +69,7 @@ final class Unfolder {
         OptionalPart other = parts.remove(index);
         merged =
             new OptionalPart(
-                Outputs.concatenate(other.outputs(), merged.outputs()),
+                Outputs.concatenateOutputs(other.outputs(), merged.outputs()),
                 concatenateGroups(other.groups(), merged.groups()),
                 other.tables() | merged.tables());
       }
@@ -114,7 +114,7 @@ final class Unfolder {
       int bindingMark = substitution.getMark();
       CompiledRule[] candidates = rules.rulesByTable().apply(atom.getTableIndex());
       for (CompiledRule rule : candidates) {
-        if ((candidates.length == 1 || !rule.contradicts(atom, part)) && spendWork()) {
+        if ((candidates.length == 1 || !rule.contradictsAtom(atom, part)) && spendWork()) {
           RuleInstance instance =
               new RuleInstance(
                   rule,
@@ -220,7 +220,7 @@ final class Unfolder {
         }
         chooseAlternatives(groupIndex + 1, outputs);
         for (Conjunction alternative : groups[groupIndex]) {
-          Output[] extended = Outputs.concatenate(outputs, alternative.getOutputArray());
+          Output[] extended = Outputs.concatenateOutputs(outputs, alternative.getOutputArray());
           unfoldAtoms(alternative, 0, () -> chooseAlternatives(groupIndex + 1, extended));
         }
       }
@@ -245,7 +245,9 @@ final class Unfolder {
           return;
         }
         chooseTables(
-            Outputs.copyWithout(outputs, index), index, Outputs.append(omitted, outputs[index]));
+            Outputs.copyWithout(outputs, index),
+            index,
+            Outputs.appendOutput(omitted, outputs[index]));
         int mark = unifier.getMark();
         if (substitution.addTables(outputs[index])) {
           chooseTables(outputs, index + 1, omitted);
@@ -263,10 +265,10 @@ final class Unfolder {
           alternatives.add(alternative);
           return;
         }
-        Output[] promotedOutputs = Outputs.concatenate(requiredOutputs, outputs);
+        Output[] promotedOutputs = Outputs.concatenateOutputs(requiredOutputs, outputs);
         Conjunction[][] otherGroups = NO_GROUPS;
         for (OptionalPart other : Lists.copyWithout(parts, partIndex)) {
-          promotedOutputs = Outputs.concatenate(promotedOutputs, other.outputs());
+          promotedOutputs = Outputs.concatenateOutputs(promotedOutputs, other.outputs());
           otherGroups = concatenateGroups(otherGroups, other.groups());
         }
         buildGoal(promotedOutputs, otherGroups);

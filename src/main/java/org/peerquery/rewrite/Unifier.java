@@ -255,7 +255,7 @@ final class Unifier {
     if (current != null && domain.containsAll(current)) {
       return true;
     }
-    Domain narrowed = current == null ? domain : current.intersect(domain);
+    Domain narrowed = current == null ? domain : current.intersectDomain(domain);
     recordChange(DOMAIN, root);
     previousDomains[trailSize - 1] = current;
     domains[root] = narrowed;

@@ -14,7 +14,7 @@ final class Workspace {
   }
 
   boolean containsGoal(Goal container, Goal goal) {
-    return containment.contains(container, goal);
+    return containment.containsGoal(container, goal);
   }
 
   Goal minimizeGoal(Goal goal) {

@@ -71,7 +71,8 @@ public final class Peer implements AutoCloseable {
       Catalog catalog = awaitCatalog(catalogOpening);
       DatabaseEvaluator evaluator = addComponent(new DatabaseEvaluator(catalog));
       evaluator.runWarmUp();
-      Dispatcher dispatcher = Dispatchers.start(dispatchMode, transport, members, evaluator);
+      Dispatcher dispatcher =
+          Dispatchers.startDispatcher(dispatchMode, transport, members, evaluator);
       QueryRouter router =
           addComponent(QueryRouter.start(transport, members, registry, dispatcher));
       publisher = new RegistryPublisher(registry, settings, catalog::findLayout, eventLoops.next());
@@ -99,7 +100,7 @@ public final class Peer implements AutoCloseable {
                 }
               });
 
-      transport.listen(PeerSettings.getListenHost(settings.host()), settings.port());
+      transport.bindPort(PeerSettings.getListenHost(settings.host()), settings.port());
       registry.startRoles();
       catalog.addLayoutListener(layout -> publisher.publishChanges());
       publisher.publishChanges();

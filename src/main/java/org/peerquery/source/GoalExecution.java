@@ -98,7 +98,7 @@ final class GoalExecution {
     }
     Domain domain =
         Objects.requireNonNullElse(variableDomains[variable.index()], Domain.VALUES)
-            .intersect(Domain.ofIntervals(List.of(remaining)));
+            .intersectDomain(Domain.ofIntervals(List.of(remaining)));
     List<Atom> atoms = goal.required().atoms();
     for (int atomIndex = 0;
         atomIndex < atoms.size() && !domain.intervals().isEmpty();

@@ -14,6 +14,10 @@ import org.peerquery.wire.ByteWriter;
 record Frame(Kind kind, int typeCode, int requestId, int timeoutMillis, byte[] payload) {
   static final int PROTOCOL_VERSION = 1;
   static final int HEADER_BYTES = 15;
+
+  /** The request id of an {@code ERROR} frame that states why the connection closes. */
+  static final int CONNECTION_ERROR_ID = 0;
+
   static final byte[] NO_PAYLOAD = new byte[0];
   static final Frame PING = new Frame(Kind.PING, 0, 0, 0, NO_PAYLOAD);
   static final Frame PONG = new Frame(Kind.PONG, 0, 0, 0, NO_PAYLOAD);

@@ -15,12 +15,12 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The accepting end of a connection. The sender is a member while the address book pins its key to
- * its name. Otherwise it is a guest, which can only call join handlers.
+ * its name. Otherwise it is a non-member, which can only call join handlers.
  */
 final class InboundConnection extends Connection {
   private static final Logger LOGGER = LoggerFactory.getLogger(InboundConnection.class);
   private static final int MAX_MEMBER_REQUEST_COUNT = 4_096;
-  private static final int MAX_GUEST_REQUEST_COUNT = 8;
+  private static final int MAX_NON_MEMBER_REQUEST_COUNT = 8;
 
   private static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -66,7 +66,7 @@ final class InboundConnection extends Connection {
             ? sender.equals(context.identity().getName())
             : member != null && member.fingerprint().equals(senderFingerprint);
     if (isMember) {
-      acceptor.removeGuest(this);
+      acceptor.removeNonMember(this);
     } else if (wasMember) {
       var _ =
           context.scheduleTask(
@@ -79,7 +79,7 @@ final class InboundConnection extends Connection {
     if (checkedChangeCount != acceptor.getChangeCount()) {
       checkMembership();
     }
-    return isMember || admitGuestFrame(header);
+    return isMember || admitNonMemberFrame(header);
   }
 
   /** The sender's pings wait behind a large frame, so they are answered in advance. */
@@ -126,7 +126,7 @@ final class InboundConnection extends Connection {
           getStreamListener(frame.typeCode(), streams).handleData(frame.payload());
         } else {
           if (isMember) {
-            acceptor.logUnknownStream(sender, frame.typeCode());
+            reportUnknownStream(frame.typeCode());
           }
           closeChannel();
         }
@@ -134,8 +134,23 @@ final class InboundConnection extends Connection {
       case PONG, RESPONSE, ERROR -> throw Frame.createError("unexpected " + frame.kind());
     }
     if (!isMember) {
-      acceptor.reserveGuestBytes(this, 0);
+      acceptor.reserveNonMemberBytes(this, 0);
     }
+  }
+
+  private void reportUnknownStream(int typeCode) {
+    PeerQueryException error =
+        new PeerQueryException(
+            ErrorCode.MALFORMED_MESSAGE,
+            "peer "
+                + context.identity().getName()
+                + " does not know the stream type "
+                + typeCode
+                + " that peer "
+                + sender
+                + " sent; run the same release on both peers");
+    context.mismatchLog().logMismatch(error);
+    writeFrame(Frame.ofError(Frame.CONNECTION_ERROR_ID, error));
   }
 
   @Override
@@ -157,17 +172,17 @@ final class InboundConnection extends Connection {
     setReading(refresh != Refresh.RUNNING && hasQueueSpace());
   }
 
-  private boolean admitGuestFrame(Frame.Header header) {
+  private boolean admitNonMemberFrame(Frame.Header header) {
     boolean isTooLarge = header.payloadLength() > Transport.MAX_JOIN_PAYLOAD_BYTES;
-    boolean isOpenToGuests =
+    boolean isOpenToNonMembers =
         switch (header.kind()) {
           case REQUEST ->
               acceptor.findHandler(header.typeCode()) instanceof Acceptor.ForRequests requests
-                  && requests.allowsGuests();
+                  && requests.allowsNonMembers();
           case MESSAGE, STREAM_DATA -> false;
           case PING, PONG, RESPONSE, ERROR, CANCEL -> true;
         };
-    if (refresh == Refresh.NOT_STARTED && (isTooLarge || !isOpenToGuests)) {
+    if (refresh == Refresh.NOT_STARTED && (isTooLarge || !isOpenToNonMembers)) {
       refresh = Refresh.RUNNING;
       updateReading();
       context.refreshMembers(this::resumeAfterRefresh);
@@ -176,7 +191,7 @@ final class InboundConnection extends Connection {
 
       return false;
     }
-    if (isTooLarge || !acceptor.reserveGuestBytes(this, header.payloadLength())) {
+    if (isTooLarge || !acceptor.reserveNonMemberBytes(this, header.payloadLength())) {
       closeChannel();
       return false;
     }
@@ -230,9 +245,13 @@ final class InboundConnection extends Connection {
     if (!(handler instanceof Acceptor.ForRequests requests)) {
       throw new PeerQueryException(
           ErrorCode.UNAVAILABLE,
-          "peer " + localName + " does not handle requests of type " + frame.typeCode());
+          "peer "
+              + localName
+              + " does not handle requests of type "
+              + frame.typeCode()
+              + "; it lacks the role, or runs another release");
     }
-    if (!isMember && !requests.allowsGuests()) {
+    if (!isMember && !requests.allowsNonMembers()) {
       throw refresh == Refresh.FAILED
           ? new PeerQueryException(
               ErrorCode.UNAVAILABLE,
@@ -245,7 +264,8 @@ final class InboundConnection extends Connection {
                   + sender
                   + " as a member's; join with an invitation");
     }
-    if (runningRequests.size() >= (isMember ? MAX_MEMBER_REQUEST_COUNT : MAX_GUEST_REQUEST_COUNT)) {
+    if (runningRequests.size()
+        >= (isMember ? MAX_MEMBER_REQUEST_COUNT : MAX_NON_MEMBER_REQUEST_COUNT)) {
       throw new PeerQueryException(
           ErrorCode.OVERLOADED,
           "peer "

@@ -1,22 +1,13 @@
 package org.peerquery.transport;
 
-import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.handler.ssl.SslContext;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -26,7 +17,6 @@ import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.security.Identity;
-import org.peerquery.security.TlsContexts;
 
 /**
  * The transport over TCP with mutual TLS.
@@ -35,7 +25,6 @@ import org.peerquery.security.TlsContexts;
  * lock.
  */
 public final class NettyTransport implements Transport, AutoCloseable {
-  private static final int MAX_ACCEPTS_PER_POLL = 16;
   private static final long REPLY_BUDGET_BYTES = 32 << 20;
 
   private final TransportContext context;
@@ -43,11 +32,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private final Acceptor acceptor = new Acceptor();
   private final Map<String, PeerLink> linksByName = new ConcurrentHashMap<>();
   private final Map<Member, PeerLink> unlistedLinks = new HashMap<>();
-  private final List<Channel> serverChannels = new CopyOnWriteArrayList<>();
-  private final SslContext serverTlsContext;
-
-  /** This process at the address it listens on, which works before the address book lists it. */
-  private volatile @Nullable Member localMember;
+  private final TransportServer server;
 
   /** Creates a transport on one event loop of {@code eventLoops}, which the caller shuts down. */
   public NettyTransport(Identity identity, AddressBook addressBook, EventLoopGroup eventLoops) {
@@ -58,8 +43,9 @@ public final class NettyTransport implements Transport, AutoCloseable {
             eventLoops.next(),
             new TrafficMeter(),
             new TlsBuffers(),
-            new ReplyBudget(REPLY_BUDGET_BYTES));
-    serverTlsContext = TlsContexts.createPeerServerContext(identity);
+            new ReplyBudget(REPLY_BUDGET_BYTES),
+            new MismatchLog());
+    server = new TransportServer(context, acceptor);
     connector = new Connector(context);
     addressBook.addChangeListener(
         () -> {
@@ -81,42 +67,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
   /**
    * Blocks until it listens on {@code port}, or on a free port if that is 0, and returns the port.
    */
-  public int listen(String host, int port) {
-    ChannelFuture binding =
-        createServer()
-            .channel(EventLoops.getServerChannelClass())
-            .option(ChannelOption.SO_REUSEADDR, true)
-            .childOption(ChannelOption.SO_KEEPALIVE, true)
-            .bind(host, port)
-            .awaitUninterruptibly();
-    if (!binding.isSuccess()) {
-      throw new PeerQueryException(
-          ErrorCode.INVALID_CONFIGURATION,
-          "peer "
-              + getLocalName()
-              + " cannot listen on "
-              + host
-              + ":"
-              + port
-              + " ("
-              + binding.cause()
-              + "); stop the process that uses the port, or choose another address",
-          binding.cause());
-    }
-    serverChannels.add(binding.channel());
-    InetSocketAddress address = (InetSocketAddress) binding.channel().localAddress();
-    InetAddress localHost =
-        address.getAddress().isAnyLocalAddress()
-            ? InetAddress.getLoopbackAddress()
-            : address.getAddress();
-    localMember =
-        new Member(
-            getLocalName(),
-            localHost.getHostAddress(),
-            address.getPort(),
-            Set.of(),
-            context.identity().getFingerprint());
-    return address.getPort();
+  public int bindPort(String host, int port) {
+    return server.bindPort(host, port);
   }
 
   /** Returns the thread that owns the streams. */
@@ -231,10 +183,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
             .submit(
                 () -> {
                   connector.refuseConnections();
-                  for (Channel channel : serverChannels) {
-                    var _ = channel.close();
-                  }
-                  acceptor.listConnections().forEach(Connection::closeChannel);
+                  server.closeChannels();
                   linksByName.values().forEach(PeerLink::closeConnection);
                   List.copyOf(unlistedLinks.values()).forEach(PeerLink::closeConnection);
                 });
@@ -292,7 +241,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
                 name,
                 () ->
                     name.equals(getLocalName())
-                        ? localMember
+                        ? server.findLocalMember()
                         : context.addressBook().findMember(name),
                 context,
                 connector));
@@ -301,20 +250,5 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private void checkMembers() {
     acceptor.listConnections().forEach(InboundConnection::checkMembership);
     linksByName.values().forEach(PeerLink::checkDestination);
-  }
-
-  private ServerBootstrap createServer() {
-    return new ServerBootstrap()
-        .group(getEventLoop())
-        .option(ChannelOption.RECVBUF_ALLOCATOR, EventLoops.createAcceptLimit(MAX_ACCEPTS_PER_POLL))
-        .childHandler(
-            new ChannelInitializer<>() {
-              @Override
-              protected void initChannel(Channel channel) {
-                InboundConnection connection = new InboundConnection(context, acceptor);
-                connection.attachChannel(channel, serverTlsContext);
-                acceptor.addConnection(connection);
-              }
-            });
   }
 }

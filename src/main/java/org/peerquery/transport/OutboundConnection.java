@@ -264,6 +264,10 @@ final class OutboundConnection extends Connection {
     PeerQueryException error = frame.kind() == Frame.Kind.ERROR ? frame.decodeError() : null;
     PendingRequest request = pendingRequests.remove(frame.requestId());
     if (request == null) {
+      if (error != null && frame.requestId() == Frame.CONNECTION_ERROR_ID) {
+        context.mismatchLog().logMismatch(error);
+        closeConnection(CloseReason.RESET, String.valueOf(error.getMessage()));
+      }
       return;
     }
     request.timeout().cancel(false);

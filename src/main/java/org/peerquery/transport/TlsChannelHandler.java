@@ -1,29 +1,22 @@
 package org.peerquery.transport;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.security.cert.X509Certificate;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import javax.net.ssl.SSLEngine;
-import javax.net.ssl.SSLEngineResult;
-import javax.net.ssl.SSLEngineResult.HandshakeStatus;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves bytes between a socket and an {@link SSLEngine}, through buffers that all connections of
- * the event loop share. With epoll and BoringSSL, a {@link DirectTlsSocket} takes over after the
- * handshake.
+ * The lifecycle and the send queue of a TLS channel, whose buffers all connections of the event
+ * loop share. An {@link EngineTlsSocket} encrypts at first. With epoll and BoringSSL, a {@link
+ * DirectTlsSocket} takes over after the handshake.
  *
  * <p>A peer wakes with cold CPU caches, so a message costs in proportion to the distinct code that
  * it runs. Netty's {@code SslHandler}, buffer allocator and outbound queue were most of that code;
@@ -39,9 +32,8 @@ abstract class TlsChannelHandler extends ChannelInboundHandlerAdapter {
   private final TlsBuffers buffers;
   private final ArrayDeque<byte[]> queuedArrays = new ArrayDeque<>();
   private @Nullable Channel channel;
-  private @Nullable SSLEngine engine;
+  private @Nullable EngineTlsSocket engineSocket;
   private @Nullable DirectTlsSocket directSocket;
-  private byte @Nullable [] partialRecord;
   private long queuedBytes;
 
   /** The bytes of the first queued array that are already encrypted. */
@@ -50,7 +42,6 @@ abstract class TlsChannelHandler extends ChannelInboundHandlerAdapter {
   /** The writes that wait for space in the socket, and the handover. Plaintext waits for them. */
   private int pendingOperationCount;
 
-  private boolean isHandshakeFinished;
   private boolean isOpen;
 
   TlsChannelHandler(TlsBuffers buffers) {
@@ -66,10 +57,9 @@ abstract class TlsChannelHandler extends ChannelInboundHandlerAdapter {
   /** Called once, in a task of its own, after an active channel has closed. */
   abstract void handleClose();
 
-  final void attachEngine(Channel newChannel, SSLEngine newEngine) {
+  final void attachEngine(Channel newChannel, SSLEngine engine) {
     channel = newChannel;
-    engine = newEngine;
-    newChannel.config().setRecvByteBufAllocator(new SharedBufferAllocator());
+    engineSocket = new EngineTlsSocket(this, buffers, newChannel, engine);
     newChannel.pipeline().addLast(this);
   }
 
@@ -105,6 +95,16 @@ abstract class TlsChannelHandler extends ChannelInboundHandlerAdapter {
     if (length > 0) {
       handlePlaintext(buffers.readPlaintext(length), length);
     }
+  }
+
+  final void finishHandshake(X509Certificate certificate) {
+    beginHandover();
+    handleHandshake(certificate);
+  }
+
+  /** Holds back further plaintext until {@link #handleWriteCompletion}. */
+  final void recordPendingWrite() {
+    pendingOperationCount++;
   }
 
   final void handleWriteCompletion() {
@@ -148,34 +148,13 @@ abstract class TlsChannelHandler extends ChannelInboundHandlerAdapter {
     getChannel()
         .closeFuture()
         .addListener(_ -> getChannel().eventLoop().execute(this::finishClose));
-    if (getEngine().getUseClientMode()) {
-      getEngine().beginHandshake();
-      advanceHandshake(HandshakeStatus.NEED_WRAP);
-    }
+    getEngineSocket().startHandshake();
   }
 
   @Override
   public final void channelRead(ChannelHandlerContext handlerContext, Object message)
       throws IOException {
-    ByteBuffer records =
-        buffers.inboundRecords.limit(buffers.receiveBuffer.writerIndex()).position(0);
-    buffers.receiveBuffer.release();
-    partialRecord = null;
-    for (boolean hasProgress = true; hasProgress && isOpen; ) {
-      SSLEngineResult result =
-          checkResult(getEngine().unwrap(records, buffers.nativePlaintext.clear()));
-      byte[] plaintext = buffers.readPlaintext(result.bytesProduced());
-      hasProgress =
-          advanceHandshake(result.getHandshakeStatus())
-              || (result.bytesConsumed() > 0 && records.hasRemaining());
-      if (result.bytesProduced() > 0) {
-        handlePlaintext(plaintext, result.bytesProduced());
-      }
-    }
-    if (records.hasRemaining() && isOpen) {
-      partialRecord = new byte[records.remaining()];
-      records.get(partialRecord);
-    }
+    getEngineSocket().readRecords();
   }
 
   @Override
@@ -185,7 +164,7 @@ abstract class TlsChannelHandler extends ChannelInboundHandlerAdapter {
 
   @Override
   public final void handlerRemoved(ChannelHandlerContext handlerContext) {
-    ReferenceCountUtil.release(engine);
+    ReferenceCountUtil.release(getEngineSocket().getEngine());
   }
 
   private void finishClose() {
@@ -200,7 +179,7 @@ abstract class TlsChannelHandler extends ChannelInboundHandlerAdapter {
   private void beginHandover() {
     if (pendingOperationCount == 0
         && channel instanceof EpollSocketChannel epollChannel
-        && engine instanceof ReferenceCountedOpenSslEngine nativeEngine) {
+        && getEngineSocket().getEngine() instanceof ReferenceCountedOpenSslEngine nativeEngine) {
       pendingOperationCount++;
       epollChannel.deregister().addListener(_ -> finishHandover(epollChannel, nativeEngine));
     }
@@ -214,9 +193,9 @@ abstract class TlsChannelHandler extends ChannelInboundHandlerAdapter {
     try {
       directSocket = new DirectTlsSocket(this, buffers, epollChannel, nativeEngine);
       directSocket.setReading(epollChannel.config().isAutoRead());
+      byte[] partialRecord = getEngineSocket().takePartialRecord();
       if (partialRecord != null) {
         directSocket.acceptPartialRecord(partialRecord);
-        partialRecord = null;
       }
       handleWriteCompletion();
     } catch (IOException | RuntimeException e) {
@@ -268,12 +247,7 @@ abstract class TlsChannelHandler extends ChannelInboundHandlerAdapter {
   private void sendPlaintext(int length) {
     try {
       if (directSocket == null) {
-        ByteBuffer plaintext = buffers.nativePlaintext.slice(0, length);
-        ByteBuffer records = buffers.outboundRecords.clear();
-        while (plaintext.hasRemaining()) {
-          wrapRecord(plaintext, records);
-        }
-        sendRecords(records);
+        getEngineSocket().sendPlaintext(length);
       } else if (!directSocket.sendPlaintext(length)) {
         pendingOperationCount++;
       }
@@ -282,91 +256,7 @@ abstract class TlsChannelHandler extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private SSLEngine getEngine() {
-    return Objects.requireNonNull(engine);
-  }
-
-  private static SSLEngineResult checkResult(SSLEngineResult result) throws SSLException {
-    SSLEngineResult.Status status = result.getStatus();
-    if (status == SSLEngineResult.Status.CLOSED
-        || status == SSLEngineResult.Status.BUFFER_OVERFLOW) {
-      throw new SSLException("the TLS engine reported " + status);
-    }
-    return result;
-  }
-
-  /** Runs the engine's tasks and sends its own messages. Returns whether there were any. */
-  private boolean advanceHandshake(HandshakeStatus initialStatus) throws IOException {
-    if (initialStatus == HandshakeStatus.NOT_HANDSHAKING
-        || initialStatus == HandshakeStatus.NEED_UNWRAP) {
-      return false;
-    }
-    ByteBuffer records = buffers.outboundRecords.clear();
-    HandshakeStatus status = initialStatus;
-    while (status == HandshakeStatus.NEED_TASK || status == HandshakeStatus.NEED_WRAP) {
-      for (Runnable task = getEngine().getDelegatedTask();
-          task != null;
-          task = getEngine().getDelegatedTask()) {
-        task.run();
-      }
-      status = wrapRecord(buffers.nativePlaintext.slice(0, 0), records);
-    }
-    sendRecords(records);
-    if (status == HandshakeStatus.FINISHED && !isHandshakeFinished) {
-      isHandshakeFinished = true;
-      beginHandover();
-      handleHandshake((X509Certificate) getEngine().getSession().getPeerCertificates()[0]);
-    }
-    return true;
-  }
-
-  private HandshakeStatus wrapRecord(ByteBuffer plaintext, ByteBuffer records) throws IOException {
-    if (records.remaining() < TlsBuffers.MAX_RECORD_BYTES) {
-      sendRecords(records);
-    }
-    SSLEngineResult result = checkResult(getEngine().wrap(plaintext, records));
-    if (plaintext.hasRemaining() && result.bytesProduced() == 0) {
-      throw new SSLException("the TLS engine accepts no data");
-    }
-    return result.getHandshakeStatus();
-  }
-
-  /** Sends the bytes before the position of {@code records}, and clears it. */
-  private void sendRecords(ByteBuffer records) throws IOException {
-    int length = records.position();
-    if (length > 0) {
-      pendingOperationCount++;
-      getChannel()
-          .writeAndFlush(getChannel().alloc().ioBuffer(length).writeBytes(records.flip()))
-          .addListener(result -> handleWriteCompletion());
-    }
-    records.clear();
-  }
-
-  /**
-   * Makes Netty read into the shared buffer, after the part of a record that the last read left.
-   */
-  private final class SharedBufferAllocator extends DefaultMaxMessagesRecvByteBufAllocator {
-    private static final int MAX_READS_PER_EVENT = 16;
-
-    SharedBufferAllocator() {
-      maxMessagesPerRead(MAX_READS_PER_EVENT);
-    }
-
-    @Override
-    public ExtendedHandle newHandle() {
-      return new MaxMessageHandle() {
-        @Override
-        public ByteBuf allocate(ByteBufAllocator allocator) {
-          ByteBuf buffer = buffers.receiveBuffer.retain().clear();
-          return partialRecord == null ? buffer : buffer.writeBytes(partialRecord);
-        }
-
-        @Override
-        public int guess() {
-          return buffers.receiveBuffer.capacity();
-        }
-      };
-    }
+  private EngineTlsSocket getEngineSocket() {
+    return Objects.requireNonNull(engineSocket);
   }
 }

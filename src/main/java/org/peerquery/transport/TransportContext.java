@@ -13,7 +13,8 @@ record TransportContext(
     EventLoop eventLoop,
     TrafficMeter meter,
     TlsBuffers buffers,
-    ReplyBudget replyBudget) {
+    ReplyBudget replyBudget,
+    MismatchLog mismatchLog) {
   Future<?> scheduleTask(Runnable task, long delayMillis) {
     return eventLoop.schedule(task, delayMillis, TimeUnit.MILLISECONDS);
   }

@@ -300,7 +300,7 @@ final class QueryRouterTest {
       this.addressBook = addressBook;
       peer = new TestPeer(Identity.generateIdentity(name), addressBook);
       router = QueryRouter.start(peer.getTransport(), addressBook, graphs, this);
-      member = peer.listen(0);
+      member = peer.bindPort(0);
       addressBook.putMember(member);
     }
 

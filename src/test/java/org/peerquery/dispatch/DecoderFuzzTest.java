@@ -24,7 +24,7 @@ class DecoderFuzzTest {
     Selection selection =
         new Selection(
             List.of(new Selection.Filter(1, Domain.ofPoints(List.of("Goethe")))), null, 100);
-    RequestHeader.encode("bonn", selection, Deadline.afterMillis(5_000)).writeTo(writer);
+    RequestHeader.encodeHeader("bonn", selection, Deadline.afterMillis(5_000)).writeTo(writer);
     StreamDictionary<Target> written = StreamDictionary.createForTargets();
     ByteWriter targetWriter = new ByteWriter();
     // A value is a transient literal, then an added literal, then a reference.
@@ -53,7 +53,8 @@ class DecoderFuzzTest {
       writer.writeVarint(2 * callId);
       writer.writeBoolean(isCheck);
       if (!isCheck) {
-        RequestHeader.encode("bonn", new Selection(List.of(), null, 1), Deadline.afterMillis(5_000))
+        RequestHeader.encodeHeader(
+                "bonn", new Selection(List.of(), null, 1), Deadline.afterMillis(5_000))
             .writeTo(writer);
         written.writeValue(writer, new EncodedSubquery(new byte[5]));
         writer.writeVarint(2 * callId + 1);

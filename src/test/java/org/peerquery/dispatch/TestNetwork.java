@@ -61,7 +61,7 @@ final class TestNetwork implements AutoCloseable {
     TestPeer previous = peers[index];
     previous.close();
     peers[index] = new TestPeer(previous.getIdentity(), addressBook);
-    peers[index].listen(previous.getPort());
+    peers[index].bindPort(previous.getPort());
   }
 
   Dispatcher getDispatcher() {
@@ -98,10 +98,10 @@ final class TestNetwork implements AutoCloseable {
   private void startPeer(int index, Identity identity, int port, SubqueryEvaluator evaluator) {
     peers[index] = new TestPeer(identity, addressBook);
     dispatchers[index] =
-        Dispatchers.start(mode, peers[index].getTransport(), addressBook, evaluator);
+        Dispatchers.startDispatcher(mode, peers[index].getTransport(), addressBook, evaluator);
     addressBook.putMember(
         index >= 1 && index <= relayCount
-            ? peers[index].listen(port, Role.RELAY)
-            : peers[index].listen(port));
+            ? peers[index].bindPort(port, Role.RELAY)
+            : peers[index].bindPort(port));
   }
 }

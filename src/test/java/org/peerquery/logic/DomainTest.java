@@ -39,7 +39,7 @@ final class DomainTest {
     for (int round = 0; round < ROUND_COUNT; round++) {
       Domain left = drawDomain();
       Domain right = drawDomain();
-      Domain common = left.intersect(right);
+      Domain common = left.intersectDomain(right);
       assertThat(listMembers(common))
           .as("%s and %s", left, right)
           .isEqualTo(listMembers(left).stream().filter(right::contains).toList());
@@ -95,7 +95,7 @@ final class DomainTest {
     Domain ranges = Domain.ofIntervals(drawIntervals());
     return random.nextInt(3) > 0
         ? ranges
-        : ranges.intersect(
+        : ranges.intersectDomain(
             Domain.ofPattern(
                 new LikePattern(
                     PATTERNS.get(random.nextInt(PATTERNS.size())), false, random.nextBoolean())));

@@ -87,6 +87,26 @@ class NettyTransportTest {
   }
 
   @Test
+  void senderOfAnUnknownStreamTypeLearnsTheCause() {
+    CompletableFuture<byte[]> response = sendRequest(bonn, "jena", HOLD);
+    MessageStream.Listener listener =
+        new MessageStream.Listener() {
+          @Override
+          public void handleData(byte[] payload) {}
+
+          @Override
+          public void handleClose(MessageStream.CloseReason reason) {}
+        };
+    NettyTransport transport = bonn.getTransport();
+    MessageType unknownType = new MessageType(9, "unknown", true);
+    transport
+        .getEventLoop()
+        .execute(() -> transport.openStream("jena", unknownType, listener).sendData(PAYLOAD));
+    assertThat(catchThrowable(response::join))
+        .hasMessageContainingAll("jena does not know the stream type 9", "run the same release");
+  }
+
+  @Test
   void malformedInputClosesOnlyItsOwnConnection() throws Exception {
     Random random = new Random(1);
     for (int round = 0; round < 20; round++) {
@@ -195,17 +215,17 @@ class NettyTransportTest {
   }
 
   @Test
-  void guestCanOnlyJoin() {
+  void nonMemberCanOnlyJoin() {
     for (String name : List.of("ulm", "bonn")) {
-      TestPeer guest = createPeer(Identity.generateIdentity(name));
-      guest.getTransport().sendMessage("jena", NOTICE, PAYLOAD);
-      assertThat(getErrorCode(sendRequest(guest, "jena", ECHO))).isEqualTo(ErrorCode.FORBIDDEN);
-      assertThat(sendRequest(guest, "jena", JOIN).join())
+      TestPeer nonMember = createPeer(Identity.generateIdentity(name));
+      nonMember.getTransport().sendMessage("jena", NOTICE, PAYLOAD);
+      assertThat(getErrorCode(sendRequest(nonMember, "jena", ECHO))).isEqualTo(ErrorCode.FORBIDDEN);
+      assertThat(sendRequest(nonMember, "jena", JOIN).join())
           .asString(StandardCharsets.UTF_8)
-          .isEqualTo(guest.getIdentity().getFingerprint());
+          .isEqualTo(nonMember.getIdentity().getFingerprint());
       assertThat(
               getErrorCode(
-                  guest
+                  nonMember
                       .getTransport()
                       .sendRequest(
                           "jena",
@@ -236,11 +256,11 @@ class NettyTransportTest {
   @Test
   void staleAddressBookIsRefreshedForUnknownSendersAndDestinations() {
     TestPeer sender = createPeer(Identity.generateIdentity("ulm"));
-    addressBook.stageMember(sender.listen(0));
+    addressBook.stageMember(sender.bindPort(0));
     byte[] payload = new byte[2 * Transport.MAX_JOIN_PAYLOAD_BYTES];
     assertThat(sender.getTransport().sendRequest("jena", ECHO, payload, createDeadline()).join())
         .hasSameSizeAs(payload);
-    addressBook.stageMember(createPeer(Identity.generateIdentity("kiel")).listen(0));
+    addressBook.stageMember(createPeer(Identity.generateIdentity("kiel")).bindPort(0));
     assertThat(sendRequest(bonn, "kiel", ECHO).join()).isEqualTo(PAYLOAD);
     assertThat(getErrorCode(sendRequest(bonn, "nobody", ECHO))).isEqualTo(ErrorCode.UNAVAILABLE);
   }
@@ -280,7 +300,7 @@ class NettyTransportTest {
 
   private TestPeer startMember(Identity identity, int port) {
     TestPeer peer = createPeer(identity);
-    addressBook.putMember(peer.listen(port));
+    addressBook.putMember(peer.bindPort(port));
     return peer;
   }
 

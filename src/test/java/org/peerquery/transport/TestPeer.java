@@ -21,8 +21,8 @@ public final class TestPeer implements AutoCloseable {
   }
 
   /** Listens on {@code requestedPort}, or on a free port if that is 0. */
-  public Member listen(int requestedPort, Role... roles) {
-    port = transport.listen("127.0.0.1", requestedPort);
+  public Member bindPort(int requestedPort, Role... roles) {
+    port = transport.bindPort("127.0.0.1", requestedPort);
     return new Member(
         identity.getName(), "127.0.0.1", port, Set.of(roles), identity.getFingerprint());
   }

@@ -26,7 +26,7 @@ import org.peerquery.transport.Transport;
  * with or without a leader.
  *
  * <p>Each reply names the voter's configuration, and a read needs a majority of the newest one
- * seen. Successive configurations differ by one voter, so their majorities intersect, and the
+ * seen. Successive configurations differ by one voter, so their majorities intersectDomain, and the
  * leader starts a configuration change only once a majority has applied the previous one. A
  * majority of an outdated configuration therefore always reveals a newer one. See
  * journal/version-confirmation.md.

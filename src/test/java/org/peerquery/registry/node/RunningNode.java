@@ -28,7 +28,7 @@ public record RunningNode(
     NettyTransport transport = new NettyTransport(identity, directory, eventLoops);
     RegistryNode registry =
         new RegistryNode(directory, new PartitionedTransport(transport, cutLinks), eventLoops);
-    transport.listen(RegistryNetwork.HOST, directory.findMember(identity.getName()).port());
+    transport.bindPort(RegistryNetwork.HOST, directory.findMember(identity.getName()).port());
     registry.startRoles();
     return new RunningNode(registry, transport, eventLoops);
   }
