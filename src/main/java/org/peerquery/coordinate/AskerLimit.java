@@ -17,8 +17,8 @@ final class AskerLimit implements AdmissionLimit {
   static final int MIN_LIMIT = 2;
   static final int INITIAL_LIMIT = 32;
 
-  /** Bounds the request bodies and responses that one asking peer holds. */
-  static final int MAX_LIMIT = 2_048;
+  /** Bounds the connections, request bodies and responses that one asking peer holds. */
+  static final int MAX_LIMIT = 512;
 
   static final long CONGESTION_NANOS = TimeUnit.SECONDS.toNanos(3);
 

@@ -41,8 +41,12 @@ final class Execution {
 
   private static final long MAX_MERGE_MARGIN_MILLIS = 500;
 
-  /** The rate of merging, sorting and writing rows on a busy machine; see journal/joins.md. */
-  private static final long MERGED_ROWS_PER_MILLI = 100;
+  /**
+   * The rate of merging, sorting and writing rows on a busy machine. With few cores, the collector
+   * and the compiler take most of the time; see journal/heavy-queries.md.
+   */
+  static final long MERGED_ROWS_PER_MILLI =
+      Math.min(100, 25L * Runtime.getRuntime().availableProcessors());
 
   private final Dispatcher dispatcher;
   private final String asker;
@@ -62,6 +66,7 @@ final class Execution {
   private final Set<String> timedOutPeers = new HashSet<>();
   private final Set<List<PeerSubquery>> dispatchedLists =
       Collections.newSetFromMap(new IdentityHashMap<>());
+  private int largestTableSize;
 
   Execution(
       Dispatcher dispatcher,
@@ -110,12 +115,14 @@ final class Execution {
   <T extends @Nullable Object> T awaitFuture(CompletableFuture<T> future) {
     try {
       while (!tasks.isEmpty() || !timeoutActions.isEmpty()) {
-        Runnable task =
-            tasks.poll(deadline.getRemainingMillis() + GRACE_MILLIS, TimeUnit.MILLISECONDS);
-        if (task == null) {
+        Runnable task = tasks.poll(computeWaitMillis(), TimeUnit.MILLISECONDS);
+        if (task != null) {
+          task.run();
+        } else if (deadline.isExpired()) {
           List.copyOf(timeoutActions).forEach(Runnable::run);
         } else {
-          task.run();
+          // The dispatcher then delivers the results that it has.
+          deadline.cancel();
         }
       }
       return future.join();
@@ -126,6 +133,13 @@ final class Execution {
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
+  }
+
+  /** Returns how long peers can be waited for, so that the accepted rows are merged in time. */
+  private long computeWaitMillis() {
+    long spareMillis =
+        answerDeadline.getRemainingMillis() - largestTableSize / MERGED_ROWS_PER_MILLI;
+    return GRACE_MILLIS + Math.clamp(spareMillis, 0, deadline.getRemainingMillis());
   }
 
   /** Returns one result for each subquery. The caller passes each to {@link #acceptResult}. */
@@ -186,6 +200,7 @@ final class Execution {
     for (Row row : result.rows()) {
       target.addRow(row, sources);
     }
+    largestTableSize = Math.max(largestTableSize, target.size());
     return null;
   }
 

@@ -140,6 +140,11 @@ final class BlockJoin {
     return request.fetcher();
   }
 
+  /** Returns the most bindings in an operator's first block. */
+  long getFirstBlockSize() {
+    return request.collector().estimateFirstBlockSize();
+  }
+
   /** Gives all the goal's buffers together less memory than the result can take. */
   long getBlockBytes() {
     return Math.min(

@@ -10,17 +10,22 @@ import org.peerquery.model.Row;
 
 /**
  * An operator that collects distinct bindings up to a memory limit, and processes them together.
+ * The blocks of a probe begin small and grow geometrically, so that it ends early.
  */
 abstract class BlockOperator implements Operator {
+  private static final int BLOCK_GROWTH_FACTOR = 4;
+
   final BlockJoin join;
   final Operator next;
   private List<@Nullable Object[]> block = new ArrayList<>();
   private final Set<Row> distinctBindings = new HashSet<>();
   private long blockBytes;
+  private long maxBlockSize;
 
   BlockOperator(BlockJoin join, Operator next) {
     this.join = join;
     this.next = next;
+    this.maxBlockSize = join.getFirstBlockSize();
   }
 
   abstract void processBlock(List<@Nullable Object[]> bindings) throws SQLException;
@@ -31,7 +36,10 @@ abstract class BlockOperator implements Operator {
     if (distinctBindings.add(row)) {
       block.add(binding);
       blockBytes += MemoryEstimates.estimateBytes(row);
-      if (blockBytes >= join.getBlockBytes()) {
+      if (block.size() >= maxBlockSize) {
+        maxBlockSize *= BLOCK_GROWTH_FACTOR;
+        drainBlock();
+      } else if (blockBytes >= join.getBlockBytes()) {
         drainBlock();
       }
     }

@@ -39,6 +39,13 @@ final class ResultCollector {
     return selection.rowLimit();
   }
 
+  /**
+   * Returns a number of bindings that probably ends a probe, and else one that is never reached.
+   */
+  long estimateFirstBlockSize() {
+    return selection.isProbe() ? 2 * (selection.rowLimit() + 1L) : Integer.MAX_VALUE;
+  }
+
   long getMemoryLimit() {
     return memoryLimit;
   }

@@ -121,7 +121,8 @@ public final class OverloadBenchmark {
                 response ->
                     new Result(
                         "%4d s  %-6s  %-26s"
-                            .formatted(windowStartSeconds, traffic, describeOutcome(response)),
+                            .formatted(
+                                windowStartSeconds, traffic, describeOutcome(query, response)),
                         response.finishedNanos() - scheduledNanos)));
   }
 
@@ -154,10 +155,13 @@ public final class OverloadBenchmark {
         Map.of("sql", sql, "params", statement.params(), "timeout_ms", timeoutMillis));
   }
 
-  private static String describeOutcome(QueryClient.Response response) {
+  private String describeOutcome(LetterQuery query, QueryClient.Response response) {
     String prefix =
         new String(
             response.body(), 0, Math.min(100, response.body().length), StandardCharsets.UTF_8);
+    if (response.status() == 0) {
+      return prefix + " at " + network.getPeerNames().get(query.asker());
+    }
     Matcher matcher = OUTCOME.matcher(prefix);
     return response.status() + " " + (matcher.find() ? matcher.group(1) : prefix);
   }

@@ -10,11 +10,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.peerquery.dispatch.Dispatcher;
+import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.Row;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.rewrite.QueryPlan;
 import org.peerquery.rewrite.RootGoal;
 
 final class RowFetchTest {
@@ -51,6 +56,43 @@ final class RowFetchTest {
     Answer answer = executeQuery(3_000, () -> {});
     assertThat(answer.unreached()).isEqualTo(Map.of("peer0", UnreachedReason.TIMEOUT));
     assertThat(answer.rows()).hasSize(300);
+  }
+
+  @Test
+  void waitForAStalledPeerEndsInTimeToMergeTheAcceptedRows() {
+    RootGoal root = network.addRoot(1, Map.of("bonn", List.of()));
+    QueryPlan plan =
+        network.createPlan(List.of(createJoin(List.of(createComponent(root, 0)), List.of(), 0)));
+    Dispatcher repliesOnCancel =
+        (_, _, _, deadline) -> {
+          CompletableFuture<List<SubqueryResult>> reply = new CompletableFuture<>();
+          deadline.addCancelListener(() -> reply.complete(List.of(SubqueryResult.EMPTY)));
+          return reply;
+        };
+    addPeers(1, (int) (1_000 * Execution.MERGED_ROWS_PER_MILLI));
+    try (MemoryAccount memory = new MemoryAccount(new AtomicLong(), Long.MAX_VALUE, 1)) {
+      Execution execution =
+          new Execution(
+              repliesOnCancel,
+              "asker",
+              Coverage.collectCoverage(plan),
+              ExecutionLimits.DEFAULT,
+              memory,
+              () -> {},
+              Deadline.afterMillis(3_000),
+              false);
+      assertThat(
+              execution.acceptResult(
+                  "bonn",
+                  new SubqueryResult(rowsByPeer.get("peer0"), false, null),
+                  new SourcedRows()))
+          .isNull();
+      assertThat(
+              execution.awaitFuture(
+                  execution.dispatchSubqueries(
+                      network.getGoalPlan(root).subqueries(), Filters.NONE.createProbe(1))))
+          .containsExactly(SubqueryResult.EMPTY);
+    }
   }
 
   @Test
