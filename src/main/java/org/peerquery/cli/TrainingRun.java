@@ -29,8 +29,29 @@ final class TrainingRun {
 
   private TrainingRun() {}
 
-  static void main() throws IOException {
+  /** The argument names the command group, as in {@code bin/command-cache.sh}. */
+  static void main(String[] arguments) throws IOException {
+    runClientCommands();
+    if (!arguments[0].equals("client")) {
+      runLocalCommands();
+    }
+  }
+
+  private static void runLocalCommands() throws IOException {
     Path network = Files.createTempDirectory("peerquery-training");
+    try {
+      Path csvFile = Files.writeString(network.resolve("letter.csv"), "title,year\na,1793\n");
+      Path peerDirectory = network.resolve("peers/a");
+      runCommand("peer", "import", peerDirectory, csvFile);
+      Files.writeString(peerDirectory.resolve(PeerConfig.FILE_NAME), "tables: all");
+      runCommand("reference", network, "--peer=a", QUERY);
+      runCommand("--help");
+    } finally {
+      DemoNetwork.deleteTree(network);
+    }
+  }
+
+  private static void runClientCommands() throws IOException {
     HttpServer mockPeer =
         HttpServer.create(
             new InetSocketAddress(InetAddress.ofLiteral(PeerSettings.LOOPBACK_HOST), 0),
@@ -39,12 +60,6 @@ final class TrainingRun {
             HttpHandlers.of(200, new Headers(), MOCK_RESPONSE));
     mockPeer.start();
     try {
-      Path csvFile = Files.writeString(network.resolve("letter.csv"), "title,year\na,1793\n");
-      Path peerDirectory = network.resolve("peers/a");
-      runCommand("peer", "import", peerDirectory, csvFile);
-      Files.writeString(peerDirectory.resolve(PeerConfig.FILE_NAME), "tables: all");
-      runCommand("reference", network, "--peer=a", QUERY);
-
       String url =
           "--url=http://" + PeerSettings.LOOPBACK_HOST + ":" + mockPeer.getAddress().getPort();
       String token = "--token=mock";
@@ -56,10 +71,8 @@ final class TrainingRun {
       runCommand("layout", url, token, "a");
       runCommand("mapping", "list", url, token);
       runCommand("network", "check", url, token);
-      runCommand("--help");
     } finally {
       mockPeer.stop(0);
-      DemoNetwork.deleteTree(network);
     }
   }
 

@@ -15,6 +15,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.peerquery.cluster.PortRange;
 import picocli.CommandLine;
 
@@ -100,17 +102,20 @@ class DocumentationTest {
         .contains("cannot write to standard output", "exit status 1");
   }
 
-  @Test
-  void firstCommandCreatesTheCacheThatLaterCommandsLoad() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"commands, --help", "client, query --help"})
+  void firstCommandCreatesTheCacheThatLaterCommandsLoad(String group, String arguments)
+      throws Exception {
     String script =
         """
-        bin/peerquery --help > /dev/null
-        until compgen -G 'lib/cache/commands-*.aot'; do
+        bin/peerquery %2$s > /dev/null
+        until compgen -G 'lib/cache/%1$s-*.aot'; do
           if cat lib/cache/*.failed 2> /dev/null; then exit 1; fi
           sleep 0.1
         done
-        PEERQUERY_JAVA_OPTIONS=-Xlog:class+load bin/peerquery --help | grep -E 'cli.(QueryCommand|CommandLine) '
-        """;
+        PEERQUERY_JAVA_OPTIONS=-Xlog:class+load bin/peerquery %2$s | grep -E 'cli.(QueryCommand|CommandLine) '
+        """
+            .formatted(group, arguments);
     assertThat(runScript(installation, script))
         .contains(
             "QueryCommand source: shared objects file",
