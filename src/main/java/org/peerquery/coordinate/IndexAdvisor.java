@@ -112,11 +112,30 @@ final class IndexAdvisor {
                     !pattern.negated() && !pattern.ignoreCase() && !pattern.getPrefix().isEmpty());
   }
 
+  /** A goal that outputs no entry column has no row with a value there, and is not read. */
   private void walkGoal(Goal goal, Set<Integer> entryColumns) {
+    if (entryColumns.isEmpty() || hasOutput(goal.required(), entryColumns)) {
+      walkParts(goal, goal.required(), entryColumns);
+    } else {
+      goal.groups().stream()
+          .flatMap(List::stream)
+          .filter(alternative -> hasOutput(alternative, entryColumns))
+          .forEach(alternative -> walkParts(goal, alternative, entryColumns));
+    }
+  }
+
+  private static boolean hasOutput(Conjunction part, Set<Integer> columns) {
+    return part.outputs().stream().anyMatch(output -> columns.contains(output.column()));
+  }
+
+  private void walkParts(Goal goal, Conjunction entryPart, Set<Integer> entryColumns) {
     BitSet bound = new BitSet();
-    goal.required().outputs().stream()
+    entryPart.outputs().stream()
         .filter(output -> entryColumns.contains(output.column()))
         .forEach(output -> Terms.visitVariables(output.term(), bound::set));
+    if (!entryPart.equals(goal.required())) {
+      walkAtoms(entryPart, bound);
+    }
     walkAtoms(goal.required(), bound);
     goal.groups()
         .forEach(

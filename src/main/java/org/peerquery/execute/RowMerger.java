@@ -3,6 +3,8 @@ package org.peerquery.execute;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.peerquery.logic.Constraint;
+import org.peerquery.logic.Domain;
 import org.peerquery.logic.RowOrder;
 import org.peerquery.logic.Subsumption;
 import org.peerquery.model.Row;
@@ -44,8 +46,36 @@ final class RowMerger {
    * of the answer.
    */
   List<Row> mergeJoins(List<JoinPlan> joins, boolean needsOrder) {
+    if (neededRowCount > 0 && allowsPages() && joins.stream().anyMatch(RowMerger::isUnfiltered)) {
+      // No index orders the rows whose first sort column is NULL, such as those with another peer's
+      // local key. They sort last, so they are read only if the others are too few.
+      int sortColumn = order.keys().isEmpty() ? 0 : order.keys().getFirst().column();
+      List<Row> merged = mergeRows(joins, Filters.NONE.withDomain(sortColumn, Domain.VALUES), true);
+      if (merged.size() >= neededRowCount) {
+        return merged;
+      }
+    }
+    return mergeRows(joins, Filters.NONE, needsOrder);
+  }
+
+  private static boolean isUnfiltered(JoinPlan join) {
+    return join.constraints().stream()
+        .noneMatch(
+            constraint ->
+                constraint instanceof Constraint.Member member
+                    && !member.domain().containsAll(Domain.VALUES));
+  }
+
+  private boolean allowsPages() {
+    return neededRowCount <= execution.getLimits().maxRowCount();
+  }
+
+  /** Adds the rows that pass {@code demand}, as far as they are needed, and returns all so far. */
+  private List<Row> mergeRows(List<JoinPlan> joins, Filters demand, boolean needsOrder) {
     List<CompletableFuture<Void>> round =
-        neededRowCount == 0 ? List.of() : joins.stream().map(this::startJoin).toList();
+        neededRowCount == 0
+            ? List.of()
+            : joins.stream().map(join -> startJoin(join, demand)).toList();
     while (true) {
       execution.awaitFuture(Execution.combineFutures(round));
       List<Row> merged = Subsumption.removeSubsumed(rows.getRows());
@@ -73,12 +103,9 @@ final class RowMerger {
     return execution.listPeers(rows.getSources(row));
   }
 
-  private CompletableFuture<Void> startJoin(JoinPlan join) {
-    JoinState start = JoinState.startJoin(execution, join, Filters.NONE);
-    PageOrder pageOrder =
-        neededRowCount <= execution.getLimits().maxRowCount()
-            ? PageOrder.findPageOrder(join, order)
-            : null;
+  private CompletableFuture<Void> startJoin(JoinPlan join, Filters demand) {
+    JoinState start = JoinState.startJoin(execution, join, demand);
+    PageOrder pageOrder = allowsPages() ? PageOrder.findPageOrder(join, order) : null;
     if (pageOrder == null) {
       return finishJoin(start);
     }

@@ -103,6 +103,20 @@ final class QueryExecutorTest {
   }
 
   @Test
+  void limitFetchesRowsWithoutASortValueOnlyIfTheOthersAreTooFew() {
+    List<Row> local = createRows(50, index -> createRow((long) index, "letter " + index));
+    List<Row> remote = List.of(createRow(null, "a"), createRow(null, "b"));
+    RootGoal root = network.addRoot(2, Map.of("weimar", local, "bonn", remote));
+    JoinPlan join = createJoin(List.of(createComponent(root, 0, 1)), List.of(), 0, 1);
+    Answer answer = executeJoins(createQuery(List.of(), OptionalLong.of(50), 0), join);
+    assertThat(answer.rows()).isEqualTo(local);
+    assertThat(answer.isComplete()).isTrue();
+    assertThat(network.shippedRowCount).isEqualTo(50);
+    assertThat(executeJoins(createQuery(List.of(), OptionalLong.of(2), 49), join).rows())
+        .containsExactly(local.getLast(), remote.getFirst());
+  }
+
+  @Test
   void limitOverAJoinShipsNeitherTable() {
     RootGoal letters =
         network.addRoot(
