@@ -3,25 +3,29 @@
 ## Problem
 
 A query that took 34 ms through curl took 0.95 s through `peerquery query`, and every other command paid 0.6 to 0.9 s
-too. An ahead-of-time cache existed, but only `cluster up` of 24 peers or `peerquery cache` created it, and it was
-trained on `cluster start`.
+too. `peer import` took 17 s for 1,000,000 rows. `bench/time-features` finds such gaps, and
+[docs/performance.md](../docs/performance.md#features) has its current table.
 
 ## Result
 
-`bench/time-features` gives the HTTP and command line columns: the median of 5 runs after an untimed one, in milliseconds,
-with the range in parentheses. HTTP includes the start of curl. Peers and client shared 3 cores of a 32-core virtual
-machine that other work saturated (load average 27 to 192), so the times are high and noisy. The console's times are
-from a click in headless Chromium to the frame that shows the result, or to the saved file, also the median of 5.
+The second round below, from `8b7bd1f` to `a63e6f6`: three alternating runs on 4 threads of an idle AMD EPYC machine, in
+milliseconds. A query's figure is the mean of 3 or 10 commands.
 
-[docs/performance.md](../docs/performance.md#features) has the table.
+| Command | Before | After | Lower bound |
+| --- | --- | --- | --- |
+| `peer import`, 1,000,000 rows | 14,967, 14,294, 13,379 | 5,621, 6,188, 5,574 | The SQLite shell: 5,000, on the busy machine |
+| `reference`, 100,000 of those | 5,244, 4,850, 5,205 | 4,333, 4,453, 4,257 | Reading the rows: 1,600 in a profile |
+| `query`, 50 rows | 450, 379, 383 | 321, 288, 309 | curl: 18; `java -version`: 40 |
+| `query`, 100,000 rows, JSON | 1,618, 1,279, 1,278 | 1,146, 1,243, 1,116 | curl: about 750; the SQLite shell: 105 |
+| The same as CSV | 1,311, 1,382, 1,313 | 1,203, 1,163, 1,626 | |
+| The same as a table | 1,656, 1,642, 1,522 | 1,362, 1,281, 1,606 | |
 
-The graphs of 8 and 800 peers are generated, and two of their peers run. The asking peer is the only voter and plans
-for itself. Such a peer reports `/ready` before it has compiled the graph: at 800 peers its first two requests got 503
-after 5 s each.
+The last two ranges overlap, so they prove no gain. All other figures in this entry are from 3 or 4 threads of a machine
+that other work saturated.
 
-## Changes, one at a time
+## First round: an ahead-of-time cache for commands
 
-Each range is three alternating runs, in milliseconds, under the same load.
+Each range is three alternating runs, in milliseconds.
 
 | `query` of 50 rows | Time |
 | --- | --- |
@@ -47,4 +51,65 @@ sum of shortcuts for plain integers and ISO dates, and of sorter threads for the
 first pair of single runs, 18.3 and 11.5 s, overstated the gain. Its profile was flat: reading the CSV file twice took 30%,
 parsing numbers and dates 35%, the indexes 20% and the inserts 9%.
 
-`reference` was left alone. It is the tests' oracle, so its simplicity matters more than its speed.
+## Second round
+
+### The start of a command
+
+The times of class initializations (`-Xlog:class+init`) showed the costs: about half was picocli, a quarter the HTTP
+client with its TLS providers, and a tenth Jackson. Each row alternates two builds against a mock peer, and each figure
+is the median of 7 or 9 commands. The load differed between the rows.
+
+| Change | Without | With | Kept |
+| --- | --- | --- | --- |
+| picocli compiled from source, so that its 173 classes are in the cache | 583, 554, 559, 587 | 445, 426, 447, 447 | Yes. It adds 4 s to the first build. |
+| No TLS context for `http`, no `java.time` converters and fewer processes in the launcher, not timed apart | 447, 447 | 373, 372 | Yes |
+| Only the needed jar files, and a cache of their own, for commands that call the API | 338, 299, 290 | 289, 275, 229 | Yes. It came after the result above. |
+| Initializing Jackson and the selector on a second thread while picocli parses | 310, 327, 293 | 284, 289, 281 | No: little gain for a risk of deadlock |
+| `-XX:ArchiveRelocationMode=0` | 241, 271, 254 | 282, 295, 252 | No |
+| Then also `-XX:-AOTReplayTraining` | 282, 295, 252 | 302, 250, 274 | No |
+| Or a cache of `query` alone, with all jar files | 282, 295, 252 | 266, 286, 237 | No |
+
+The first round assumed that an empty trust store avoids the cost of TLS. It does not: creating any real `SSLContext`
+probes every cipher. What remains is picocli's reflection, the loading of the cache, and the launcher's 30 to 40 ms. A
+native image or a resident process would remove them, at the price of a second toolchain or of a daemon; neither was
+tried. A script that sends many queries should use HTTP.
+
+### `peer import`
+
+The first round called its profile flat, and stopped too early. Four changes followed: FastCSV instead of Commons CSV,
+parsing on another thread than the inserts, 256 parameters in each `INSERT`, and no regular expression for a plain decimal.
+Dates are also checked without formatting them again. These runs undo one change at a time, without the cache, in seconds:
+
+| Build | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| All changes | 6.6 | 6.6 | 9.3 |
+| One row in each `INSERT` | 7.5 | 7.4 | 9.5 |
+| One thread | 6.1 | 7.5 | 9.0 |
+| A regular expression for each decimal | 6.0 | 8.0 | 9.6 |
+| Those three together | 8.0 | 11.3 | 12.6 |
+| `8b7bd1f` | 8.6 | 13.5 | 12.1 |
+
+The load drifted more than one change gains, so only their sum is established. With all of them, the six indexes are 57%
+of the main thread's CPU time, inside SQLite, and the shell pays that too.
+
+### `reference`
+
+It copied every row into hash sets twice more than necessary: when it removed subsumed rows, and when it united a single
+instance. Both copies are gone, and it shares the faster date check; the three were not timed apart. The parallel collector
+gained nothing clear (4,377, 4,180 and 4,148 ms in the runs of the result). It still chases all rows before it filters,
+because it is the tests' oracle and must not share the planner's reasoning.
+
+### Large answers, not improved
+
+Of 750 ms for 100,000 rows through HTTP, the source's CPU time is 50% garbage collection, 36% evaluation and 11% encoding.
+The asking peer uses half as much: 37% merging, 19% garbage collection and 18% JSON. The stages run one after another,
+because a peer counts as covered only at the end of its result. Options for both peers, as medians of 7 queries in two rounds:
+
+| Option | Milliseconds |
+| --- | --- |
+| None | 732, 744 |
+| `-XX:MaxTenuringThreshold=0` | 493, 633; but no gain in the first five queries |
+| `-Xms192m -Xmn128m` | 709, 630 |
+| `-XX:+UseTransparentHugePages` | 1,079, 974 |
+
+None was adopted: the second promotes the garbage of small queries too, and the third costs every peer memory.
