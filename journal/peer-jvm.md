@@ -113,4 +113,8 @@ Two by-person queries at each of 20 or 30 ordinary peers, one at a time, on 32 r
 | The same after 9 minutes without a query | 11 ms, 21 ms | 7 ms |
 | 800 peers, at peers not asked since their start (5a15322) | 155 ms, 308 ms | 18 ms |
 
-Idle time costs little; an hour was not measured. A peer's very first query is slow, and was not profiled.
+Idle time costs little; an hour was not measured.
+
+The 155 ms did not recur at 200 peers on 6 cores (b63d435). Once the coordinators were warm and idle, a lookup by shelfmark
+took a median of 16 ms as the first query at each of 30 peers (slowest 33), 12 ms when repeated, and 18 ms with another
+new shape. A first query thus costs what a new shape does, and we infer that the 155 ms were mostly planning at 800 peers.

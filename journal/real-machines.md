@@ -89,6 +89,7 @@ coordinators, between 2 and 8, so a network with 8 large coordinators is unchang
   in a trace used an index. The generator draws the recipients of all letters from the persons that queries ask for, and a small
   network has few persons. Where senders and recipients share a table, one name then matches hundreds of rows, which the
   peer reads to test their role. At 800 peers there are 20 times as many persons, and SQL took 5 to 11% of such a core.
+  The evaluator was at fault too; [large-databases.md](large-databases.md) has both fixes.
 - **Start-up caches** made on one machine load on the others, given the same JDK, path and jar modification times.
 
 ## 800 machines

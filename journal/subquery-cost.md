@@ -62,7 +62,8 @@ second had no AOT cache and larger batches, so the gain in CPU is not establishe
 Both caches help only a database that is seldom written, on a machine that is short of CPU. A filter holds about 300,000
 entries, so a column with more distinct values gets none, and a peer with no filter keeps no results.
 
-The results later moved to the relay, with a copy of the filters: see [predicted-results.md](predicted-results.md).
+The results later moved to the relay, with a copy of the filters: see [predicted-results.md](predicted-results.md). WAL files
+got both in [writes.md](writes.md), and filters grew in [large-databases.md](large-databases.md).
 
 ## Time slices
 

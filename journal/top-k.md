@@ -34,6 +34,19 @@ under 100 of 7,500 rows for `LIMIT 10`. If another component has an indexable fi
 On 30 peers with 10 MB each, `ORDER BY sent_on DESC LIMIT 100` over all letters took 35 and 70 ms, and fetching them all
 took 4.1 s and hit the row limit. `LIMIT 10 OFFSET 20000` took 1.7 s. These are single runs on 4 shared cores.
 
+## A first column that most peers lack
+
+`SELECT * FROM letter LIMIT 100` usually sorts by a local key. The asker has an index on it, so the guess was that this
+query is cheap. But at every other peer that column is NULL, and each scanned its table to sort by the second one.
+`explain` listed 117 missing indexes, such as those of role columns, which would not have helped.
+
+NULL sorts last, so a query without a filter now first asks only for rows with a value in that column. A peer whose goal
+does not output it replies without SQL. If those rows are too few, the query runs again without the condition. Filtered
+queries skip this step: they often have fewer rows than their limit, and would pay for a second round.
+
+On 200 peers, five of them with 2 GB, on 6 shared cores, that query ended as `timeout` after 5.0 s. It is now complete in
+0.76 and 0.70 s, including the start of the command, and `explain` lists no index.
+
 ## Not covered
 
 Rows derived by network-scoped mappings are computed in full. A cross product pages one side and fetches the other in
