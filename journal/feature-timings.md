@@ -21,7 +21,8 @@ milliseconds. A query's figure is the mean of 3 or 10 commands.
 | The same as a table | 1,656, 1,642, 1,522 | 1,362, 1,281, 1,606 | |
 
 The last two ranges overlap, so they prove no gain. All other figures in this entry are from 3 or 4 threads of a machine
-that other work saturated.
+that other work saturated. A repeat of the whole table, at a load average of 11 to 39, gave medians from 24% lower to 94%
+higher than the published ones.
 
 ## First round: an ahead-of-time cache for commands
 
