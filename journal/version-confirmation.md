@@ -23,7 +23,8 @@ delay is the p99 with a paused leader. Asking all five at once was not measured.
 
 Up to four reads run at once, and further callers share the next. With one at a time, a caller would wait up to two round
 trips, which is 100 ms between two sites 50 ms apart. Sharing saves little: 400 queries/s over 30 coordinators leave
-75 ms between two queries at one of them.
+75 ms between two queries at one of them. With two coordinators it saves more, so they now share a read for up to 20 ms:
+see [postgres-fdw.md](postgres-fdw.md#each-change-alone).
 
 ## Why it is right
 
