@@ -277,6 +277,21 @@ class DatabaseEvaluatorTest {
   }
 
   @Test
+  void probeOfAJoinEndsEarlyWithoutRowsOrReturnsAll() {
+    Goal replyTitles =
+        createGoal(
+            List.of(
+                createAtom(LETTER, UNUSED, UNUSED, 0, UNUSED, 1), createAtom(LETTER, 1, UNUSED, 2)),
+            0,
+            2);
+    Map.Entry<SubqueryResult, Integer> outcome =
+        countFetchedRows(64 << 20, new Selection(List.of(), null, 100, true), replyTitles);
+    assertThat(outcome.getKey()).isEqualTo(SubqueryResult.ofFailure(UnreachedReason.ROW_LIMIT));
+    assertThat(outcome.getValue()).isLessThan(LETTER_COUNT / 10);
+    assertThat(formatRows(runGoals(new Selection(List.of(), null, 6, true), BY_PERSON))).hasSize(6);
+  }
+
+  @Test
   void reportsRowAndMemoryLimits() {
     Goal titles = createGoal(List.of(createAtom(LETTER, UNUSED, UNUSED, 0)), 0);
     assertThat(runGoals(new Selection(List.of(), null, LETTER_COUNT), titles).failure()).isNull();
