@@ -1,6 +1,5 @@
 package org.peerquery.coordinate;
 
-import org.peerquery.execute.CpuLeases;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -173,7 +172,6 @@ final class Coordinator implements AutoCloseable {
 
   private byte[] runAdmitted(
       QueryCall call, MappingGraph graph, Deadline deadline, Admission.Permit permit) {
-    CpuLeases.SHARED.acquireLease();
     limit.recordStartDelay(System.nanoTime() - permit.startNanos());
     LoadSignal signal = LoadSignal.NONE;
     try {
@@ -181,7 +179,6 @@ final class Coordinator implements AutoCloseable {
       signal = outcome.signal();
       return outcome.body();
     } finally {
-      CpuLeases.SHARED.releaseLease();
       admission.releasePermit(permit, signal);
     }
   }

@@ -115,7 +115,7 @@ final class Execution {
   <T extends @Nullable Object> T awaitFuture(CompletableFuture<T> future) {
     try {
       while (!tasks.isEmpty() || !timeoutActions.isEmpty()) {
-        Runnable task = tasks.isEmpty() ? awaitTask() : tasks.poll();
+        Runnable task = tasks.poll(computeWaitMillis(), TimeUnit.MILLISECONDS);
         if (task != null) {
           task.run();
         } else if (deadline.isExpired()) {
@@ -133,13 +133,6 @@ final class Execution {
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
-  }
-
-  private @Nullable Runnable awaitTask() throws InterruptedException {
-    CpuLeases.SHARED.releaseLease();
-    Runnable task = tasks.poll(computeWaitMillis(), TimeUnit.MILLISECONDS);
-    CpuLeases.SHARED.acquireLease();
-    return task;
   }
 
   /** Returns how long peers can be waited for, so that the accepted rows are merged in time. */
