@@ -29,10 +29,9 @@ final class HttpServer implements AutoCloseable {
 
   /**
    * By default Netty's epoll transport accepts one connection for each poll, so a busy event loop
-   * leaves the others in the backlog for seconds. With hundreds, their TLS handshakes delay the
-   * open connections, whose clients then open more.
+   * leaves the others in the backlog for seconds.
    */
-  private static final int MAX_ACCEPTS_PER_POLL = 16;
+  private static final int MAX_ACCEPTS_PER_POLL = 1024;
 
   private static final long DRAIN_TIMEOUT_MILLIS = 6000;
   private static final long DRAIN_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -40,9 +39,13 @@ final class HttpServer implements AutoCloseable {
   private final HttpCounters counters;
   private final ChannelGroup connections;
   private final Channel listener;
+  private final HandshakeLimit handshakeLimit = new HandshakeLimit();
   private volatile boolean isDraining;
 
-  /** Starts listening. {@code tlsContext} is null for plain HTTP. */
+  /**
+   * Starts listening. {@code tlsContext} is null for plain HTTP. {@code eventLoops} must have one
+   * thread.
+   */
   HttpServer(
       InetSocketAddress address,
       @Nullable SslContext tlsContext,
@@ -63,9 +66,8 @@ final class HttpServer implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    // Handshakes with clients that have timed out would make an overload permanent.
                     if (connections.size() >= MAX_CONNECTIONS
-                        || (tlsContext != null && TcpState.isClosedByClient(channel))) {
+                        || (tlsContext != null && !handshakeLimit.admitHandshake(channel))) {
                       var _ = channel.close();
                       return;
                     }

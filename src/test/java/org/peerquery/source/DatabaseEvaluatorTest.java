@@ -147,10 +147,13 @@ class DatabaseEvaluatorTest {
                   WorkBudget.UNLIMITED,
                   WorkBudget.UNLIMITED,
                   session);
-          return Map.entry(
-              new SubqueryExecution(subquery, selection, counting, budget, memoryLimit)
-                  .evaluateSubquery(),
-              rowCount.get());
+          SubqueryExecution execution =
+              new SubqueryExecution(subquery, selection, counting, budget, memoryLimit);
+          try {
+            return Map.entry(execution.evaluateSubquery(), rowCount.get());
+          } catch (WorkBudget.StoppedException e) {
+            return Map.entry(execution.buildTruncatedResult(), rowCount.get());
+          }
         });
   }
 

@@ -1,0 +1,49 @@
+package org.peerquery.server;
+
+import io.netty.channel.Channel;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides which new connections get a TLS handshake when they arrive faster than that can be done.
+ * Confined to the listener's event loop. See journal/admission.md.
+ *
+ * <p>Many handshakes in a row delay the open connections, whose clients then open more. The others
+ * therefore wait in the kernel's accept queue, but not for long: a handshake that ends just before
+ * its client times out is wasted. A backlog that drains quickly, as after a pause of the process,
+ * is served.
+ */
+final class HandshakeLimit {
+  static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int MAX_HANDSHAKES_PER_POLL = 16;
+
+  private long handshakeCount;
+  private boolean isBehind;
+  private long behindSinceNanos;
+
+  /** Returns whether to serve {@code connection}, which was just accepted. */
+  boolean admitHandshake(Channel connection) {
+    if (!admitArrival(TcpState.getArrivalNanos(connection), System.nanoTime())
+        || TcpState.isClosedByClient(connection)) {
+      return false;
+    }
+    if (++handshakeCount % MAX_HANDSHAKES_PER_POLL == 0) {
+      Channel listener = connection.parent();
+      listener.config().setAutoRead(false);
+      listener.eventLoop().execute(() -> listener.config().setAutoRead(true));
+    }
+    return true;
+  }
+
+  /** Returns false once every connection has waited too long for {@link #MAX_WAIT_NANOS}. */
+  boolean admitArrival(long arrivalNanos, long nowNanos) {
+    if (nowNanos - arrivalNanos < MAX_WAIT_NANOS) {
+      isBehind = false;
+      return true;
+    }
+    if (!isBehind) {
+      isBehind = true;
+      behindSinceNanos = nowNanos;
+    }
+    return nowNanos - behindSinceNanos < MAX_WAIT_NANOS;
+  }
+}
