@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * The number of queries that a coordinator runs at once, adapted by additive increase and
  * multiplicative decrease. The bottleneck can be on any peer, so the main signal is what becomes of
- * the queries. Only {@link #recordStartDelay} is thread-safe.
+ * the queries. Only {@link #recordStartDelay} and {@link #recordLateRead} are thread-safe.
  *
  * <p>That signal takes seconds. While the coordinator's own threads wait for a core, it therefore
  * runs no more queries than it finishes in {@link #SATURATED_LATENCY_NANOS}. More would add no
@@ -48,7 +48,12 @@ final class ConcurrencyLimit implements AdmissionLimit {
   /** A moving average. Concurrent updates can lose a sample. */
   private volatile double startDelayNanos;
 
+  private volatile long lateReadEndNanos = System.nanoTime();
+
   int getLimit() {
+    if (System.nanoTime() - lateReadEndNanos < 0) {
+      return MIN_LIMIT;
+    }
     return (int)
         (startDelayNanos < SATURATED_START_DELAY_NANOS
             ? limit
@@ -57,6 +62,16 @@ final class ConcurrencyLimit implements AdmissionLimit {
                 Math.max(
                     MIN_SATURATED_LIMIT,
                     recentQueryCount * SATURATED_LATENCY_NANOS / STALL_NANOS)));
+  }
+
+  /**
+   * Records that this peer read an HTTP request late. If its cores are saturated, it runs few
+   * queries for a while, so that its own clients at least get their refusals.
+   */
+  void recordLateRead() {
+    if (startDelayNanos >= SATURATED_START_DELAY_NANOS) {
+      lateReadEndNanos = System.nanoTime() + (long) STALL_NANOS;
+    }
   }
 
   /** Records how long an admitted query waited until its thread ran. */

@@ -93,6 +93,10 @@ final class Coordinator implements AutoCloseable {
     return response.whenComplete((_, _) -> activeCount.decrementAndGet());
   }
 
+  void recordLateRead() {
+    limit.recordLateRead();
+  }
+
   @Override
   public void close() {
     workers.close();

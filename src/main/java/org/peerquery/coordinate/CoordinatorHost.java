@@ -43,6 +43,12 @@ final class CoordinatorHost implements AutoCloseable {
     return coordinator;
   }
 
+  synchronized void recordLateRead() {
+    if (coordinator != null) {
+      coordinator.recordLateRead();
+    }
+  }
+
   CompletableFuture<byte[]> handleForwardedQuery(Message message) {
     if (!ranking.getCoordinators().contains(transport.getLocalName())) {
       throw new PeerQueryException(

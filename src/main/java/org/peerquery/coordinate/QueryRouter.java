@@ -89,12 +89,15 @@ public final class QueryRouter implements QueryService, AutoCloseable {
   }
 
   @Override
-  public boolean shedRequest() {
+  public boolean shedRequest(long arrivalNanos) {
     if (!admission.isShedding(transport.getLocalName())) {
       return false;
     }
     counters.addCount(Counter.QUERIES_ASKED, 1);
     counters.addCount(Counter.QUERIES_REFUSED, 1);
+    if (computeAgeMillis(arrivalNanos) > MIN_LATE_READ_MILLIS) {
+      host.recordLateRead();
+    }
     return true;
   }
 
@@ -119,7 +122,7 @@ public final class QueryRouter implements QueryService, AutoCloseable {
           new QueryCall(
               ThreadLocalRandom.current().nextLong(), request, QueryBody.parseBody(request.body()));
       long timeoutMillis = call.body().timeoutMillis();
-      long ageMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - request.arrivalNanos());
+      long ageMillis = computeAgeMillis(request.arrivalNanos());
       boolean wasReadLate = ageMillis > Math.max(MIN_LATE_READ_MILLIS, timeoutMillis / 10);
       Deadline deadline =
           Deadline.afterMillis(
@@ -173,6 +176,10 @@ public final class QueryRouter implements QueryService, AutoCloseable {
             instanceof PeerQueryException coded
         ? coded.getCode()
         : ErrorCode.INTERNAL_ERROR;
+  }
+
+  private static long computeAgeMillis(long arrivalNanos) {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - arrivalNanos);
   }
 
   private void followMembers() {

@@ -11,10 +11,10 @@ public interface QueryService {
   CompletableFuture<QueryResponse> submitRequest(QueryRequest request);
 
   /**
-   * Returns true, and counts a refusal, if the caller must refuse its next request with {@code
+   * Returns true, and counts a refusal, if the caller must refuse the request that arrived at {@code arrivalNanos} with {@code
    * OVERLOADED} instead of submitting it.
    */
-  default boolean shedRequest() {
+  default boolean shedRequest(long arrivalNanos) {
     return false;
   }
 }

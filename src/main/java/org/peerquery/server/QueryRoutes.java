@@ -32,7 +32,7 @@ final class QueryRoutes {
 
   private static CompletableFuture<ApiResponse> submitCall(
       QueryService service, QueryRequest.Kind kind, String peer, ApiCall call) {
-    if (service.shedRequest()) {
+    if (service.shedRequest(call.arrivalNanos())) {
       return CompletableFuture.completedFuture(REFUSAL);
     }
     boolean acceptsGzip = call.headers().containsValue("Accept-Encoding", "gzip", true);

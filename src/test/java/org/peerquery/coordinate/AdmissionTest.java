@@ -102,6 +102,16 @@ final class AdmissionTest {
   }
 
   @Test
+  void lateReadLowersTheLimitOnlyOnASaturatedCoordinator() {
+    ConcurrencyLimit limit = new ConcurrencyLimit();
+    limit.recordLateRead();
+    assertThat(limit.getLimit()).isEqualTo(LIMIT);
+    IntStream.range(0, 100).forEach(_ -> limit.recordStartDelay(20_000_000));
+    limit.recordLateRead();
+    assertThat(limit.getLimit()).isEqualTo(ConcurrencyLimit.MIN_LIMIT);
+  }
+
+  @Test
   void largeQueryOfOneAskerLeavesAPermitForAnother() {
     Admission largeQueries = new Admission(new LargeQueryLimit(1));
     Deadline deadline = Deadline.afterMillis(0);
