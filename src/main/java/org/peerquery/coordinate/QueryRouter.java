@@ -53,7 +53,7 @@ public final class QueryRouter implements QueryService, AutoCloseable {
   }
 
   /** Registers the router with {@code transport}, which must not listen yet. */
-  public static QueryRouter start(
+  public static QueryRouter startRouter(
       Transport transport, AddressBook addressBook, GraphSource graphs, Dispatcher dispatcher) {
     QueryRouter router = new QueryRouter(transport, addressBook, graphs, dispatcher);
     transport.registerRequestHandler(ForwardedQuery.TYPE, router.host::handleForwardedQuery);

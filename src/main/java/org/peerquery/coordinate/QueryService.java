@@ -11,8 +11,8 @@ public interface QueryService {
   CompletableFuture<QueryResponse> submitRequest(QueryRequest request);
 
   /**
-   * Returns true, and counts a refusal, if the caller must refuse the request that arrived at {@code arrivalNanos} with {@code
-   * OVERLOADED} instead of submitting it.
+   * Returns true, and counts a refusal, if the caller must refuse the request that arrived at
+   * {@code arrivalNanos} with {@code OVERLOADED} instead of submitting it.
    */
   default boolean shedRequest(long arrivalNanos) {
     return false;

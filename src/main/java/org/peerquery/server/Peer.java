@@ -74,7 +74,7 @@ public final class Peer implements AutoCloseable {
       Dispatcher dispatcher =
           Dispatchers.startDispatcher(dispatchMode, transport, members, evaluator);
       QueryRouter router =
-          addComponent(QueryRouter.start(transport, members, registry, dispatcher));
+          addComponent(QueryRouter.startRouter(transport, members, registry, dispatcher));
       publisher = new RegistryPublisher(registry, settings, catalog::findLayout, eventLoops.next());
 
       HttpCounters httpCounters = new HttpCounters();

@@ -44,7 +44,7 @@ final class QueryRouterTest {
 
   @AfterEach
   void stopNodes() {
-    nodes.values().forEach(Node::stop);
+    nodes.values().forEach(Node::stopNode);
   }
 
   @Test
@@ -113,14 +113,14 @@ final class QueryRouterTest {
     assertThat(requestAnswer(BODY).path("rows")).hasSize(2);
     assertThat(ranked.getLast().deadlines).hasSize(1);
     assertThat(asker.deadlines).isEmpty();
-    ranked.getLast().stop();
+    ranked.getLast().stopNode();
     assertThat(requestAnswer(BODY).path("rows")).hasSize(2);
     assertThat(asker.deadlines).hasSize(1);
   }
 
   @Test
   void askerInALargeNetworkWaitsForANewCoordinator() throws Exception {
-    startCoordinators().forEach(Node::stop);
+    startCoordinators().forEach(Node::stopNode);
     for (int index = 0; index < 64; index++) {
       addressBook.putMember(
           new Member("member" + index, asker.member.host(), asker.member.port(), Set.of(), ""));
@@ -143,7 +143,7 @@ final class QueryRouterTest {
     ready.waitUntilWarm();
     requestAnswer(BODY);
     assertThat(ready.deadlines).hasSize(1);
-    ready.stop();
+    ready.stopNode();
     requestAnswer(BODY);
     assertThat(starting.deadlines).hasSize(1);
     assertThat(asker.deadlines).isEmpty();
@@ -299,7 +299,7 @@ final class QueryRouterTest {
     Node(String name, StaticAddressBook addressBook) {
       this.addressBook = addressBook;
       peer = new TestPeer(Identity.generateIdentity(name), addressBook);
-      router = QueryRouter.start(peer.getTransport(), addressBook, graphs, this);
+      router = QueryRouter.startRouter(peer.getTransport(), addressBook, graphs, this);
       member = peer.bindPort(0);
       addressBook.putMember(member);
     }
@@ -318,7 +318,7 @@ final class QueryRouterTest {
       router.getCoordinator().startWarmUp().join();
     }
 
-    void stop() {
+    void stopNode() {
       if (!stopped) {
         stopped = true;
         peer.close();
