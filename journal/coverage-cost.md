@@ -40,3 +40,14 @@ rounds of 15 s on one cluster:
 
 Compression saves 83% of the bytes, and its cost at the peers is below the noise. Responses without coverage were not
 measured.
+
+## Peers behind a broken mapping
+
+When a leaf's layout breaks its two-way link, every peer is listed as `layout_changed`. Listing only the leaf would be
+false, because rows can cross the link and return in another form. With `hub.t` mapped to `leaf.t`, and `leaf.t` to
+`hub.u`, a query of `hub.u` on six peers returned a row of each, and none after the leaf renamed its column. Without the
+mapping to the leaf, only the leaf is listed.
+
+The list is not always minimal: a query of `hub.t` lost only the leaf's row, and listed all six too. A broken mapping has
+no compiled rules, so the planner must assume that it could produce anything. Planning it under the old layout would
+not tell what its repair will do.

@@ -49,8 +49,68 @@ benchmark.
 
 - **Ordinary peers standing in as coordinators.** The late peer's profile had no query thread.
 - **The planner overrunning its deadline.** It does, but the asker's timer then ends the query with 503 in time.
-- **A timer thread at the asker.** Not built: the response must still be written by the event loop that is blocked. A
-  second event loop for HTTP would cure that, at two more thread wake-ups a query and a thread in each peer.
+- **A timer thread at the asker.** Not built: the response must still be written by the event loop that is blocked. HTTP
+  later got an event loop of its own, for [overload](admission.md).
+
+## Stalls of the asking peer
+
+After those changes, up to 11 responses in a run of 70,000 were still late, in groups at one peer. Violations were too
+rare to study, so a temporary watchdog thread posted a task to each event loop every 20 ms. For each delay of 50 ms or
+more it logged the loop's stacks, and its CPU time and run-queue wait from `/proc/thread-self/schedstat`. Peers and the
+recorder ran with `-Xlog:safepoint,gc,gc+cpu`.
+
+Seed 33 at commit `8b7bd1f` then had 9 waits over 2,100 ms, the longest 2,248 ms. All were 503s whose timer was due during
+one of the run's three longest safepoints: two full collections of 373 and 334 ms, and a young one of 199 ms. The runs
+with violations had no such logs, so their cause is inferred from the same pattern.
+
+A late response needs three things:
+
+1. **A query that lasts until the asker's timer.** About 1% did. Four fifths of those waited for a coordinator, their own
+   peer included, and the rest for a quorum.
+2. **50 to 160 ms of work that blocks the timer.**
+3. **Too little CPU.** The collection of 373 ms used 50 ms of CPU. In another run up to 41 threads of the peers were
+   runnable on the 8 cores. In such bursts half of them were JIT compilers, since faults start JVMs and move roles to
+   cold ones.
+
+| Blocking work | Longest stall | Change |
+| --- | --- | --- |
+| Serial GC's full collection for `CodeCache GC Threshold`. It starts whenever the code cache has grown by 15% of its capacity, which is 48 MB without C2. All 13 full collections had this cause. | 373 ms | `-XX:SweeperThreshold=90`, and a capacity of 128 MB. The ten runs that followed had no full collection. |
+| A relay's first result allocated the whole index of its result cache | 301 ms | The index is allocated in pages |
+| The first JSON body of an admin request loaded Jackson's object mapper | 253 ms | Those routes start on a worker |
+| A burst of queries started one thread each, and `Thread.start` waits until the new thread has been scheduled | 238 ms | `WorkerPool` starts them on another thread |
+| G1's young and remark pauses | 199 ms | None. The asker's reply margin grew from 100 to 250 ms, to cover them. |
+| Class loading in a peer that is not yet ready | 469 ms | None. The check exempts a starting peer, and these clusters have no start-up caches. |
+
+Seed 33 on 8 cores of a shared machine, one run each, counting peers that were not under a fault. Runs of one seed
+differ widely, so the stacks and the collection causes are better evidence than these counts. The margin and `WorkerPool`
+were not measured alone.
+
+| Build | Length | Stalls of 50; 100; 200 ms or more | Longest stall | Longest wait |
+| --- | --- | --- | --- | --- |
+| `8b7bd1f` | 330 s | 158; 36; 5 | 350 ms | 2,248 ms |
+| With the code cache options and the worker routes | 190 s | 36; 5; 0 | 124 ms | 1,922 ms |
+| The second, with compiler threads at nice 10 | 190 s | 20; 0; 0 | 94 ms | 1,941 ms |
+| The third, with `-XX:+AlwaysPreTouch` | 190 s | 14; 2; 1 | 227 ms | 2,082 ms |
+| `a63e6f6`: all changes but the paged index, and other work; the new HTTP event loop is watched too | 330 s | 35; 3; 0 | 133 ms | 1,880 ms |
+
+Two options were not adopted:
+
+- **Compilers at a lower priority** (`-XX:ThreadPriorityPolicy=1 -XX:CompilerThreadPriority=10`, with the VM thread and
+  Java priorities 6 to 10 at nice 0). A cold peer on a saturated core would stay in the interpreter for longer. That cost
+  was not measured.
+- **Touching the heap at start.** The slow young pauses are mostly system time, and pre-touching cut the safepoints of
+  50 ms or more from 12 to 0, so that time is page faults. But G1 would then also touch each later expansion inside a
+  pause, and a coordinator of 800 peers expands by hundreds of megabytes.
+
+Wrong guesses:
+
+- **Metaspace alone.** It was one of two triggers of full collections.
+- **Small heaps filled by waiting queries.** No collection had that cause. JDK 25's Serial GC expands the old generation
+  to `-Xmx` before it collects it: a test program with an ordinary peer's heap options first did so at 508 MB, in 83 ms.
+  An ordinary peer promoted about 1 MB in 150 s here, so it would reach that size after about a day. No run was that long.
+- **Time to safepoint, and the recorder.** The three safepoints were reached within 21 ms. The recorder's longest pause
+  was 62 ms.
+- **Syncs, logging or TLS on the event loop.** None led the stacks of a long stall.
 
 ## Limits under a small heap
 

@@ -134,8 +134,20 @@ does not show that it removes all late responses.
 
 ## The third check
 
-Commit `d16a01e`; [the guarantees](../docs/guarantees.md#one-machine) have the figures. The same seven seeds had 9 late
+The same seven seeds had 9 late
 responses instead of 20, all in seed 33. So `-XX:MetaspaceSize=128m` does not remove them all.
+[deadlines.md](deadlines.md#stalls-of-the-asking-peer) has their causes.
+
+| Run | Commit | Queries | Complete | Partial | Faults | Saved edits | Violations of 1, 2 or 3 | Late responses | Longest wait |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Seed 12 | `d16a01e` | 69,649 | 24,352 | 33,039 | 75 | 272 | 0 | 0 | 1,993 ms |
+| Seed 13 | `d16a01e` | 69,174 | 32,608 | 30,001 | 57 | 298 | 0 | 0 | 2,067 ms |
+| Seed 14 | `d16a01e` | 69,516 | 32,293 | 28,043 | 60 | 291 | 0 | 0 | 2,131 ms |
+| Seed 32 | `d16a01e` | 69,846 | 25,645 | 33,074 | 61 | 204 | 0 | 0 | 1,984 ms |
+| Seed 33 | `d16a01e` | 69,295 | 28,427 | 33,824 | 57 | 260 | 0 | 9 | 2,363 ms |
+| Seed 34 | `d16a01e` | 72,956 | 57,773 | 12,187 | 19 | 30 | 0 | 0 | 1,916 ms |
+| Seed 36 | `d16a01e` | 69,747 | 25,692 | 33,097 | 77 | 265 | 0 | 0 | 2,004 ms |
+| Total | | 490,183 | 226,790 | 203,265 | 406 | 1,620 | 0 | 9 | |
 
 The base and wide runs on twelve machines were recorded and audited, but `verify` was stopped before it gave a result.
 The cached and roles runs were not repeated.

@@ -111,7 +111,7 @@ coordinators, between 2 and 8, so a network with 8 large coordinators is unchang
   coordinators more outages hit one: 3 of the 7 in this run. One such pause made the run with a hot hub miss 500 ms.
 - **Two sites added 122 ms to the median,** where one to three crossings explain 50 to 150 ms.
 - **Starting is slow.** `cluster up` returned on 799 hosts before their peers were ready, and one relay was ready about 85 s
-  after it had started. The cause was not examined. Under the full load, refusals ended after 20 s.
+  after it had started. See [starting](#starting). Under the full load, refusals ended after 20 s.
 
 Two runs failed as measurements:
 
@@ -122,3 +122,17 @@ Two runs failed as measurements:
   run has no latency. None of its answers was wrong.
 
 Not measured at this size: 2 GB databases on more than 6 machines, the kill of those three, and rates above 800/s.
+
+## Starting
+
+Three causes of the slow start were found afterwards. The changes were not tried on separate machines.
+
+| Cause | Change |
+| --- | --- |
+| Each host of a large network trained the start-up caches, for over 2 minutes on one core, to save its one peer a second | `cluster up` trains only on a host with 24 peers or more |
+| A peer is ready once the leader has confirmed its address and layout. A new leader compiled all mappings on the thread that answers those requests. | It compiles on another thread, and only a change that needs the graph waits, with those queued behind it |
+| `cluster up --host` waited 30 s, so that hosts can start one after another | If all voters respond, or the peer is warming up, it waits up to 3 more minutes |
+
+The second was reproduced on one machine with the graph of 800 peers, the five voters on one core each, and no caches.
+`cluster up` for a relay right after the election took 17 s, and for the next relay 7 s. With the change they took 8 and
+7 s, in one run each. That this explains the 85 s, when the leader's core also served 800 handshakes, is a guess.

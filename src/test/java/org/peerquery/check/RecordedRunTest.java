@@ -21,7 +21,7 @@ class RecordedRunTest {
     Path history = directory.resolve("history");
     Path state = directory.resolve("state");
     try (TestCluster _ =
-        TestCluster.start(
+        TestCluster.startCluster(
             CheckNetwork.createNetwork(directory.resolve("network"), history, 6, SEED),
             state,
             new RoleCounts(3, 1, 1))) {

@@ -32,7 +32,7 @@ class ClusterLifecycleTest {
   @BeforeAll
   static void startCluster() throws Exception {
     cluster =
-        TestCluster.start(
+        TestCluster.startCluster(
             DemoNetwork.createNetwork(directory.resolve("network")),
             directory.resolve("state"),
             new RoleCounts(3, 1, 1));

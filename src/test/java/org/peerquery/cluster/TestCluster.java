@@ -31,7 +31,7 @@ public final class TestCluster implements AutoCloseable {
     Runtime.getRuntime().addShutdownHook(exitHook);
   }
 
-  public static TestCluster start(
+  public static TestCluster startCluster(
       NetworkDirectory network, Path stateDirectory, RoleCounts roleCounts) throws Exception {
     new ClusterInitializer(network, stateDirectory, roleCounts).initializeLoopback(null);
     TestCluster cluster = new TestCluster(network, stateDirectory);

@@ -147,7 +147,7 @@ final class LettersExampleTest {
 
   private static void checkCluster(NetworkDirectory network, String stateName) throws Exception {
     try (TestCluster cluster =
-        TestCluster.start(network, directory.resolve(stateName), RoleCounts.AUTOMATIC)) {
+        TestCluster.startCluster(network, directory.resolve(stateName), RoleCounts.AUTOMATIC)) {
       for (Question question : QUESTIONS) {
         JsonNode answer = askQuestion(cluster, question, reference);
         assertThat(answer.path("status").asText())

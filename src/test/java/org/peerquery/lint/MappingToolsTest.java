@@ -63,7 +63,7 @@ class MappingToolsTest {
             new TreeMap<>(),
             List.of());
     try (TestCluster cluster =
-        TestCluster.start(
+        TestCluster.startCluster(
             network.writeNetwork(directory.resolve("network")),
             directory.resolve("state"),
             RoleCounts.AUTOMATIC)) {
