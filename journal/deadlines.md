@@ -105,12 +105,23 @@ Two options were not adopted:
 Wrong guesses:
 
 - **Metaspace alone.** It was one of two triggers of full collections.
-- **Small heaps filled by waiting queries.** No collection had that cause. JDK 25's Serial GC expands the old generation
-  to `-Xmx` before it collects it: a test program with an ordinary peer's heap options first did so at 508 MB, in 83 ms.
-  An ordinary peer promoted about 1 MB in 150 s here, so it would reach that size after about a day. No run was that long.
+- **Small heaps filled by waiting queries.** No collection had that cause.
 - **Time to safepoint, and the recorder.** The three safepoints were reached within 21 ms. The recorder's longest pause
   was 62 ms.
 - **Syncs, logging or TLS on the event loop.** None led the stacks of a long stall.
+
+## Heap growth under Serial GC
+
+JDK 25's Serial GC expands the old generation to `-Xmx` before it collects it: a test program with an ordinary peer's
+heap options first did so at 508 MB. An ordinary peer promoted about 1 MB in 150 s under the checker, so it would reach
+that size after about a day. No run was that long.
+
+`HeapTrimmer` checks every 10 s, and collects once the heap has grown by its live size and by 16 MB. A smaller `-Xmx`
+would lower the limits on results. It skips a check while an HTTP request is active, because full collections caused
+late responses. A peer that has one at every check therefore still grows to its maximum.
+
+After an answer of 250,000 rows, the source's heap fell from 115 to 35 MB in 90 ms, and its RSS from 199 to 150 MiB. Before
+the query it was 93 MiB. What keeps the 35 MB alive was not examined.
 
 ## Limits under a small heap
 

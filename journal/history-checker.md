@@ -154,6 +154,8 @@ The cached and roles runs were not repeated.
 
 ## Open
 
+- Queries share a version confirmation only if 2 s of their timeout remain, which the recorder's never have. One run of
+  seed 33 at `9998d06`, for 180 s with the timeout changed to 5 s, had 37,779 queries, 33 faults and no violation.
 - The late responses of seed 14 came from evaluation on the event loop. Folding `x + a + b` did matter:
   [deadlines.md](deadlines.md).
 - A cold, overloaded cluster still fails with 503 in its first seconds: [admission.md](admission.md).

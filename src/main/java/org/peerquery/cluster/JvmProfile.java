@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.server.HeapTrimmer;
 import org.peerquery.transport.Member;
 import org.peerquery.transport.Role;
 
@@ -50,11 +51,13 @@ enum JvmProfile {
 
   /**
    * By default, each growth of the code cache by 15% of its capacity starts a full collection,
-   * which stops the deadline timers. With this threshold only a nearly full code cache does. See
-   * journal/deadlines.md.
+   * which stops the deadline timers. With this threshold only a nearly full code cache does. The
+   * heap shrinks at once after a collection by {@link HeapTrimmer}. See journal/deadlines.md.
    */
   private static final String SERIAL_OPTIONS =
-      "-XX:+UseSerialGC -XX:SweeperThreshold=90 -XX:ReservedCodeCacheSize=128m";
+      "-XX:+UseSerialGC -XX:SweeperThreshold=90 -XX:ReservedCodeCacheSize=128m -XX:-ShrinkHeapInSteps -XX:MaxHeapFreeRatio=50 -D"
+          + HeapTrimmer.ENABLED_PROPERTY
+          + "=true";
 
   /**
    * Every query waits for every member, so pauses must be short: each copies one small young

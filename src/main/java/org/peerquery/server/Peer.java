@@ -78,6 +78,7 @@ public final class Peer implements AutoCloseable {
       publisher = new RegistryPublisher(registry, settings, catalog::findLayout, eventLoops.next());
 
       HttpCounters httpCounters = new HttpCounters();
+      HeapTrimmer.scheduleChecks(eventLoops, httpCounters);
       QueryRoutes.addRoutes(routes, settings.name(), router);
       GraphRoutes.addRoutes(
           routes, registry, removed -> hasLeft |= removed.equals(settings.name()));
