@@ -31,7 +31,9 @@ public final class Auditor {
   }
 
   public static void auditCluster(Path stateDirectory, Path historyDirectory) throws IOException {
-    try (RecordingClient client = new RecordingClient(stateDirectory, historyDirectory)) {
+    try (RecordingClient client =
+        new RecordingClient(
+            stateDirectory, historyDirectory, Recorder.DEFAULT_QUERY_TIMEOUT_MILLIS)) {
       Auditor auditor = new Auditor(client);
       Deadline deadline = Deadline.afterMillis(RECOVERY_TIMEOUT_MILLIS);
       for (ClusterFile.Peer peer : client.cluster.peers()) {

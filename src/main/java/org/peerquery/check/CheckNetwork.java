@@ -39,6 +39,10 @@ public final class CheckNetwork {
 
   private static final int MAX_PEER_COUNT = 100;
 
+  /** Beside each sender's few other rows, these straddle the probes of 256 and 4,096 rows. */
+  private static final List<Integer> LARGE_ROW_COUNTS =
+      List.of(4200, 4095, 1000, 600, 400, 300, 257, 256, 255, 254);
+
   private CheckNetwork() {}
 
   /** A pair of peers that a mapping can connect. */
@@ -103,6 +107,31 @@ public final class CheckNetwork {
       }
     }
     return NetworkDirectory.scanDirectory(root);
+  }
+
+  /**
+   * Gives each of the least queried senders many rows at one peer, and records them in {@code
+   * historyDirectory}.
+   */
+  public static void addLargeResults(Path root, Path historyDirectory, int peerCount, long seed)
+      throws IOException, SQLException {
+    Random random = new Random(seed);
+    try (History history = new History(historyDirectory)) {
+      int senderIndex = SENDER_COUNT;
+      for (int rowCount : LARGE_ROW_COUNTS) {
+        senderIndex--;
+        String peer = formatPeer(random.nextInt(peerCount));
+        List<Letter> letters = new ArrayList<>();
+        for (int index = 0; index < rowCount; index++) {
+          letters.add(
+              createLetter(peer, senderIndex + "." + index, senderIndex, peerCount, random));
+        }
+        new LetterDatabase(root, peer).insertLetters(letters);
+        for (Letter letter : letters) {
+          history.recordOperation(new Request.Insert(letter), () -> Response.SUCCESS);
+        }
+      }
+    }
   }
 
   /** Most letters reply to their sender's first one, which is usually at another peer. */

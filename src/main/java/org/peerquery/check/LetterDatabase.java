@@ -38,6 +38,16 @@ record LetterDatabase(Path networkRoot, String peer) {
     return Response.SUCCESS;
   }
 
+  void insertLetters(List<Letter> letters) throws SQLException {
+    try (Connection connection = openConnection()) {
+      connection.setAutoCommit(false);
+      for (Letter letter : letters) {
+        executeInsert(connection, letter);
+      }
+      connection.commit();
+    }
+  }
+
   Response insertAndRollBack(Letter letter) throws SQLException, InterruptedException {
     try (Connection connection = openConnection()) {
       connection.setAutoCommit(false);

@@ -16,6 +16,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import org.peerquery.cluster.ClusterFile;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.PeerQueryException;
 
 /**
  * Puts this host's peers under queries, writes, edits and faults, and records it all. Each commit
@@ -23,6 +25,8 @@ import org.peerquery.model.Deadline;
  * clock.
  */
 public final class Recorder {
+  public static final long DEFAULT_QUERY_TIMEOUT_MILLIS = 2000;
+
   private static final int MAX_INSERTED_COUNT_PER_PEER = 6;
   private static final int WARM_UP_ROUND_COUNT = 20;
   private static final int WARM_UP_CONNECTION_COUNT = 8;
@@ -64,9 +68,20 @@ public final class Recorder {
    * Starts this host's stopped peers, records for {@code duration}, and leaves them all running.
    */
   public static void recordHistory(
-      Path stateDirectory, Path historyDirectory, Duration duration, Rates rates, long seed)
+      Path stateDirectory,
+      Path historyDirectory,
+      Duration duration,
+      Rates rates,
+      long queryTimeoutMillis,
+      long seed)
       throws IOException, InterruptedException, ExecutionException {
-    try (RecordingClient client = new RecordingClient(stateDirectory, historyDirectory);
+    if (queryTimeoutMillis < 1) {
+      throw new PeerQueryException(
+          ErrorCode.INVALID_CONFIGURATION,
+          "--timeout-ms is " + queryTimeoutMillis + "; it must be positive");
+    }
+    try (RecordingClient client =
+            new RecordingClient(stateDirectory, historyDirectory, queryTimeoutMillis);
         FaultInjector faults = new FaultInjector(client, stateDirectory, rates.roleChanges() > 0)) {
       faults.restoreAll();
       try (ExecutorService executor = Executors.newCachedThreadPool()) {

@@ -17,19 +17,23 @@ import org.peerquery.reference.NetworkDirectory;
 
 /** Sends requests to the peers of a cluster, and records its queries. Thread-safe. */
 final class RecordingClient implements AutoCloseable {
-  static final long QUERY_TIMEOUT_MILLIS = 2000;
-
   /** A peer retries a change for 30 s. */
   private static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(40);
 
-  private static final Duration HANG_TIMEOUT = Duration.ofSeconds(12);
+  /** A request counts as hung this long after the timeout of a query. */
+  private static final Duration HANG_MARGIN = Duration.ofSeconds(10);
 
   final History history;
   final ClusterFile cluster;
   final NetworkDirectory network;
   private final PeerClient sharedClient;
+  private final long queryTimeoutMillis;
+  private final Duration hangTimeout;
 
-  RecordingClient(Path stateDirectory, Path historyDirectory) throws IOException {
+  RecordingClient(Path stateDirectory, Path historyDirectory, long queryTimeoutMillis)
+      throws IOException {
+    this.queryTimeoutMillis = queryTimeoutMillis;
+    hangTimeout = HANG_MARGIN.plusMillis(queryTimeoutMillis);
     cluster = ClusterFile.readFile(stateDirectory);
     network = NetworkDirectory.scanDirectory(Path.of(cluster.network()));
     history = new History(historyDirectory);
@@ -43,14 +47,14 @@ final class RecordingClient implements AutoCloseable {
   Response recordQuery(ClusterFile.Peer peer, String sql, String sender, @Nullable Long version) {
     Map<String, Object> body =
         new HashMap<>(
-            Map.of("sql", sql, "params", List.of(sender), "timeout_ms", QUERY_TIMEOUT_MILLIS));
+            Map.of("sql", sql, "params", List.of(sender), "timeout_ms", queryTimeoutMillis));
     if (version != null) {
       body.put("version", version);
     }
     String json = Json.MAPPER.valueToTree(body).toString();
     return history.recordOperation(
-        new Request.Ask(peer.name(), sql, sender, version, QUERY_TIMEOUT_MILLIS, isLocal(peer)),
-        () -> sendRequest(peer, "POST", "/v1/query", json, HANG_TIMEOUT));
+        new Request.Ask(peer.name(), sql, sender, version, queryTimeoutMillis, isLocal(peer)),
+        () -> sendRequest(peer, "POST", "/v1/query", json, hangTimeout));
   }
 
   Response sendChange(ClusterFile.Peer peer, String method, String path, String body)
@@ -61,7 +65,7 @@ final class RecordingClient implements AutoCloseable {
   /** Returns a failure to get any response as status 0. */
   Response readResource(ClusterFile.Peer peer, String path) {
     try {
-      return sendRequest(peer, "GET", path, "", HANG_TIMEOUT);
+      return sendRequest(peer, "GET", path, "", hangTimeout);
     } catch (IOException | PeerQueryException exception) {
       return new Response(0, exception.toString());
     }

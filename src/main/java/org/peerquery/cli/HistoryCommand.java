@@ -56,12 +56,22 @@ final class HistoryCommand {
     @Option(names = "--peers", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
     int peerCount = 12;
 
+    // Off by default, so that a seed keeps its network; see journal/history-checker.md.
+    @Option(
+        names = "--large-results",
+        description =
+            "Adds rows, so that some queries fetch up to 4,200 from one peer in several requests.")
+    boolean hasLargeResults;
+
     @Option(names = "--seed", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
     long seed = 1;
 
     @Override
     public Integer call() throws IOException, SQLException {
       CheckNetwork.createNetwork(networkDirectory, historyDirectory, peerCount, seed);
+      if (hasLargeResults) {
+        CheckNetwork.addLargeResults(networkDirectory, historyDirectory, peerCount, seed);
+      }
       return Main.EXIT_SUCCESS;
     }
   }
@@ -119,6 +129,12 @@ final class HistoryCommand {
             "Queries a second with random columns, conditions and joins. Default: ${DEFAULT-VALUE}.")
     double queryVariantRate = 0;
 
+    @Option(
+        names = "--timeout-ms",
+        paramLabel = "N",
+        description = "The timeout of each query. Default: ${DEFAULT-VALUE}.")
+    long queryTimeoutMillis = Recorder.DEFAULT_QUERY_TIMEOUT_MILLIS;
+
     @Option(names = "--seed", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
     long seed = 1;
 
@@ -136,6 +152,7 @@ final class HistoryCommand {
               roleChangeRate,
               cacheProbeRate,
               queryVariantRate),
+          queryTimeoutMillis,
           seed);
       return Main.EXIT_SUCCESS;
     }

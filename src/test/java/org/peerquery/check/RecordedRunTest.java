@@ -26,10 +26,20 @@ class RecordedRunTest {
             state,
             new RoleCounts(3, 1, 1))) {
       Recorder.recordHistory(
-          state, history, Duration.ofSeconds(20), new Recorder.Rates(15, 4, 1, 0.4, 0, 0, 0), SEED);
+          state,
+          history,
+          Duration.ofSeconds(20),
+          new Recorder.Rates(15, 4, 1, 0.4, 0, 0, 0),
+          Recorder.DEFAULT_QUERY_TIMEOUT_MILLIS,
+          SEED);
       Auditor.auditCluster(state, history);
       Recorder.recordHistory(
-          state, history, Duration.ofSeconds(3), new Recorder.Rates(15, 0, 1, 0, 4, 4, 5), SEED);
+          state,
+          history,
+          Duration.ofSeconds(3),
+          new Recorder.Rates(15, 0, 1, 0, 4, 4, 5),
+          Recorder.DEFAULT_QUERY_TIMEOUT_MILLIS,
+          SEED);
       Auditor.auditCluster(state, history);
     }
     Verifier.Report report = Verifier.verifyHistory(history, Duration.ofMillis(1), DEADLINE_SLACK);
