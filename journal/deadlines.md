@@ -123,6 +123,9 @@ late responses. A peer that has one at every check therefore still grows to its 
 After an answer of 250,000 rows, the source's heap fell from 115 to 35 MB in 90 ms, and its RSS from 199 to 150 MiB. Before
 the query it was 93 MiB. What keeps the 35 MB alive was not examined.
 
+Seed 33 with this change had 69,296 queries, 59 faults, no violation and a longest wait of 1,813 ms. It had four such
+collections, of 51 to 117 ms.
+
 ## Limits under a small heap
 
 Each stated limit was tried at and past its value, on 8 processes with heaps of 128 MiB, and 64 MiB for ordinary peers.
