@@ -63,7 +63,7 @@ A later build with the window did worse from cold: 296 a second over the first 1
 initial value stayed 32, because 8 gained little and would refuse an ordinary burst while one member is slow.
 
 Warm, at 3,000 a second, the median 429 fell from 124 and 137 ms to 8 and 6 ms. Goodput did not change: 759 and 649 a
-second before, 716 and 665 after. [The guarantees](../docs/guarantees.md#overload) have the runs at five times capacity.
+second before, 716 and 665 after.
 
 Three rules keep the window from refusing queries below capacity. They are reasoned and have unit tests, but no measurement.
 
@@ -138,17 +138,44 @@ To reproduce it, both coordinators were paused for 5 s at 700 queries a second, 
 | An asker's window of three times its use, at least 16 | Still 550 answers of 503 a second in the first 10 s |
 | Ordinary peers' compiler threads at nice 19 | 185/s against 21/s in the first 10 s, but 11/s against 135/s in a second pair at 2,500/s |
 
-## One peer on each machine
+## Five times capacity on shared cores
 
-[A short run](../docs/guarantees.md#one-peer-on-each-machine) kept its goodput at 2.5 times capacity, after a dip when
-the overload began. Its client was `OverloadBenchmark` with five event loops instead of two, and a record of its lag.
-The warm-up client, with ZGC and a 10 GB heap, did not finish 70 s of load in 100 s and printed nothing, so it is unknown
-how warm the peers were. The output of a burst of 5,000/s was lost. `cluster up` took over 2 minutes on one core,
-because each host created its ahead-of-time caches.
+200 peers on 4 cores, single runs before the changes of the next section. At 2,500/s against a capacity of about 500/s, each
+10 s had 27%, 66%, 66% and 79% of the capacity in complete answers. A build with the defect in reconnecting had 4%, 33%, 43% and 51%.
+On 24 one-core machines, goodput was 68% in the first 5 s of overload, and at least 90% afterwards, up to 2.5 times capacity.
+
+## Forty machines
+
+The method is in [the guarantees](../docs/guarantees.md#overload). Capacity was about 1,200/s. Each row is one run and,
+unless it says otherwise, adds to the rows above. Other work on the code entered the builds too.
+
+| Change | Burst | Complete a second, in each 10 s | Without an HTTP response, a second |
+| --- | --- | --- | --- |
+| None; one client, short warm-up | 6,000/s | 279, 0, 0 | 645, 646, 388 |
+| A limit for a saturated coordinator, an event loop for HTTP, 16 handshakes a poll; one client, short warm-up | 6,000/s | 741, 905, 1,071 | 258, 181, 119 |
+| Threads start off the event loop; five clients | 7,000/s | 1,005, 1,246, 1,410 | 149, 46, 6 |
+| An asker's window of at most 512; 64 handshakes a poll (dropped) | 7,000/s | 966, 1,191, 1,267 | 280, 301, 179 |
+| 16 handshakes again | 6,000/s | 823, 1,077, 1,256 | 261, 361, 166 |
+| CPU leases (dropped; commit `b309fc8`) | 7,000/s | 859, 1,041, 1,143 | 205, 148, 141 |
+| Old connections are closed, 16 a poll | 6,000/s | 931, 1,092, 1,242 | 274, 212, 143 |
+| They are closed without that bound. A machine was lost, so the answers were partial. | 6,000/s | 969, 1,205, 1,191 | 274, 234, 212 |
+| **A coordinator that refuses its own clients late runs only 8 queries** | 6,000/s | 999, 1,129, 1,380 | 139, 0, 0 |
+
+1. **One flooded asker made every answer partial.** Its TLS handshakes ran on the event loop that answers subqueries. Slow
+   responses made its clients open more connections, whose handshakes slowed the responses.
+2. **256 query threads on one core starved the event loop** long before latency reached a third of the timeout. Latency
+   alone cannot tell that from a slow member. The delay until a new query's thread runs can, and Little's law then gives
+   the limit in one step. Just above capacity, the p99 of a refusal fell from 1.1 to 4.8 s to 0.3 to 0.8 s.
+3. **The single client collapsed by itself,** in the same way as the asker: in one run, refusals took 1 to 9 s while the busiest asker
+   had idle time. Five clients share the load since.
+4. **The last failures were at one peer,** the third busiest asker, which was a coordinator too. Only naming the peer in the
+   benchmark's output showed that; the guess had been that the busiest asker's core was simply full. Its HTTP thread got 6% of the
+   core, and 2,200 connections waited to be accepted. Leases that let two queries compute at once did not help, because
+   the compilers and the tunnel took as much as the queries. Closing old connections turned waits of 10 s into resets after
+   2 to 4 s. Giving up most of its coordination for seconds ended the failures.
 
 ## What is left
 
-- Goodput at five times capacity [misses its target](../docs/guarantees.md#overload), most of all in the first 10 s. An
-  asker learns of congestion only from a refusal or a timeout, and a starved coordinator sends no refusal. The age of an
-  asker's oldest query would be an earlier signal; it was not tried.
-- Heavy queries are limited by their number, not by their cost.
+- The first 10 s of a burst are the worst, while clients open connections and the JVMs compile the refusal path.
+- An asker learns of congestion only from a refusal or a timeout, and a coordinator queues for a second before it
+  refuses. About one refusal in a hundred therefore takes one to two seconds.
