@@ -43,5 +43,4 @@ so the probes and the permit were not measured apart.
 
 ## What is left
 
-The rate is a constant, so a quarter of the heavy queries still end in 503 on one core. With a larger `timeout_ms` they
-were answered in 25 s or less.
+The rate is a constant, so a quarter of the heavy queries still end in 503 on one core.
