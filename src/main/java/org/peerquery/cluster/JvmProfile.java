@@ -14,15 +14,13 @@ import org.peerquery.transport.Role;
 /** The JVM options of a peer, by its heaviest role. journal/peer-jvm.md has the measurements. */
 enum JvmProfile {
   /**
-   * Evaluates subqueries and forwards queries. The optimizing compiler would cost more than it
-   * saves. A small young generation bounds the pages that the heap touches. The methods that were
-   * hot in the training run are compiled at start, so the first queries do not run in the
-   * interpreter.
+   * Evaluates subqueries and forwards queries. A small young generation bounds the pages that the
+   * heap touches.
    */
   ORDINARY(
       "evaluation",
       JvmProfile.SERIAL_OPTIONS
-          + " -XX:TieredStopAtLevel=1 -XX:CICompilerCount=1 -Xms20m -Xmn4m -Xmx512m -XX:+UnlockExperimentalVMOptions -XX:+AOTCompileEagerly -XX:+UseTransparentHugePages -XX:TrimNativeHeapInterval=30000 -XX:AsyncDeflationInterval=0 -XX:CompileThresholdScaling=0.2 -XX:Tier3BackEdgeThreshold=2500"),
+          + " -Xms20m -Xmn4m -Xmx512m -XX:+UseTransparentHugePages -XX:TrimNativeHeapInterval=30000 -XX:AsyncDeflationInterval=0"),
   /** Handles the subqueries of a whole group, so its code is hot. Its pauses delay every query. */
   RELAY("evaluation", JvmProfile.G1_OPTIONS + " -Xms64m -Xmx768m"),
   /** Holds the log and compiles each change. A pause here delays every query. */
@@ -65,6 +63,13 @@ enum JvmProfile {
    */
   private static final String G1_OPTIONS =
       "-XX:+UseG1GC -Xmn24m -XX:MaxTenuringThreshold=0 -XX:MaxGCPauseMillis=8 -XX:G1MixedGCCountTarget=64 -XX:GCTimeRatio=1 -XX:ParallelGCThreads=4 -XX:ConcGCThreads=1 -XX:CICompilerCount=3 -XX:+UseTransparentHugePages";
+
+  /**
+   * Uses the client compiler alone. The methods that were hot in the training run are compiled at
+   * start, so the first queries do not run in the interpreter.
+   */
+  private static final String C1_OPTIONS =
+      "-XX:TieredStopAtLevel=1 -XX:CICompilerCount=1 -XX:+UnlockExperimentalVMOptions -XX:+AOTCompileEagerly -XX:CompileThresholdScaling=0.2 -XX:Tier3BackEdgeThreshold=2500";
 
   private static final String ALL_PROFILES = "all";
 
@@ -113,8 +118,21 @@ enum JvmProfile {
     return cacheName;
   }
 
-  List<String> listOptions() {
-    return List.of(options.split(" "));
+  List<String> listOptions(int coreCount) {
+    return List.of((usesC2(coreCount) ? options : options + " " + C1_OPTIONS).split(" "));
+  }
+
+  /**
+   * The optimizing compiler costs an ordinary peer more than it saves. On one core, it and its
+   * profiling leave a restarted relay or voter too slow for its subqueries, for which every query
+   * waits. See journal/real-machines.md.
+   */
+  private boolean usesC2(int coreCount) {
+    return switch (this) {
+      case ORDINARY -> false;
+      case RELAY, VOTER -> coreCount > 1;
+      case COORDINATOR, GENERAL -> true;
+    };
   }
 
   /** Returns the options of the {@code ROLE=OPTION} entries that apply to this profile. */

@@ -42,7 +42,7 @@ public final class PeerLauncher {
     List<String> extras = profile.selectExtraOptions(extraOptions);
     List<String> command = new ArrayList<>(List.of(getJavaExecutable()));
     command.addAll(JvmProfile.COMMON_OPTIONS);
-    command.addAll(profile.listOptions());
+    command.addAll(profile.listOptions(Parallel.CORE_COUNT));
     command.addAll(nativeLibraryOptions);
     if (extras.stream().noneMatch(option -> option.startsWith("-XX:AOT"))) {
       command.addAll(cache.listAotOptions(profile));
