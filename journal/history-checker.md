@@ -82,7 +82,19 @@ violation of any promise, and a longest wait of 2,015 ms.
 
 ## The second check
 
-Its figures on twelve machines are in [the guarantees](../docs/guarantees.md#results). Those on one machine follow.
+On twelve machines, with the workloads of [the guarantees](../docs/guarantees.md#results), 92 partitions and 44 power losses:
+
+| Run | Commit | Queries | Complete | Partial | Faults | Saved edits | Violations of 1, 2 or 3 | Late responses | Longest wait |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Base | `745a9cf` | 106,854 | 42,407 | 51,376 | 87 | 528 | 0 | 0 | 1,968 ms |
+| Wide | `745a9cf` | 79,821 | 33,051 | 30,190 | 84 | 139 | 0 | 0 | 1,993 ms |
+| Cached, skewed clocks | `4791789` | 86,722 | 42,599 | 33,129 | 83 | 79 | 0 | 0 | 1,983 ms |
+| Roles, skewed clocks | `4791789` | 84,214 | 32,917 | 33,119 | 52 | 478 | 0 | 0 | 2,060 ms |
+| Cached, skewed clocks, slow network | `829fbd3` | 90,672 | 46,882 | 38,368 | 86 | 83 | 0 | 0 | 1,966 ms |
+| Wide | `829fbd3` | 64,705 | 23,519 | 34,584 | 80 | 109 | 0 | 0 | 1,951 ms |
+| Total | | 512,988 | 221,375 | 220,766 | 472 | 1,416 | 0 | 0 | |
+
+The figures on one machine follow.
 Seeds 34 and 35 use `--writes 0 --edits 0.1 --faults 0.1`, the first with `--cache-probes 0.6 --query-variants 20`, the
 second with `--cache-probes 4 --queries 400`.
 
@@ -149,13 +161,55 @@ responses instead of 20, all in seed 33. So `-XX:MetaspaceSize=128m` does not re
 | Seed 36 | `d16a01e` | 69,747 | 25,692 | 33,097 | 77 | 265 | 0 | 0 | 2,004 ms |
 | Total | | 490,183 | 226,790 | 203,265 | 406 | 1,620 | 0 | 9 | |
 
-The base and wide runs on twelve machines were recorded and audited, but `verify` was stopped before it gave a result.
-The cached and roles runs were not repeated.
+The base and wide runs on twelve machines had 106,746 and 79,314 queries, and 129 faults besides the partitions and power
+losses. Neither had a violation, and the longest wait was 1,986 ms. The cached and roles runs were not repeated.
+
+After the fixes of those stalls, on one machine:
+
+| Run | Commit | Queries | Complete | Partial | Faults | Saved edits | Violations of 1, 2 or 3 | Late responses | Longest wait |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Seed 14 | `a63e6f6` | 69,502 | 34,929 | 26,485 | 62 | 284 | 0 | 0 | 1,804 ms |
+| Seed 32 | `a63e6f6` | 69,855 | 24,527 | 33,336 | 66 | 203 | 0 | 0 | 1,841 ms |
+| Seed 33 | `a63e6f6` | 69,300 | 32,315 | 30,257 | 59 | 271 | 0 | 0 | 1,880 ms |
+| Seed 34 | `a63e6f6` | 72,972 | 56,263 | 12,684 | 19 | 30 | 0 | 0 | 1,880 ms |
+| Seed 36 | `a63e6f6` | 69,745 | 22,115 | 32,420 | 71 | 253 | 0 | 0 | 1,915 ms |
+| Seed 33 | `9998d06` | 69,236 | 31,735 | 31,404 | 60 | 261 | 0 | 0 | 1,839 ms |
+| Seed 34 | `9998d06` | 72,972 | 57,082 | 13,440 | 19 | 31 | 0 | 0 | 1,790 ms |
+| Total | | 493,582 | 258,966 | 180,026 | 356 | 1,333 | 0 | 0 | |
+
+With a timeout of 2 s, the asking peer ends a query after 1,750 ms. At peers without a fault, 1,145 waits reached that
+time, 38 reached 1,800 ms, and one 1,900 ms. All runs logged garbage collections, and those of `a63e6f6` also
+[sampled stalls](deadlines.md#stalls-of-the-asking-peer) of the event loops.
+
+## The fourth check
+
+Its figures are in [the guarantees](../docs/guarantees.md#results). It found no violation. The workloads had two gaps:
+
+| Gap | Change |
+| --- | --- |
+| Queries share a version confirmation only if 2 s of their timeout remain | `record --timeout-ms`. An earlier run of seed 33 at `9998d06`, with the constant changed to 5 s, had 37,779 queries, 33 faults and no violation. |
+| No peer had more than 256 rows for a query, so `RowFetch` never sent a second request | `init --large-results` |
+
+Both are off by default, so the old seeds keep their workloads. Only the ten least queried senders get many rows, because
+those are slow to verify: 11,657 queries on 24 peers took 77 s on 12 cores. For that reason the large workload on twelve
+machines sends 7 queries a second from each host, not the 22 of that trial.
+
+The checker's one table has no keys and no recursion. One-off scripts therefore tried those, and other changed paths, on
+real processes:
+
+| Path | Trial | Outcome |
+| --- | --- | --- |
+| Probes, and the NULL-last pass of `LIMIT` | 600 random queries on the letters example, with joins, `DESC` and offsets | All equal the reference |
+| The same under faults | 3,600 queries from 24 clients, with 22 kills and pauses | The 1,489 complete answers equal the reference. No partial answer without a `LIMIT` had an invented row. |
+| Recursion, bind joins and `LargeQueryPermit` | 20 queries on tables of 256 to 25,000 rows; 500 from 12 clients with 3 faults; 100 with a timeout of 300 ms; the 20 again | No wrong answer, and 306 refusals with 429. The last 20 were complete, so no asker had run out of permits. |
+| Caches of WAL files | 196 commits, each followed at once by lookups. The 11 kinds of writer included checkpoints, open and killed connections, `VACUUM`, a restore, and replaced links and directories. | All 12,832 lookups were right |
+| Planning | `RandomNetworkTest` with 6,000 networks from seed 7,300,000 | No failure |
 
 ## Open
 
-- Queries share a version confirmation only if 2 s of their timeout remain, which the recorder's never have. One run of
-  seed 33 at `9998d06`, for 180 s with the timeout changed to 5 s, had 37,779 queries, 33 faults and no violation.
+- On twelve machines, five of the six repeated runs had 4% to 20% fewer complete answers than in the second check. The
+  wide run had 11,465 refusals with 429, after 7,620 in the third. The roles run had 16,601, in bursts that peaked at the
+  cold start and around partitions. These are single runs on different machines, so the cause is not established.
 - The late responses of seed 14 came from evaluation on the event loop. Folding `x + a + b` did matter:
   [deadlines.md](deadlines.md).
 - A cold, overloaded cluster still fails with 503 in its first seconds: [admission.md](admission.md).
