@@ -123,16 +123,44 @@ Two runs failed as measurements:
 
 Not measured at this size: 2 GB databases on more than 6 machines, the kill of those three, and rates above 800/s.
 
-## Starting
+### CPU: 45 ms against a target of 40
 
-Three causes of the slow start were found afterwards. The changes were not tried on separate machines.
+A batch every 25 ms is 80 checks a query at 800 peers and 400/s. At [80 µs in plain C](postgres-fdw.md#roofline), the
+floor is 6.4 ms. Ordinary peers and relays took 27 ms, about as on one machine. The miss comes from the coordinators: 80 of
+them took 17 ms, where the 8 of one machine take 7 to 8. Each compiles the same code while it gets 5 queries a second, and each
+compiles every edit. The later runs took 41 and 34 ms.
 
-| Cause | Change |
+| Design | Result |
 | --- | --- |
-| Each host of a large network trained the start-up caches, for over 2 minutes on one core, to save its one peer a second | `cluster up` trains only on a host with 24 peers or more |
-| A peer is ready once the leader has confirmed its address and layout. A new leader compiled all mappings on the thread that answers those requests. | It compiles on another thread, and only a change that needs the graph waits, with those queued behind it |
-| `cluster up --host` waited 30 s, so that hosts can start one after another | If all voters respond, or the peer is warming up, it waits up to 3 more minutes |
+| 28 coordinators | [Tried above](#one-core-coordinators): the busiest machines were saturated, and the p99 was 495 to 617 ms. Latency comes first. |
+| Coordinators without C2 | No gain [at 100 peers](postgres-fdw.md#not-kept) |
+| A minimum interval of 40 ms | 0.6 ms less at 100 peers, and nearly twice the p99 |
+| A shared version confirmation | 0.3 ms less at 100 peers. Kept, but coordinators with 5 queries a second have nothing to share. |
 
-The second was reproduced on one machine with the graph of 800 peers, the five voters on one core each, and no caches.
-`cluster up` for a relay right after the election took 17 s, and for the next relay 7 s. With the change they took 8 and
-7 s, in one run each. That this explains the 85 s, when the leader's core also served 800 handshakes, is a guess.
+### The hot hub: 1,076 ms against 500
+
+Every query waits for a paused peer until [its silence is detected](failure-detection.md#the-silence-limit), which takes at least
+450 ms. That is 1% of a run of 45 s, so one pause set its p99. A shorter limit was tried, and drops live peers. The run
+of 290 s on 200 machines, with one pause and two kills, had a p99 of 168 ms.
+
+## 200 machines with 2 GB each
+
+[docs/performance.md](../docs/performance.md#200-machines-with-2-gb-each) has the figures.
+
+**Returning roles stalled the network.** A hub, a relay and the registry leader were killed together. Their absence cost
+little, but their return did: those 10 s had a median of 2,953 ms, and 5.7% of the minute's queries failed. In another run a
+relay that had restarted without load did the same to the first 5 s of load. A new JVM has no filters, so it gets every
+subquery, and every query waits for it. Ordinary peers returned with a p99 of at most 579 ms. The difference is C2: profiled code is
+slower, and three compiler threads share the one core with the evaluator.
+
+To reproduce it, a voter and a relay with 2 GB each restarted in a 200-peer cluster at 400/s, each on a core that it shared with a
+busy loop. Two runs of 40 s each:
+
+| Compilers | p99 | Longest wait |
+| --- | --- | --- |
+| C1 and C2 | 747, 757 ms | 1,613, 1,327 ms |
+| **C1, with the ordinary peers' options** | 458, 372 ms | 826, 791 ms |
+
+What remains is about 4 s in which C1 and the filter builder take most of the core.
+
+Three runs with role faults were void, because the benchmark needs 13 s or more to start at this size, and the faults began first.
