@@ -186,12 +186,13 @@ final class SelectReader {
           "join some of them in a view in peer.yaml");
     }
     Syntax where = select.getWhere() == null ? null : readExpression(select.getWhere(), line);
+    // The condition is checked already, and printing it would recurse once for each operator.
+    select.setWhere(null);
     PlainSelect supportedCopy =
         new PlainSelect()
             .withSelectItems(select.getSelectItems())
             .withFromItem(select.getFromItem())
             .withJoins(select.getJoins())
-            .withWhere(select.getWhere())
             .withDistinct(select.getDistinct() == null ? null : new Distinct());
     requireSameSql(select, supportedCopy, line, SELECT_FORM);
     return new SelectSyntax.Branch(
