@@ -150,7 +150,7 @@ of 290 s on 200 machines, with one pause and two kills, had a p99 of 168 ms.
 **Returning roles stalled the network.** A hub, a relay and the registry leader were killed together. Their absence cost
 little, but their return did: those 10 s had a median of 2,953 ms, and 5.7% of the minute's queries failed. In another run a
 relay that had restarted without load did the same to the first 5 s of load. A new JVM has no filters, so it gets every
-subquery, and every query waits for it. Ordinary peers returned with a p99 of at most 579 ms. The difference is C2: profiled code is
+subquery, and every query waits for it. Ordinary peers returned with a p99 of at most 579 ms. One difference is C2: profiled code is
 slower, and three compiler threads share the one core with the evaluator.
 
 To reproduce it, a voter and a relay with 2 GB each restarted in a 200-peer cluster at 400/s, each on a core that it shared with a
@@ -162,5 +162,13 @@ busy loop. Two runs of 40 s each:
 | **C1, with the ordinary peers' options** | 458, 372 ms | 826, 791 ms |
 
 What remains is about 4 s in which C1 and the filter builder take most of the core.
+
+On 200 new machines the change cut the failures of the minute from 5.7% to 0.85%, and the median of the worst 10 s from
+2,953 to 64 ms. The p99 was still 1,580 ms, and 1,464 ms with a pause instead of the kill.
+
+Open: in both runs, the failures are `timeout` reports in the seconds after the three came back. After the pause, the
+first names the relay itself, 2 s after it resumed with a warm JVM, so compilation cannot be the whole cause. A guess is that it first works off the
+calls in its sockets, whose deadlines count from when it reads them. The start of the pause also had a p99 of 1,103 ms in its 10 s,
+about twice the silence limit. Neither was examined.
 
 Three runs with role faults were void, because the benchmark needs 13 s or more to start at this size, and the faults began first.
