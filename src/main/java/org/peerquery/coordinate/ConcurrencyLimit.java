@@ -54,14 +54,15 @@ final class ConcurrencyLimit implements AdmissionLimit {
     if (System.nanoTime() - lateReadEndNanos < 0) {
       return MIN_LIMIT;
     }
-    return (int)
-        (startDelayNanos < SATURATED_START_DELAY_NANOS
-            ? limit
-            : Math.min(
-                limit,
-                Math.max(
-                    MIN_SATURATED_LIMIT,
-                    recentQueryCount * SATURATED_LATENCY_NANOS / STALL_NANOS)));
+    if (!isSaturated()) {
+      return (int) limit;
+    }
+    double finishedCount = recentQueryCount * SATURATED_LATENCY_NANOS / STALL_NANOS;
+    return (int) Math.min(limit, Math.max(MIN_SATURATED_LIMIT, finishedCount));
+  }
+
+  private boolean isSaturated() {
+    return startDelayNanos >= SATURATED_START_DELAY_NANOS;
   }
 
   /**
@@ -69,7 +70,7 @@ final class ConcurrencyLimit implements AdmissionLimit {
    * queries for a while, so that its own clients at least get their refusals.
    */
   void recordLateRead() {
-    if (startDelayNanos >= SATURATED_START_DELAY_NANOS) {
+    if (isSaturated()) {
       lateReadEndNanos = System.nanoTime() + (long) STALL_NANOS;
     }
   }

@@ -41,6 +41,9 @@ final class Execution {
 
   private static final long MAX_MERGE_MARGIN_MILLIS = 500;
 
+  /** A query that holds or requests more rows than this is large. */
+  private static final int MAX_SMALL_ROW_COUNT = 20_000;
+
   /**
    * The rate of merging, sorting and writing rows on a busy machine. With few cores, the collector
    * and the compiler take most of the time; see journal/heavy-queries.md.
@@ -262,7 +265,7 @@ final class Execution {
 
   /** Blocks until the query may work on {@code rowCount} rows, or throws {@code OVERLOADED}. */
   void admitRowCount(int rowCount) {
-    if (rowCount > QueryExecutor.MAX_SMALL_ROW_COUNT) {
+    if (rowCount > MAX_SMALL_ROW_COUNT) {
       largeQueryGate.run();
     }
   }

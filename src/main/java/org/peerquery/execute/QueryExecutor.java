@@ -23,9 +23,6 @@ import org.peerquery.rewrite.RootGoal;
 
 /** Evaluates query plans on the network. Thread-safe. */
 public final class QueryExecutor {
-  /** A query that holds or requests more rows than this is large. */
-  static final int MAX_SMALL_ROW_COUNT = 20_000;
-
   private final Dispatcher dispatcher;
   private final ExecutionLimits limits;
   private final AtomicLong usedBytes = new AtomicLong();
