@@ -1,6 +1,7 @@
 package org.peerquery.bench;
 
 import java.io.IOException;
+import java.io.Writer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -37,9 +38,17 @@ public final class Benchmark {
     random = new Random(profile.seed() + 1);
   }
 
-  /** Runs the benchmark, and leaves all peers up and all mappings as generated, also on SIGINT. */
+  /**
+   * Runs the benchmark, and leaves all peers up and all mappings as generated, also on SIGINT.
+   *
+   * @param sampleOutput receives one line for each query, after the load has ended
+   */
   public static Report runBenchmark(
-      GeneratedNetwork network, Path stateDirectory, LoadProfile profile, Scenario scenario)
+      GeneratedNetwork network,
+      Path stateDirectory,
+      LoadProfile profile,
+      Scenario scenario,
+      Writer sampleOutput)
       throws IOException {
     try (ClusterUnderTest cluster = new ClusterUnderTest(network, stateDirectory)) {
       if (!cluster.isLocal() && (scenario.roleFault() != null || scenario.writesPerSecond() > 0)) {
@@ -48,11 +57,11 @@ public final class Benchmark {
             "--role-fault and --writes need a cluster whose peers all run on this machine");
       }
       scenario.externalOutages().forEach(outage -> cluster.findPeers(outage.peerOrHost()));
-      return new Benchmark(cluster, profile, scenario).runLoad();
+      return new Benchmark(cluster, profile, scenario).runLoad(sampleOutput);
     }
   }
 
-  private Report runLoad() throws IOException {
+  private Report runLoad(Writer sampleOutput) throws IOException {
     MappingEditor editor = new MappingEditor(cluster);
     List<Long> editOffsets = listOffsets(scenario.editInterval().toNanos());
     List<AnswerOracle.Edit> edits = editor.drawEdits(editOffsets.size(), random);
@@ -81,12 +90,14 @@ public final class Benchmark {
             loop.runQueries(scheduledNanos -> runner.startQuery(loop, scheduledNanos));
         meter.stopMeasurement();
         tasks.forEach(CompletableFuture::join);
+        UsageMeter.Usage usage = meter.collectUsage(loop.getEndNanos());
+        SampleWriter.writeSamples(result.samples(), loop.getMeasurementStartNanos(), sampleOutput);
         return Report.createReport(
             cluster.getPeers().size(),
             profile,
             scenario,
             result,
-            meter.collectUsage(loop.getEndNanos()),
+            usage,
             events,
             commitLatency.join());
       } finally {

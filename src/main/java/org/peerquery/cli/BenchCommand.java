@@ -2,7 +2,10 @@ package org.peerquery.cli;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.Writer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -99,6 +102,12 @@ final class BenchCommand extends ReportingCommand {
   private List<String> outages = new ArrayList<>();
 
   @Option(
+      names = "--samples",
+      paramLabel = "FILE",
+      description = "Write each query's start, latency and outcome to a new file, as JSON Lines.")
+  private @Nullable Path sampleFile;
+
+  @Option(
       names = "--json",
       description = "Print the report as JSON, and the summary line to standard error.")
   private boolean json;
@@ -125,7 +134,13 @@ final class BenchCommand extends ReportingCommand {
             + profile.warmUp().plus(profile.duration()).toSeconds()
             + " s with --seed "
             + profile.seed());
-    Report report = Benchmark.runBenchmark(network, stateDirectory, profile, scenario);
+    Report report;
+    try (Writer sampleOutput =
+        sampleFile == null
+            ? Writer.nullWriter()
+            : Files.newBufferedWriter(sampleFile, StandardOpenOption.CREATE_NEW)) {
+      report = Benchmark.runBenchmark(network, stateDirectory, profile, scenario, sampleOutput);
+    }
     if (json) {
       out.println(Json.MAPPER.writeValueAsString(report));
       err.println(ReportPrinter.formatSummaryLine(report));

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.Objects;
 import java.util.Optional;
@@ -50,6 +51,8 @@ final class ErrorReporter {
               "peerquery: " + coded.getMessage() + " (" + coded.getCode().getWireName() + ")");
       case NoSuchFileException missing ->
           err.println("peerquery: " + missing.getFile() + " does not exist");
+      case FileAlreadyExistsException existing ->
+          err.println("peerquery: " + existing.getFile() + " already exists");
       case AccessDeniedException denied ->
           err.println("peerquery: permission denied for " + denied.getFile());
       case IOException other -> err.println("peerquery: " + other);

@@ -8,6 +8,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -49,7 +50,17 @@ class BenchmarkTest {
 
     String quietRun =
         "bench NETWORK --state STATE --seed 3 --rate 10 --warm-up 0 --duration 1 --edit-interval 0 --kind by_person --json";
-    JsonNode plain = Json.MAPPER.readTree(assertSuccess(quietRun)).get("total");
+    long startMillis = System.currentTimeMillis();
+    JsonNode plain =
+        Json.MAPPER.readTree(assertSuccess(quietRun + " --samples SAMPLES")).get("total");
+    assertThat(runCommand(quietRun + " --samples SAMPLES").err()).contains("exists");
+    List<String> sampleLines = Files.readAllLines(directory.resolve("samples"));
+    assertThat(sampleLines).hasSize(plain.at("/latency/count").asInt());
+    JsonNode lastSample = Json.MAPPER.readTree(sampleLines.getLast());
+    assertThat(lastSample.get("kind").asText()).isEqualTo("by_person");
+    assertThat(lastSample.get("latency_ms").asDouble()).isPositive();
+    assertThat(lastSample.get("start_unix_ms").asLong())
+        .isBetween(startMillis, System.currentTimeMillis());
     JsonNode compressed = Json.MAPPER.readTree(assertSuccess(quietRun + " --gzip")).get("total");
     assertThat(compressed.get("complete_count").asInt()).isPositive();
     assertThat(compressed.get("mean_row_count")).isEqualTo(plain.get("mean_row_count"));
