@@ -131,13 +131,14 @@ final class RelayDispatcher implements Dispatcher {
           Relay.ResultListener listener =
               (targetIndex, result) -> collector.addResult(group.getIndexes()[targetIndex], result);
           collector.addCancellation(
-              relays.isEmpty()
-                  ? localRelay.startImmediateCalls(header, group.listTargets(subqueries), listener)
-                  : localRelay.startBatchedCalls(
+              actsAsRelay(relay)
+                  ? localRelay.startBatchedCalls(
                       header,
                       group.listTargets(subqueries),
                       header.deadline().getStartNanos(),
-                      listener));
+                      listener)
+                  : localRelay.startImmediateCalls(
+                      header, group.listTargets(subqueries), listener));
         } else {
           RelayChannel channel =
               channels.computeIfAbsent(
@@ -152,6 +153,17 @@ final class RelayDispatcher implements Dispatcher {
               });
         }
       }
+    }
+
+    /**
+     * Returns whether this peer batches and predicts the calls of its group {@code relay}. While
+     * any relay is up, the last group holds only the excluded relays themselves. Predicting their
+     * results would make each send its summary to every coordinator just as it returns; see
+     * journal/real-machines.md.
+     */
+    private boolean actsAsRelay(int relay) {
+      int relayCount = routes.getRelays().size();
+      return relay < relayCount || (relayCount > 0 && downRelays.cardinality() == relayCount);
     }
 
     private final class RelayCall extends CallChannel.Call<Target> implements Relay.ResultListener {

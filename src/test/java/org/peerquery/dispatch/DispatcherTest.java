@@ -139,6 +139,18 @@ class DispatcherTest {
   }
 
   @Test
+  void coordinatorRequestsSummariesOnlyWhileNoRelayIsUp() {
+    try (TestNetwork network = new TestNetwork(DispatchMode.AUTO, 2)) {
+      network.restartWithoutRelaying(1);
+      assertThat(dispatchEcho(network)).isEmpty();
+      assertThat(network.getEvaluator(1).getSummaryRequestCount()).isZero();
+      network.getPeer(2).close();
+      assertThat(dispatchEcho(network)).containsOnlyKeys(2);
+      assertThat(network.getEvaluator(1).getSummaryRequestCount()).isPositive();
+    }
+  }
+
+  @Test
   void relaySendsAPeerManySubqueriesInOneFrameAndRepeatedOnesAsReferences() {
     try (TestNetwork network = new TestNetwork(DispatchMode.AUTO, RELAY_COUNT)) {
       String command = "x".repeat(1_000);

@@ -6,10 +6,12 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Row;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.source.DataSummary;
 import org.peerquery.source.SubqueryEvaluator;
 
 /**
@@ -23,6 +25,7 @@ final class ScriptedEvaluator implements SubqueryEvaluator {
 
   private final String peer;
   private final List<HeldTask> heldTasks = new CopyOnWriteArrayList<>();
+  private final AtomicInteger summaryRequestCount = new AtomicInteger();
 
   ScriptedEvaluator(String peer) {
     this.peer = peer;
@@ -58,6 +61,16 @@ final class ScriptedEvaluator implements SubqueryEvaluator {
     if (!completions.isEmpty()) {
       var _ = CompletableFuture.runAsync(() -> listener.accept(completions));
     }
+  }
+
+  @Override
+  public DataSummary findCurrentSummary() {
+    summaryRequestCount.incrementAndGet();
+    return null;
+  }
+
+  int getSummaryRequestCount() {
+    return summaryRequestCount.get();
   }
 
   long countRunningTasks() {

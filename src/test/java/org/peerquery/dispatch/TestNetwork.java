@@ -14,6 +14,7 @@ import org.peerquery.model.Deadline;
 import org.peerquery.model.MappingPath;
 import org.peerquery.security.Identity;
 import org.peerquery.source.SubqueryEvaluator;
+import org.peerquery.transport.NettyTransport;
 import org.peerquery.transport.Role;
 import org.peerquery.transport.StaticAddressBook;
 import org.peerquery.transport.TestPeer;
@@ -62,6 +63,15 @@ final class TestNetwork implements AutoCloseable {
     previous.close();
     peers[index] = new TestPeer(previous.getIdentity(), addressBook);
     peers[index].bindPort(previous.getPort());
+  }
+
+  /** Restarts a relay so that it evaluates subqueries, but fails every call to relay them. */
+  void restartWithoutRelaying(int index) {
+    restartAsOtherRelease(index);
+    NettyTransport transport = peers[index].getTransport();
+    transport.registerStreamHandler(
+        Dispatchers.EVALUATE,
+        stream -> new EvaluationSession(stream, transport.getEventLoop(), evaluators[index]));
   }
 
   Dispatcher getDispatcher() {
