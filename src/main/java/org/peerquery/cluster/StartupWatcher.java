@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ final class StartupWatcher {
   private static final long OTHER_HOSTS_TIMEOUT_MILLIS = 30_000;
   private static final long RUNNING_VOTERS_TIMEOUT_MILLIS = 180_000;
   private static final long QUORUM_TIMEOUT_MILLIS = 10_000;
+  private static final long MAX_POLL_MILLIS = 250;
 
   private final ClusterDirectory directory;
   private final ClusterClient client;
@@ -122,6 +124,7 @@ final class StartupWatcher {
   private @Nullable PeerPhase pollPhase(
       Peer peer, Predicate<PeerPhase> isExpected, Deadline deadline)
       throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
     while (true) {
       PeerPhase phase = client.fetchPhase(peer);
       if ((phase != null && isExpected.test(phase)) || deadline.isExpired()) {
@@ -133,7 +136,9 @@ final class StartupWatcher {
           .orElse(true)) {
         throw createStartError(peer, "has exited");
       }
-      Thread.sleep(PeerProcesses.POLL_MILLIS);
+      // On one core, polling at a fixed rate took a fifth of the CPU time from the starting peer.
+      long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+      Thread.sleep(Math.clamp(elapsedMillis / 16, PeerProcesses.POLL_MILLIS, MAX_POLL_MILLIS));
     }
   }
 

@@ -1,6 +1,7 @@
 package org.peerquery.server;
 
 import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -24,9 +25,7 @@ import org.peerquery.source.DatabaseEvaluator;
 import org.peerquery.source.EvaluatorCounters;
 import org.peerquery.source.PeerConfig;
 import org.peerquery.transport.EventLoops;
-import org.peerquery.transport.Member;
 import org.peerquery.transport.NettyTransport;
-import org.peerquery.transport.Role;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,7 +37,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Peer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Peer.class);
-  private static final int MAX_COORDINATOR_EVENT_LOOPS = 2;
   private static final long GRAPH_TIMEOUT_MILLIS = 30_000;
   private static final long WARM_UP_TIMEOUT_SECONDS = 30;
 
@@ -63,7 +61,7 @@ public final class Peer implements AutoCloseable {
               () -> Catalog.openForServing(PeerConfig.loadFile(configFile)),
               task -> Thread.ofPlatform().daemon().start(task));
       members = MemberDirectory.loadDirectory(state.path());
-      EventLoopGroup eventLoops = addEventLoops(countTransportThreads());
+      EventLoopGroup eventLoops = addEventLoop();
       NettyTransport transport =
           addComponent(
               new NettyTransport(Identity.loadFile(state.getIdentityFile()), members, eventLoops));
@@ -101,6 +99,9 @@ public final class Peer implements AutoCloseable {
                 }
               });
 
+      SslContext httpsContext = settings.usesHttps() ? state.loadHttpsContext(settings) : null;
+
+      // From here on every query of the network waits for this peer, so slow steps come before.
       transport.bindPort(PeerSettings.getListenHost(settings.host()), settings.port());
       registry.startRoles();
       catalog.addLayoutListener(layout -> publisher.publishChanges());
@@ -110,12 +111,7 @@ public final class Peer implements AutoCloseable {
               PeerSettings.getListenHost(settings.httpHost()), settings.httpPort());
       components.add(
           new HttpServer(
-              httpAddress,
-              settings.usesHttps() ? state.loadHttpsContext(settings) : null,
-              routes,
-              state.readTokens(),
-              httpCounters,
-              addEventLoops(1)));
+              httpAddress, httpsContext, routes, state.readTokens(), httpCounters, addEventLoop()));
       var _ = publisher.getFirstPublication().thenRun(() -> prepareRouter(router, eventLoops));
     } catch (IOException | RuntimeException failure) {
       closeComponents();
@@ -181,15 +177,8 @@ public final class Peer implements AutoCloseable {
                 });
   }
 
-  private int countTransportThreads() {
-    Member self = members.findMember(settings.name());
-    return self != null && self.hasRole(Role.COORDINATOR)
-        ? Math.min(MAX_COORDINATOR_EVENT_LOOPS, Runtime.getRuntime().availableProcessors())
-        : 1;
-  }
-
-  private EventLoopGroup addEventLoops(int threadCount) {
-    EventLoopGroup eventLoops = EventLoops.createGroup(threadCount);
+  private EventLoopGroup addEventLoop() {
+    EventLoopGroup eventLoops = EventLoops.createGroup(1);
     components.add(
         () -> eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly());
     return eventLoops;
