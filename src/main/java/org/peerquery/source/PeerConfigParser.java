@@ -1,7 +1,6 @@
 package org.peerquery.source;
 
 import java.io.IOException;
-import java.io.StringReader;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -41,6 +40,7 @@ import org.yaml.snakeyaml.resolver.Resolver;
 final class PeerConfigParser {
   private static final long MAX_FILE_BYTES = 1 << 20;
   private static final int MAX_CONNECTIONS = 64;
+  private static final char NO_BREAK_SPACE = '\u00A0';
   private static final List<String> TOP_LEVEL_KEYS =
       List.of(
           "tables",
@@ -63,7 +63,25 @@ final class PeerConfigParser {
   }
 
   PeerConfig parseConfig() {
-    Map<String, Node> settings = readSettings(readDocument(), TOP_LEVEL_KEYS);
+    String text = readFile();
+    try {
+      return parseSettings(readSettings(parseDocument(text), TOP_LEVEL_KEYS));
+    } catch (PeerQueryException e) {
+      int index = text.indexOf(NO_BREAK_SPACE);
+      if (index < 0) {
+        throw e;
+      }
+      throw new PeerQueryException(
+          e.getCode(),
+          e.getMessage()
+              + "\nLine "
+              + text.substring(0, index + 1).lines().count()
+              + " has a no-break space (U+00A0), which is no white space in YAML. Replace it with a plain space.",
+          e);
+    }
+  }
+
+  private PeerConfig parseSettings(Map<String, Node> settings) {
     Node tables = settings.get("tables");
     if (tables == null || isNull(tables)) {
       throw PeerConfig.createError(
@@ -86,22 +104,30 @@ final class PeerConfigParser {
         readList(settings.get("searches"), this::parseSearch));
   }
 
-  private @Nullable Node readDocument() {
+  private String readFile() {
     try {
       if (Files.size(file) > MAX_FILE_BYTES) {
         throw createFileError("is larger than the limit of " + MAX_FILE_BYTES + " bytes.");
       }
-      LoaderOptions options = new LoaderOptions();
-      StreamReader reader = new StreamReader(new StringReader(Files.readString(file)));
-      return new Composer(new ParserImpl(reader, options), new Resolver(), options).getSingleNode();
+      return Files.readString(file);
     } catch (NoSuchFileException e) {
       throw createFileError("does not exist. Draft it with `peerquery peer init`.");
     } catch (CharacterCodingException e) {
       throw createFileError("is not encoded in UTF-8. Save it as UTF-8.");
+    } catch (IOException e) {
+      throw createFileError("cannot be read: " + e.getMessage());
+    }
+  }
+
+  private @Nullable Node parseDocument(String text) {
+    try {
+      LoaderOptions options = new LoaderOptions();
+      StreamReader reader = new StreamReader(text);
+      return new Composer(new ParserImpl(reader, options), new Resolver(), options).getSingleNode();
     } catch (MarkedYAMLException e) {
       throw PeerConfig.createError(
           file, e.getProblemMark().getLine() + 1, "invalid YAML: " + e.getProblem());
-    } catch (IOException | YAMLException e) {
+    } catch (YAMLException e) {
       throw createFileError("cannot be read as UTF-8 YAML: " + e.getMessage());
     }
   }

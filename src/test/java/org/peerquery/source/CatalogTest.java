@@ -112,6 +112,7 @@ class CatalogTest {
       tables: all\\nload_limit: {connections: 0} | integer from 2 to 64
       tables: all\\nsearches: [{title: x}] | needs `title` and `sql`
       tables: [a | invalid YAML
+      local: []\\ntables:\u00A0all | Line 2 has a no-break space
       """)
   void refusesInvalidConfiguration(String peerYaml, String expectedMessage) {
     assertThatThrownBy(() -> createCatalog(directory, SCHEMA, peerYaml.replace("\\n", "\n")))
