@@ -6,19 +6,13 @@ import org.peerquery.model.Row;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.wire.ByteReader;
 import org.peerquery.wire.ByteWriter;
+import org.peerquery.wire.EncodedRows;
 
 /** Results as the bytes that relays pass on. A complete result without rows has no bytes. */
 final class Results {
   static final byte[] EMPTY = new byte[0];
 
-  /**
-   * The limit on one result, of which sending makes several copies. A message holds at most one
-   * result beyond {@link #FLUSH_BYTES}.
-   */
-  static final int MAX_RESULT_BYTES =
-      (int) Math.min(48 << 20, Runtime.getRuntime().maxMemory() / 16);
-
-  /** The size at which a message is sent without waiting for more entries. */
+  /** The size at which a message is sent without waiting. It holds at most one further result. */
   static final int FLUSH_BYTES = 256 << 10;
 
   private Results() {}
@@ -27,18 +21,21 @@ final class Results {
     if (result.failure() == null && result.rows().isEmpty() && !result.hasMore()) {
       return EMPTY;
     }
-    if (countCharacters(result) > MAX_RESULT_BYTES) {
+    if (computeMinByteCount(result) > SubqueryResult.MAX_ENCODED_BYTES) {
       return encodeFailure(UnreachedReason.ROW_LIMIT);
     }
     ByteWriter writer = new ByteWriter();
     SelectionCodec.writeResult(writer, result);
-    return writer.size() > MAX_RESULT_BYTES
+    return writer.size() > SubqueryResult.MAX_ENCODED_BYTES
         ? encodeFailure(UnreachedReason.ROW_LIMIT)
         : writer.toByteArray();
   }
 
   /** Returns a lower bound of the encoded size, without allocating. */
-  private static long countCharacters(SubqueryResult result) {
+  private static long computeMinByteCount(SubqueryResult result) {
+    if (result.rows() instanceof EncodedRows encoded) {
+      return encoded.getByteCount();
+    }
     long count = 0;
     for (Row row : result.rows()) {
       for (int column = 0; column < row.size(); column++) {

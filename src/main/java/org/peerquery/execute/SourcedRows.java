@@ -1,10 +1,12 @@
 package org.peerquery.execute;
 
+import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import org.peerquery.model.IndexedSet;
 import org.peerquery.model.Row;
 
 /**
@@ -12,7 +14,8 @@ import org.peerquery.model.Row;
  * Rows share their sets of sources, so a set is never modified. Not thread-safe.
  */
 final class SourcedRows {
-  private final Map<Row, BitSet> sourcesByRow = new LinkedHashMap<>();
+  private final IndexedSet<Row> rows = new IndexedSet<>();
+  private final List<BitSet> sourcesByIndex = new ArrayList<>();
 
   static BitSet uniteSources(BitSet left, BitSet right) {
     if (left.isEmpty() || left.equals(right)) {
@@ -25,48 +28,58 @@ final class SourcedRows {
 
   /** Returns whether the row or one of its sources is new. */
   boolean addRow(Row row, BitSet sources) {
-    BitSet known = sourcesByRow.putIfAbsent(row, sources);
-    if (known == null) {
-      return true;
+    int index = rows.addElement(row);
+    if (index == sourcesByIndex.size()) {
+      return sourcesByIndex.add(sources);
     }
+    BitSet known = sourcesByIndex.get(index);
     BitSet union = uniteSources(known, sources);
     if (union.equals(known)) {
       return false;
     }
-    sourcesByRow.put(row, union);
+    sourcesByIndex.set(index, union);
     return true;
   }
 
   int size() {
-    return sourcesByRow.size();
+    return rows.size();
   }
 
   Set<Row> getRows() {
-    return sourcesByRow.keySet();
+    return rows;
   }
 
-  Set<Map.Entry<Row, BitSet>> getEntries() {
-    return sourcesByRow.entrySet();
+  Iterable<Map.Entry<Row, BitSet>> getEntries() {
+    return new AbstractList<>() {
+      @Override
+      public Map.Entry<Row, BitSet> get(int index) {
+        return Map.entry(rows.getElement(index), sourcesByIndex.get(index));
+      }
+
+      @Override
+      public int size() {
+        return rows.size();
+      }
+    };
   }
 
   BitSet getSources(Row row) {
-    return Objects.requireNonNull(sourcesByRow.get(row));
+    return sourcesByIndex.get(rows.findIndex(row));
   }
 
   BitSet collectAllSources() {
     BitSet all = new BitSet();
-    sourcesByRow.values().forEach(all::or);
+    sourcesByIndex.forEach(all::or);
     return all;
   }
 
   /** Adds the rows that pass {@code filters} to {@code target}, which it returns. */
   SourcedRows copyMatches(Filters filters, SourcedRows target) {
-    sourcesByRow.forEach(
-        (row, sources) -> {
-          if (filters.matchesRow(row)) {
-            target.addRow(row, sources);
-          }
-        });
+    for (Map.Entry<Row, BitSet> entry : getEntries()) {
+      if (filters.matchesRow(entry.getKey())) {
+        target.addRow(entry.getKey(), entry.getValue());
+      }
+    }
     return target;
   }
 }

@@ -54,7 +54,7 @@ public final class SelectionCodec {
   }
 
   public static void writeResult(ByteWriter writer, SubqueryResult result) {
-    writer.writeList(result.rows(), writer::writeRow);
+    writer.writeRows(result.rows());
     writer.writeBoolean(result.hasMore());
     UnreachedReason failure = result.failure();
     writer.writeBoolean(failure != null);

@@ -15,6 +15,10 @@ import org.peerquery.model.UnreachedReason;
 public record SubqueryResult(List<Row> rows, boolean hasMore, @Nullable UnreachedReason failure) {
   public static final SubqueryResult EMPTY = new SubqueryResult(List.of(), false, null);
 
+  /** The limit on one result, of which sending makes several copies. */
+  public static final int MAX_ENCODED_BYTES =
+      (int) Math.min(48 << 20, Runtime.getRuntime().maxMemory() / 16);
+
   public static SubqueryResult ofFailure(UnreachedReason reason) {
     return new SubqueryResult(List.of(), false, reason);
   }

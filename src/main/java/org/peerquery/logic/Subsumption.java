@@ -20,6 +20,10 @@ public final class Subsumption {
    * order. The cost is the number of rows times the number of distinct NULL patterns.
    */
   public static List<Row> removeSubsumed(Collection<Row> rows) {
+    // Only a row with a NULL can be subsumed, and a large answer often has none.
+    if (rows instanceof Set && rows.stream().allMatch(Subsumption::isFullyKnown)) {
+      return new ArrayList<>(rows);
+    }
     Map<BitSet, List<Row>> rowsByKnownColumns = new HashMap<>();
     for (Row row : rows) {
       rowsByKnownColumns.computeIfAbsent(findKnownColumns(row), _ -> new ArrayList<>()).add(row);
@@ -37,6 +41,15 @@ public final class Subsumption {
           }
         });
     return new ArrayList<>(kept);
+  }
+
+  private static boolean isFullyKnown(Row row) {
+    for (int column = 0; column < row.size(); column++) {
+      if (row.get(column) == null) {
+        return false;
+      }
+    }
+    return row.size() > 0;
   }
 
   private static BitSet findKnownColumns(Row row) {

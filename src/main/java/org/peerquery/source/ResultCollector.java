@@ -2,11 +2,9 @@ package org.peerquery.source;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.RowOrder;
@@ -14,6 +12,7 @@ import org.peerquery.logic.Selection;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Row;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.wire.EncodedRows;
 
 /**
  * Collects the distinct rows of one task. For a page it keeps only the first rows, plus one that
@@ -26,7 +25,10 @@ final class ResultCollector {
   private final Selection selection;
   private final long memoryLimit;
   private final WorkBudget budget;
-  private @Nullable Set<Row> rows;
+
+  // The first row creates one of these two, since most tasks have no row.
+  private @Nullable EncodedRows unorderedRows;
+  private @Nullable NavigableSet<Row> pageRows;
   private long bytes;
 
   ResultCollector(Selection selection, long memoryLimit, WorkBudget budget) {
@@ -52,22 +54,34 @@ final class ResultCollector {
 
   void addRow(Row row) {
     Selection.Page page = selection.page();
-    if (rows == null) {
-      rows = page == null ? new HashSet<>() : new TreeSet<>(new RowOrder(page.order()));
-    }
-    if (page != null && rows instanceof TreeSet<Row> sorted) {
-      addPageRow(sorted, page.after(), row);
-    } else if (rows.add(row)) {
-      long rowBytes = MemoryEstimates.estimateBytes(row);
-      bytes += rowBytes;
-      budget.chargeRows((int) (rowBytes / BYTES_PER_WORK_UNIT));
-      if (rows.size() > selection.rowLimit()) {
-        rows.remove(row);
-        throw budget.stopAtRowLimit();
+    if (page == null) {
+      if (unorderedRows == null) {
+        unorderedRows = new EncodedRows();
       }
+      addUnorderedRow(unorderedRows, row);
+    } else {
+      if (pageRows == null) {
+        pageRows = new TreeSet<>(new RowOrder(page.order()));
+      }
+      addPageRow(pageRows, page.after(), row);
     }
     if (bytes > memoryLimit) {
       throw budget.stopAtRowLimit();
+    }
+  }
+
+  private void addUnorderedRow(EncodedRows rows, Row row) {
+    long rowBytes = MemoryEstimates.estimateBytes(row);
+    // Such a row or result could not be sent, and encoding it might exhaust the heap.
+    if (Math.max(rowBytes, rows.getByteCount()) > SubqueryResult.MAX_ENCODED_BYTES) {
+      throw budget.stopAtRowLimit();
+    }
+    if (rows.size() >= selection.rowLimit() && !rows.containsRow(row)) {
+      throw budget.stopAtRowLimit();
+    }
+    if (rows.addRow(row)) {
+      bytes += rowBytes;
+      budget.chargeRows((int) (rowBytes / BYTES_PER_WORK_UNIT));
     }
   }
 
@@ -86,16 +100,16 @@ final class ResultCollector {
 
   /** Returns a row that no row of the page follows, or null while the page is not full. */
   @Nullable Row findPageBound() {
-    return rows instanceof TreeSet<Row> sorted && sorted.size() > selection.rowLimit()
-        ? sorted.last()
-        : null;
+    return pageRows != null && pageRows.size() > selection.rowLimit() ? pageRows.last() : null;
   }
 
   SubqueryResult buildResult() {
-    if (rows == null) {
-      return SubqueryResult.EMPTY;
+    if (pageRows == null) {
+      return unorderedRows == null
+          ? SubqueryResult.EMPTY
+          : new SubqueryResult(unorderedRows, false, null);
     }
-    List<Row> list = new ArrayList<>(rows);
+    List<Row> list = new ArrayList<>(pageRows);
     boolean hasMore = list.size() > selection.rowLimit();
     if (hasMore) {
       list.removeLast();
@@ -106,9 +120,7 @@ final class ResultCollector {
   /** The rows of an unfinished page are dropped, since they are not its first rows. */
   SubqueryResult buildTruncatedResult() {
     return new SubqueryResult(
-        rows == null || selection.page() != null || selection.isProbe()
-            ? List.of()
-            : new ArrayList<>(rows),
+        unorderedRows == null || selection.isProbe() ? List.of() : unorderedRows,
         false,
         UnreachedReason.ROW_LIMIT);
   }

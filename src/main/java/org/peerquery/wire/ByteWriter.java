@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Row;
@@ -27,6 +28,11 @@ public final class ByteWriter {
 
   public byte[] toByteArray() {
     return Arrays.copyOf(buffer, size);
+  }
+
+  /** Discards the content, and keeps the buffer. */
+  void clear() {
+    size = 0;
   }
 
   public void writeByte(int value) {
@@ -62,6 +68,10 @@ public final class ByteWriter {
   /** Writes {@code bytes} after their length. */
   public void writeBytes(byte[] bytes) {
     writeVarint(bytes.length);
+    appendBytes(bytes);
+  }
+
+  void appendBytes(byte[] bytes) {
     ensureCapacity(bytes.length);
     System.arraycopy(bytes, 0, buffer, size, bytes.length);
     size += bytes.length;
@@ -106,6 +116,14 @@ public final class ByteWriter {
     writeVarint(row.size());
     for (int column = 0; column < row.size(); column++) {
       writeValue(row.get(column));
+    }
+  }
+
+  public void writeRows(List<Row> rows) {
+    if (rows instanceof EncodedRows encoded) {
+      encoded.writeTo(this);
+    } else {
+      writeList(rows, this::writeRow);
     }
   }
 

@@ -43,6 +43,28 @@ final class ByteReaderTest {
   }
 
   @Test
+  void encodedRowsAreDistinctAndReadLikeAnyList() {
+    List<Row> expected =
+        List.of(
+            ROW,
+            new Row(new Object[] {"1", null}),
+            new Row(new Object[] {1L, null}),
+            new Row(new Object[] {"1", ""}),
+            new Row(new Object[] {"", "1"}));
+    EncodedRows rows = new EncodedRows();
+    assertThat(expected)
+        .noneMatch(rows::containsRow)
+        .allMatch(rows::addRow)
+        .allMatch(rows::containsRow)
+        .noneMatch(rows::addRow);
+    ByteWriter writer = new ByteWriter();
+    writer.writeRows(rows);
+    ByteReader reader = new ByteReader(writer.toByteArray());
+    assertThat(reader.readList(reader::readRow)).isEqualTo(expected).isEqualTo(rows);
+    assertThat(rows.getByteCount()).isEqualTo(writer.size() - 1);
+  }
+
+  @Test
   void readsValuesOfEveryType() {
     assertThat(new ByteReader(encodeRow()).readRow()).isEqualTo(ROW);
   }
