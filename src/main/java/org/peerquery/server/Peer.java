@@ -67,7 +67,8 @@ public final class Peer implements AutoCloseable {
               new NettyTransport(Identity.loadFile(state.getIdentityFile()), members, eventLoops));
       registry = addComponent(new RegistryNode(members, transport, eventLoops));
       Catalog catalog = awaitCatalog(catalogOpening);
-      DatabaseEvaluator evaluator = addComponent(new DatabaseEvaluator(catalog));
+      DatabaseEvaluator evaluator =
+          addComponent(new DatabaseEvaluator(catalog, state.getSummaryFile()));
       evaluator.runWarmUp();
       Dispatcher dispatcher =
           Dispatchers.startDispatcher(dispatchMode, transport, members, evaluator);

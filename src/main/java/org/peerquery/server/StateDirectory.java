@@ -89,6 +89,10 @@ public record StateDirectory(Path path) {
     return path.resolve(HTTPS_IDENTITY_FILE);
   }
 
+  Path getSummaryFile() {
+    return path.resolve("summary.cache");
+  }
+
   /** Locks the directory until the result is closed or the process ends. */
   public AutoCloseable acquireLock() throws IOException {
     FileChannel channel =

@@ -106,6 +106,11 @@ public final class DataSummary {
     return fingerprint;
   }
 
+  DataSummary withFiltersOf(DataSummary other) {
+    return new DataSummary(
+        fingerprint, hasRepeatableResults, other.keys, other.filters, missingFilterListener);
+  }
+
   DataSummary withFilter(long key, ValueFilter filter) {
     if (keys.length == MAX_FILTERS) {
       return this;

@@ -27,8 +27,14 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
   private final QuickLane quickLane;
 
   public DatabaseEvaluator(Catalog catalog) {
+    this(catalog, null);
+  }
+
+  /** {@code summaryFile} keeps the filters of an SQLite database across restarts. */
+  public DatabaseEvaluator(Catalog catalog, @Nullable Path summaryFile) {
     this(
         catalog,
+        summaryFile,
         Runtime.getRuntime().maxMemory() / 2 / (catalog.getConfig().loadLimit().connections() + 1),
         fitsPageCache(catalog.getConfig()));
   }
@@ -37,7 +43,7 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
    * @param memoryLimit the most bytes of one result
    * @param inline whether an idle quick lane runs in the caller's thread, which saves two wake-ups
    */
-  DatabaseEvaluator(Catalog catalog, long memoryLimit, boolean inline) {
+  DatabaseEvaluator(Catalog catalog, @Nullable Path summaryFile, long memoryLimit, boolean inline) {
     this.catalog = catalog;
     PeerConfig config = catalog.getConfig();
     PeerConfig.LoadLimit limit = config.loadLimit();
@@ -64,7 +70,11 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
     OptimisticSession session = new OptimisticSession(file, watch);
     // Neither filter builds nor inline batches are throttled.
     boolean unthrottled = limit.busyPercent() == 100;
-    this.cache = unthrottled ? new VersionedCache(catalog, counters, watch) : null;
+    this.cache =
+        unthrottled
+            ? new VersionedCache(
+                catalog, counters, watch, summaryFile == null ? null : new SummaryFile(summaryFile))
+            : null;
     this.quickLane =
         new QuickLane(
             new Worker(catalog, counters, memoryLimit, session),

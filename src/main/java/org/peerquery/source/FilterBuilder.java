@@ -91,8 +91,10 @@ final class FilterBuilder {
             BUILD_LOCK_HOLD_NANOS,
             session);
     ValueFilter filter = null;
-    try (session) {
-      filter = buildFilter(session, key, budget);
+    try {
+      try (session) {
+        filter = buildFilter(session, key, budget);
+      }
       if (filter != null) {
         listener.handleFilter(version, key, filter);
       }

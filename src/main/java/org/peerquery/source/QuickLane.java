@@ -164,9 +164,10 @@ final class QuickLane {
 
   private void runBatches() {
     for (long lastPollNanos = System.nanoTime(); !closed; ) {
-      Batch batch = pollBatch();
       long startNanos = System.nanoTime();
       long pollDelayNanos = lastPollNanos + pollIntervalNanos - startNanos;
+      // Only a poll enables the caches of a file, which a lane with a backlog needs most.
+      Batch batch = file != null && pollDelayNanos <= 0 ? null : pollBatch();
       if (batch != null) {
         workerLock.lock();
         try {

@@ -9,22 +9,29 @@ import org.peerquery.source.SqliteFileWatch.Version;
  * Holds the {@link DataSummary} of an SQLite file while that is unchanged. Thread-safe.
  *
  * <p>A summary begins without filters, which already lets the relay keep results, and gets them
- * from the {@link FilterBuilder}. An answer counts only if {@link #confirmContents}, called after
- * the task arrived, finds the version of the contents still current. Stable versions never recur,
- * so that one was also current for everything that was read into the contents, and no commit can be
- * missed.
+ * from the {@link FilterBuilder} or, after a restart, from the {@link SummaryFile}. An answer
+ * counts only if {@link #confirmContents}, called after the task arrived, finds the version of the
+ * contents still current. Stable versions never recur, so that one was also current for everything
+ * that was read into the contents, and no commit can be missed.
  */
 final class VersionedCache {
   /** What is known about one version of the file. */
-  record Contents(Version version, DataSummary summary) {}
+  record Contents(Version version, Schema schema, DataSummary summary) {}
 
   private final Catalog catalog;
   private final EvaluatorCounters counters;
   private final SqliteFileWatch watch;
   private final FilterBuilder builder;
+  private final @Nullable SummaryFile summaryFile;
+  private boolean hasAdoptedVersion;
   private volatile @Nullable Contents current;
 
-  VersionedCache(Catalog catalog, EvaluatorCounters counters, SqliteFileWatch watch) {
+  VersionedCache(
+      Catalog catalog,
+      EvaluatorCounters counters,
+      SqliteFileWatch watch,
+      @Nullable SummaryFile summaryFile) {
+    this.summaryFile = summaryFile;
     this.catalog = catalog;
     this.counters = counters;
     this.watch = watch;
@@ -36,11 +43,17 @@ final class VersionedCache {
     Contents contents = findContents();
     if (contents == null || !contents.version.equals(stableVersion)) {
       builder.resetLookupCounts();
+      Schema schema = catalog.getSchema();
+      DataSummary summary =
+          DataSummary.createEmpty(schema, key -> builder.recordLookup(stableVersion, key));
+      DataSummary saved =
+          summaryFile == null || hasAdoptedVersion
+              ? null
+              : summaryFile.loadSummary(stableVersion, schema);
+      hasAdoptedVersion = true;
       current =
           new Contents(
-              stableVersion,
-              DataSummary.createEmpty(
-                  catalog.getSchema(), key -> builder.recordLookup(stableVersion, key)));
+              stableVersion, schema, saved == null ? summary : summary.withFiltersOf(saved));
     }
   }
 
@@ -76,10 +89,19 @@ final class VersionedCache {
   }
 
   /** A filter of later data does no harm, because {@code version} is then never confirmed. */
-  private synchronized void addFilter(Version version, long key, ValueFilter filter) {
-    if (current != null && current.version.equals(version)) {
-      current = new Contents(version, current.summary.withFilter(key, filter));
-      counters.addCount(Counter.FILTER_BUILDS, 1);
+  private void addFilter(Version version, long key, ValueFilter filter) {
+    Contents contents;
+    synchronized (this) {
+      if (current == null || !current.version.equals(version)) {
+        return;
+      }
+      contents = new Contents(version, current.schema, current.summary.withFilter(key, filter));
+      current = contents;
     }
+    // Another process could not tell that the filter was read from a temporary replacement.
+    if (summaryFile != null && watch.checkVersion(version) != Status.CHANGED) {
+      summaryFile.saveSummary(version, contents.schema, contents.summary);
+    }
+    counters.addCount(Counter.FILTER_BUILDS, 1);
   }
 }

@@ -194,7 +194,7 @@ class DatabaseEvaluatorTest {
   void goalsShareOneEmptyProbeAndABatchSharesOneReply() {
     // An inline batch is split when it exceeds the InlineBudget, which depends on the machine.
     evaluator.close();
-    evaluator = new DatabaseEvaluator(catalog, Long.MAX_VALUE, /* inline= */ false);
+    evaluator = new DatabaseEvaluator(catalog, null, Long.MAX_VALUE, /* inline= */ false);
     CompletableFuture<List<Completion>> reply = new CompletableFuture<>();
     Goal otherGoal =
         createGoal(
@@ -300,7 +300,7 @@ class DatabaseEvaluatorTest {
     assertThat(runGoals(new Selection(List.of(), null, LETTER_COUNT), titles).failure()).isNull();
     assertThat(runGoals(new Selection(List.of(), null, LETTER_COUNT - 1), titles).failure())
         .isEqualTo(UnreachedReason.ROW_LIMIT);
-    try (DatabaseEvaluator small = new DatabaseEvaluator(catalog, 1 << 16, true)) {
+    try (DatabaseEvaluator small = new DatabaseEvaluator(catalog, null, 1 << 16, true)) {
       assertThat(Subqueries.runTask(small, createTask(selectAll(), titles)).failure())
           .isEqualTo(UnreachedReason.ROW_LIMIT);
       assertThat(

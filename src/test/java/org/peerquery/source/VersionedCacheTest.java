@@ -42,6 +42,7 @@ class VersionedCacheTest {
 
   @TempDir Path directory;
   private Path file;
+  private Path summaryFile;
   private Layout layout;
   private DatabaseEvaluator evaluator;
 
@@ -58,7 +59,8 @@ class VersionedCacheTest {
             "tables: all");
     file = directory.resolve("catalog.db");
     layout = catalog.getLayout();
-    evaluator = new DatabaseEvaluator(catalog);
+    summaryFile = directory.resolve("summary.cache");
+    evaluator = new DatabaseEvaluator(catalog, summaryFile);
     SqliteFileWatch watch = new SqliteFileWatch(file);
     boolean watchable = watch.readVersion() != null;
     watch.closeFiles();
@@ -130,6 +132,66 @@ class VersionedCacheTest {
             List.of(List.of(optionalAlias)));
     assertThat(formatRows(runGoals(selectValue(0, "Sage"), NAMES, optional)))
         .containsExactly("[Sage]");
+  }
+
+  private void restartEvaluator(String peerYaml) throws Exception {
+    evaluator.close();
+    Catalog catalog = SqliteFixture.openCatalog(directory, peerYaml);
+    layout = catalog.getLayout();
+    evaluator = new DatabaseEvaluator(catalog, summaryFile);
+    evaluator.runWarmUp();
+    waitUntil("the file has a stable version", () -> evaluator.findCurrentSummary() != null);
+  }
+
+  @Test
+  void filtersSurviveARestart() throws Exception {
+    waitForSavedFilter();
+    restartEvaluator("tables: all");
+    assertThat(findName("Herder")).isEqualTo(SubqueryResult.EMPTY);
+    assertThat(formatRows(findName("Kant"))).containsExactly("[Kant]");
+    assertThat(evaluator.getCounters().getTotal(Counter.CACHED_SUBQUERIES)).isOne();
+    assertThat(evaluator.getCounters().getTotal(Counter.FILTER_BUILDS)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DELETE", "WAL"})
+  void savedFiltersDoNotHideALaterCommit(String journalMode) throws Exception {
+    try (Connection writer = SqliteFixture.openWriter(directory)) {
+      Jdbc.executeSql(writer, "PRAGMA journal_mode = " + journalMode);
+      Jdbc.executeSql(writer, "INSERT INTO person (name) VALUES ('Fichte')");
+      restartEvaluator("tables: all");
+      waitForSavedFilter();
+      Jdbc.executeSql(writer, "INSERT INTO person (name) VALUES ('Herder')");
+      restartEvaluator("tables: all");
+      assertThat(formatRows(findName("Herder"))).containsExactly("[Herder]");
+    }
+  }
+
+  @Test
+  void savedFiltersDoNotHideAValueThatWasConfiguredAsNull() throws Exception {
+    restartEvaluator("tables: all\nnull_values: {person.name: [Kant]}");
+    waitForSavedFilter();
+    assertThat(findName("Kant")).isEqualTo(SubqueryResult.EMPTY);
+    restartEvaluator("tables: all\nnull_values: {person.name: [unknown]}");
+    assertThat(formatRows(findName("Kant"))).containsExactly("[Kant]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void damagedSummaryFileIsIgnored(boolean keepsLength) throws Exception {
+    waitForSavedFilter();
+    byte[] content = Files.readAllBytes(summaryFile);
+    int filterByteCount = (int) evaluator.findCurrentSummary().getByteCount();
+    byte[] truncated = Arrays.copyOf(content, content.length - filterByteCount);
+    Files.write(summaryFile, keepsLength ? Arrays.copyOf(truncated, content.length) : truncated);
+    restartEvaluator("tables: all");
+    assertThat(formatRows(findName("Kant"))).containsExactly("[Kant]");
+  }
+
+  private void waitForSavedFilter() {
+    waitForFilter("Herder");
+    waitUntil(
+        "the filter is saved", () -> evaluator.getCounters().getTotal(Counter.FILTER_BUILDS) > 0);
   }
 
   @Test
