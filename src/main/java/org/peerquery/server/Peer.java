@@ -15,6 +15,7 @@ import org.peerquery.coordinate.QueryRouter;
 import org.peerquery.dispatch.DispatchMode;
 import org.peerquery.dispatch.Dispatcher;
 import org.peerquery.dispatch.Dispatchers;
+import org.peerquery.dispatch.LoopbackEvaluator;
 import org.peerquery.lint.CheckService;
 import org.peerquery.model.Deadline;
 import org.peerquery.registry.node.MemberDirectory;
@@ -62,14 +63,19 @@ public final class Peer implements AutoCloseable {
               task -> Thread.ofPlatform().daemon().start(task));
       members = MemberDirectory.loadDirectory(state.path());
       EventLoopGroup eventLoops = addEventLoop();
-      NettyTransport transport =
-          addComponent(
-              new NettyTransport(Identity.loadFile(state.getIdentityFile()), members, eventLoops));
+      Identity identity = Identity.loadFile(state.getIdentityFile());
+      NettyTransport transport = addComponent(new NettyTransport(identity, members, eventLoops));
       registry = addComponent(new RegistryNode(members, transport, eventLoops));
       Catalog catalog = awaitCatalog(catalogOpening);
       DatabaseEvaluator evaluator =
           addComponent(new DatabaseEvaluator(catalog, state.getSummaryFile()));
       evaluator.runWarmUp();
+      // With a second core, the compiler does not delay the first subqueries.
+      if (Runtime.getRuntime().availableProcessors() == 1) {
+        try (NettyTransport loopback = new NettyTransport(identity, members, eventLoops)) {
+          evaluator.repeatWarmUp(new LoopbackEvaluator(loopback, members, evaluator));
+        }
+      }
       Dispatcher dispatcher =
           Dispatchers.startDispatcher(dispatchMode, transport, members, evaluator);
       QueryRouter router =

@@ -97,6 +97,15 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
     WarmUp.runLookups(catalog.getLayout(), this);
   }
 
+  /**
+   * Repeats the lookups through {@code route}, which must lead to this evaluator, so that they get
+   * compiled. Blocks for up to three seconds.
+   */
+  public void repeatWarmUp(SubqueryEvaluator route) {
+    WarmUp.repeatLookups(catalog.getLayout(), route);
+    quickLane.pollDatabase();
+  }
+
   @Override
   public void submitBatch(List<Task> tasks, Consumer<List<Completion>> listener) {
     counters.addCount(Counter.SUBQUERIES, tasks.size());

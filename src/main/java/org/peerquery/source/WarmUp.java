@@ -33,8 +33,17 @@ import org.peerquery.source.SubqueryEvaluator.Task;
 final class WarmUp {
   private static final long TIMEOUT_MILLIS = 1000;
   private static final int MAX_TABLES = 4;
+  private static final int REPETITION_COUNT = 30;
+  private static final long REPETITION_TIMEOUT_MILLIS = 2000;
 
   private WarmUp() {}
+
+  static void repeatLookups(Layout layout, SubqueryEvaluator evaluator) {
+    Deadline deadline = Deadline.afterMillis(REPETITION_TIMEOUT_MILLIS);
+    for (int count = 0; count < REPETITION_COUNT && !deadline.isExpired(); count++) {
+      runLookups(layout, evaluator);
+    }
+  }
 
   static void runLookups(Layout layout, SubqueryEvaluator evaluator) {
     Deadline deadline = Deadline.afterMillis(TIMEOUT_MILLIS);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerquery.Polling.waitUntil;
 import static org.peerquery.dispatch.TestNetwork.PEER_COUNT;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,10 +17,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.peerquery.logic.EncodedSubquery;
+import org.peerquery.logic.Selection;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.security.Identity;
+import org.peerquery.source.SubqueryEvaluator;
 import org.peerquery.transport.NettyTransport;
+import org.peerquery.transport.StaticAddressBook;
+import org.peerquery.transport.TestPeer;
 import org.peerquery.transport.TransportCounters;
 
 @Timeout(60)
@@ -147,6 +154,28 @@ class DispatcherTest {
       network.getPeer(2).close();
       assertThat(dispatchEcho(network)).containsOnlyKeys(2);
       assertThat(network.getEvaluator(1).getSummaryRequestCount()).isPositive();
+    }
+  }
+
+  @Test
+  void loopbackEvaluatorReachesTheLocalEvaluatorThroughTls() {
+    StaticAddressBook addressBook = new StaticAddressBook();
+    try (TestPeer peer = new TestPeer(Identity.generateIdentity("p0"), addressBook)) {
+      SubqueryEvaluator.Task task =
+          new SubqueryEvaluator.Task(
+              7,
+              TestNetwork.ASKER,
+              new EncodedSubquery("echo".getBytes(StandardCharsets.UTF_8)),
+              new Selection(List.of(), null, 3),
+              Deadline.afterMillis(60_000));
+      CompletableFuture<List<SubqueryEvaluator.Completion>> completions = new CompletableFuture<>();
+      new LoopbackEvaluator(peer.getTransport(), addressBook, new ScriptedEvaluator("p0"))
+          .submitBatch(List.of(task), completions::complete);
+      assertThat(completions.join())
+          .containsExactly(
+              new SubqueryEvaluator.Completion(
+                  7, ScriptedEvaluator.createEcho("p0", "echo", TestNetwork.ASKER, 3)));
+      assertThat(peer.getTransport().getCounters().handshakes()).isPositive();
     }
   }
 
