@@ -100,7 +100,7 @@ instance. Both copies are gone, and it shares the faster date check; the three w
 gained nothing clear (4,377, 4,180 and 4,148 ms in the runs of the result). It still chases all rows before it filters,
 because it is the tests' oracle and must not share the planner's reasoning.
 
-### Large answers, not improved
+### Large answers
 
 Of 750 ms for 100,000 rows through HTTP, the source's CPU time is 50% garbage collection, 36% evaluation and 11% encoding.
 The asking peer uses half as much: 37% merging, 19% garbage collection and 18% JSON. The stages run one after another,
@@ -114,3 +114,18 @@ because a peer counts as covered only at the end of its result. Options for both
 | `-XX:+UseTransparentHugePages` | 1,079, 974 |
 
 None was adopted: the second promotes the garbage of small queries too, and the third costs every peer memory.
+
+Fewer objects helped more than those options. Each row adds to the one above. The figures are from two rounds of 12
+queries on new peers: the median, and the sum of the collector's pauses.
+
+| Change | Milliseconds | Pauses at the source | At the asking peer |
+| --- | --- | --- | --- |
+| None (four rounds) | 780 to 880 | 2.1 to 2.9 s | 1.9 to 2.8 s |
+| The source keeps its rows encoded, and rows without a NULL skip subsumption | 1,140, 1,060 | 1.5, 1.5 s | 4.5, 4.6 s |
+| **Both index rows in a table without references** | 590, 540 | 0.7, 0.6 s | 1.1, 1.2 s |
+
+The first change alone was a loss. The likely cause: the source's `HashSet` had sent the rows in hash order, so the asking
+peer filled its own tables sequentially. In any other order, each young collection scans nearly the whole of those tables.
+
+Three alternating runs on 32 reserved threads, with another range of rows, gave medians of 1,001, 986 and 951 ms for `081d02a`,
+and 739, 761 and 729 ms for `fa11e08`.

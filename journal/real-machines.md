@@ -166,9 +166,72 @@ What remains is about 4 s in which C1 and the filter builder take most of the co
 On 200 new machines the change cut the failures of the minute from 5.7% to 0.85%, and the median of the worst 10 s from
 2,953 to 64 ms. The p99 was still 1,580 ms, and 1,464 ms with a pause instead of the kill.
 
-Open: in both runs, the failures are `timeout` reports in the seconds after the three came back. After the pause, the
-first names the relay itself, 2 s after it resumed with a warm JVM, so compilation cannot be the whole cause. A guess is that it first works off the
-calls in its sockets, whose deadlines count from when it reads them. The start of the pause also had a p99 of 1,103 ms in its 10 s,
-about twice the silence limit. Neither was examined.
-
 Three runs with role faults were void, because the benchmark needs 13 s or more to start at this size, and the faults began first.
+
+## The return of a hub, a relay and the leader
+
+The p99 of that minute had three further causes. `bench --samples` was added to match each query with the peers' logs.
+A local cluster with 10 MB databases and one core for each role did not reproduce it: its pause had a p99 of 266 ms.
+
+### Twenty copies of a summary
+
+The guess was that a resumed relay first works off stale calls. It was wrong: the relay was reachable after 160 ms. The
+clue was the collector's log of a restarted relay, whose heap grew from 53 to 420 MB in 2.6 s, while 15 coordinators suspected it.
+
+During slow start, each coordinator sent the relay's own subquery directly, through the code that relays use. That code asks for
+the summary, which has megabytes at 2 GB. So 20 coordinators fetched it at once, again for each new filter, and again after
+each suspicion. First use of memory cost 4 ms a megabyte on that machine. A coordinator now predicts results only while no
+relay is up.
+
+200 peers with network seed 9, of which the 39 with roles, the hub and the relay's group had one-core machines and 2 GB.
+These are single runs, over the first 41 to 47 s of the fault:
+
+| Build | Pause: p99 | Longest wait at the return | Kill: p99 | Failed |
+| --- | --- | --- | --- | --- |
+| `081d02a` | 616 ms | 951 ms | The timeout | 2.3% |
+| Without those requests, and with the HTTPS context loaded before the port opens | 466 ms | No stall | 611 ms | 0 |
+
+On 200 machines with seed 10 and 2 GB each (`fa11e08`), two pauses then had a p99 of 537 and 204 ms. But two kills had 1,348 ms and
+the timeout, with 0.6% and 5.6% failures. That relay's machine was slow: `cluster start` took 9 to 11 s on it.
+
+An alternating comparison on one machine showed no gain at the return (54 to 56 ms against 51 to 58). It proves nothing,
+because the benchmark paused another relay than the one that had been given 2 GB.
+
+### A cold peer on a slow core
+
+To reproduce the slow machine, the relay restarted on one core, of which a real-time process took half. In a run with a
+still slower core, its first 5.5 s of CPU time went to C1 (2.0 s), the event loop (0.9), the main thread (0.9), the filter builder (about 0.7)
+and subqueries (0.6). The scheduler gives those threads equal shares, although every query waits for only two of them.
+
+Each row adds to the one above. The figures are over the 23 s after the restart began, so they exceed those of a minute.
+
+| Change | p99 of each run | Refused queries |
+| --- | --- | --- |
+| None (`fa11e08`) | The timeout, 2,581, 1,989 ms | 395, 33, 0 |
+| Filters are saved in the state directory, and a lane with a backlog still polls its file | 1,672, 1,920, 1,483, 2,644 ms | 0, 0, 0, 54 |
+| **The warm-up runs 30 times through a loopback TLS connection before the port opens** | 368, 221 ms | 0, 0 |
+| That warm-up without saved filters | 1,792 ms | 13 |
+
+Neither suffices alone. The warm-up did not lengthen `cluster start`: 6.3 and 7.1 s, against 7.2 to 8.1. It only moves work to
+the time in which nobody waits for the peer. It runs only on one core, so that other hosts still serve after a second.
+Polling less often in `cluster start` was not measured alone; it had taken about a fifth of the core.
+
+Not built:
+
+| Design | Why not |
+| --- | --- |
+| Saving only which columns had filters, and rebuilding them before the port opens | It cannot be stale, but adds seconds to the start at 2 GB. |
+| A lower priority for the filter builder | On a saturated machine the filters are what ends the overload, and a starved builder holds a read lock. |
+| Not waiting for the handshake of a peer that was down | The first query after a restart could be partial. |
+
+[docs/performance.md](../docs/performance.md#role-faults-on-one-core-machines) has the result on real machines.
+
+### What is left
+
+- **A commit while the peer is down, or an upgrade,** voids the saved filters, which gives the last row above.
+- **A restart on one core takes 4.5 to 8 s** until the peer is ready, against a target of 5 s. The floor is the CPU time
+  before the port opens, about 1.5 s on a fast core, and `cluster start` adds 0.8 s for its own JVM. These machines are up to twice as slow,
+  and lose about a fifth to their tunnels and their hosts. The AOT cache and C1 are in use; a checkpoint of the JVM was not tried.
+- **Two silences in a row.** If a paused peer is in the group of a paused relay, the next relay has to detect it again. That
+  probably explains two runs with a longest wait of 1.1 s instead of 0.7 to 0.8 s: one of their five voters was in that group, but the leader's name was not recorded.
+  Sending a copy to the next relay early would overlap the two, and would also double the work of an overloaded network.
