@@ -20,6 +20,7 @@ import org.peerquery.cluster.ClusterFile;
 import org.peerquery.cluster.DemoNetwork;
 import org.peerquery.cluster.PeerProcesses;
 import org.peerquery.registry.protocol.Configuration;
+import org.peerquery.registry.state.DurableFiles;
 
 /**
  * Injects faults into this host's peers. A call returns once its peers run again, and a peer has
@@ -177,7 +178,8 @@ final class FaultInjector implements AutoCloseable {
     } else if (kind == Kind.OLD_DISK) {
       for (Map.Entry<Path, byte[]> file :
           Objects.requireNonNull(backups.get(peer.name())).entrySet()) {
-        Files.write(file.getKey(), file.getValue());
+        // A later power loss must not truncate the restored file.
+        DurableFiles.replaceFile(file.getKey(), file.getValue());
       }
     }
     Thread.sleep(outageMillis);
