@@ -216,6 +216,9 @@ Neither suffices alone. The warm-up did not lengthen `cluster start`: 6.3 and 7.
 the time in which nobody waits for the peer. It runs only on one core, so that other hosts still serve after a second.
 Polling less often in `cluster start` was not measured alone; it had taken about a fifth of the core.
 
+Three alternating runs of that restart on 32 reserved threads, with the new seed 13, had a p99 of 1,405, 887 and 765 ms for
+`081d02a`, and of 136, 235 and 298 ms for `e7f7171`, over the 22 s from the kill.
+
 Not built:
 
 | Design | Why not |
