@@ -205,8 +205,26 @@ real processes:
 | Caches of WAL files | 196 commits, each followed at once by lookups. The 11 kinds of writer included checkpoints, open and killed connections, `VACUUM`, a restore, and replaced links and directories. | All 12,832 lookups were right |
 | Planning | `RandomNetworkTest` with 6,000 networks from seed 7,300,000 | No failure |
 
+## One-core hosts
+
+The independent check of `e7f7171` was the first with one-core hosts. [The guarantees](../docs/guarantees.md#twelve-small-machines) have its figures.
+
+**The first run had 5,903 violations of promise 4, and the checker was at fault.** Its old-disk fault restored the member list without
+a sync, so a later power loss left an empty file, and four peers refused to start. All violations were failed connections and
+recoveries, in 66,925 queries and 61 faults. The later runs synced those files from a script, and the base run was repeated once with
+the same seeds and faults. The checker now syncs them itself; that code has not run under a power loss.
+
+Saved filters were also tried by hand, over 32 restarts of a peer. While it was down, its file got commits, also from crashed
+and exclusive writers, was replaced, or was overwritten with the same header, size and mtime, or its cache was damaged.
+All 1,360 lookups were right, and only the 6 restarts without a change reused a filter.
+
 ## Open
 
+- **Three responses were 393 to 561 ms late,** all at a voter that shared one core with its recorder. They were sent 24 to
+  208 ms after the end of a restart or a pause. One was a 503, whose timer must have begun about 0.8 s after the client sent it.
+  A guess is that the TLS handshake of a new connection took that long: `HttpConnection` counts from the arrival of the request. Counting a
+  connection's first request from its ClientHello, less any idle time after the handshake, has not been tried. Nor is it known
+  whether earlier commits do the same.
 - On twelve machines, five of the six repeated runs had 4% to 20% fewer complete answers than in the second check. The
   wide run had 11,465 refusals with 429, after 7,620 in the third. The roles run had 16,601, in bursts that peaked at the
   cold start and around partitions. These are single runs on different machines, so the cause is not established.

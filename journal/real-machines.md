@@ -231,7 +231,7 @@ Not built:
 
 ### What is left
 
-- **A commit while the peer is down, or an upgrade,** voids the saved filters, which gives the last row above.
+- **A commit while the peer is down, an upgrade, or a power loss soon after a build** voids the saved filters, which gives the last row above.
 - **A restart on one core takes 4.5 to 8 s** until the peer is ready, against a target of 5 s. The floor is the CPU time
   before the port opens, about 1.5 s on a fast core, and `cluster start` adds 0.8 s for its own JVM. These machines are up to twice as slow,
   and lose about a fifth to their tunnels and their hosts. The AOT cache and C1 are in use; a checkpoint of the JVM was not tried.
