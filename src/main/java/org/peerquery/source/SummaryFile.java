@@ -6,13 +6,13 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Values;
 import org.peerquery.source.SqliteFileWatch.Version;
 import org.peerquery.wire.ByteReader;
 import org.peerquery.wire.ByteWriter;
+import org.peerquery.wire.Checksums;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -34,7 +34,7 @@ record SummaryFile(Path path) {
       long checksum = file.readVarint();
       byte[] payload = file.readBytes();
       ByteReader reader = new ByteReader(payload);
-      return checksum == computeChecksum(payload)
+      return checksum == Integer.toUnsignedLong(Checksums.computeChecksum(payload))
               && Arrays.equals(reader.readBytes(), encodeKey(version, schema))
           ? DataSummary.readFrom(reader)
           : null;
@@ -50,7 +50,7 @@ record SummaryFile(Path path) {
     summary.writeTo(writer);
     byte[] payload = writer.toByteArray();
     ByteWriter file = new ByteWriter();
-    file.writeVarint(computeChecksum(payload));
+    file.writeVarint(Integer.toUnsignedLong(Checksums.computeChecksum(payload)));
     file.writeBytes(payload);
     try {
       Files.write(path, file.toByteArray());
@@ -77,12 +77,6 @@ record SummaryFile(Path path) {
     }
     writer.writeLong(schema.fingerprint());
     return writer.toByteArray();
-  }
-
-  private static long computeChecksum(byte[] bytes) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes);
-    return checksum.getValue();
   }
 
   private static String describeBuild() {

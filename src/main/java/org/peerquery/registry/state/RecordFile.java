@@ -3,9 +3,9 @@ package org.peerquery.registry.state;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.zip.CRC32C;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.wire.Checksums;
 
 /**
  * The framing of the registry's files: a magic number and a format version, then records. A record
@@ -69,7 +69,7 @@ public record RecordFile(List<byte[]> records, boolean damaged) {
       }
       byte[] payload = new byte[length];
       file.get(payload);
-      if (payloadChecksum != computeChecksum(payload)) {
+      if (payloadChecksum != Checksums.computeChecksum(payload)) {
         return new RecordFile(payloads, hasNonZeroByte(file));
       }
       payloads.add(payload);
@@ -81,7 +81,7 @@ public record RecordFile(List<byte[]> records, boolean damaged) {
     buffer
         .putInt(payload.length)
         .putInt(computeLengthChecksum(payload.length))
-        .putInt(computeChecksum(payload))
+        .putInt(Checksums.computeChecksum(payload))
         .put(payload);
   }
 
@@ -95,12 +95,6 @@ public record RecordFile(List<byte[]> records, boolean damaged) {
   }
 
   private static int computeLengthChecksum(int length) {
-    return computeChecksum(ByteBuffer.allocate(Integer.BYTES).putInt(length).array());
-  }
-
-  private static int computeChecksum(byte[] bytes) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes);
-    return (int) checksum.getValue();
+    return Checksums.computeChecksum(ByteBuffer.allocate(Integer.BYTES).putInt(length).array());
   }
 }
