@@ -10,6 +10,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.bench.Report.Event;
 import org.peerquery.bench.Scenario.Fault;
 import org.peerquery.generate.AnswerOracle;
@@ -48,7 +49,7 @@ public final class Benchmark {
       Path stateDirectory,
       LoadProfile profile,
       Scenario scenario,
-      Writer sampleOutput)
+      @Nullable Writer sampleOutput)
       throws IOException {
     try (ClusterUnderTest cluster = new ClusterUnderTest(network, stateDirectory)) {
       if (!cluster.isLocal() && (scenario.roleFault() != null || scenario.writesPerSecond() > 0)) {
@@ -61,7 +62,7 @@ public final class Benchmark {
     }
   }
 
-  private Report runLoad(Writer sampleOutput) throws IOException {
+  private Report runLoad(@Nullable Writer sampleOutput) throws IOException {
     MappingEditor editor = new MappingEditor(cluster);
     List<Long> editOffsets = listOffsets(scenario.editInterval().toNanos());
     List<AnswerOracle.Edit> edits = editor.drawEdits(editOffsets.size(), random);
@@ -91,7 +92,10 @@ public final class Benchmark {
         meter.stopMeasurement();
         tasks.forEach(CompletableFuture::join);
         UsageMeter.Usage usage = meter.collectUsage(loop.getEndNanos());
-        SampleWriter.writeSamples(result.samples(), loop.getMeasurementStartNanos(), sampleOutput);
+        if (sampleOutput != null) {
+          SampleWriter.writeSamples(
+              result.samples(), loop.getMeasurementStartNanos(), sampleOutput);
+        }
         return Report.createReport(
             cluster.getPeers().size(),
             profile,

@@ -137,7 +137,7 @@ final class BenchCommand extends ReportingCommand {
     Report report;
     try (Writer sampleOutput =
         sampleFile == null
-            ? Writer.nullWriter()
+            ? null
             : Files.newBufferedWriter(sampleFile, StandardOpenOption.CREATE_NEW)) {
       report = Benchmark.runBenchmark(network, stateDirectory, profile, scenario, sampleOutput);
     }
