@@ -183,7 +183,8 @@ time, 38 reached 1,800 ms, and one 1,900 ms. All runs logged garbage collections
 
 ## The fourth check
 
-Its figures are in [the guarantees](../docs/guarantees.md#results). It found no violation. The workloads had two gaps:
+[The guarantees](../docs/guarantees.md#twelve-machines) have its runs on twelve machines. Nine runs on one machine had 633,143 queries,
+485 faults and 2,054 saved edits. It found no violation. The workloads had two gaps:
 
 | Gap | Change |
 | --- | --- |
