@@ -23,6 +23,9 @@ public final class QueryRouter implements QueryService, AutoCloseable {
   /** Covers a stall of this process just as a deadline passes; see journal/deadlines.md. */
   private static final long MAX_REPLY_MARGIN_MILLIS = 250;
 
+  /** A distant or starting client can spend more than a short timeout on its own handshake. */
+  private static final long MIN_TIMEOUT_AFTER_HANDSHAKE_MILLIS = 500;
+
   private static final long MIN_LATE_READ_MILLIS = 100;
 
   /** A query with a shorter timeout can miss its deadline on an idle network. */
@@ -102,7 +105,7 @@ public final class QueryRouter implements QueryService, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<QueryResponse> submitRequest(QueryRequest request) {
+  public CompletableFuture<QueryResponse> submitRequest(QueryRequest request, long handshakeNanos) {
     counters.addCount(Counter.QUERIES_ASKED, 1);
     CompletableFuture<QueryResponse> response = new CompletableFuture<>();
     var _ =
@@ -125,8 +128,7 @@ public final class QueryRouter implements QueryService, AutoCloseable {
       long ageMillis = computeAgeMillis(request.arrivalNanos());
       boolean wasReadLate = ageMillis > Math.max(MIN_LATE_READ_MILLIS, timeoutMillis / 10);
       Deadline deadline =
-          Deadline.afterMillis(
-              timeoutMillis - Math.min(MAX_REPLY_MARGIN_MILLIS, timeoutMillis / 8) - ageMillis);
+          Deadline.afterMillis(computeBudgetMillis(timeoutMillis, handshakeNanos) - ageMillis);
       var _ =
           response.whenComplete(
               (_, failure) -> {
@@ -176,6 +178,16 @@ public final class QueryRouter implements QueryService, AutoCloseable {
             instanceof PeerQueryException coded
         ? coded.getCode()
         : ErrorCode.INTERNAL_ERROR;
+  }
+
+  /** Returns the time that a query may take from its arrival. */
+  static long computeBudgetMillis(long timeoutMillis, long handshakeNanos) {
+    long handshakeMillis =
+        Math.clamp(
+            timeoutMillis - MIN_TIMEOUT_AFTER_HANDSHAKE_MILLIS,
+            0,
+            TimeUnit.NANOSECONDS.toMillis(handshakeNanos));
+    return timeoutMillis - handshakeMillis - Math.min(MAX_REPLY_MARGIN_MILLIS, timeoutMillis / 8);
   }
 
   private static long computeAgeMillis(long arrivalNanos) {

@@ -7,8 +7,10 @@ public interface QueryService {
   /**
    * Completes by the request's timeout, with the response or a {@link PeerQueryException}.
    * Cancelling the future cancels the work on every peer.
+   *
+   * @param handshakeNanos how long the request waited for a TLS handshake before it arrived
    */
-  CompletableFuture<QueryResponse> submitRequest(QueryRequest request);
+  CompletableFuture<QueryResponse> submitRequest(QueryRequest request, long handshakeNanos);
 
   /**
    * Returns true, and counts a refusal, if the caller must refuse the request that arrived at

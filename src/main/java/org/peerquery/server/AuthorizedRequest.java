@@ -64,7 +64,7 @@ final class AuthorizedRequest {
   }
 
   CompletableFuture<ApiResponse> callHandler(
-      long arrivalNanos, CompletableFuture<Boolean> disconnection) {
+      long arrivalNanos, long handshakeNanos, CompletableFuture<Boolean> disconnection) {
     ApiCall call =
         new ApiCall(
             access,
@@ -73,6 +73,7 @@ final class AuthorizedRequest {
             headers,
             body.toByteArray(),
             arrivalNanos,
+            handshakeNanos,
             disconnection);
     return match.route().handler().handleCall(call);
   }

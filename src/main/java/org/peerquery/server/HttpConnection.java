@@ -44,13 +44,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** One request, from its first line until its response is written. */
   private static final class Exchange {
     final long arrivalNanos;
+    final long handshakeNanos;
     final CompletableFuture<Boolean> disconnection = new CompletableFuture<>();
     boolean keepsAlive;
     int bodyByteCount;
     @Nullable ApiResponse response;
 
-    Exchange(long arrivalNanos) {
+    Exchange(long arrivalNanos, long handshakeNanos) {
       this.arrivalNanos = arrivalNanos;
+      this.handshakeNanos = handshakeNanos;
     }
   }
 
@@ -60,6 +62,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final Routes routes;
   private final Tokens tokens;
   private final HttpCounters counters;
+  private final HandshakeTimer handshakeTimer;
   private final BooleanSupplier isDraining;
   private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>(2);
   private @Nullable Upload upload;
@@ -67,10 +70,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private boolean isWriting;
   private int idleIntervalCount;
 
-  HttpConnection(Routes routes, Tokens tokens, HttpCounters counters, BooleanSupplier isDraining) {
+  HttpConnection(
+      Routes routes,
+      Tokens tokens,
+      HttpCounters counters,
+      HandshakeTimer handshakeTimer,
+      BooleanSupplier isDraining) {
     this.routes = routes;
     this.tokens = tokens;
     this.counters = counters;
+    this.handshakeTimer = handshakeTimer;
     this.isDraining = isDraining;
   }
 
@@ -120,7 +129,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       closeChannel(context);
       return;
     }
-    Exchange exchange = new Exchange(TcpState.getArrivalNanos(context.channel()));
+    long arrivalNanos = TcpState.getArrivalNanos(context.channel());
+    Exchange exchange = new Exchange(arrivalNanos, handshakeTimer.takeWaitNanos(arrivalNanos));
     exchanges.add(exchange);
     counters.activeRequests.incrementAndGet();
     exchange.keepsAlive =
@@ -180,7 +190,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     var _ =
         finished
             .request()
-            .callHandler(exchange.arrivalNanos, exchange.disconnection)
+            .callHandler(exchange.arrivalNanos, exchange.handshakeNanos, exchange.disconnection)
             .whenComplete(
                 (response, failure) -> {
                   if (exchange.disconnection.isDone()) {

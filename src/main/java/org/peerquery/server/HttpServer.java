@@ -10,6 +10,7 @@ import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
@@ -72,8 +73,12 @@ final class HttpServer implements AutoCloseable {
                       return;
                     }
                     connections.add(channel);
+                    HandshakeTimer handshakeTimer = new HandshakeTimer();
                     if (tlsContext != null) {
-                      channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()));
+                      SslHandler tlsHandler = tlsContext.newHandler(channel.alloc());
+                      channel
+                          .pipeline()
+                          .addLast(handshakeTimer.watchHandshake(tlsHandler), tlsHandler);
                     }
                     channel
                         .pipeline()
@@ -81,7 +86,8 @@ final class HttpServer implements AutoCloseable {
                             new IdleStateHandler(
                                 true, 0, 0, HttpConnection.IDLE_INTERVAL_SECONDS, TimeUnit.SECONDS),
                             new HttpServerCodec(),
-                            new HttpConnection(routes, tokens, counters, () -> isDraining));
+                            new HttpConnection(
+                                routes, tokens, counters, handshakeTimer, () -> isDraining));
                   }
                 })
             .bind(address)

@@ -38,7 +38,8 @@ final class QueryRoutes {
     boolean acceptsGzip = call.headers().containsValue("Accept-Encoding", "gzip", true);
     CompletableFuture<QueryResponse> future =
         service.submitRequest(
-            new QueryRequest(kind, peer, call.body(), call.arrivalNanos(), acceptsGzip));
+            new QueryRequest(kind, peer, call.body(), call.arrivalNanos(), acceptsGzip),
+            call.handshakeNanos());
     var _ = call.disconnection().thenRun(() -> future.cancel(false));
     return future.thenApply(
         response ->

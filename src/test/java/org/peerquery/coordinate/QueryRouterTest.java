@@ -14,9 +14,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.peerquery.client.Json;
 import org.peerquery.dispatch.Dispatcher;
 import org.peerquery.logic.PeerSubquery;
@@ -197,6 +200,24 @@ final class QueryRouterTest {
   }
 
   @Test
+  void handshakeCountsTowardTheTimeout() {
+    asker.repliesOnlyOnCancel = true;
+    CompletableFuture<QueryResponse> response = submitBody(BODY, TimeUnit.SECONDS.toNanos(20));
+    waitUntil("the query is dispatched", () -> !asker.deadlines.isEmpty());
+    assertThat(asker.deadlines).allMatch(deadline -> deadline.getRemainingMillis() < 40_000);
+    response.cancel(false);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2000, 0, 1750", "2000, 800, 950", "2000, 9000, 250", "400, 300, 350"})
+  void handshakeLeavesAMinimumTimeout(long timeoutMillis, long handshakeMillis, long expected) {
+    assertThat(
+            QueryRouter.computeBudgetMillis(
+                timeoutMillis, TimeUnit.MILLISECONDS.toNanos(handshakeMillis)))
+        .isEqualTo(expected);
+  }
+
+  @Test
   void burstBeyondTheAskersWindowWaitsAndIsAnswered() {
     asker.graphs.confirmation = new CompletableFuture<>();
     List<CompletableFuture<QueryResponse>> responses =
@@ -222,7 +243,8 @@ final class QueryRouterTest {
         asker
             .router
             .submitRequest(
-                new QueryRequest(QueryRequest.Kind.EXPLAIN, "bonn", body, System.nanoTime(), false))
+                new QueryRequest(QueryRequest.Kind.EXPLAIN, "bonn", body, System.nanoTime(), false),
+                0)
             .get()
             .body());
   }
@@ -269,13 +291,18 @@ final class QueryRouterTest {
   }
 
   private CompletableFuture<QueryResponse> submitBody(String body) {
+    return submitBody(body, 0);
+  }
+
+  private CompletableFuture<QueryResponse> submitBody(String body, long handshakeNanos) {
     return asker.router.submitRequest(
         new QueryRequest(
             QueryRequest.Kind.QUERY,
             "bonn",
             body.getBytes(StandardCharsets.UTF_8),
             System.nanoTime(),
-            false));
+            false),
+        handshakeNanos);
   }
 
   private JsonNode requestAnswer(String body) throws Exception {
