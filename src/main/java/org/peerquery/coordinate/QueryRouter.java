@@ -23,8 +23,8 @@ public final class QueryRouter implements QueryService, AutoCloseable {
   /** Covers a stall of this process just as a deadline passes; see journal/deadlines.md. */
   private static final long MAX_REPLY_MARGIN_MILLIS = 250;
 
-  /** A distant or starting client can spend more than a short timeout on its own handshake. */
-  private static final long MIN_TIMEOUT_AFTER_HANDSHAKE_MILLIS = 500;
+  /** A distant or starting client can spend most of a shorter timeout on its own handshake. */
+  private static final long MIN_TIMEOUT_WITH_HANDSHAKE_MILLIS = 1_000;
 
   private static final long MIN_LATE_READ_MILLIS = 100;
 
@@ -183,10 +183,9 @@ public final class QueryRouter implements QueryService, AutoCloseable {
   /** Returns the time that a query may take from its arrival. */
   static long computeBudgetMillis(long timeoutMillis, long handshakeNanos) {
     long handshakeMillis =
-        Math.clamp(
-            timeoutMillis - MIN_TIMEOUT_AFTER_HANDSHAKE_MILLIS,
-            0,
-            TimeUnit.NANOSECONDS.toMillis(handshakeNanos));
+        timeoutMillis < MIN_TIMEOUT_WITH_HANDSHAKE_MILLIS
+            ? 0
+            : TimeUnit.NANOSECONDS.toMillis(handshakeNanos);
     return timeoutMillis - handshakeMillis - Math.min(MAX_REPLY_MARGIN_MILLIS, timeoutMillis / 8);
   }
 

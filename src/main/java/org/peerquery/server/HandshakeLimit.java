@@ -1,6 +1,8 @@
 package org.peerquery.server;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -12,7 +14,7 @@ import java.util.concurrent.TimeUnit;
  * its client times out is wasted. A backlog that drains quickly, as after a pause of the process,
  * is served.
  */
-final class HandshakeLimit {
+final class HandshakeLimit extends ChannelInboundHandlerAdapter {
   static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int MAX_HANDSHAKES_PER_POLL = 16;
 
@@ -20,18 +22,22 @@ final class HandshakeLimit {
   private boolean isBehind;
   private long behindSinceNanos;
 
-  /** Returns whether to serve {@code connection}, which was just accepted. */
-  boolean admitHandshake(Channel connection) {
+  /** Passes on or closes a connection that the listener has just accepted. */
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object accepted) {
+    Channel connection = (Channel) accepted;
     if (!admitArrival(TcpState.getArrivalNanos(connection), System.nanoTime())
         || TcpState.isClosedByClient(connection)) {
-      return false;
+      // It has no event loop yet, which an ordinary close needs.
+      connection.unsafe().closeForcibly();
+      return;
     }
     if (++handshakeCount % MAX_HANDSHAKES_PER_POLL == 0) {
-      Channel listener = connection.parent();
+      Channel listener = context.channel();
       listener.config().setAutoRead(false);
       listener.eventLoop().execute(() -> listener.config().setAutoRead(true));
     }
-    return true;
+    context.fireChannelRead(connection);
   }
 
   /** Returns false once every connection has waited too long for {@link #MAX_WAIT_NANOS}. */

@@ -3,6 +3,7 @@ package org.peerquery.server;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
@@ -22,10 +23,16 @@ import org.peerquery.model.PeerQueryException;
 import org.peerquery.transport.EventLoops;
 
 /**
- * Serves {@link Routes} over HTTP/1.1. Its event loop is not the transport's, so that a flood of
+ * Serves {@link Routes} over HTTP/1.1. Its event loops are not the transport's, so that a flood of
  * clients does not make the peer silent to the network.
  */
 final class HttpServer implements AutoCloseable {
+  /**
+   * The scheduler shares a saturated core equally among threads. One thread's share is too small
+   * for the handshakes of a cold JVM, even on one core; see journal/deadlines.md.
+   */
+  static final int HTTPS_THREAD_COUNT = 4;
+
   private static final int MAX_CONNECTIONS = 8192;
 
   /**
@@ -40,13 +47,9 @@ final class HttpServer implements AutoCloseable {
   private final HttpCounters counters;
   private final ChannelGroup connections;
   private final Channel listener;
-  private final HandshakeLimit handshakeLimit = new HandshakeLimit();
   private volatile boolean isDraining;
 
-  /**
-   * Starts listening. {@code tlsContext} is null for plain HTTP. {@code eventLoops} must have one
-   * thread.
-   */
+  /** Starts listening. {@code tlsContext} is null for plain HTTP. */
   HttpServer(
       InetSocketAddress address,
       @Nullable SslContext tlsContext,
@@ -63,12 +66,12 @@ final class HttpServer implements AutoCloseable {
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(
                 ChannelOption.RECVBUF_ALLOCATOR, EventLoops.createAcceptLimit(MAX_ACCEPTS_PER_POLL))
+            .handler(tlsContext == null ? new ChannelInboundHandlerAdapter() : new HandshakeLimit())
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    if (connections.size() >= MAX_CONNECTIONS
-                        || (tlsContext != null && !handshakeLimit.admitHandshake(channel))) {
+                    if (connections.size() >= MAX_CONNECTIONS) {
                       var _ = channel.close();
                       return;
                     }

@@ -62,7 +62,7 @@ public final class Peer implements AutoCloseable {
               () -> Catalog.openForServing(PeerConfig.loadFile(configFile)),
               task -> Thread.ofPlatform().daemon().start(task));
       members = MemberDirectory.loadDirectory(state.path());
-      EventLoopGroup eventLoops = addEventLoop();
+      EventLoopGroup eventLoops = addEventLoops(1);
       Identity identity = Identity.loadFile(state.getIdentityFile());
       NettyTransport transport = addComponent(new NettyTransport(identity, members, eventLoops));
       registry = addComponent(new RegistryNode(members, transport, eventLoops));
@@ -116,9 +116,11 @@ public final class Peer implements AutoCloseable {
       InetSocketAddress httpAddress =
           new InetSocketAddress(
               PeerSettings.getListenHost(settings.httpHost()), settings.httpPort());
+      EventLoopGroup httpEventLoops =
+          addEventLoops(httpsContext == null ? 1 : HttpServer.HTTPS_THREAD_COUNT);
       components.add(
           new HttpServer(
-              httpAddress, httpsContext, routes, state.readTokens(), httpCounters, addEventLoop()));
+              httpAddress, httpsContext, routes, state.readTokens(), httpCounters, httpEventLoops));
       var _ = publisher.getFirstPublication().thenRun(() -> prepareRouter(router, eventLoops));
     } catch (IOException | RuntimeException failure) {
       closeComponents();
@@ -184,8 +186,8 @@ public final class Peer implements AutoCloseable {
                 });
   }
 
-  private EventLoopGroup addEventLoop() {
-    EventLoopGroup eventLoops = EventLoops.createGroup(1);
+  private EventLoopGroup addEventLoops(int threadCount) {
+    EventLoopGroup eventLoops = EventLoops.createGroup(threadCount);
     components.add(
         () -> eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly());
     return eventLoops;

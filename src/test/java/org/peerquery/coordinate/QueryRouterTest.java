@@ -209,8 +209,8 @@ final class QueryRouterTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2000, 0, 1750", "2000, 800, 950", "2000, 9000, 250", "400, 300, 350"})
-  void handshakeLeavesAMinimumTimeout(long timeoutMillis, long handshakeMillis, long expected) {
+  @CsvSource({"2000, 0, 1750", "2000, 800, 950", "1000, 300, 575", "400, 300, 350"})
+  void shortTimeoutExcludesTheHandshake(long timeoutMillis, long handshakeMillis, long expected) {
     assertThat(
             QueryRouter.computeBudgetMillis(
                 timeoutMillis, TimeUnit.MILLISECONDS.toNanos(handshakeMillis)))

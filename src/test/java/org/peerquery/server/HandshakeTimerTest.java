@@ -74,7 +74,7 @@ class HandshakeTimerTest {
           waits.add(TimeUnit.NANOSECONDS.toMillis(call.handshakeNanos()));
           return CompletableFuture.completedFuture(ApiResponse.ofText(""));
         });
-    EventLoopGroup eventLoops = EventLoops.createGroup(1);
+    EventLoopGroup eventLoops = EventLoops.createGroup(HttpServer.HTTPS_THREAD_COUNT);
     try (HttpServer server =
             new HttpServer(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
