@@ -110,6 +110,64 @@ Wrong guesses:
   was 62 ms.
 - **Syncs, logging or TLS on the event loop.** None led the stacks of a long stall.
 
+## New connections on a saturated core
+
+The first check on one-core hosts had three late responses, each just after a restart or a pause of its peer. Both leave the client
+without a usable connection.
+
+To reproduce them, twelve peers ran over HTTPS on one machine. Two voters, a relay and a coordinator each had one core, which they
+shared with their recorder and with a real-time process that took 40%. Those recorders ran
+`--queries 10 --query-variants 2 --writes 1 --edits 0.05 --faults 0.2`, and there were no start-up caches. Temporary code logged
+when each slow request's ClientHello arrived, and when it was accepted, read and answered. There were two causes:
+
+1. **The timeout omitted the handshake.** A voter answered 1,750 ms after each request, which had arrived 0.4 to 0.7 s after its ClientHello.
+2. **The HTTP thread could not keep up.** In a cold JVM it needs about 4 ms for a handshake and 3 ms for a query, and after 300 of each
+   still 1.6 to 3 and 0.8 to 2.3 ms. That is up to 84 ms a second at 12 queries a second. Among 9 to 18 runnable threads it got 30 to
+   80, by `schedstat`. Slow responses made the client open more connections, and one pass of the loop took up to 3 s. No
+   timer can help there, since even a refusal needs that thread.
+
+Late responses, of about 4,000 queries at those peers while they had no fault. Each figure is one run of 170 to 200 s, and runs of
+one seed differ widely. Priorities were set from outside, and the warm-up was a prototype.
+
+| Build | Seed 201 | Seed 202 | Verdict |
+| --- | --- | --- | --- |
+| Before | 33 | | |
+| The handshake counts (`HandshakeTimer`) | 20 | | Kept, and part of all rows below |
+| Query, planning and C2 threads at nice 7 | 3 | | |
+| The same without C2, which Java cannot address apart from C1 | 8 | 70 | It gains nothing against other processes |
+| That, and the HTTP thread at nice -5 | 0 | 19 | Needs a privilege |
+| Both event loops at nice -7 | 1 | | The same |
+| 100 loopback HTTPS requests before the port opens | 6 | 40 | It added 2 to 6 s to each start |
+| **Four HTTP threads** | 0 | 15 | Kept for HTTPS: four shares of the core, without a privilege |
+
+Plain HTTP keeps one thread. It has no handshakes, and 800 peers on one machine would pay for the threads.
+
+The handshake includes the client's own work, which the peer cannot tell from the network. A starting JVM or a distant client could thus use up a
+short timeout, so timeouts below a second omit it. It is not counted as congestion either. A first version instead left every query
+500 ms, which made a response late after a handshake of 1.8 s.
+
+Old and new code then ran side by side on four new seeds, for 180 s each. The counts include failed connections.
+
+| Seed | `2f704c1`: first 15 s; later | Longest wait | `f3f9af6`: first 15 s; later | Longest wait |
+| --- | --- | --- | --- | --- |
+| 211 | 23; 42 | 5,878 ms | 15; 0 | 3,039 ms |
+| 212 | 2; 65 | 6,265 ms | 22; 0 | 3,216 ms |
+| 213 | 0; 12 | 2,469 ms | 0; 0 | 2,165 ms |
+| 214 | 3; 18 | 4,616 ms | 4; 0 | 2,544 ms |
+
+None follows a fault any more. **The first seconds are no better,** when the whole network and the recorder on that core are cold together. In some of those
+the client took 0.7 s to send the request or to read the response. In others the peer wrote its response up to 1.1 s after its timer was due, for a reason that was not traced.
+
+More HTTP threads could starve the transport in an overload. That was tried on 24 peers with one core each, of which a real-time process
+took 30%, and two clients. After 20 s at 800/s, which was above capacity, they sent 4,000/s. Three alternating runs:
+
+| HTTP threads | Complete answers a second, in each 10 s | Other than an answer or 429, in the first 10 s | Longest wait |
+| --- | --- | --- | --- |
+| 1 | 454, 555; 407, 459; 428, 513 | 78, 113 and 79 a second | 3.6, 5.4 and 4.4 s |
+| 4 | 602, 562; 480, 571; 405, 482 | None | 2.2, 1.9 and 2.3 s |
+
+No answer in those phases was partial.
+
 ## Heap growth under Serial GC
 
 JDK 25's Serial GC expands the old generation to `-Xmx` before it collects it: a test program with an ordinary peer's

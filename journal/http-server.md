@@ -14,7 +14,7 @@ These were judged by design, not measured.
 | The JDK's `com.sun.net.httpserver` | It adds threads and a second TLS stack, and a handler learns of a disconnect only when it writes. |
 | A web framework | Every loaded class costs each peer about 3.4 KB of private memory (16.7 MiB for 4,900; see [peer-jvm.md](peer-jvm.md)). |
 | Netty's codec with `HttpObjectAggregator` | It buffers a body before the token is checked, and its 413 lacks the API's error shape. |
-| Netty's codec with one handler of our own (chosen) | It runs on the transport's event loop, so a forwarded query crosses no thread. |
+| Netty's codec with one handler of our own (chosen) | It could run on the transport's event loop, so that a forwarded query crosses no thread. It later got [its own](admission.md), and [four for HTTPS](deadlines.md#new-connections-on-a-saturated-core). |
 
 ## Consequences
 
