@@ -125,10 +125,16 @@ public final class QueryRouter implements QueryService, AutoCloseable {
           new QueryCall(
               ThreadLocalRandom.current().nextLong(), request, QueryBody.parseBody(request.body()));
       long timeoutMillis = call.body().timeoutMillis();
+      long handshakeMillis =
+          timeoutMillis < MIN_TIMEOUT_WITH_HANDSHAKE_MILLIS
+              ? 0
+              : TimeUnit.NANOSECONDS.toMillis(handshakeNanos);
+      long remainingMillis = timeoutMillis - handshakeMillis;
       long ageMillis = computeAgeMillis(request.arrivalNanos());
       boolean wasReadLate = ageMillis > Math.max(MIN_LATE_READ_MILLIS, timeoutMillis / 10);
       Deadline deadline =
-          Deadline.afterMillis(computeBudgetMillis(timeoutMillis, handshakeNanos) - ageMillis);
+          Deadline.afterMillis(
+              remainingMillis - Math.min(MAX_REPLY_MARGIN_MILLIS, timeoutMillis / 8) - ageMillis);
       var _ =
           response.whenComplete(
               (_, failure) -> {
@@ -148,7 +154,7 @@ public final class QueryRouter implements QueryService, AutoCloseable {
                         response.whenComplete(
                             (_, failure) ->
                                 admission.releasePermit(
-                                    permit, classifyLoad(call, wasReadLate, failure)));
+                                    permit, classifyLoad(remainingMillis, wasReadLate, failure)));
                     if (!response.isDone()) {
                       forwarder.forwardQuery(call, deadline, response);
                     }
@@ -180,15 +186,6 @@ public final class QueryRouter implements QueryService, AutoCloseable {
         : ErrorCode.INTERNAL_ERROR;
   }
 
-  /** Returns the time that a query may take from its arrival. */
-  static long computeBudgetMillis(long timeoutMillis, long handshakeNanos) {
-    long handshakeMillis =
-        timeoutMillis < MIN_TIMEOUT_WITH_HANDSHAKE_MILLIS
-            ? 0
-            : TimeUnit.NANOSECONDS.toMillis(handshakeNanos);
-    return timeoutMillis - handshakeMillis - Math.min(MAX_REPLY_MARGIN_MILLIS, timeoutMillis / 8);
-  }
-
   private static long computeAgeMillis(long arrivalNanos) {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - arrivalNanos);
   }
@@ -203,8 +200,11 @@ public final class QueryRouter implements QueryService, AutoCloseable {
     }
   }
 
+  /**
+   * {@code remainingMillis} excludes the handshake, so that a slow client signals no congestion.
+   */
   private static LoadSignal classifyLoad(
-      QueryCall call, boolean wasReadLate, @Nullable Throwable failure) {
+      long remainingMillis, boolean wasReadLate, @Nullable Throwable failure) {
     if (wasReadLate) {
       // This peer's own event loop is the bottleneck, and a refusal costs it less than an answer.
       return LoadSignal.CONGESTION;
@@ -219,7 +219,7 @@ public final class QueryRouter implements QueryService, AutoCloseable {
     }
     return code == ErrorCode.OVERLOADED
             || (code == ErrorCode.DEADLINE_EXCEEDED
-                && call.body().timeoutMillis() >= MIN_CONGESTED_TIMEOUT_MILLIS)
+                && remainingMillis >= MIN_CONGESTED_TIMEOUT_MILLIS)
         ? LoadSignal.CONGESTION
         : LoadSignal.NONE;
   }

@@ -18,8 +18,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.peerquery.client.Json;
 import org.peerquery.dispatch.Dispatcher;
 import org.peerquery.logic.PeerSubquery;
@@ -208,13 +206,28 @@ final class QueryRouterTest {
     response.cancel(false);
   }
 
-  @ParameterizedTest
-  @CsvSource({"2000, 0, 1750", "2000, 800, 950", "1000, 300, 575", "400, 300, 350"})
-  void shortTimeoutExcludesTheHandshake(long timeoutMillis, long handshakeMillis, long expected) {
-    assertThat(
-            QueryRouter.computeBudgetMillis(
-                timeoutMillis, TimeUnit.MILLISECONDS.toNanos(handshakeMillis)))
-        .isEqualTo(expected);
+  @Test
+  void shortTimeoutExcludesTheHandshake() {
+    asker.graphs.confirmation = new CompletableFuture<>();
+    long startNanos = System.nanoTime();
+    assertFailure(
+        submitBody(BODY.replace("60000", "400"), TimeUnit.MINUTES.toNanos(1)),
+        ErrorCode.DEADLINE_EXCEEDED);
+    assertThat(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)).isGreaterThan(200);
+  }
+
+  @Test
+  void slowHandshakesDoNotShrinkTheAskersWindow() {
+    asker.graphs.confirmation = new CompletableFuture<>();
+    long intervalMillis = 2 * TimeUnit.NANOSECONDS.toMillis(AskerLimit.CONFIRMATION_NANOS);
+    for (int count = 0; count < 3; count++) {
+      assertFailure(submitBody(BODY, TimeUnit.MINUTES.toNanos(1)), ErrorCode.DEADLINE_EXCEEDED);
+      waitUntil("the interval has passed", Deadline.afterMillis(intervalMillis)::isExpired);
+    }
+    List<CompletableFuture<QueryResponse>> responses =
+        Stream.generate(() -> submitBody(BODY)).limit(2 * AskerLimit.MIN_LIMIT).toList();
+    asker.graphs.confirmation.complete(2L);
+    assertThat(responses).allMatch(response -> response.join().body().length > 0);
   }
 
   @Test
