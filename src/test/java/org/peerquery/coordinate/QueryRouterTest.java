@@ -226,6 +226,7 @@ final class QueryRouterTest {
     }
     List<CompletableFuture<QueryResponse>> responses =
         Stream.generate(() -> submitBody(BODY)).limit(2 * AskerLimit.MIN_LIMIT).toList();
+    assertThat(asker.router.shedRequest(System.nanoTime())).isFalse();
     asker.graphs.confirmation.complete(2L);
     assertThat(responses).allMatch(response -> response.join().body().length > 0);
   }
