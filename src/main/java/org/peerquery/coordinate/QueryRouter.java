@@ -23,8 +23,10 @@ public final class QueryRouter implements QueryService, AutoCloseable {
   /** Covers a stall of this process just as a deadline passes; see journal/deadlines.md. */
   private static final long MAX_REPLY_MARGIN_MILLIS = 250;
 
-  /** A distant or starting client can spend most of a shorter timeout on its own handshake. */
-  private static final long MIN_TIMEOUT_WITH_HANDSHAKE_MILLIS = 1_000;
+  /**
+   * A distant or starting client can spend most of a shorter timeout on its handshake and upload.
+   */
+  private static final long MIN_TIMEOUT_WITH_TRANSFER_MILLIS = 1_000;
 
   private static final long MIN_LATE_READ_MILLIS = 100;
 
@@ -105,7 +107,7 @@ public final class QueryRouter implements QueryService, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<QueryResponse> submitRequest(QueryRequest request, long handshakeNanos) {
+  public CompletableFuture<QueryResponse> submitRequest(QueryRequest request, long transferNanos) {
     counters.addCount(Counter.QUERIES_ASKED, 1);
     CompletableFuture<QueryResponse> response = new CompletableFuture<>();
     var _ =
@@ -125,11 +127,11 @@ public final class QueryRouter implements QueryService, AutoCloseable {
           new QueryCall(
               ThreadLocalRandom.current().nextLong(), request, QueryBody.parseBody(request.body()));
       long timeoutMillis = call.body().timeoutMillis();
-      long handshakeMillis =
-          timeoutMillis < MIN_TIMEOUT_WITH_HANDSHAKE_MILLIS
+      long transferMillis =
+          timeoutMillis < MIN_TIMEOUT_WITH_TRANSFER_MILLIS
               ? 0
-              : TimeUnit.NANOSECONDS.toMillis(handshakeNanos);
-      long remainingMillis = timeoutMillis - handshakeMillis;
+              : TimeUnit.NANOSECONDS.toMillis(transferNanos);
+      long remainingMillis = timeoutMillis - transferMillis;
       long ageMillis = computeAgeMillis(request.arrivalNanos());
       boolean wasReadLate = ageMillis > Math.max(MIN_LATE_READ_MILLIS, timeoutMillis / 10);
       Deadline deadline =
@@ -200,9 +202,7 @@ public final class QueryRouter implements QueryService, AutoCloseable {
     }
   }
 
-  /**
-   * {@code remainingMillis} excludes the handshake, so that a slow client signals no congestion.
-   */
+  /** {@code remainingMillis} excludes the transfer, so that a slow client signals no congestion. */
   private static LoadSignal classifyLoad(
       long remainingMillis, boolean wasReadLate, @Nullable Throwable failure) {
     if (wasReadLate) {

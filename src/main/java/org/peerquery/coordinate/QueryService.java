@@ -8,9 +8,10 @@ public interface QueryService {
    * Completes by the request's timeout, with the response or a {@link PeerQueryException}.
    * Cancelling the future cancels the work on every peer.
    *
-   * @param handshakeNanos how long the request waited for a TLS handshake before it arrived
+   * @param transferNanos how long the TLS handshake and the upload took before the request's
+   *     arrival
    */
-  CompletableFuture<QueryResponse> submitRequest(QueryRequest request, long handshakeNanos);
+  CompletableFuture<QueryResponse> submitRequest(QueryRequest request, long transferNanos);
 
   /**
    * Returns true, and counts a refusal, if the caller must refuse the request that arrived at

@@ -24,7 +24,8 @@ import org.peerquery.model.PeerQueryException;
  * An authorized HTTP request. Its accessors throw {@code INVALID_REQUEST} for malformed input.
  *
  * @param access the rights of the presented token
- * @param handshakeNanos how long the request waited for a TLS handshake before it arrived
+ * @param arrivalNanos the {@link System#nanoTime} at which the request's last byte arrived
+ * @param transferNanos how long the TLS handshake and the upload took before that
  * @param disconnection completes if the client disconnects before the response is written
  */
 @SuppressWarnings(
@@ -36,7 +37,7 @@ public record ApiCall(
     HttpHeaders headers,
     byte[] body,
     long arrivalNanos,
-    long handshakeNanos,
+    long transferNanos,
     CompletableFuture<Boolean> disconnection) {
   private static final long READ_TIMEOUT_MILLIS = 5000;
   private static final long CHANGE_TIMEOUT_MILLIS = 30_000;

@@ -64,7 +64,7 @@ final class AuthorizedRequest {
   }
 
   CompletableFuture<ApiResponse> callHandler(
-      long arrivalNanos, long handshakeNanos, CompletableFuture<Boolean> disconnection) {
+      long arrivalNanos, long transferNanos, CompletableFuture<Boolean> disconnection) {
     ApiCall call =
         new ApiCall(
             access,
@@ -73,7 +73,7 @@ final class AuthorizedRequest {
             headers,
             body.toByteArray(),
             arrivalNanos,
-            handshakeNanos,
+            transferNanos,
             disconnection);
     return match.route().handler().handleCall(call);
   }

@@ -187,10 +187,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void dispatchCall(ChannelHandlerContext context, Upload finished) {
     Exchange exchange = finished.exchange();
+    long uploadNanos =
+        Math.max(0, TcpState.getArrivalNanos(context.channel()) - exchange.arrivalNanos);
     var _ =
         finished
             .request()
-            .callHandler(exchange.arrivalNanos, exchange.handshakeNanos, exchange.disconnection)
+            .callHandler(
+                exchange.arrivalNanos + uploadNanos,
+                exchange.handshakeNanos + uploadNanos,
+                exchange.disconnection)
             .whenComplete(
                 (response, failure) -> {
                   if (exchange.disconnection.isDone()) {

@@ -39,7 +39,7 @@ final class QueryRoutes {
     CompletableFuture<QueryResponse> future =
         service.submitRequest(
             new QueryRequest(kind, peer, call.body(), call.arrivalNanos(), acceptsGzip),
-            call.handshakeNanos());
+            call.transferNanos());
     var _ = call.disconnection().thenRun(() -> future.cancel(false));
     return future.thenApply(
         response ->

@@ -198,7 +198,7 @@ final class QueryRouterTest {
   }
 
   @Test
-  void handshakeCountsTowardTheTimeout() {
+  void transferCountsTowardTheTimeout() {
     asker.repliesOnlyOnCancel = true;
     CompletableFuture<QueryResponse> response = submitBody(BODY, TimeUnit.SECONDS.toNanos(20));
     waitUntil("the query is dispatched", () -> !asker.deadlines.isEmpty());
@@ -207,7 +207,7 @@ final class QueryRouterTest {
   }
 
   @Test
-  void shortTimeoutExcludesTheHandshake() {
+  void shortTimeoutExcludesTheTransfer() {
     asker.graphs.confirmation = new CompletableFuture<>();
     long startNanos = System.nanoTime();
     assertFailure(
@@ -217,7 +217,7 @@ final class QueryRouterTest {
   }
 
   @Test
-  void slowHandshakesDoNotShrinkTheAskersWindow() {
+  void slowTransfersDoNotShrinkTheAskersWindow() {
     asker.graphs.confirmation = new CompletableFuture<>();
     long intervalMillis = 2 * TimeUnit.NANOSECONDS.toMillis(AskerLimit.CONFIRMATION_NANOS);
     for (int count = 0; count < 3; count++) {
@@ -308,7 +308,7 @@ final class QueryRouterTest {
     return submitBody(body, 0);
   }
 
-  private CompletableFuture<QueryResponse> submitBody(String body, long handshakeNanos) {
+  private CompletableFuture<QueryResponse> submitBody(String body, long transferNanos) {
     return asker.router.submitRequest(
         new QueryRequest(
             QueryRequest.Kind.QUERY,
@@ -316,7 +316,7 @@ final class QueryRouterTest {
             body.getBytes(StandardCharsets.UTF_8),
             System.nanoTime(),
             false),
-        handshakeNanos);
+        transferNanos);
   }
 
   private JsonNode requestAnswer(String body) throws Exception {

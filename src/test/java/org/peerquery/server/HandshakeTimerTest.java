@@ -71,7 +71,7 @@ class HandshakeTimerTest {
         "/wait",
         Access.PUBLIC,
         call -> {
-          waits.add(TimeUnit.NANOSECONDS.toMillis(call.handshakeNanos()));
+          waits.add(TimeUnit.NANOSECONDS.toMillis(call.transferNanos()));
           return CompletableFuture.completedFuture(ApiResponse.ofText(""));
         });
     EventLoopGroup eventLoops = EventLoops.createGroup(HttpServer.HTTPS_THREAD_COUNT);

@@ -200,6 +200,20 @@ class HttpServerTest {
   }
 
   @Test
+  void requestArrivesWithItsLastByteAndReportsItsUploadTime() throws Exception {
+    try (Socket socket = sendBytes("GET /held" + HEADERS + "Content-Length: 1\r\n\r\n")) {
+      waitUntil("the headers are read", () -> counters.activeRequests.get() == 1);
+      waitUntil("the headers are several clock ticks old", Deadline.afterMillis(200)::isExpired);
+      long middleNanos = System.nanoTime();
+      waitUntil("more clock ticks have passed", Deadline.afterMillis(200)::isExpired);
+      socket.getOutputStream().write('x');
+      ApiCall call = heldCalls.take().call();
+      assertThat(call.arrivalNanos() - middleNanos).isPositive();
+      assertThat(call.arrivalNanos() - call.transferNanos() - middleNanos).isNegative();
+    }
+  }
+
+  @Test
   void shutdownFinishesActiveRequests() throws Exception {
     try (Socket socket = sendBytes("GET /held" + HEADERS + "\r\n")) {
       HeldCall held = heldCalls.take();
