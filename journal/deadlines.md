@@ -143,7 +143,7 @@ one seed differ widely. Priorities were set from outside, and the warm-up was a 
 Plain HTTP keeps one thread. It has no handshakes, and 800 peers on one machine would pay for the threads.
 
 The handshake includes the client's own work, which the peer cannot tell from the network. A starting JVM or a distant client could thus use up a
-short timeout, so timeouts below a second omit it. It is not counted as congestion either. A first version instead left every query
+short timeout, so timeouts below a second omit it. It [must not count as congestion](history-checker.md#the-check-after-the-handshake-fix) either. A first version instead left every query
 500 ms, which made a response late after a handshake of 1.8 s.
 
 Old and new code then ran side by side on four new seeds, for 180 s each. The counts include failed connections.
@@ -157,6 +157,10 @@ Old and new code then ran side by side on four new seeds, for 180 s each. The co
 
 None follows a fault any more. **The first seconds are no better,** when the whole network and the recorder on that core are cold together. In some of those
 the client took 0.7 s to send the request or to read the response. In others the peer wrote its response up to 1.1 s after its timer was due, for a reason that was not traced.
+
+**A repeat on another machine showed no difference in lateness.** Three alternating runs of `2f704c1` and `1341799` on 32 reserved threads, each with four such networks
+for 80 s (seeds 221 to 224), had no late response with either commit. The longest waits were 1,584 to 1,865 ms before, and 1,658 to 1,787 after. Of about 8,500 queries, 117, 84 and
+132 were refused before, and 24, 32 and 36 after. That machine was probably fast enough to keep the HTTP thread out of saturation.
 
 More HTTP threads could starve the transport in an overload. That was tried on 24 peers with one core each, of which a real-time process
 took 30%, and two clients. After 20 s at 800/s, which was above capacity, they sent 4,000/s. Three alternating runs:

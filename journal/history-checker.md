@@ -208,24 +208,56 @@ real processes:
 
 ## One-core hosts
 
-The independent check of `e7f7171` was the first with one-core hosts. [The guarantees](../docs/guarantees.md#twelve-small-machines) have its figures.
+The independent check of `e7f7171` was the first with one-core hosts. It had the workloads of [the guarantees](../docs/guarantees.md#twelve-small-machines),
+with 3 cores on the larger hosts, 15 partitions and 12 power losses. On one machine, 283,370 queries and 304 faults had no violation.
+
+| Run | Queries | Complete | Partial | Faults | Saved edits | Late responses | Longest wait |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Base | 67,524 | 21,933 | 39,560 | 64 | 330 | 1 | 2,473 ms |
+| Cached | 72,146 | 31,002 | 35,108 | 71 | 58 | 2 | 2,561 ms |
+| Large, timeout 5 s | 12,566 | 4,764 | 6,934 | 40 | 75 | 0 | 4,798 ms |
+
+All three were at a voter that shared one core with its recorder, and were sent 24 to 208 ms after the end of a restart or a pause.
+[deadlines.md](deadlines.md#new-connections-on-a-saturated-core) has the causes and the fix.
 
 **The first run had 5,903 violations of promise 4, and the checker was at fault.** Its old-disk fault restored the member list without
 a sync, so a later power loss left an empty file, and four peers refused to start. All violations were failed connections and
 recoveries, in 66,925 queries and 61 faults. The later runs synced those files from a script, and the base run was repeated once with
-the same seeds and faults. The checker now syncs them itself; that code has not run under a power loss.
+the same seeds and faults. The checker now syncs them itself. In the next check, a power loss followed that fault within a minute 16 times, and no start failed.
 
 Saved filters were also tried by hand, over 32 restarts of a peer. While it was down, its file got commits, also from crashed
 and exclusive writers, was replaced, or was overwritten with the same header, size and mtime, or its cache was damaged.
 All 1,360 lookups were right, and only the 6 restarts without a change reused a filter.
 
+## The check after the handshake fix
+
+The guarantees have its figures. Of the 329 queries with a timeout of 2 s that reached the one-core voter within a second of a restart or a resumption, the
+slowest took 1,809 ms. The earlier check had only three late responses, so the reproduction on one machine is the stronger evidence.
+On one machine, six runs each at `f3f9af6` and `96b9ee9` had 693,597 queries, 675 faults and no violation.
+
+`verify` accepts every refusal, so the checking model also probed for wrong ones. Eight clients sent 80 queries a second to an idle peer, beside one slow client that
+sent one. The cells are the eight clients' 429s, in three trials of 8 s:
+
+| Slow client | `2f704c1` | `f3f9af6` | `96b9ee9` | `1341799` |
+| --- | --- | --- | --- | --- |
+| A handshake of 1.9 s | 0 of 1,935 | 626 of 1,940 | 0 of 1,936 | 0 of 1,938 |
+| The body 0.3 s after the headers | 643 of 1,941 | | 505 of 1,937 | 0 of 1,940 |
+
+1. **The handshake fix caused the first.** The slow client's query missed its deadline, which the asker took for congestion.
+2. **The second was older.** A request's age was taken from its headers, so an upload looked like a late read.
+
+Both times now reach the router as the transfer time, which shortens the timeout and is no load signal. The first regression test passed with the
+bug planted, since only `shedRequest` refuses; it now calls that. The last fix came after the runs on twelve machines, and was checked on one machine only.
+
+Those runs had about a tenth fewer complete answers than at `e7f7171`. Side by side, `2f704c1` and `1341799` had 44.5% and 43.8% with seed 101, and 55.6% and
+55.7% with seed 103, so these fixes are not the cause.
+
 ## Open
 
-- **Three responses were 393 to 561 ms late,** all at a voter that shared one core with its recorder. They were sent 24 to
-  208 ms after the end of a restart or a pause. One was a 503, whose timer must have begun about 0.8 s after the client sent it.
-  A guess is that the TLS handshake of a new connection took that long: `HttpConnection` counts from the arrival of the request. Counting a
-  connection's first request from its ClientHello, less any idle time after the handshake, has not been tried. Nor is it known
-  whether earlier commits do the same.
+- Six of the 217,003 queries on twelve machines got 503 with `outcome_unknown`, the transport's code for a silent coordinator. For a read,
+  `unavailable` would be clearer. A query that its upload leaves a few milliseconds can get `version_unconfirmed` on a healthy network.
+- With `Expect: 100-continue`, the peer's own delay before that reply counts as upload time. It is then no load signal, and a timeout below a second omits it.
+- Only 22% of those queries were complete, after 38% in the check before. The later check had over twice the partitions and power losses in a run, and fewer cores.
 - On twelve machines, five of the six repeated runs had 4% to 20% fewer complete answers than in the second check. The
   wide run had 11,465 refusals with 429, after 7,620 in the third. The roles run had 16,601, in bursts that peaked at the
   cold start and around partitions. These are single runs on different machines, so the cause is not established.
