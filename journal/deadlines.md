@@ -170,7 +170,8 @@ took 30%, and two clients. After 20 s at 800/s, which was above capacity, they s
 | 1 | 454, 555; 407, 459; 428, 513 | 78, 113 and 79 a second | 3.6, 5.4 and 4.4 s |
 | 4 | 602, 562; 480, 571; 405, 482 | None | 2.2, 1.9 and 2.3 s |
 
-No answer in those phases was partial.
+No answer in those phases was partial. The main benchmark, over plain HTTP, did not change either: three alternating runs of
+`bench/run 100 23 --warm-up 30 --duration 15` had a p99 of 40.2, 42.5 and 39.7 ms at `2f704c1`, and of 41.6, 42.6 and 40.4 at `1341799`.
 
 ## Heap growth under Serial GC
 
