@@ -257,7 +257,7 @@ Those runs had about a tenth fewer complete answers than at `e7f7171`. Side by s
 - Six of the 217,003 queries on twelve machines got 503 with `outcome_unknown`, the transport's code for a silent coordinator. For a read,
   `unavailable` would be clearer. A query that its upload leaves a few milliseconds can get `version_unconfirmed` on a healthy network.
 - With `Expect: 100-continue`, the peer's own delay before that reply counts as upload time. It is then no load signal, and a timeout below a second omits it.
-- Only 22% of those queries were complete, after 38% in the check before. The later check had over twice the partitions and power losses in a run, and fewer cores.
+- Only 22% of the queries on twelve machines were complete, after 38% in the check before. The later check had over twice the partitions and power losses in a run, and fewer cores.
 - On twelve machines, five of the six repeated runs had 4% to 20% fewer complete answers than in the second check. The
   wide run had 11,465 refusals with 429, after 7,620 in the third. The roles run had 16,601, in bursts that peaked at the
   cold start and around partitions. These are single runs on different machines, so the cause is not established.
