@@ -188,7 +188,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private void dispatchCall(ChannelHandlerContext context, Upload finished) {
     Exchange exchange = finished.exchange();
     long uploadNanos =
-        Math.max(0, TcpState.getArrivalNanos(context.channel()) - exchange.arrivalNanos);
+        exchange.bodyByteCount == 0
+            ? 0
+            : Math.max(0, TcpState.getArrivalNanos(context.channel()) - exchange.arrivalNanos);
     var _ =
         finished
             .request()
