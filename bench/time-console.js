@@ -2,7 +2,7 @@
  * Times one action of the web console for time-features, and prints the milliseconds of each run.
  * Usage: time-console.js RUN_COUNT table|json|csv|draft|check|save SQL_OR_NAME
  */
-import { findButton, launchBrowser, signIn } from "../src/test/console/browser.js";
+import { findButton, launchBrowser, signIn } from "../server/src/test/console/browser.js";
 
 /** @import { Page } from "playwright-core" */
 

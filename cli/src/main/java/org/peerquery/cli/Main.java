@@ -1,0 +1,122 @@
+package org.peerquery.cli;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.ServiceLoader;
+import org.peerquery.cli.mapping.MappingCommand;
+import org.peerquery.cli.mapping.NetworkCommand;
+import org.peerquery.cli.peer.PeerCommand;
+import org.peerquery.cli.query.ExplainCommand;
+import org.peerquery.cli.query.QueryCommand;
+import org.peerquery.cli.query.ReferenceCommand;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/**
+ * The command line interface. Every subcommand inherits {@code --help}, writes through {@code
+ * spec.commandLine().getOut()} and {@code getErr()}, and reports a failure by throwing.
+ */
+@Command(
+    name = "peerquery",
+    description = "Answers queries across archives whose databases have different layouts.",
+    mixinStandardHelpOptions = true,
+    versionProvider = Main.ManifestVersion.class,
+    scope = ScopeType.INHERIT,
+    usageHelpWidth = 100)
+public final class Main {
+  public static final int EXIT_SUCCESS = 0;
+  public static final int EXIT_ERROR = 1;
+  static final int EXIT_USAGE = 2;
+  public static final int EXIT_PARTIAL = 3;
+
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          DemoCommand.class,
+          QueryCommand.class,
+          ReferenceCommand.class,
+          ExplainCommand.class,
+          LayoutCommand.class,
+          StatusCommand.class,
+          PeerCommand.class,
+          MappingCommand.class,
+          NetworkCommand.class,
+          ClusterCommand.class,
+          CacheCommand.class);
+
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    // Otherwise picocli searches every jar file for Groovy, and creates unused converters.
+    System.setProperty("picocli.disable.closures", "true");
+    System.setProperty("picocli.converters.excludes", "java\\.(sql|time)\\..*");
+    StandardOutput output = new StandardOutput();
+    PrintWriter err = new PrintWriter(System.err, true, StandardCharsets.UTF_8);
+    int exitStatus =
+        runCommand(new PrintWriter(output, true, StandardCharsets.UTF_8), err, arguments);
+    Optional<IOException> failure = output.findFailure();
+    failure.ifPresent(
+        cause -> err.println("peerquery: cannot write to standard output: " + cause.getMessage()));
+    System.exit(failure.isPresent() ? EXIT_ERROR : exitStatus);
+  }
+
+  /** Runs one command in this process and returns its exit status. */
+  public static int runCommand(PrintWriter out, PrintWriter err, String... arguments) {
+    try {
+      return createCommandLine(arguments)
+          .setOut(out)
+          .setErr(err)
+          .setExpandAtFiles(false)
+          .setCaseInsensitiveEnumValuesAllowed(true)
+          .setParameterExceptionHandler(
+              (exception, _) -> ErrorReporter.reportUsageError(exception, err))
+          .setExecutionExceptionHandler(
+              (exception, _, _) -> ErrorReporter.reportFailure(exception, err))
+          .execute(arguments);
+    } catch (OutOfMemoryError error) {
+      err.printf(
+          "peerquery: out of memory (%s) with a heap limit of %d MiB; raise it, as in PEERQUERY_JAVA_OPTIONS=-Xmx16g%n",
+          error.getMessage(), Runtime.getRuntime().maxMemory() >> 20);
+      return EXIT_ERROR;
+    } finally {
+      out.flush();
+      err.flush();
+    }
+  }
+
+  /**
+   * Adds only the subcommand that {@code arguments} name, if any, because each costs start-up time.
+   */
+  static CommandLine createCommandLine(String... arguments) {
+    List<Class<?>> named =
+        SUBCOMMANDS.stream()
+            .filter(
+                type ->
+                    arguments.length > 0
+                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
+            .toList();
+    CommandLine commandLine = new CommandLine(new Main());
+    (named.isEmpty() ? SUBCOMMANDS : named).forEach(commandLine::addSubcommand);
+    if (named.isEmpty()) {
+      for (CommandProvider provider : ServiceLoader.load(CommandProvider.class)) {
+        provider.listCommands().forEach(commandLine::addSubcommand);
+      }
+    }
+    return commandLine;
+  }
+
+  static final class ManifestVersion implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {
+        "peerquery "
+            + Objects.requireNonNullElse(
+                Main.class.getPackage().getImplementationVersion(), "development build")
+      };
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package org.peerquery.cli.mapping;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.cli.ClientCommand;
+import org.peerquery.cli.GraphVersionOption;
+import org.peerquery.cli.Main;
+import org.peerquery.cli.TextTable;
+import org.peerquery.client.PeerClient;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.PeerQueryException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "list", description = "Lists the mappings of the network.")
+final class MappingListCommand extends ClientCommand {
+  @Option(
+      names = "--peer",
+      paramLabel = "PEER",
+      description = "Lists only the mappings from and to PEER.")
+  @Nullable String peer;
+
+  @Mixin GraphVersionOption graphVersion = new GraphVersionOption();
+
+  @Override
+  protected int callPeer(PeerClient client) throws IOException {
+    JsonNode network = client.getJson("/v1/network" + graphVersion.formatQueryString());
+    if (peer != null && !network.path("peers").findValuesAsText("name").contains(peer)) {
+      throw new PeerQueryException(ErrorCode.NOT_FOUND, "peer '" + peer + "' is not a member");
+    }
+    List<String> fields = List.of("name", "source", "target");
+    TextTable table = new TextTable(fields);
+    for (JsonNode mapping : network.path("mappings")) {
+      if (peer == null
+          || mapping.path("source").asText().equals(peer)
+          || mapping.path("target").asText().equals(peer)) {
+        table.addRow(fields.stream().map(field -> mapping.path(field).asText()).toList());
+      }
+    }
+    table.printTo(getOut());
+    getErr().println("version: " + network.path("version").asText());
+    return Main.EXIT_SUCCESS;
+  }
+}

@@ -1,0 +1,23 @@
+package org.peerquery.cli.peer;
+
+import picocli.CommandLine.Command;
+
+/** Groups the commands of a member that runs one peer. */
+@Command(
+    name = "peer",
+    description = "Sets up and runs one member's peer.",
+    subcommands = {
+      // Each class is on its own line.
+      PeerInviteCommand.class,
+      PeerJoinCommand.class,
+      PeerListCommand.class,
+      PeerRemoveCommand.class,
+      PeerRoleCommand.class,
+      PeerReplaceVoterCommand.class,
+      PeerRecoverCommand.class,
+      PeerCreateCommand.class,
+      PeerRunCommand.class,
+      PeerInitCommand.class,
+      PeerImportCommand.class,
+    })
+public final class PeerCommand {}

@@ -1,0 +1,100 @@
+package org.peerquery.cli.peer;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.cli.Main;
+import org.peerquery.cli.ReportingCommand;
+import org.peerquery.model.PeerQueryException;
+import org.peerquery.storage.config.ConfigDraft;
+import org.peerquery.storage.config.PeerConfig;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "init",
+    description =
+        "Reads a database and drafts peer.yaml, which publishes nothing until you list tables.")
+@SuppressWarnings("NullAway.Init") // Picocli sets the fields.
+final class PeerInitCommand extends ReportingCommand {
+
+  @Parameters(paramLabel = "DIRECTORY", description = "The directory to write peer.yaml in.")
+  private Path directory;
+
+  @Option(
+      names = "--database",
+      paramLabel = "URL_OR_FILE",
+      description =
+          "A JDBC URL of PostgreSQL, MariaDB or MySQL, or an SQLite file (default: DIRECTORY/catalog.db).")
+  private @Nullable String database;
+
+  @Option(names = "--user", paramLabel = "NAME", description = "The database user.")
+  private @Nullable String user;
+
+  @Option(
+      names = "--password-env",
+      paramLabel = "VARIABLE",
+      description = "The environment variable that holds the password.")
+  private @Nullable String passwordVariable;
+
+  @Option(
+      names = "--password-file",
+      paramLabel = "FILE",
+      description = "The file that holds the password.")
+  private @Nullable Path passwordFile;
+
+  @Override
+  public Integer call() throws IOException {
+    if (passwordVariable != null && passwordFile != null) {
+      throw createUsageError("Use only one of --password-env and --password-file.");
+    }
+    String location =
+        database == null
+            ? PeerConfig.DEFAULT_DATABASE
+            : database.startsWith("jdbc:") || database.contains("://")
+                ? database
+                : resolvePath(Path.of(database));
+    writeDraft(
+        getOut(),
+        directory,
+        new PeerConfig.Database(
+            location,
+            user,
+            passwordVariable,
+            passwordFile == null ? null : resolvePath(passwordFile)));
+    return Main.EXIT_SUCCESS;
+  }
+
+  static void writeDraft(PrintWriter out, Path directory, PeerConfig.Database database)
+      throws IOException {
+    Path file = directory.resolve(PeerConfig.FILE_NAME);
+    List<String> tableNames;
+    try {
+      tableNames = ConfigDraft.writeDraft(file, database);
+    } catch (PeerQueryException exception) {
+      throw Files.exists(file)
+          ? exception
+          : new PeerQueryException(
+              exception.getCode(),
+              exception.getMessage()
+                  + " That file was not written. Its keys come from --database, --user, --password-env and --password-file.",
+              exception);
+    }
+    out.println(
+        "Wrote "
+            + file
+            + ". Nothing is published until you list tables in it. The database has: "
+            + String.join(", ", tableNames));
+  }
+
+  /** Paths in peer.yaml are relative to its directory. */
+  private String resolvePath(Path path) {
+    Path absolute = path.toAbsolutePath().normalize();
+    Path base = directory.toAbsolutePath().normalize();
+    return (absolute.startsWith(base) ? base.relativize(absolute) : absolute).toString();
+  }
+}

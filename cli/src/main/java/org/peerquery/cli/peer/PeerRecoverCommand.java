@@ -1,0 +1,56 @@
+package org.peerquery.cli.peer;
+
+import java.nio.file.Path;
+import org.peerquery.cli.Main;
+import org.peerquery.cli.ReportingCommand;
+import org.peerquery.registry.node.Founding;
+import org.peerquery.registry.voter.InitialLog;
+import org.peerquery.server.StateDirectory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "recover",
+    description = {
+      "Restarts a registry whose voters can never form a majority again. This stopped voter becomes the only one.",
+      "Stop all voters first. Run it at one only: the one whose log reached the highest version. Changes that its log lacks are lost."
+    })
+final class PeerRecoverCommand extends ReportingCommand {
+  @Option(
+      names = "--state",
+      required = true,
+      paramLabel = "DIR",
+      description = "The state directory of the stopped voter.")
+  Path stateDirectory = Path.of("");
+
+  @Option(
+      names = "--accept-data-loss",
+      description =
+          "Rewrites the log. Without it, the command only prints the version that the log reached.")
+  boolean acceptsDataLoss;
+
+  @Override
+  public Integer call() throws Exception {
+    StateDirectory state = new StateDirectory(stateDirectory);
+    String name = state.readSettings().name();
+    try (var _ = state.acquireLock()) {
+      if (acceptsDataLoss) {
+        getOut()
+            .println(
+                name
+                    + " is the only voter as of version "
+                    + Founding.recoverNetwork(name, state.path())
+                    + "; start it, then the other peers, and grant the voter role to four of them");
+      } else {
+        getOut()
+            .println(
+                "the log of "
+                    + name
+                    + " reached version "
+                    + InitialLog.readLastVersion(state.path())
+                    + "; if no other voter's is higher, repeat this with --accept-data-loss");
+      }
+    }
+    return Main.EXIT_SUCCESS;
+  }
+}

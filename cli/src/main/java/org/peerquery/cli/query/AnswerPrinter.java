@@ -1,0 +1,82 @@
+package org.peerquery.cli.query;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
+import org.peerquery.cli.TextTable;
+
+/** Prints the JSON answer of {@code POST /v1/query} for a terminal. */
+public final class AnswerPrinter {
+  private AnswerPrinter() {}
+
+  public static boolean isComplete(JsonNode answer) {
+    return answer.path("status").asText().equals("complete");
+  }
+
+  public static void printTable(JsonNode answer, PrintWriter out) {
+    List<String> header = new ArrayList<>(listTexts(answer.path("columns")));
+    header.add("(source)");
+    TextTable table = new TextTable(header);
+    JsonNode rows = answer.path("rows");
+    for (int index = 0; index < rows.size(); index++) {
+      List<String> cells = new ArrayList<>();
+      rows.get(index).forEach(cell -> cells.add(formatCell(cell)));
+      cells.add(String.join(", ", listTexts(answer.path("sources").path(index))));
+      table.addRow(cells);
+    }
+    table.printTo(out);
+  }
+
+  /** Prints the status and the version, then each unreached peer and each warning. */
+  public static void printStatus(JsonNode answer, PrintWriter out) {
+    out.printf(
+        "status: %s, version: %s, rows: %s, peers covered: %s, unreached: %s%n",
+        answer.path("status").asText(),
+        answer.path("version").asText(),
+        answer.path("rows").size(),
+        answer.path("covered").size(),
+        answer.path("unreached").size());
+    for (JsonNode peer : answer.path("unreached")) {
+      out.println(
+          "unreached: " + peer.path("peer").asText() + " (" + peer.path("reason").asText() + ")");
+    }
+    if (answer.path("unreached").findValuesAsText("reason").contains("timeout")) {
+      out.println(
+          "hint: raise --timeout-ms, or run 'peerquery explain' with the same SQL to find missing indexes");
+    }
+    printWarnings(answer, out);
+  }
+
+  public static void printCoverage(JsonNode answer, PrintWriter out) {
+    TextTable table = new TextTable(List.of("covered", "hops", "path"));
+    for (JsonNode peer : answer.path("covered")) {
+      for (JsonNode path : peer.path("paths")) {
+        table.addRow(
+            List.of(
+                peer.path("peer").asText(),
+                String.valueOf(path.size()),
+                String.join(" < ", listTexts(path))));
+      }
+    }
+    table.printTo(out);
+  }
+
+  public static void printWarnings(JsonNode response, PrintWriter out) {
+    listTexts(response.path("warnings"))
+        .forEach(warning -> out.println("warning: " + TextTable.escapeControls(warning)));
+  }
+
+  public static List<String> listTexts(JsonNode array) {
+    List<String> texts = new ArrayList<>(array.size());
+    array.forEach(element -> texts.add(element.asText()));
+    return texts;
+  }
+
+  public static String formatCell(JsonNode cell) {
+    if (cell.isNull()) {
+      return "NULL";
+    }
+    return cell.isBigDecimal() ? cell.decimalValue().toPlainString() : cell.asText();
+  }
+}

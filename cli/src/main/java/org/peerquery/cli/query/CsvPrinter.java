@@ -1,0 +1,78 @@
+package org.peerquery.cli.query;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import de.siegmar.fastcsv.writer.CsvWriter;
+import de.siegmar.fastcsv.writer.QuoteStrategy;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.regex.Pattern;
+
+/** Prints the JSON answer of {@code POST /v1/query} for a spreadsheet. */
+final class CsvPrinter {
+  /** Quotes all but NULL, which keeps NULL apart from empty text. */
+  private static final QuoteStrategy QUOTE_NON_NULL =
+      new QuoteStrategy() {
+        @Override
+        public boolean quoteEmpty(int lineNumber, int fieldIndex) {
+          return true;
+        }
+
+        @Override
+        public boolean quoteValue(int lineNumber, int fieldIndex, String value) {
+          return true;
+        }
+      };
+
+  /**
+   * Where the list separator is a semicolon, a spreadsheet can start a cell after each of these.
+   */
+  private static final String CELL_SEPARATORS = ";\t\r\n";
+
+  private static final Pattern CELL_PART = Pattern.compile("[^" + CELL_SEPARATORS + "]+");
+  private static final Pattern FORMULA_START = Pattern.compile("[\\p{Z}\\p{Cc}\\uFEFF\"]*[=+\\-@]");
+
+  private CsvPrinter() {}
+
+  static void printCsv(JsonNode answer, PrintWriter out) throws IOException {
+    CsvWriter writer = CsvWriter.builder().quoteStrategy(QUOTE_NON_NULL).build(out);
+    printCsvRecord(writer, answer.path("columns"));
+    for (JsonNode row : answer.path("rows")) {
+      printCsvRecord(writer, row);
+    }
+    writer.flush();
+  }
+
+  private static void printCsvRecord(CsvWriter writer, JsonNode cells) {
+    CsvWriter.CsvWriterRecord record = writer.writeRecord();
+    for (JsonNode cell : cells) {
+      record.writeField(
+          cell.isNull()
+              ? null
+              : cell.isTextual()
+                  ? neutralizeFormulas(cell.asText())
+                  : AnswerPrinter.formatCell(cell));
+    }
+    record.endRecord();
+  }
+
+  /**
+   * A spreadsheet runs text that starts with an operator as a formula, unless an apostrophe leads.
+   */
+  private static String neutralizeFormulas(String text) {
+    if (!text.isEmpty() && Character.isLetterOrDigit(text.charAt(0)) && !hasCellSeparator(text)) {
+      return text;
+    }
+    return CELL_PART
+        .matcher(text)
+        .replaceAll(part -> FORMULA_START.matcher(part.group()).lookingAt() ? "'$0" : "$0");
+  }
+
+  private static boolean hasCellSeparator(String text) {
+    for (int index = 0; index < CELL_SEPARATORS.length(); index++) {
+      if (text.indexOf(CELL_SEPARATORS.charAt(index)) >= 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

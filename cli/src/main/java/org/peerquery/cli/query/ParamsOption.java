@@ -1,0 +1,31 @@
+package org.peerquery.cli.query;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.Json;
+import org.peerquery.model.PeerQueryException;
+import picocli.CommandLine.Option;
+
+/** The mixin of the commands that take a query's parameters. */
+final class ParamsOption {
+  @Option(
+      names = "--params",
+      paramLabel = "JSON",
+      description = "A JSON array with one value for each '?'.")
+  String params = "[]";
+
+  JsonNode parseValues() {
+    String remedy = "--params must be a JSON array, such as '[\"Goethe\", 1790]'";
+    try {
+      JsonNode values = Json.MAPPER.readTree(params);
+      if (!values.isArray()) {
+        throw new PeerQueryException(ErrorCode.INVALID_PARAMETER, remedy);
+      }
+      return values;
+    } catch (JsonProcessingException exception) {
+      throw new PeerQueryException(
+          ErrorCode.INVALID_PARAMETER, remedy + ": " + exception.getOriginalMessage(), exception);
+    }
+  }
+}

@@ -1,0 +1,285 @@
+package org.peerquery.cluster;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.cluster.ClusterFile.Peer;
+import org.peerquery.model.Deadline;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.PeerQueryException;
+import org.peerquery.reference.NetworkDirectory;
+import org.peerquery.registry.node.MemberDirectory;
+import org.peerquery.registry.node.NetworkJoiner;
+import org.peerquery.security.Identity;
+import org.peerquery.server.PeerPhase;
+import org.peerquery.server.PeerSettings;
+import org.peerquery.server.StateDirectory;
+import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.config.PeerConfig;
+
+/** Starts and stops this host's peers of an initialized cluster. */
+public final class Cluster implements AutoCloseable {
+  private static final long START_TIMEOUT_MILLIS = 600_000;
+  static final long STOP_GRACE_MILLIS = 15_000;
+
+  /**
+   * Training the start-up caches takes two minutes of CPU, and saves about a second and 15 MiB for
+   * each peer of this host.
+   */
+  private static final int MIN_PEER_COUNT_FOR_TRAINING = 24;
+
+  private final ClusterDirectory directory;
+  private final ClusterClient client;
+  private final StartupWatcher watcher;
+  private final Consumer<String> log;
+
+  /** {@code log} receives progress messages and warnings. */
+  public Cluster(Path stateDirectory, Consumer<String> log) {
+    directory = new ClusterDirectory(stateDirectory);
+    client = new ClusterClient(directory);
+    watcher = new StartupWatcher(directory, client, log);
+    this.log = log;
+  }
+
+  /**
+   * Starts the peers of {@code host}, or all if it is null, that are not running, and waits until
+   * they are ready. After a failure it stops those that it started.
+   *
+   * @param jvmOptions {@code ROLE=OPTION} entries, which {@link #startPeer} uses too
+   */
+  public ClusterFile startAll(
+      NetworkDirectory network, @Nullable String host, List<String> jvmOptions)
+      throws IOException, InterruptedException {
+    JvmProfile.checkExtraOptions(jvmOptions);
+    ClusterFile cluster =
+        ClusterFile.updateFile(
+            directory.root(),
+            current ->
+                new ClusterFile(
+                    current.formatVersion(),
+                    directory.getCaFile().toString(),
+                    network.root().toString(),
+                    host,
+                    jvmOptions,
+                    current.peers()));
+    List<Peer> localPeers = listLocalPeers(cluster, network);
+    RuntimeCache cache = openCache();
+    if (localPeers.size() >= MIN_PEER_COUNT_FOR_TRAINING && cache.needsTraining()) {
+      CacheTrainer.tryTraining(cache, log);
+    }
+    PeerLauncher launcher = new PeerLauncher(cache, jvmOptions);
+    Deadline deadline = Deadline.afterMillis(START_TIMEOUT_MILLIS);
+    Map<String, Peer> started = new ConcurrentHashMap<>();
+    // An interrupted command must leave no process that "cluster down" cannot find.
+    Thread interruptHook =
+        new Thread(
+            () ->
+                started
+                    .values()
+                    .forEach(
+                        peer -> PeerProcesses.findProcess(peer).ifPresent(ProcessHandle::destroy)));
+    Runtime.getRuntime().addShutdownHook(interruptHook);
+    try {
+      List<Peer> running =
+          Parallel.mapAll(
+              localPeers,
+              Parallel.CORE_COUNT + 1,
+              peer -> {
+                Peer launched = launchPeer(cluster, peer, launcher);
+                if (!Objects.equals(launched.pid(), peer.pid())) {
+                  started.put(peer.name(), launched);
+                }
+                watcher.awaitListening(launched, deadline);
+                return launched;
+              });
+      ClusterFile updated =
+          ClusterFile.updateFile(directory.root(), current -> current.withPeers(running));
+      watcher.awaitMembers(updated, running, deadline);
+      return updated;
+    } catch (IOException | RuntimeException failure) {
+      stopPeers(List.copyOf(started.values()), STOP_GRACE_MILLIS);
+      throw failure;
+    } finally {
+      Runtime.getRuntime().removeShutdownHook(interruptHook);
+    }
+  }
+
+  /** Starts a member unless it is running, or joins {@code name} if it is new or has left. */
+  public Peer startPeer(String name) throws IOException, InterruptedException {
+    ClusterFile cluster = ClusterFile.readFile(directory.root());
+    Optional<Peer> known = cluster.findPeer(name);
+    boolean wasRunning = known.flatMap(PeerProcesses::findProcess).isPresent();
+    if (known.isEmpty()) {
+      joinPeer(addPeer(cluster, name));
+    }
+    Peer peer = restartPeer(name);
+    if (wasRunning && PeerProcesses.findProcess(peer).isEmpty()) {
+      peer = restartPeer(name);
+    }
+    PeerPhase phase = watcher.awaitRestart(peer);
+    if (phase == PeerPhase.NOT_MEMBER && joinPeer(peer)) {
+      peer = restartPeer(name);
+      phase = watcher.awaitRestart(peer);
+    }
+    if (phase != PeerPhase.READY) {
+      log.accept(
+          "peer '"
+              + name
+              + "' is running, and answers queries once the voters do (phase: "
+              + phase.getWireName()
+              + ")");
+    }
+    return peer;
+  }
+
+  /** Stops every peer that runs on this host, and returns their number. */
+  public int stopAll() throws IOException, InterruptedException {
+    return stopPeers(ClusterFile.readFile(directory.root()).peers(), STOP_GRACE_MILLIS);
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  static int stopPeers(List<Peer> peers, long graceMillis) throws InterruptedException {
+    List<ProcessHandle> processes =
+        peers.stream().flatMap(peer -> PeerProcesses.findProcess(peer).stream()).toList();
+    PeerProcesses.stopAll(processes, graceMillis);
+    return processes.size();
+  }
+
+  /** Lists the peers with a role first, since the others wait for them. */
+  private List<Peer> listLocalPeers(ClusterFile cluster, NetworkDirectory network) {
+    String host = cluster.localHost();
+    List<String> hosts = cluster.peers().stream().map(Peer::host).distinct().toList();
+    if (host == null
+        ? hosts.size() > 1 && !hosts.stream().allMatch(PeerSettings::isLoopback)
+        : !hosts.contains(host)) {
+      throw new PeerQueryException(
+          ErrorCode.INVALID_CONFIGURATION,
+          "--host must name one of the hosts that have peers: " + String.join(", ", hosts));
+    }
+    List<String> newNames =
+        network.peerConfigFiles().keySet().stream()
+            .filter(name -> cluster.findPeer(name).isEmpty())
+            .toList();
+    if (!newNames.isEmpty()) {
+      log.accept(
+          "not members of this cluster; join each with 'cluster start': "
+              + String.join(", ", newNames));
+    }
+    return cluster.peers().stream()
+        .filter(peer -> host == null || peer.host().equals(host))
+        .sorted(
+            Comparator.comparing((Peer peer) -> !peer.voter())
+                .thenComparing(peer -> !peer.coordinator() && !peer.relay()))
+        .toList();
+  }
+
+  private RuntimeCache openCache() {
+    return new RuntimeCache(directory.root().resolve("cache"));
+  }
+
+  private Peer restartPeer(String name) throws IOException {
+    return ClusterFile.updateFile(
+            directory.root(),
+            current -> {
+              Peer peer = current.getPeer(name);
+              if (current.localHost() != null && !peer.host().equals(current.localHost())) {
+                throw new PeerQueryException(
+                    ErrorCode.INVALID_CONFIGURATION,
+                    "peer '"
+                        + name
+                        + "' belongs to host "
+                        + peer.host()
+                        + "; run the command there");
+              }
+              return current.withPeers(
+                  List.of(
+                      launchPeer(
+                          current, peer, new PeerLauncher(openCache(), current.jvmOptions()))));
+            })
+        .getPeer(name);
+  }
+
+  /** Returns {@code peer} with the pid of its process, which this starts unless it is running. */
+  private Peer launchPeer(ClusterFile cluster, Peer peer, PeerLauncher launcher)
+      throws IOException {
+    StateDirectory state = directory.getPeerState(peer.name());
+    Peer relocated = peer.withProcess(peer.pid(), state.path());
+    if (PeerProcesses.findProcess(relocated).isPresent()) {
+      return relocated;
+    }
+    state.restoreFrom(directory.getCredentials(peer.name()));
+    if (!MemberDirectory.isStoredIn(state.path())) {
+      Path sourceDirectory =
+          cluster.peers().stream()
+              .sorted(Comparator.comparing(other -> PeerProcesses.findProcess(other).isEmpty()))
+              .map(other -> directory.getPeerState(other.name()).path())
+              .filter(MemberDirectory::isStoredIn)
+              .findFirst()
+              .orElseThrow(
+                  () ->
+                      new PeerQueryException(
+                          ErrorCode.INVALID_CONFIGURATION,
+                          "no state directory under "
+                              + directory.root()
+                              + " lists the members; copy it from another host"));
+      MemberDirectory.copyDirectory(sourceDirectory, state.path());
+    }
+    MemberDirectory members = MemberDirectory.loadDirectory(state.path());
+    Path configFile = Path.of(cluster.network(), "peers", peer.name(), PeerConfig.FILE_NAME);
+    ProcessHandle process =
+        PeerProcesses.startDetached(
+            launcher.createProcessBuilder(peer.name(), members, state, configFile),
+            directory.getLogFile(peer.name()));
+    return peer.withProcess(process.pid(), state.path())
+        .withRoles(PeerLauncher.getRoles(peer.name(), members));
+  }
+
+  private Peer addPeer(ClusterFile cluster, String name) throws IOException {
+    Catalog.openCatalog(
+        PeerConfig.loadFile(
+            NetworkDirectory.scanDirectory(Path.of(cluster.network())).getPeerConfigFile(name)));
+    return ClusterFile.updateFile(
+            directory.root(),
+            current -> {
+              int httpPort = current.peers().stream().mapToInt(Peer::port).max().orElseThrow() + 1;
+              while (PortRange.findUsedPort(httpPort, 2).isPresent()) {
+                httpPort += 2;
+              }
+              String host =
+                  Objects.requireNonNullElse(
+                      current.localHost(), current.peers().getFirst().host());
+              return current.withPeers(List.of(directory.createPeer(name, host, httpPort)));
+            })
+        .getPeer(name);
+  }
+
+  /** Stops {@code peer} and makes it a member. Returns false if it is one already. */
+  private boolean joinPeer(Peer peer) throws IOException, InterruptedException {
+    String invitation =
+        client.requestInvitation(
+            client.findInviter(ClusterFile.readFile(directory.root()), peer.name()), peer.name());
+    if (invitation == null) {
+      return false;
+    }
+    stopPeers(List.of(peer), STOP_GRACE_MILLIS);
+    StateDirectory state = directory.getPeerState(peer.name());
+    NetworkJoiner.joinNetwork(
+        invitation,
+        Identity.loadFile(state.getIdentityFile()),
+        peer.host(),
+        peer.port(),
+        state.path());
+    return true;
+  }
+}

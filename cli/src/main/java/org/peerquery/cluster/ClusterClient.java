@@ -1,0 +1,142 @@
+package org.peerquery.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.client.PeerClient;
+import org.peerquery.model.Deadline;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.Json;
+import org.peerquery.model.PeerQueryException;
+import org.peerquery.server.PeerPhase;
+
+/** The HTTP calls with which the cluster commands watch and configure peers. Thread-safe. */
+final class ClusterClient implements AutoCloseable {
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
+  private static final long RETRY_MILLIS = 250;
+
+  private final ClusterDirectory directory;
+  private @Nullable PeerClient sharedClient;
+
+  ClusterClient(ClusterDirectory directory) {
+    this.directory = directory;
+  }
+
+  /** Returns null if the peer does not answer. Its token proves that the port is really its own. */
+  @Nullable PeerPhase fetchPhase(ClusterFile.Peer peer) {
+    try {
+      return PeerPhase.valueOf(
+          getPeerClient(peer)
+              .withTimeout(STATUS_TIMEOUT)
+              .getJson("/v1/status")
+              .path("phase")
+              .asText()
+              .toUpperCase(Locale.ROOT));
+    } catch (IOException | PeerQueryException exception) {
+      return null;
+    }
+  }
+
+  /** Returns a ready peer other than {@code name}. */
+  ClusterFile.Peer findInviter(ClusterFile cluster, String name) {
+    return cluster.peers().stream()
+        .filter(peer -> !peer.name().equals(name) && fetchPhase(peer) == PeerPhase.READY)
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new PeerQueryException(
+                    ErrorCode.UNAVAILABLE,
+                    "peer '"
+                        + name
+                        + "' needs an invitation, and no other peer is ready; run 'cluster up' first"));
+  }
+
+  /** Returns null if {@code name} is a member already. */
+  @Nullable String requestInvitation(ClusterFile.Peer inviter, String name) throws IOException {
+    try {
+      return getPeerClient(inviter)
+          .postJson("/v1/invitations", Map.of("name", name))
+          .path("invitation")
+          .asText();
+    } catch (PeerQueryException exception) {
+      if (exception.getCode() == ErrorCode.NAME_TAKEN) {
+        return null;
+      }
+      throw exception;
+    }
+  }
+
+  /** Saves the founding mappings that could not be compiled before the layouts were published. */
+  void savePendingMappings(List<ClusterFile.Peer> targets, ClusterFile cluster, Deadline deadline)
+      throws IOException, InterruptedException {
+    Set<String> unpublished =
+        cluster.peers().stream()
+            .map(ClusterFile.Peer::name)
+            .collect(Collectors.toCollection(TreeSet::new));
+    while (!unpublished.isEmpty()) {
+      JsonNode network =
+          retryCall(() -> getPeerClient(targets.getFirst()).getJson("/v1/network"), deadline);
+      network.path("peers").findValuesAsText("name").forEach(unpublished::remove);
+      if (!unpublished.isEmpty()) {
+        if (deadline.isExpired()) {
+          throw new PeerQueryException(
+              ErrorCode.DEADLINE_EXCEEDED,
+              "the peers "
+                  + unpublished
+                  + " have not published their layouts; run 'cluster up' on every host at the same time");
+        }
+        Thread.sleep(4 * RETRY_MILLIS);
+      }
+    }
+    for (ClusterFile.Peer target : targets) {
+      Path file = directory.getPendingMappingsFile(target.name());
+      JsonNode mappings = Json.MAPPER.readTree(file.toFile());
+      retryCall(() -> getPeerClient(target).postJson("/v1/mappings", mappings), deadline);
+      Files.delete(file);
+    }
+  }
+
+  private interface Call {
+    JsonNode sendCall() throws IOException;
+  }
+
+  private static JsonNode retryCall(Call call, Deadline deadline)
+      throws IOException, InterruptedException {
+    while (true) {
+      try {
+        return call.sendCall();
+      } catch (PeerQueryException exception) {
+        if (deadline.isExpired()
+            || (exception.getCode().getHttpStatus() != 503
+                && exception.getCode() != ErrorCode.OVERLOADED)) {
+          throw exception;
+        }
+        Thread.sleep(RETRY_MILLIS);
+      }
+    }
+  }
+
+  /** Creates the client on first use, when the peer's JVM is already starting. */
+  synchronized PeerClient getPeerClient(ClusterFile.Peer peer) throws IOException {
+    if (sharedClient == null) {
+      sharedClient = new PeerClient(peer.url(), peer.adminToken(), directory.getCaFile());
+    }
+    return sharedClient.withPeer(peer.url(), peer.adminToken());
+  }
+
+  @Override
+  public synchronized void close() {
+    if (sharedClient != null) {
+      sharedClient.close();
+    }
+  }
+}

@@ -1,0 +1,211 @@
+package org.peerquery.cluster;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.Json;
+import org.peerquery.model.Layout;
+import org.peerquery.model.PeerQueryException;
+import org.peerquery.reference.NetworkDirectory;
+import org.peerquery.registry.node.Founding;
+import org.peerquery.security.CertificateAuthority;
+import org.peerquery.security.Identity;
+import org.peerquery.server.PeerSettings;
+import org.peerquery.sql.MappingParser;
+import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.config.PeerConfig;
+import org.peerquery.transport.Member;
+import org.peerquery.transport.Role;
+
+/**
+ * Writes the state directory of a new cluster. Where the databases are readable, the first version
+ * of the graph holds every layout and mapping, so that starting needs no change in the registry.
+ */
+public final class ClusterInitializer {
+  private static final int DEFAULT_BASE_PORT = 7400;
+  private static final int MIN_PORT = 1024;
+  private static final int PORT_COUNT = 65_536;
+
+  private final NetworkDirectory network;
+  private final ClusterDirectory directory;
+  private final RoleCounts roleCounts;
+  private final List<String> names;
+
+  public ClusterInitializer(NetworkDirectory network, Path stateDirectory, RoleCounts roleCounts) {
+    this.network = network;
+    this.directory = new ClusterDirectory(stateDirectory);
+    this.roleCounts = roleCounts;
+    names = List.copyOf(network.peerConfigFiles().keySet());
+  }
+
+  /** Prepares a cluster on 127.0.0.1. A null {@code basePort} picks a free range. */
+  public ClusterFile initializeLoopback(@Nullable Integer basePort) throws IOException {
+    int portCount = 2 * names.size();
+    int firstPort = checkBasePort(basePort == null ? PortRange.findFreeRange(portCount) : basePort);
+    PortRange.findUsedPort(firstPort, portCount)
+        .ifPresent(
+            port -> {
+              throw createError(
+                  "port "
+                      + port
+                      + " is in use; pass a --base-port with "
+                      + portCount
+                      + " free ports from it");
+            });
+    return initializeCluster(List.of(PeerSettings.LOOPBACK_HOST), firstPort, readLayouts());
+  }
+
+  /** Prepares a cluster in which peer i, by sorted name, runs on host i modulo the host count. */
+  public ClusterFile initializeHosts(
+      List<String> hosts, @Nullable Integer basePort, Consumer<String> log) throws IOException {
+    int firstPort = checkBasePort(Objects.requireNonNullElse(basePort, DEFAULT_BASE_PORT));
+    Map<String, Layout> layouts = Map.of();
+    try {
+      layouts = readLayouts();
+    } catch (PeerQueryException exception) {
+      if (exception.getCode() != ErrorCode.DATABASE_ERROR) {
+        throw exception;
+      }
+      log.accept(
+          exception.getMessage()
+              + "\nThe layouts and mappings will be saved by 'cluster up', which must then run on all hosts at the same time.");
+    }
+    return initializeCluster(hosts, firstPort, layouts);
+  }
+
+  private ClusterFile initializeCluster(
+      List<String> hosts, int basePort, Map<String, Layout> layouts) throws IOException {
+    if (Files.exists(directory.root().resolve(ClusterFile.FILE_NAME))) {
+      throw createError(
+          directory.root() + " already holds a cluster; pass a new --state directory");
+    }
+    List<Set<Role>> roles = roleCounts.assignRoles(names.size(), hosts.size());
+    Map<String, String> mappings = network.readMappings();
+    writeCertificates(hosts);
+    List<Integer> indexes = IntStream.range(0, names.size()).boxed().toList();
+    List<ClusterFile.Peer> peers =
+        Parallel.mapAll(
+            indexes,
+            2 * Parallel.CORE_COUNT,
+            index ->
+                directory
+                    .createPeer(
+                        names.get(index), hosts.get(index % hosts.size()), basePort + 2 * index)
+                    .withRoles(roles.get(index)));
+    List<Member> members =
+        Parallel.mapAll(
+            indexes,
+            Parallel.CORE_COUNT,
+            index -> {
+              ClusterFile.Peer peer = peers.get(index);
+              return new Member(
+                  peer.name(),
+                  peer.host(),
+                  peer.port(),
+                  roles.get(index),
+                  Identity.loadFile(directory.getPeerState(peer.name()).getIdentityFile())
+                      .getFingerprint());
+            });
+    Founding founding =
+        Founding.createNetwork(members, layouts, layouts.isEmpty() ? Map.of() : mappings);
+    if (layouts.isEmpty()) {
+      writePendingMappings(mappings);
+    }
+    Parallel.mapAll(
+        names,
+        2 * Parallel.CORE_COUNT,
+        name -> {
+          founding.writeState(name, directory.getPeerState(name).path());
+          return name;
+        });
+    // This file is written last: its presence means that the directory is complete.
+    ClusterFile cluster =
+        new ClusterFile(
+            ClusterFile.FORMAT_VERSION,
+            directory.getCaFile().toString(),
+            network.root().toString(),
+            null,
+            List.of(),
+            peers);
+    cluster.writeFile(directory.root());
+    return cluster;
+  }
+
+  private Map<String, Layout> readLayouts() throws IOException {
+    return Parallel.mapAll(
+            names,
+            Parallel.CORE_COUNT,
+            name ->
+                Map.entry(
+                    name,
+                    Catalog.openCatalog(PeerConfig.loadFile(network.getPeerConfigFile(name)))
+                        .getLayout()))
+        .stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+  }
+
+  private void writeCertificates(List<String> hosts) throws IOException {
+    Files.createDirectories(directory.root());
+    CertificateAuthority authority = new CertificateAuthority();
+    authority.writeCertificate(directory.getCaFile());
+    for (String host : hosts) {
+      if (!PeerSettings.isLoopback(host)) {
+        authority
+            .issueServerIdentity("host", List.of(host, "localhost", PeerSettings.LOOPBACK_HOST))
+            .saveFile(directory.getHostIdentityFile(host));
+      }
+    }
+  }
+
+  private void writePendingMappings(Map<String, String> mappings) throws IOException {
+    Map<String, Map<String, String>> mappingsByTarget = new TreeMap<>();
+    mappings.forEach(
+        (name, sql) -> {
+          String target;
+          try {
+            target = MappingParser.readEndpoints(sql).target();
+            network.getPeerConfigFile(target);
+          } catch (PeerQueryException exception) {
+            throw new PeerQueryException(
+                ErrorCode.INVALID_MAPPING,
+                "mapping '" + name + "', " + exception.getMessage(),
+                exception);
+          }
+          mappingsByTarget.computeIfAbsent(target, _ -> new TreeMap<>()).put(name, sql);
+        });
+    for (var entry : mappingsByTarget.entrySet()) {
+      Json.MAPPER.writeValue(
+          directory.getPendingMappingsFile(entry.getKey()).toFile(), entry.getValue());
+    }
+  }
+
+  private int checkBasePort(int basePort) {
+    int maximum = PORT_COUNT - 2 * names.size();
+    if (basePort < MIN_PORT || basePort > maximum) {
+      throw createError(
+          "--base-port is "
+              + basePort
+              + "; for "
+              + names.size()
+              + " peers it must lie between "
+              + MIN_PORT
+              + " and "
+              + maximum);
+    }
+    return basePort;
+  }
+
+  private static PeerQueryException createError(String message) {
+    return new PeerQueryException(ErrorCode.INVALID_CONFIGURATION, message);
+  }
+}

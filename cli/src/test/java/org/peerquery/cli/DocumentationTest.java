@@ -1,0 +1,210 @@
+package org.peerquery.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.peerquery.cli.CommandResult.runCommand;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.peerquery.cluster.PortRange;
+import picocli.CommandLine;
+
+/**
+ * Builds the release archive from a copy of the sources, unpacks it elsewhere, and runs each page's
+ * {@code sh} and {@code python} blocks there as one script.
+ */
+class DocumentationTest {
+  private static final Pattern CODE_BLOCK = Pattern.compile("(?ms)^```(sh|python)\n(.*?)^```$");
+  private static final Pattern RELATIVE_LINK = Pattern.compile("]\\((?!http|#)([^)#]+)");
+
+  /** Disables the optimizing compiler in short-lived JVMs. The README runs with the defaults. */
+  private static final String C1_ONLY_EXPORT = "export JAVA_TOOL_OPTIONS=-XX:TieredStopAtLevel=1\n";
+
+  @TempDir static Path directory;
+  private static Path installation;
+
+  @BeforeAll
+  static void installRelease() throws Exception {
+    installation = Files.createDirectory(directory.resolve("unpacked release"));
+    runScript(
+        Path.of("."),
+        C1_ONLY_EXPORT
+            + """
+        mkdir '%1$s/checkout'
+        tar -c --exclude=target .mvn pom.xml bin */pom.xml */src docs examples packaging *.md LICENSE NOTICE |
+          tar -x -C '%1$s/checkout'
+        tar -xzf "$('%1$s/checkout/bin/release')" --strip-components=1 -C '%2$s'
+        rm -r '%1$s/checkout'
+        """
+                .formatted(directory, installation));
+  }
+
+  @AfterEach
+  void stopDemo() {
+    runCommand("cluster", "down", "--state", installation.resolve(".demo/state"));
+  }
+
+  @Test
+  void readmeGetsToAnAnswer() throws Exception {
+    assertThat(runPage("README.md"))
+        .contains(
+            "1811  On music for Egmont      Vienna Music Autographs         vienna",
+            "status: complete, version: 1, rows: 8, peers covered: 8, unreached: 0",
+            "On an ode",
+            "stopped 8 peers");
+  }
+
+  @Test
+  void queryingPageRuns() throws Exception {
+    assertThat(runPage("docs/querying.md"))
+        .contains(
+            "\"rows\":[[\"On music for Egmont\"]]", "['On student life', 1766] from ['leipzig']");
+  }
+
+  @Test
+  void answersPageRuns() throws Exception {
+    assertThat(runPage("docs/answers.md"))
+        .contains("path: weimar_to_bonn < jena_to_weimar", "rewritings made: ");
+  }
+
+  @Test
+  void operationsPageRuns() throws Exception {
+    assertThat(runPage("docs/operations.md"))
+        .contains("peerquery_ready 1", "vienna at http://127.0.0.1:");
+  }
+
+  @Test
+  void joiningPageRuns() throws Exception {
+    assertThat(runPage("docs/joining.md")).containsPattern("On the observatory +1801 +gotha");
+  }
+
+  @Test
+  void mappingsPageRuns() throws Exception {
+    assertThat(runPage("docs/mappings.md"))
+        .contains(
+            "nothing was saved", "the literal 'Weimar Court Papers'", "mappings: 8, warnings: 0");
+  }
+
+  @Test
+  void failedWriteOfTheOutputIsAnError() throws Exception {
+    assertThat(
+            runScript(installation, "bin/peerquery --version > /dev/full || echo exit status $?"))
+        .contains("cannot write to standard output", "exit status 1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"commands, --help", "client, query --help"})
+  void firstCommandCreatesTheCacheThatLaterCommandsLoad(String group, String arguments)
+      throws Exception {
+    String script =
+        """
+        bin/peerquery %2$s > /dev/null
+        until compgen -G 'lib/cache/%1$s-*.aot'; do
+          if cat lib/cache/*.failed 2> /dev/null; then exit 1; fi
+          sleep 0.1
+        done
+        PEERQUERY_JAVA_OPTIONS=-Xlog:class+load bin/peerquery %2$s | grep -E 'cli.(QueryCommand|CommandLine) '
+        """
+            .formatted(group, arguments);
+    assertThat(runScript(installation, script))
+        .contains(
+            "QueryCommand source: shared objects file",
+            "picocli.CommandLine source: shared objects file");
+  }
+
+  @Test
+  void linksResolve() throws IOException {
+    try (Stream<Path> pages = Files.list(Path.of("docs"))) {
+      for (Path page :
+          Stream.concat(
+                  pages.filter(file -> file.toString().endsWith(".md")),
+                  Stream.of(Path.of("README.md")))
+              .toList()) {
+        RELATIVE_LINK
+            .matcher(Files.readString(page))
+            .results()
+            .forEach(
+                link ->
+                    assertThat(page.resolveSibling(link.group(1))).as("link in %s", page).exists());
+      }
+    }
+  }
+
+  @Test
+  void everyCommandHasHelp() {
+    assertHelp(Main.createCommandLine());
+  }
+
+  private static void assertHelp(CommandLine command) {
+    String name = command.getCommandSpec().qualifiedName();
+    CommandResult result =
+        runCommand(
+            Stream.concat(Arrays.stream(name.split(" ")).skip(1), Stream.of("--help")).toArray());
+    assertThat(result.exitStatus()).as(name).isZero();
+    assertThat(result.out()).startsWith("Usage: " + name);
+    command
+        .getCommandSpec()
+        .args()
+        .forEach(
+            argument ->
+                assertThat(argument.description()).as("%s: %s", name, argument).isNotEmpty());
+    command.getSubcommands().values().forEach(DocumentationTest::assertHelp);
+  }
+
+  private static String runPage(String page) throws Exception {
+    // The fixed ports of a page may be in use on the test machine.
+    int port = PortRange.findFreeRange(2);
+    String text =
+        Files.readString(Path.of(page))
+            .replace("17400", String.valueOf(port))
+            .replace("17401", String.valueOf(port + 1));
+    return runScript(
+        installation,
+        (page.equals("README.md") ? "" : C1_ONLY_EXPORT)
+            + CODE_BLOCK
+                .matcher(text)
+                .results()
+                .map(
+                    block ->
+                        block.group(1).equals("sh")
+                            ? block.group(2)
+                            : "python3 - <<'PYTHON'\n" + block.group(2) + "PYTHON\n")
+                .collect(Collectors.joining()));
+  }
+
+  private static String runScript(Path workingDirectory, String script) throws Exception {
+    Path output = directory.resolve("output.log");
+    Process shell =
+        new ProcessBuilder(
+                "bash",
+                "-e",
+                "-o",
+                "pipefail",
+                "-c",
+                "trap 'jobs -p | xargs -r kill; wait' EXIT\n" + script)
+            .directory(workingDirectory.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(output.toFile())
+            .start();
+    try {
+      assertThat(shell.waitFor(10, TimeUnit.MINUTES) && shell.exitValue() == 0)
+          .as("%s%nprinted:%n%s", script, Files.readString(output))
+          .isTrue();
+    } finally {
+      shell.descendants().forEach(ProcessHandle::destroyForcibly);
+      shell.destroyForcibly();
+    }
+    return Files.readString(output);
+  }
+}

@@ -1,0 +1,266 @@
+package org.peerquery.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.peerquery.Polling.waitUntil;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.peerquery.client.PeerClient;
+import org.peerquery.model.Deadline;
+import org.peerquery.model.Json;
+import org.peerquery.transport.EventLoops;
+
+@Timeout(60)
+class HttpServerTest {
+  private static final Tokens TOKENS = new Tokens("query-token", "admin-token");
+  private static final String HEADERS = " HTTP/1.1\r\nAuthorization: Bearer admin-token\r\n";
+
+  private record HeldCall(ApiCall call, CompletableFuture<ApiResponse> response) {}
+
+  private final EventLoopGroup eventLoops = EventLoops.createGroup(1);
+  private final HttpCounters counters = new HttpCounters();
+  private final BlockingQueue<HeldCall> heldCalls = new LinkedBlockingQueue<>();
+  private HttpServer server;
+  private String url;
+  private PeerClient admin;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    Routes routes = new Routes();
+    routes.addBlockingRoute(
+        "PUT",
+        "/echo/{name}",
+        Access.ADMIN,
+        call ->
+            ApiResponse.ofText(
+                call.getPathParameter("name") + call.getVersion().orElse(0) + call.getBodyText()));
+    routes.addRoute(
+        "GET",
+        "/defect",
+        Access.PUBLIC,
+        call -> {
+          throw new IllegalStateException("private detail");
+        });
+    routes.addRoute(
+        "GET",
+        "/held",
+        Access.QUERY,
+        call -> {
+          HeldCall held = new HeldCall(call, new CompletableFuture<>());
+          heldCalls.add(held);
+          return held.response();
+        });
+    server =
+        new HttpServer(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            null,
+            routes,
+            TOKENS,
+            counters,
+            eventLoops);
+    url = "http://127.0.0.1:" + server.getPort();
+    admin = new PeerClient(url, TOKENS.adminToken(), null);
+  }
+
+  @AfterEach
+  void stopServerAndCheckForLeaks() throws Exception {
+    admin.close();
+    waitUntil(
+        "no request is active",
+        () -> counters.activeRequests.get() == 0 && counters.bufferedBodyBytes.get() == 0);
+    server.close();
+    eventLoops.shutdownGracefully(0, 0, TimeUnit.SECONDS).sync();
+  }
+
+  @Test
+  void passesParametersAndUnicodeBody() throws IOException {
+    assertThat(admin.requestText("PUT", "/echo/a?version=7", "Müller 𝄞")).isEqualTo("a7Müller 𝄞");
+  }
+
+  @Test
+  void reportsEveryRefusalInOneShape() throws IOException {
+    assertError(
+        admin.withPeer(url, "wrong").sendRequest("PUT", "/echo/a", "x"), 401, "unauthenticated");
+    assertError(admin.withPeer(url, "").sendRequest("GET", "/held", ""), 401, "unauthenticated");
+    assertError(
+        admin.withPeer(url, TOKENS.queryToken()).sendRequest("PUT", "/echo/a", "x"),
+        403,
+        "forbidden");
+    assertError(admin.sendRequest("GET", "/missing", ""), 404, "not_found");
+    assertError(admin.sendRequest("GET", "/echo/a", ""), 405, "method_not_allowed");
+    assertError(admin.sendRequest("PUT", "/echo/a?version=new", ""), 400, "invalid_request");
+    assertError(
+        admin.sendRequest("PUT", "/echo/a", "x".repeat(AuthorizedRequest.MAX_BODY_BYTES + 1)),
+        413,
+        "too_large");
+    HttpResponse<String> defect = admin.sendRequest("GET", "/defect", "");
+    assertError(defect, 500, "internal_error");
+    assertThat(defect.body()).doesNotContain("private detail");
+    assertThat(admin.requestText("PUT", "/echo/a", "")).isEqualTo("a0");
+  }
+
+  @Test
+  void refusesMalformedRequests() throws IOException {
+    for (String request :
+        List.of(
+            "NONSENSE\r\n\r\n",
+            "PUT /echo/%zz" + HEADERS + "Connection: close\r\n\r\n",
+            "PUT /echo/a" + HEADERS + "Content-Length: many\r\n\r\n",
+            "PUT /echo/a" + HEADERS + "Connection: close\r\nContent-Length: 1\r\n\r\n\u00fc",
+            "PUT /echo/a" + HEADERS + "Transfer-Encoding: chunked\r\n\r\nzz\r\n")) {
+      try (Socket socket = sendBytes(request)) {
+        assertThat(readAll(socket))
+            .as(request)
+            .startsWith("HTTP/1.1 400")
+            .contains("invalid_request");
+      }
+    }
+  }
+
+  @Test
+  void limitsChunkedBodyAndRefusesLargeUploadBeforeItIsSent() throws IOException {
+    String chunk = "100000\r\n" + "x".repeat(1 << 20) + "\r\n";
+    try (Socket socket =
+        sendBytes(
+            "PUT /echo/a"
+                + HEADERS
+                + "Transfer-Encoding: chunked\r\n\r\n"
+                + chunk.repeat(5)
+                + "0\r\n\r\nPUT /echo/b"
+                + HEADERS
+                + "Connection: close\r\n\r\n")) {
+      assertThat(readAll(socket)).startsWith("HTTP/1.1 413").endsWith("b0");
+    }
+    try (Socket socket =
+        sendBytes(
+            "PUT /echo/a"
+                + HEADERS
+                + "Expect: 100-continue\r\nContent-Length: 99999999999\r\n\r\n")) {
+      assertThat(readAll(socket)).startsWith("HTTP/1.1 413");
+    }
+  }
+
+  @Test
+  void answersPipelinedRequestsInOrder() throws Exception {
+    try (Socket socket =
+        sendBytes(
+            "GET /held" + HEADERS + "\r\nGET /held" + HEADERS + "Connection: close\r\n\r\n")) {
+      HeldCall first = heldCalls.take();
+      heldCalls.take().response().complete(ApiResponse.ofText("second"));
+      first.response().complete(ApiResponse.ofText("first"));
+      assertThat(readAll(socket)).containsSubsequence("first", "second");
+    }
+  }
+
+  @Test
+  void disconnectCancelsTheDeadline() throws Exception {
+    Socket socket = sendBytes("GET /held" + HEADERS + "\r\n");
+    Deadline deadline = heldCalls.take().call().createChangeDeadline();
+    assertThat(deadline.isCancelled()).isFalse();
+    socket.close();
+    waitUntil("the deadline is cancelled", deadline::isCancelled);
+  }
+
+  @Test
+  void requestArrivesWhenTheKernelReceivesItAlthoughTheEventLoopIsBusy() throws Exception {
+    assumeTrue(Epoll.isAvailable());
+    CompletableFuture<Boolean> resumption = new CompletableFuture<>();
+    CountDownLatch blocked = new CountDownLatch(1);
+    eventLoops.execute(
+        () -> {
+          blocked.countDown();
+          resumption.join();
+        });
+    blocked.await();
+    try (Socket _ = sendBytes("GET /held" + HEADERS + "\r\n")) {
+      waitUntil("the request is several clock ticks old", Deadline.afterMillis(300)::isExpired);
+      long resumptionNanos = System.nanoTime();
+      resumption.complete(true);
+      assertThat(heldCalls.take().call().arrivalNanos() - resumptionNanos).isNegative();
+    }
+  }
+
+  @Test
+  void requestArrivesWithItsLastByteAndReportsItsUploadTime() throws Exception {
+    try (Socket socket = sendBytes("GET /held" + HEADERS + "Content-Length: 1\r\n\r\n")) {
+      waitUntil("the headers are read", () -> counters.activeRequests.get() == 1);
+      waitUntil("the headers are several clock ticks old", Deadline.afterMillis(200)::isExpired);
+      long middleNanos = System.nanoTime();
+      waitUntil("more clock ticks have passed", Deadline.afterMillis(200)::isExpired);
+      socket.getOutputStream().write('x');
+      ApiCall call = heldCalls.take().call();
+      assertThat(call.arrivalNanos() - middleNanos).isPositive();
+      assertThat(call.arrivalNanos() - call.transferNanos() - middleNanos).isNegative();
+    }
+  }
+
+  @Test
+  void shutdownFinishesActiveRequests() throws Exception {
+    try (Socket socket = sendBytes("GET /held" + HEADERS + "\r\n")) {
+      HeldCall held = heldCalls.take();
+      Thread closer = Thread.ofPlatform().start(server::close);
+      waitUntil("the server drains", () -> closer.getState() == Thread.State.TIMED_WAITING);
+      assertThatThrownBy(() -> admin.getJson("/held")).hasMessageContaining("cannot connect");
+      held.response().complete(ApiResponse.ofText("finished"));
+      assertThat(readAll(socket)).startsWith("HTTP/1.1 200").endsWith("finished");
+      closer.join();
+    }
+  }
+
+  @Test
+  void survivesMutatedRequests() throws IOException {
+    Random random = new Random(1);
+    for (int round = 0; round < 300; round++) {
+      char[] request =
+          ("PUT /echo/a?version=1"
+                  + HEADERS
+                  + "Transfer-Encoding: chunked\r\n\r\n3\r\nabc\r\n0\r\n\r\n")
+              .toCharArray();
+      for (int mutation = 0; mutation < 3; mutation++) {
+        request[random.nextInt(request.length)] = (char) random.nextInt(256);
+      }
+      try (Socket socket = sendBytes(new String(request))) {
+        socket.shutdownOutput();
+        assertThat(readAll(socket)).as("round %s", round).doesNotContain("HTTP/1.1 500");
+      }
+    }
+    assertThat(admin.requestText("PUT", "/echo/a", "")).isEqualTo("a0");
+  }
+
+  private Socket sendBytes(String request) throws IOException {
+    Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort());
+    socket.getOutputStream().write(request.getBytes(StandardCharsets.ISO_8859_1));
+    return socket;
+  }
+
+  private static String readAll(Socket socket) throws IOException {
+    return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+  }
+
+  private static void assertError(
+      HttpResponse<String> response, int expectedStatus, String expectedCode) throws IOException {
+    assertThat(response.statusCode()).isEqualTo(expectedStatus);
+    var error = Json.MAPPER.readTree(response.body()).path("error");
+    assertThat(error.path("code").asText()).isEqualTo(expectedCode);
+    assertThat(error.path("message").asText()).isNotEmpty();
+  }
+}

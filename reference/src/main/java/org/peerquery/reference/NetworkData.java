@@ -1,0 +1,69 @@
+package org.peerquery.reference;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Layout;
+import org.peerquery.model.Mapping;
+import org.peerquery.model.MappingGraph;
+import org.peerquery.model.Query;
+import org.peerquery.model.Row;
+import org.peerquery.sql.MappingParser;
+import org.peerquery.sql.QueryParser;
+import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.config.PeerConfig;
+
+/**
+ * A network directory with its databases opened and its mappings compiled.
+ *
+ * @param graph the layouts and mappings, as version 0
+ */
+public record NetworkData(SortedMap<String, Catalog> catalogs, MappingGraph graph) {
+  /** Reads the layouts and the mappings of {@code directory}, and no rows. */
+  public static NetworkData loadNetwork(NetworkDirectory directory) {
+    SortedMap<String, Catalog> catalogs = new TreeMap<>();
+    directory
+        .peerConfigFiles()
+        .forEach(
+            (peer, file) -> catalogs.put(peer, Catalog.openCatalog(PeerConfig.loadFile(file))));
+    NavigableMap<String, Layout> layouts = new TreeMap<>();
+    catalogs.forEach((peer, catalog) -> layouts.put(peer, catalog.getLayout()));
+    SortedMap<String, Mapping> mappings = new TreeMap<>();
+    directory
+        .readMappings()
+        .forEach(
+            (name, sql) -> mappings.put(name, MappingParser.parseMapping(name, sql, layouts::get)));
+    return new NetworkData(catalogs, new MappingGraph(0, layouts, mappings, new TreeMap<>()));
+  }
+
+  /** Reads all rows: for each peer, those of each table in layout order. */
+  public Map<String, List<List<Row>>> readStoredRows() {
+    Map<String, List<List<Row>>> storedRows = new TreeMap<>();
+    catalogs.forEach(
+        (peer, catalog) -> {
+          List<List<Row>> tables = new ArrayList<>();
+          for (int tableIndex = 0;
+              tableIndex < graph.getLayout(peer).tables().size();
+              tableIndex++) {
+            List<Row> rows = new ArrayList<>();
+            catalog.scanTable(tableIndex, rows::add);
+            tables.add(rows);
+          }
+          storedRows.put(peer, tables);
+        });
+    return storedRows;
+  }
+
+  /** Reads all rows and chases them. */
+  public ReferenceEvaluator chaseStoredRows() {
+    return ReferenceEvaluator.chaseNetwork(graph, readStoredRows());
+  }
+
+  public Query parseQuery(String peer, String sql, List<@Nullable Object> params) {
+    return new QueryParser().parseQuery(sql, params, peer, graph.getLayout(peer));
+  }
+}

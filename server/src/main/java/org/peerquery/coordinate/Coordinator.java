@@ -1,0 +1,214 @@
+package org.peerquery.coordinate;
+
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.coordinate.QueryCounters.Counter;
+import org.peerquery.coordinate.admission.Admission;
+import org.peerquery.coordinate.admission.ConcurrencyLimit;
+import org.peerquery.coordinate.admission.ConcurrencyLimit.LoadSignal;
+import org.peerquery.dispatch.Dispatcher;
+import org.peerquery.model.Deadline;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.MappingGraph;
+import org.peerquery.model.PeerQueryException;
+import org.peerquery.registry.GraphSource;
+
+/**
+ * Pins a version for each query and runs it under admission control. Thread-safe; never blocks.
+ *
+ * <p>Each running query has a platform thread. The operating system preempts those, so on one core
+ * a cached query overtakes a slow plan or a large merge, which it could not on virtual threads.
+ */
+final class Coordinator implements AutoCloseable {
+  /** Bounds the responses that wait for a version that cannot be confirmed. */
+  private static final int MAX_ACTIVE_COUNT = 2_048;
+
+  private static final long FIRST_CONFIRMATION_MILLIS = 1_000;
+
+  /** Below the relays' minimum batch interval, which a query under load waits for in any case. */
+  private static final long CONFIRMATION_INTERVAL_MILLIS = 20;
+
+  private final String name;
+  private final GraphSource graphs;
+  private final Dispatcher dispatcher;
+  private final QueryCounters counters;
+  private final ConcurrencyLimit limit = new ConcurrencyLimit();
+  private final Admission admission = new Admission(limit);
+  private final ConfirmationBatcher firstConfirmations;
+  private final AtomicInteger activeCount = new AtomicInteger();
+  private final WorkerPool workers = new WorkerPool();
+  private final Object pipelineLock = new Object();
+  private volatile @Nullable QueryPipeline pipeline;
+  private volatile @Nullable CompletableFuture<?> warmUp;
+
+  Coordinator(String name, GraphSource graphs, Dispatcher dispatcher, QueryCounters counters) {
+    this.name = name;
+    this.graphs = graphs;
+    this.dispatcher = dispatcher;
+    this.counters = counters;
+    this.firstConfirmations =
+        new ConfirmationBatcher(
+            () -> graphs.confirmVersion(Deadline.afterMillis(FIRST_CONFIRMATION_MILLIS)),
+            CONFIRMATION_INTERVAL_MILLIS);
+  }
+
+  /** Starts the warm-up of a member with the coordinator role, unless it has started. */
+  synchronized CompletableFuture<?> startWarmUp() {
+    CompletableFuture<?> started = warmUp;
+    if (started == null) {
+      started = WarmUp.startWarmUp(graphs, this::getPipeline, workers);
+      warmUp = started;
+    }
+    return started;
+  }
+
+  /** Loads and compiles the current graph. Later versions are then compiled as they arrive. */
+  CompletableFuture<?> compileCurrentGraph(Deadline deadline) {
+    return graphs
+        .getCurrentGraph(deadline)
+        .thenAcceptAsync(graph -> getPipeline().prepareGraph(graph), workers);
+  }
+
+  /**
+   * Returns the response's body.
+   *
+   * @param mayDecline whether to fail at once with {@code UNAVAILABLE} while warming up, and with
+   *     {@code OVERLOADED} while planning is backlogged
+   */
+  CompletableFuture<byte[]> submitQuery(QueryCall call, boolean mayDecline, Deadline deadline) {
+    CompletableFuture<?> firstWarmUp = warmUp;
+    if (mayDecline && (firstWarmUp == null || !firstWarmUp.isDone())) {
+      return createFailure(ErrorCode.UNAVAILABLE, "is starting");
+    }
+    if (activeCount.get() >= MAX_ACTIVE_COUNT || (mayDecline && isPlanningBacklogged())) {
+      return createFailure(ErrorCode.OVERLOADED, "is busy");
+    }
+    OptionalLong version = call.body().version();
+    CompletableFuture<byte[]> response =
+        version.isPresent()
+            ? runOnVersion(call, version.getAsLong(), deadline)
+            : runOnCurrentVersion(call, mayDecline, deadline);
+    activeCount.incrementAndGet();
+    return response.whenComplete((_, _) -> activeCount.decrementAndGet());
+  }
+
+  void recordLateRead() {
+    limit.recordLateRead();
+  }
+
+  @Override
+  public void close() {
+    workers.close();
+  }
+
+  /**
+   * Runs the query on the local graph while the version is being confirmed. Its answer, or its
+   * error, counts only if no newer version was acknowledged before the query arrived.
+   */
+  private CompletableFuture<byte[]> runOnCurrentVersion(
+      QueryCall call, boolean mayDecline, Deadline deadline) {
+    MappingGraph localGraph = graphs.getLatestGraph();
+    if (localGraph == null) {
+      return confirmVersion(mayDecline, deadline)
+          .thenCompose(version -> runOnVersion(call, version, deadline));
+    }
+    Deadline speculationDeadline = deadline.shortenBy(0);
+    CompletableFuture<byte[]> speculation = runOnGraph(call, localGraph, speculationDeadline);
+    if (speculation.isCompletedExceptionally()
+        && QueryRouter.getErrorCode(speculation.exceptionNow()) == ErrorCode.OVERLOADED) {
+      return speculation;
+    }
+    // Only queries with the same confirmation timeout can share one.
+    CompletableFuture<Long> confirmation =
+        mayDecline && deadline.getRemainingMillis() >= 2 * FIRST_CONFIRMATION_MILLIS
+            ? firstConfirmations.confirmVersion(speculation)
+            : confirmVersion(mayDecline, deadline);
+    return confirmation
+        .whenComplete(
+            (version, failure) -> {
+              if (failure != null || version > localGraph.version()) {
+                speculationDeadline.cancel();
+              }
+            })
+        .thenCompose(
+            version -> {
+              if (version <= localGraph.version()) {
+                return speculation;
+              }
+              counters.addCount(Counter.VERSION_RETRIES, 1);
+              return runOnVersion(call, version, deadline);
+            });
+  }
+
+  private CompletableFuture<Long> confirmVersion(boolean mayDecline, Deadline deadline) {
+    // If only this coordinator is cut off from the voters, the asker needs time to try another.
+    return graphs.confirmVersion(
+        mayDecline
+            ? deadline.shortenBy(
+                Math.max(
+                    deadline.getRemainingMillis() / 2,
+                    deadline.getRemainingMillis() - FIRST_CONFIRMATION_MILLIS))
+            : deadline);
+  }
+
+  private CompletableFuture<byte[]> runOnVersion(QueryCall call, long version, Deadline deadline) {
+    return graphs
+        .getGraph(version, deadline)
+        .thenCompose(graph -> runOnGraph(call, graph, deadline));
+  }
+
+  private CompletableFuture<byte[]> runOnGraph(
+      QueryCall call, MappingGraph graph, Deadline deadline) {
+    return admission
+        .acquirePermit(call.request().asker(), deadline.getRemainingMillis() / 3)
+        .thenCompose(
+            permit -> {
+              try {
+                return CompletableFuture.supplyAsync(
+                    () -> runAdmitted(call, graph, deadline, permit), workers);
+              } catch (RejectedExecutionException e) {
+                admission.releasePermit(permit, LoadSignal.NONE);
+                return createFailure(ErrorCode.UNAVAILABLE, "is shutting down");
+              }
+            });
+  }
+
+  private byte[] runAdmitted(
+      QueryCall call, MappingGraph graph, Deadline deadline, Admission.Permit permit) {
+    limit.recordStartDelay(System.nanoTime() - permit.startNanos());
+    LoadSignal signal = LoadSignal.NONE;
+    try {
+      QueryPipeline.Outcome outcome = getPipeline().runQuery(call, graph, deadline);
+      signal = outcome.signal();
+      return outcome.body();
+    } finally {
+      admission.releasePermit(permit, signal);
+    }
+  }
+
+  private boolean isPlanningBacklogged() {
+    QueryPipeline started = pipeline;
+    return started != null && started.isPlanningBacklogged();
+  }
+
+  /** Creates the pipeline on a worker, because loading its classes would stall an event loop. */
+  private QueryPipeline getPipeline() {
+    synchronized (pipelineLock) {
+      QueryPipeline current = pipeline;
+      if (current == null) {
+        current = new QueryPipeline(dispatcher, counters);
+        graphs.addGraphListener(current::prepareGraph);
+        pipeline = current;
+      }
+      return current;
+    }
+  }
+
+  private CompletableFuture<byte[]> createFailure(ErrorCode code, String state) {
+    return CompletableFuture.failedFuture(
+        new PeerQueryException(code, "coordinator '" + name + "' " + state + "; retry later"));
+  }
+}

@@ -1,0 +1,98 @@
+package org.peerquery.coordinate;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.coordinate.admission.RequestBudget;
+import org.peerquery.model.Deadline;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.PeerQueryException;
+import org.peerquery.transport.Message;
+import org.peerquery.transport.Transport;
+
+/**
+ * Passes local and forwarded queries to this peer's {@link Coordinator}, which it creates on first
+ * use. Thread-safe.
+ */
+final class CoordinatorHost implements AutoCloseable {
+  /** The time that is reserved for sending the response to the asking peer. */
+  private static final long MAX_REPLY_MARGIN_MILLIS = 100;
+
+  private final Transport transport;
+  private final CoordinatorRanking ranking;
+  private final RequestBudget requestBudget;
+  private final Supplier<Coordinator> coordinatorFactory;
+  private @Nullable Coordinator coordinator;
+
+  CoordinatorHost(
+      Transport transport,
+      CoordinatorRanking ranking,
+      RequestBudget requestBudget,
+      Supplier<Coordinator> coordinatorFactory) {
+    this.transport = transport;
+    this.ranking = ranking;
+    this.requestBudget = requestBudget;
+    this.coordinatorFactory = coordinatorFactory;
+  }
+
+  synchronized Coordinator getCoordinator() {
+    if (coordinator == null) {
+      coordinator = coordinatorFactory.get();
+    }
+    return coordinator;
+  }
+
+  synchronized void recordLateRead() {
+    if (coordinator != null) {
+      coordinator.recordLateRead();
+    }
+  }
+
+  CompletableFuture<byte[]> handleForwardedQuery(Message message) {
+    if (!ranking.getCoordinators().contains(transport.getLocalName())) {
+      throw new PeerQueryException(
+          ErrorCode.UNAVAILABLE, "peer '" + transport.getLocalName() + "' is not a coordinator");
+    }
+    CompletableFuture<Message> admitted = new CompletableFuture<>();
+    CompletableFuture<byte[]> reply =
+        admitted
+            .thenApply(ForwardedQuery::decodeMessage)
+            .thenCompose(query -> coordinateQuery(query, message.deadline()));
+    requestBudget.reserveBytes(message.payload().length, reply);
+    admitted.complete(message);
+    return reply;
+  }
+
+  private CompletableFuture<byte[]> coordinateQuery(ForwardedQuery query, Deadline deadline) {
+    long replyMarginMillis = Math.min(MAX_REPLY_MARGIN_MILLIS, deadline.getRemainingMillis() / 20);
+    return getCoordinator()
+        .submitQuery(query.call(), query.mayDecline(), deadline.shortenBy(replyMarginMillis));
+  }
+
+  /**
+   * Does for a local query what the transport does for a forwarded one. A worker checks the
+   * deadline only between steps, and a step on a busy or cold JVM can overrun it.
+   */
+  CompletableFuture<byte[]> coordinateLocalQuery(ForwardedQuery query, Deadline deadline) {
+    return coordinateQuery(query, deadline)
+        .copy()
+        .orTimeout(deadline.getRemainingMillis(), TimeUnit.MILLISECONDS)
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    failure instanceof TimeoutException
+                        ? new PeerQueryException(
+                            ErrorCode.DEADLINE_EXCEEDED,
+                            "the query did not finish within timeout_ms; retry, or raise timeout_ms")
+                        : failure));
+  }
+
+  @Override
+  public synchronized void close() {
+    if (coordinator != null) {
+      coordinator.close();
+    }
+  }
+}

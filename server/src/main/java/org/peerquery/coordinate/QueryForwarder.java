@@ -1,0 +1,157 @@
+package org.peerquery.coordinate;
+
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.peerquery.coordinate.QueryCounters.Counter;
+import org.peerquery.coordinate.admission.AskerLimit;
+import org.peerquery.model.Deadline;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.PeerQueryException;
+import org.peerquery.transport.AddressBook;
+import org.peerquery.transport.Transport;
+
+/**
+ * Passes each query to a coordinator. Thread-safe.
+ *
+ * <p>A query only reads, so it can be sent again whatever became of an attempt. It goes to one
+ * coordinator after another while they are down or starting, and to a second one if the first is
+ * busy or cannot confirm the version. Those that were starting are then asked without the option to
+ * decline. This peer runs the query itself only if no coordinator is alive, since that makes it
+ * load the parser and the graph. In a large network it never does: an overload can make all
+ * coordinators look silent, and hundreds of peers that then compile the graph would make it
+ * permanent.
+ */
+final class QueryForwarder {
+  /** Up to this many members, compiling the graph takes about a second. */
+  private static final int MAX_SMALL_NETWORK_SIZE = 64;
+
+  private static final Set<ErrorCode> UNREACHABLE_CODES =
+      Set.of(ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.MALFORMED_MESSAGE);
+
+  private final Transport transport;
+  private final AddressBook addressBook;
+  private final CoordinatorRanking ranking;
+  private final CoordinatorHost host;
+  private final QueryCounters counters;
+
+  /** Until when the latest refusal by a coordinator counts as evidence of overload. */
+  private volatile long overloadEndNanos = System.nanoTime();
+
+  QueryForwarder(
+      Transport transport,
+      AddressBook addressBook,
+      CoordinatorRanking ranking,
+      CoordinatorHost host,
+      QueryCounters counters) {
+    this.transport = transport;
+    this.addressBook = addressBook;
+    this.ranking = ranking;
+    this.host = host;
+    this.counters = counters;
+  }
+
+  /** Completes {@code response} by {@code deadline}. */
+  void forwardQuery(QueryCall call, Deadline deadline, CompletableFuture<QueryResponse> response) {
+    new Route(call, deadline, response).sendAttempt();
+  }
+
+  /** If so, silent coordinators are probably overloaded, and a second one would refuse too. */
+  private boolean wasRefusedRecently() {
+    return !ranking.getCoordinators().isEmpty() && System.nanoTime() - overloadEndNanos < 0;
+  }
+
+  private boolean mayStandIn() {
+    return ranking.getCoordinators().isEmpty()
+        || addressBook.listMembers().size() <= MAX_SMALL_NETWORK_SIZE;
+  }
+
+  /** The attempts of one query, which never overlap. */
+  private final class Route {
+    private final QueryCall call;
+    private final Deadline deadline;
+    private final CompletableFuture<QueryResponse> response;
+    private final Set<String> triedNames = new HashSet<>();
+
+    /** The coordinators that failed although they had no option to decline. */
+    private final Set<String> failedNames = new HashSet<>();
+
+    private boolean wasDeclined;
+
+    Route(QueryCall call, Deadline deadline, CompletableFuture<QueryResponse> response) {
+      this.call = call;
+      this.deadline = deadline;
+      this.response = response;
+    }
+
+    void sendAttempt() {
+      String untried =
+          ranking.chooseCoordinator(name -> !triedNames.contains(name) && isAlive(name));
+      String chosen =
+          untried != null
+              ? untried
+              : ranking.chooseCoordinator(name -> !failedNames.contains(name) && isAlive(name));
+      if (chosen == null && wasRefusedRecently()) {
+        response.completeExceptionally(
+            new PeerQueryException(
+                ErrorCode.OVERLOADED, "the coordinators are too busy to respond; retry later"));
+        return;
+      } else if (chosen == null && !mayStandIn()) {
+        response.completeExceptionally(
+            new PeerQueryException(
+                ErrorCode.UNAVAILABLE,
+                "none of the "
+                    + ranking.getCoordinators().size()
+                    + " coordinators responds; retry later, or give another member the coordinator role"));
+        return;
+      }
+      String target = chosen != null ? chosen : transport.getLocalName();
+      ForwardedQuery query =
+          new ForwardedQuery(
+              call,
+              untried != null
+                  && !wasDeclined
+                  && !wasRefusedRecently()
+                  && ranking.getCoordinators().size() > 1);
+      triedNames.add(target);
+      CompletableFuture<byte[]> reply =
+          target.equals(transport.getLocalName())
+              ? host.coordinateLocalQuery(query, deadline)
+              : transport.sendRequest(target, ForwardedQuery.TYPE, query.encodePayload(), deadline);
+      ranking.addActiveCount(target, 1);
+      var _ =
+          reply.whenComplete(
+              (body, failure) -> {
+                ranking.addActiveCount(target, -1);
+                if (failure == null) {
+                  response.complete(new QueryResponse(body, call.request().acceptsGzip()));
+                } else if (chosen != null
+                    && recordFailure(
+                        target, query.mayDecline(), QueryRouter.getErrorCode(failure))) {
+                  counters.addCount(Counter.QUERIES_REROUTED, 1);
+                  sendAttempt();
+                } else {
+                  response.completeExceptionally(failure);
+                }
+              });
+    }
+
+    /** Returns whether another attempt could succeed. */
+    private boolean recordFailure(String target, boolean mayDecline, ErrorCode code) {
+      if (!mayDecline) {
+        failedNames.add(target);
+        if (code == ErrorCode.OVERLOADED) {
+          overloadEndNanos = System.nanoTime() + AskerLimit.CONGESTION_NANOS;
+        }
+      }
+      boolean declined = code == ErrorCode.OVERLOADED || code == ErrorCode.VERSION_UNCONFIRMED;
+      wasDeclined |= declined;
+      return !deadline.isExpired()
+          && (UNREACHABLE_CODES.contains(code) || (mayDecline && declined));
+    }
+
+    private boolean isAlive(String name) {
+      return name.equals(transport.getLocalName()) || !transport.isSuspected(name);
+    }
+  }
+}

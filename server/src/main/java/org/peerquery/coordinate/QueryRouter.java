@@ -1,0 +1,229 @@
+package org.peerquery.coordinate;
+
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.coordinate.QueryCounters.Counter;
+import org.peerquery.coordinate.admission.Admission;
+import org.peerquery.coordinate.admission.AskerLimit;
+import org.peerquery.coordinate.admission.ConcurrencyLimit.LoadSignal;
+import org.peerquery.coordinate.admission.RequestBudget;
+import org.peerquery.dispatch.Dispatcher;
+import org.peerquery.model.Deadline;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.PeerQueryException;
+import org.peerquery.registry.GraphSource;
+import org.peerquery.transport.AddressBook;
+import org.peerquery.transport.Transport;
+
+/** Admits the queries that are asked at this peer, and passes them to a {@link QueryForwarder}. */
+public final class QueryRouter implements QueryService, AutoCloseable {
+  /** Covers a stall of this process just as a deadline passes; see journal/deadlines.md. */
+  private static final long MAX_REPLY_MARGIN_MILLIS = 250;
+
+  /**
+   * A distant or starting client can spend most of a shorter timeout on its handshake and upload.
+   */
+  private static final long MIN_TIMEOUT_WITH_TRANSFER_MILLIS = 1_000;
+
+  private static final long MIN_LATE_READ_MILLIS = 100;
+
+  /** A query with a shorter timeout can miss its deadline on an idle network. */
+  private static final long MIN_CONGESTED_TIMEOUT_MILLIS = 1_000;
+
+  private final Transport transport;
+  private final AddressBook addressBook;
+  private final CoordinatorHost host;
+  private final QueryForwarder forwarder;
+  private final CoordinatorRanking ranking;
+  private final QueryCounters counters = new QueryCounters();
+  private final QueryLog log = new QueryLog();
+  private final Admission admission = new Admission(new AskerLimit(System::nanoTime));
+  private final RequestBudget requestBudget = new RequestBudget();
+
+  private QueryRouter(
+      Transport transport, AddressBook addressBook, GraphSource graphs, Dispatcher dispatcher) {
+    this.transport = transport;
+    this.addressBook = addressBook;
+    this.ranking = new CoordinatorRanking(transport.getLocalName());
+    this.host =
+        new CoordinatorHost(
+            transport,
+            ranking,
+            requestBudget,
+            () -> new Coordinator(transport.getLocalName(), graphs, dispatcher, counters));
+    this.forwarder = new QueryForwarder(transport, addressBook, ranking, host, counters);
+  }
+
+  /** Registers the router with {@code transport}, which must not listen yet. */
+  public static QueryRouter startRouter(
+      Transport transport, AddressBook addressBook, GraphSource graphs, Dispatcher dispatcher) {
+    QueryRouter router = new QueryRouter(transport, addressBook, graphs, dispatcher);
+    transport.registerRequestHandler(ForwardedQuery.TYPE, router.host::handleForwardedQuery);
+    addressBook.addChangeListener(router::followMembers);
+    router.followMembers();
+    return router;
+  }
+
+  /**
+   * Prepares this peer for its first query, once the member directory is loaded. The future waits
+   * for the warm-up only on a network's sole coordinator; any other passes queries on meanwhile.
+   */
+  public CompletableFuture<?> warmUp() {
+    followMembers();
+    // Loads the JSON parser's classes.
+    QueryBody.parseBody("{\"sql\": \"\", \"params\": [1]}".getBytes(StandardCharsets.UTF_8));
+    return ranking.getCoordinators().equals(List.of(transport.getLocalName()))
+        ? getCoordinator().startWarmUp()
+        : CompletableFuture.completedFuture(null);
+  }
+
+  /** Compiles the graph if the network has no coordinators, so that this peer plans by itself. */
+  public CompletableFuture<?> prepareLocalPlanning(Deadline deadline) {
+    followMembers();
+    return ranking.getCoordinators().isEmpty()
+        ? getCoordinator().compileCurrentGraph(deadline)
+        : CompletableFuture.completedFuture(null);
+  }
+
+  /** Returns the totals since the start, by metric name. */
+  public Map<String, Long> getCounters() {
+    return counters.getTotals();
+  }
+
+  @Override
+  public boolean shedRequest(long arrivalNanos) {
+    if (!admission.isShedding(transport.getLocalName())) {
+      return false;
+    }
+    counters.addCount(Counter.QUERIES_ASKED, 1);
+    counters.addCount(Counter.QUERIES_REFUSED, 1);
+    if (computeAgeMillis(arrivalNanos) > MIN_LATE_READ_MILLIS) {
+      host.recordLateRead();
+    }
+    return true;
+  }
+
+  @Override
+  public CompletableFuture<QueryResponse> submitRequest(QueryRequest request, long transferNanos) {
+    counters.addCount(Counter.QUERIES_ASKED, 1);
+    CompletableFuture<QueryResponse> response = new CompletableFuture<>();
+    var _ =
+        response.whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                counters.addCount(
+                    getErrorCode(failure) == ErrorCode.OVERLOADED
+                        ? Counter.QUERIES_REFUSED
+                        : Counter.QUERIES_FAILED,
+                    1);
+              }
+            });
+    try {
+      requestBudget.reserveBytes(request.body().length, response);
+      QueryCall call =
+          new QueryCall(
+              ThreadLocalRandom.current().nextLong(), request, QueryBody.parseBody(request.body()));
+      long timeoutMillis = call.body().timeoutMillis();
+      long transferMillis =
+          timeoutMillis < MIN_TIMEOUT_WITH_TRANSFER_MILLIS
+              ? 0
+              : TimeUnit.NANOSECONDS.toMillis(transferNanos);
+      long remainingMillis = timeoutMillis - transferMillis;
+      long ageMillis = computeAgeMillis(request.arrivalNanos());
+      boolean wasReadLate = ageMillis > Math.max(MIN_LATE_READ_MILLIS, timeoutMillis / 10);
+      Deadline deadline =
+          Deadline.afterMillis(
+              remainingMillis - Math.min(MAX_REPLY_MARGIN_MILLIS, timeoutMillis / 8) - ageMillis);
+      var _ =
+          response.whenComplete(
+              (_, failure) -> {
+                if (failure != null) {
+                  deadline.cancel();
+                  if (!response.isCancelled()) {
+                    log.logFailure(call, getErrorCode(failure));
+                  }
+                }
+              });
+      var _ =
+          admission
+              .acquirePermit(request.asker(), deadline.getRemainingMillis() / 3)
+              .thenAccept(
+                  permit -> {
+                    var _ =
+                        response.whenComplete(
+                            (_, failure) ->
+                                admission.releasePermit(
+                                    permit, classifyLoad(remainingMillis, wasReadLate, failure)));
+                    if (!response.isDone()) {
+                      forwarder.forwardQuery(call, deadline, response);
+                    }
+                  })
+              .exceptionally(
+                  failure -> {
+                    response.completeExceptionally(failure);
+                    return null;
+                  });
+    } catch (RuntimeException e) {
+      response.completeExceptionally(e);
+    }
+    return response;
+  }
+
+  @Override
+  public void close() {
+    host.close();
+  }
+
+  Coordinator getCoordinator() {
+    return host.getCoordinator();
+  }
+
+  public static ErrorCode getErrorCode(Throwable failure) {
+    return (failure instanceof CompletionException ? failure.getCause() : failure)
+            instanceof PeerQueryException coded
+        ? coded.getCode()
+        : ErrorCode.INTERNAL_ERROR;
+  }
+
+  private static long computeAgeMillis(long arrivalNanos) {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - arrivalNanos);
+  }
+
+  private void followMembers() {
+    List<String> coordinators = ranking.updateMembers(addressBook);
+    if (coordinators.contains(transport.getLocalName())) {
+      var _ = getCoordinator().startWarmUp();
+    } else if (!coordinators.isEmpty()) {
+      // A peer that is seldom asked must not pay for a TLS handshake when it is.
+      transport.connectPeer(coordinators.getFirst());
+    }
+  }
+
+  /** {@code remainingMillis} excludes the transfer, so that a slow client signals no congestion. */
+  private static LoadSignal classifyLoad(
+      long remainingMillis, boolean wasReadLate, @Nullable Throwable failure) {
+    if (wasReadLate) {
+      // This peer's own event loop is the bottleneck, and a refusal costs it less than an answer.
+      return LoadSignal.CONGESTION;
+    }
+    if (failure == null) {
+      return LoadSignal.HEADROOM;
+    }
+    ErrorCode code = getErrorCode(failure);
+    if (code == ErrorCode.VERSION_UNCONFIRMED) {
+      // Queries that wait for a quorum must leave room for those that name their version.
+      return LoadSignal.STALLED_PEERS;
+    }
+    return code == ErrorCode.OVERLOADED
+            || (code == ErrorCode.DEADLINE_EXCEEDED
+                && remainingMillis >= MIN_CONGESTED_TIMEOUT_MILLIS)
+        ? LoadSignal.CONGESTION
+        : LoadSignal.NONE;
+  }
+}

@@ -1,0 +1,190 @@
+package org.peerquery.coordinate.admission;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.coordinate.admission.ConcurrencyLimit.LoadSignal;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.PeerQueryException;
+
+/**
+ * Decides which queries an asking peer or a coordinator runs, queues or refuses. Thread-safe.
+ *
+ * <p>A long queue absorbs a burst, such as the queries that pile up until a silent peer is
+ * detected. A queue that has not emptied for a second means overload, and is then kept short until
+ * a second has passed without a refusal, so that the excess is refused on arrival. A free slot goes
+ * to the asker with the fewest running queries, and a full queue drops from the asker with the most
+ * waiting.
+ */
+public final class Admission {
+  static final int BURST_QUEUE_LENGTH = 512;
+  private static final long BURST_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Shared and already wrapped, because stack traces would be most of a refusal's cost. */
+  @SuppressWarnings("StaticAssignmentOfThrowable")
+  private static final CompletionException REFUSAL =
+      new CompletionException(
+          new PeerQueryException(
+              ErrorCode.OVERLOADED,
+              "more queries are arriving than the network can answer; retry later"));
+
+  /** The right to run one query. It must be released exactly once. */
+  public record Permit(String asker, long startNanos) {}
+
+  private record Waiter(CompletableFuture<Permit> permit, long arrivalNanos) {}
+
+  private final AdmissionLimit limit;
+  private final Map<String, Integer> runningCounts = new HashMap<>();
+  private final Map<String, Deque<Waiter>> queues = new LinkedHashMap<>();
+  private int runningCount;
+  private int queuedCount;
+  private long queueStartNanos;
+  private long overloadEndNanos = System.nanoTime();
+  private boolean isGranting;
+
+  public Admission(AdmissionLimit limit) {
+    this.limit = limit;
+  }
+
+  /** Returns whether a query of {@code asker} could not start, and the limit allows no queue. */
+  public synchronized boolean isShedding(String asker) {
+    return !canRun(asker) && limit.getOverloadQueueLength() == 0;
+  }
+
+  /**
+   * Returns a permit, or fails with {@code OVERLOADED} if none is free by {@code maxWaitMillis}.
+   */
+  public CompletableFuture<Permit> acquirePermit(String asker, long maxWaitMillis) {
+    Waiter waiter = new Waiter(new CompletableFuture<>(), System.nanoTime());
+    List<Waiter> refused = new ArrayList<>();
+    synchronized (this) {
+      if (canRun(asker)) {
+        return CompletableFuture.completedFuture(grantPermit(asker));
+      }
+      if (queuedCount == 0) {
+        queueStartNanos = waiter.arrivalNanos();
+      }
+      queues.computeIfAbsent(asker, _ -> new ArrayDeque<>()).addLast(waiter);
+      queuedCount++;
+      boolean isOverloaded =
+          waiter.arrivalNanos() - queueStartNanos > BURST_NANOS
+              || waiter.arrivalNanos() - overloadEndNanos < 0;
+      int maxLength = isOverloaded ? limit.getOverloadQueueLength() : BURST_QUEUE_LENGTH;
+      if (isOverloaded && queuedCount > maxLength) {
+        overloadEndNanos = waiter.arrivalNanos() + BURST_NANOS;
+      }
+      while (queuedCount > maxLength) {
+        refused.add(removeWaiter(findLongestQueue(asker), Deque::removeLast));
+      }
+    }
+    refused.forEach(Admission::refuseWaiter);
+    if (!waiter.permit().isDone()) {
+      CompletableFuture.delayedExecutor(maxWaitMillis, TimeUnit.MILLISECONDS, Runnable::run)
+          .execute(() -> expireWaiter(asker, waiter));
+    }
+    return waiter.permit();
+  }
+
+  public void releasePermit(Permit permit, LoadSignal signal) {
+    synchronized (this) {
+      limit.recordSignal(signal, permit.startNanos(), runningCount);
+      runningCount--;
+      runningCounts.computeIfPresent(permit.asker(), (_, count) -> count == 1 ? null : count - 1);
+      // A waiter can release its permit within the grant, which must not recurse through the queue.
+      if (isGranting || queuedCount == 0) {
+        return;
+      }
+      isGranting = true;
+    }
+    for (Runnable grant = takeGrant(); grant != null; grant = takeGrant()) {
+      grant.run();
+    }
+  }
+
+  /** Returns the action that starts the next waiter, or null if none may start. */
+  private synchronized @Nullable Runnable takeGrant() {
+    String asker = findNextAsker();
+    if (asker == null) {
+      isGranting = false;
+      return null;
+    }
+    Waiter waiter = removeWaiter(asker, Deque::removeFirst);
+    Permit granted = grantPermit(asker);
+    return () -> waiter.permit().complete(granted);
+  }
+
+  private void expireWaiter(String asker, Waiter waiter) {
+    synchronized (this) {
+      Deque<Waiter> queue = queues.get(asker);
+      if (queue == null || !queue.contains(waiter)) {
+        return;
+      }
+      removeWaiter(
+          asker,
+          waiters -> {
+            waiters.remove(waiter);
+            return waiter;
+          });
+    }
+    refuseWaiter(waiter);
+  }
+
+  private boolean canRun(String asker) {
+    return limit.allowsQuery(runningCount, getRunningCount(asker));
+  }
+
+  private int getRunningCount(String asker) {
+    return runningCounts.getOrDefault(asker, 0);
+  }
+
+  private Permit grantPermit(String asker) {
+    runningCount++;
+    runningCounts.merge(asker, 1, Integer::sum);
+    return new Permit(asker, System.nanoTime());
+  }
+
+  private @Nullable String findNextAsker() {
+    return queues.keySet().stream()
+        .min(Comparator.comparingInt(this::getRunningCount))
+        .filter(this::canRun)
+        .orElse(null);
+  }
+
+  /**
+   * Prefers {@code arrivingAsker} among equals, so that a refusal comes on arrival where it can.
+   */
+  private String findLongestQueue(String arrivingAsker) {
+    return Collections.max(
+            queues.entrySet(),
+            Comparator.comparingInt(
+                    (Map.Entry<String, Deque<Waiter>> entry) -> entry.getValue().size())
+                .thenComparing(entry -> entry.getKey().equals(arrivingAsker)))
+        .getKey();
+  }
+
+  private Waiter removeWaiter(String asker, Function<Deque<Waiter>, Waiter> remover) {
+    Deque<Waiter> queue = Objects.requireNonNull(queues.get(asker));
+    Waiter waiter = remover.apply(queue);
+    if (queue.isEmpty()) {
+      queues.remove(asker);
+    }
+    queuedCount--;
+    return waiter;
+  }
+
+  private static void refuseWaiter(Waiter waiter) {
+    waiter.permit().completeExceptionally(REFUSAL);
+  }
+}

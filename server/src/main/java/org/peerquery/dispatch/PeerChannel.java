@@ -1,0 +1,274 @@
+package org.peerquery.dispatch;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.EncodedSubquery;
+import org.peerquery.logic.Selection;
+import org.peerquery.model.UnreachedReason;
+import org.peerquery.storage.summary.DataSummary;
+import org.peerquery.transport.NettyTransport;
+import org.peerquery.wire.ByteReader;
+import org.peerquery.wire.ByteWriter;
+
+/**
+ * A relay's calls to one peer. Confined to the event loop.
+ *
+ * <p>The channel holds the peer's {@link DataSummary}, and predicts a result if the summary proves
+ * it empty or if the {@link ResultCache} holds it for that summary. A prediction is delivered only
+ * once the peer has confirmed the summary, in reply to a check that was sent after the query began.
+ * A summary never becomes current again after a commit, so no commit that precedes the query can be
+ * missed. Without that confirmation the subquery is sent after all.
+ */
+final class PeerChannel extends CallChannel<EncodedSubquery> {
+  /** Beyond this many, more messages would only queue, so the calls wait for a larger batch. */
+  private static final int MAX_UNANSWERED_MESSAGES = 2;
+
+  /** How often a peer that gets subqueries is asked for a summary that no prediction waits for. */
+  private static final long SUMMARY_POLL_NANOS = 250_000_000;
+
+  private static final SummaryStatus[] STATUSES = SummaryStatus.values();
+
+  /**
+   * What the channels of one relay share.
+   *
+   * @param urgentScheduler sends the calls that have waited for a batch already
+   */
+  record Context(
+      NettyTransport transport,
+      FlushScheduler batchingScheduler,
+      FlushScheduler urgentScheduler,
+      MemoryBudget summaryBudget,
+      ResultCache results) {}
+
+  private final Context context;
+  private @Nullable DataSummary summary;
+  private long summaryId;
+
+  /** Whether the last answered check confirmed {@code summary}. */
+  private boolean isConfirmed;
+
+  /** When the last answered check was sent. */
+  private long checkNanos = System.nanoTime() - SUMMARY_POLL_NANOS;
+
+  private Check nextCheck = new Check();
+
+  /** The check that was sent last, until it is answered. */
+  private @Nullable Check sentCheck;
+
+  PeerChannel(Context context, String peer) {
+    super(context.transport(), peer, Dispatchers.EVALUATE, MAX_UNANSWERED_MESSAGES);
+    this.context = context;
+  }
+
+  @Override
+  StreamDictionary<EncodedSubquery> createDictionary() {
+    return StreamDictionary.createForSubqueries();
+  }
+
+  @Override
+  void skipReply(ByteReader reader) {
+    reader.readBytes();
+    reader.readBoolean();
+  }
+
+  /** Asks for the peer's summary with the next batch, unless that was done recently. */
+  private void pollSummary() {
+    if (sentCheck == null && System.nanoTime() - checkNanos >= SUMMARY_POLL_NANOS) {
+      queueCheck(context.batchingScheduler());
+    }
+  }
+
+  private void queueCheck(FlushScheduler scheduler) {
+    if (nextCheck.isQueued) {
+      requestFlush(scheduler);
+    } else {
+      nextCheck.isQueued = true;
+      submitCall(nextCheck, scheduler);
+    }
+  }
+
+  /** Holds no summary if those of the other peers have used up the budget. */
+  private void replaceSummary(DataSummary replacement) {
+    if (summary != null) {
+      context.summaryBudget().releaseBytes(summary.getByteCount());
+    }
+    summary = context.summaryBudget().tryReserve(replacement.getByteCount()) ? replacement : null;
+    summaryId = context.results().createSummaryId();
+  }
+
+  /** Asks whether the summary is current. It is never cancelled. */
+  private final class Check extends Call<EncodedSubquery> {
+    private final List<PeerCall> waitingCalls = new ArrayList<>();
+    private boolean isQueued;
+    private long sentNanos;
+
+    @Override
+    boolean isExpired() {
+      return false;
+    }
+
+    @Override
+    void writeRequest(
+        ByteWriter writer, StreamDictionary<EncodedSubquery> dictionary, long messageNanos) {
+      writer.writeBoolean(true);
+      sentNanos = messageNanos;
+      closeToCalls();
+      sentCheck = this;
+    }
+
+    @Override
+    boolean readReply(ByteReader reader) {
+      SummaryStatus status = reader.readEnum(STATUSES);
+      if (status == SummaryStatus.REPLACED) {
+        replaceSummary(DataSummary.readFrom(reader));
+      }
+      isConfirmed = status != SummaryStatus.NONE;
+      checkNanos = sentNanos;
+      closeToCalls();
+      for (PeerCall call : waitingCalls) {
+        if (isConfirmed && call.prediction != null && call.predictionSummaryId == summaryId) {
+          call.deliverResult(call.prediction);
+        } else {
+          call.sendSubquery(context.urgentScheduler());
+        }
+      }
+      return true;
+    }
+
+    @Override
+    void handleFailure(UnreachedReason reason) {
+      closeToCalls();
+      waitingCalls.forEach(call -> call.handleFailure(reason));
+    }
+
+    private void closeToCalls() {
+      if (nextCheck == this) {
+        nextCheck = new Check();
+      }
+      if (sentCheck == this) {
+        sentCheck = null;
+      }
+    }
+  }
+
+  /** One subquery for this peer. */
+  final class PeerCall extends Call<EncodedSubquery> {
+    private final RequestHeader header;
+    private final EncodedSubquery subquery;
+    private final int targetIndex;
+    private final Relay.ResultListener listener;
+    private boolean isRepeatable;
+    private byte @Nullable [] prediction;
+    private long predictionSummaryId;
+    private @Nullable FlushScheduler scheduler;
+    private boolean isFinished;
+
+    PeerCall(
+        RequestHeader header,
+        EncodedSubquery subquery,
+        int targetIndex,
+        Relay.ResultListener listener) {
+      this.header = header;
+      this.subquery = subquery;
+      this.targetIndex = targetIndex;
+      this.listener = listener;
+    }
+
+    /**
+     * Predicts the result, and returns true if that needs no further message, because a check has
+     * been sent since {@code startNanos}.
+     */
+    boolean tryEarlierCheck(Selection selection, long startNanos) {
+      prediction = predictResult(selection);
+      predictionSummaryId = summaryId;
+      if (prediction == null) {
+        return false;
+      }
+      if (checkNanos - startNanos > 0) {
+        deliverResult(prediction);
+        return true;
+      }
+      if (sentCheck != null && sentCheck.sentNanos - startNanos > 0) {
+        sentCheck.waitingCalls.add(this);
+        return true;
+      }
+      return false;
+    }
+
+    /** Sends a check if the result is predicted, and else the subquery. */
+    void requestResult(FlushScheduler newScheduler) {
+      if (prediction != null) {
+        nextCheck.waitingCalls.add(this);
+        queueCheck(newScheduler);
+      } else {
+        pollSummary();
+        sendSubquery(newScheduler);
+      }
+    }
+
+    void sendSubquery(FlushScheduler newScheduler) {
+      if (!isFinished) {
+        scheduler = newScheduler;
+        submitCall(this, newScheduler);
+      }
+    }
+
+    void cancelSubquery() {
+      if (!isFinished && scheduler != null) {
+        cancelCall(this, scheduler);
+      }
+      isFinished = true;
+    }
+
+    @Override
+    boolean isExpired() {
+      return header.deadline().isExpired();
+    }
+
+    @Override
+    void writeRequest(
+        ByteWriter writer, StreamDictionary<EncodedSubquery> dictionary, long messageNanos) {
+      writer.writeBoolean(false);
+      header.writeTo(writer);
+      dictionary.writeValue(writer, subquery);
+    }
+
+    @Override
+    boolean readReply(ByteReader reader) {
+      byte[] result = reader.readBytes();
+      boolean isCacheable = reader.readBoolean();
+      if (isCacheable && isRepeatable) {
+        context.results().offerResult(predictionSummaryId, subquery, header.selection(), result);
+      }
+      deliverResult(result);
+      return true;
+    }
+
+    @Override
+    void handleFailure(UnreachedReason reason) {
+      deliverResult(Results.encodeFailure(reason));
+    }
+
+    private byte @Nullable [] predictResult(Selection selection) {
+      if (summary == null || !isConfirmed) {
+        return null;
+      }
+      if (summary.excludesRequest(subquery, selection)) {
+        return Results.EMPTY;
+      }
+      if (!summary.hasRepeatableResults()) {
+        return null;
+      }
+      isRepeatable = true;
+      return context.results().findResult(summaryId, subquery, header.selection());
+    }
+
+    private void deliverResult(byte[] result) {
+      if (!isFinished) {
+        isFinished = true;
+        listener.handleResult(targetIndex, result);
+      }
+    }
+  }
+}

@@ -1,0 +1,194 @@
+package org.peerquery.dryrun;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import org.peerquery.dispatch.Dispatcher;
+import org.peerquery.lint.Finding;
+import org.peerquery.lint.MappingChecker;
+import org.peerquery.model.Deadline;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.Json;
+import org.peerquery.model.Layout;
+import org.peerquery.model.MappingGraph;
+import org.peerquery.model.PeerQueryException;
+import org.peerquery.registry.GraphSource;
+import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.transport.AddressBook;
+import org.peerquery.transport.Member;
+import org.peerquery.transport.Message;
+import org.peerquery.transport.MessageType;
+import org.peerquery.transport.Role;
+import org.peerquery.transport.Transport;
+import org.peerquery.wire.ByteReader;
+import org.peerquery.wire.ByteWriter;
+
+/**
+ * Runs {@code mapping check} and {@code network check}. They need the compiled graph, so a peer
+ * hands them to a coordinator if one is up, and never loads the graph into a small heap for them.
+ * Thread-safe; no method blocks.
+ */
+public final class CheckService {
+  public static final int MAX_ROW_LIMIT = 50_000;
+
+  private static final int MAX_CONCURRENT_TASKS = 4;
+  private static final MessageType CHECK_MAPPING = new MessageType(56, "check_mapping", true);
+  private static final MessageType CHECK_NETWORK = new MessageType(57, "check_network", true);
+  private static final MessageType COUNT_INVALID_VALUES =
+      new MessageType(58, "count_invalid_values", true);
+
+  record NetworkReport(long version, int mappingCount, List<Finding> findings) {}
+
+  private final Transport transport;
+  private final AddressBook addressBook;
+  private final GraphSource graphs;
+  private final Dispatcher dispatcher;
+  private final Catalog catalog;
+
+  /** A check waits for counts, possibly from this peer, so each has permits of its own. */
+  private final Semaphore checkPermits = new Semaphore(MAX_CONCURRENT_TASKS);
+
+  private final Semaphore countPermits = new Semaphore(MAX_CONCURRENT_TASKS);
+
+  private CheckService(
+      Transport transport,
+      AddressBook addressBook,
+      GraphSource graphs,
+      Dispatcher dispatcher,
+      Catalog catalog) {
+    this.transport = transport;
+    this.addressBook = addressBook;
+    this.graphs = graphs;
+    this.dispatcher = dispatcher;
+    this.catalog = catalog;
+  }
+
+  public static CheckService startService(
+      Transport transport,
+      AddressBook addressBook,
+      GraphSource graphs,
+      Dispatcher dispatcher,
+      Catalog catalog) {
+    CheckService service = new CheckService(transport, addressBook, graphs, dispatcher, catalog);
+    transport.registerRequestHandler(
+        CHECK_MAPPING,
+        request -> startTask(service.checkPermits, () -> service.handleMappingCheck(request)));
+    transport.registerRequestHandler(
+        CHECK_NETWORK,
+        request -> startTask(service.checkPermits, () -> service.handleNetworkCheck(request)));
+    transport.registerRequestHandler(
+        COUNT_INVALID_VALUES,
+        request -> startTask(service.countPermits, () -> service.handleCount(request)));
+    return service;
+  }
+
+  /** Returns a {@link MappingReport} in JSON, from at most {@code rowLimit} rows for each rule. */
+  public CompletableFuture<byte[]> checkMapping(
+      String name, String sql, int rowLimit, Deadline deadline) {
+    ByteWriter writer = new ByteWriter();
+    writer.writeString(name);
+    writer.writeString(sql);
+    writer.writeVarint(rowLimit);
+    return transport.sendRequest(chooseChecker(), CHECK_MAPPING, writer.toByteArray(), deadline);
+  }
+
+  /** Returns the findings of the current version in JSON. */
+  public CompletableFuture<byte[]> checkNetwork(Deadline deadline) {
+    return transport.sendRequest(chooseChecker(), CHECK_NETWORK, new byte[0], deadline);
+  }
+
+  private String chooseChecker() {
+    List<String> coordinators =
+        addressBook.listMembers().stream()
+            .filter(member -> member.hasRole(Role.COORDINATOR))
+            .map(Member::name)
+            .filter(name -> !transport.isSuspected(name))
+            .toList();
+    String self = transport.getLocalName();
+    return coordinators.isEmpty() || coordinators.contains(self)
+        ? self
+        : coordinators.get(Math.floorMod(self.hashCode(), coordinators.size()));
+  }
+
+  /** Checks are rare, so each gets a thread, and an idle peer has none. */
+  private static CompletableFuture<byte[]> startTask(Semaphore permits, Supplier<byte[]> task) {
+    if (!permits.tryAcquire()) {
+      throw new PeerQueryException(
+          ErrorCode.OVERLOADED, MAX_CONCURRENT_TASKS + " checks are already running; retry later");
+    }
+    return CompletableFuture.supplyAsync(
+            task, runnable -> Thread.ofPlatform().name("mapping-check").daemon().start(runnable))
+        .whenComplete((_, _) -> permits.release());
+  }
+
+  private byte[] handleMappingCheck(Message request) {
+    ByteReader reader = new ByteReader(request.payload());
+    String name = reader.readString();
+    String sql = reader.readString();
+    int rowLimit = reader.readIndex(MAX_ROW_LIMIT + 1);
+    MappingGraph graph = graphs.getCurrentGraph(request.deadline()).join();
+    // A silent source must cost its sample, not the whole report.
+    Deadline sampleDeadline =
+        request.deadline().shortenBy(request.deadline().getRemainingMillis() / 4);
+    return encodeJson(
+        new DryRun(dispatcher, this::requestCounts, request.sender(), rowLimit, sampleDeadline)
+            .checkMapping(graph, name, sql));
+  }
+
+  private byte[] handleNetworkCheck(Message request) {
+    MappingGraph graph = graphs.getCurrentGraph(request.deadline()).join();
+    return encodeJson(
+        new NetworkReport(
+            graph.version(),
+            graph.mappings().size() + graph.brokenMappings().size(),
+            MappingChecker.checkNetwork(graph, request.deadline())));
+  }
+
+  private List<Long> requestCounts(
+      String peer, Layout layout, int tableIndex, int rowLimit, Deadline deadline) {
+    ByteWriter writer = new ByteWriter();
+    writer.writeLong(layout.computeFingerprint());
+    writer.writeVarint(tableIndex);
+    writer.writeVarint(rowLimit);
+    try {
+      ByteReader reader =
+          new ByteReader(
+              transport
+                  .sendRequest(peer, COUNT_INVALID_VALUES, writer.toByteArray(), deadline)
+                  .join());
+      return reader.readList(reader::readVarint);
+    } catch (CompletionException failure) {
+      // The report shows these counts as unknown.
+      return List.of();
+    }
+  }
+
+  private byte[] handleCount(Message request) {
+    ByteReader reader = new ByteReader(request.payload());
+    Layout layout = catalog.getLayout();
+    if (reader.readLong() != layout.computeFingerprint()) {
+      throw new PeerQueryException(
+          ErrorCode.UNAVAILABLE,
+          "the layout of '" + transport.getLocalName() + "' changed; repeat the check");
+    }
+    long[] counts =
+        catalog.countInvalidValues(
+            reader.readIndex(layout.tables().size()), reader.readIndex(MAX_ROW_LIMIT + 1));
+    ByteWriter writer = new ByteWriter();
+    writer.writeList(Arrays.stream(counts).boxed().toList(), writer::writeVarint);
+    return writer.toByteArray();
+  }
+
+  private static byte[] encodeJson(Object report) {
+    try {
+      return Json.MAPPER.writeValueAsBytes(report);
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

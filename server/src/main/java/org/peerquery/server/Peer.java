@@ -1,0 +1,220 @@
+package org.peerquery.server;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import org.peerquery.coordinate.QueryRouter;
+import org.peerquery.dispatch.DispatchMode;
+import org.peerquery.dispatch.Dispatcher;
+import org.peerquery.dispatch.Dispatchers;
+import org.peerquery.dispatch.LoopbackEvaluator;
+import org.peerquery.dryrun.CheckService;
+import org.peerquery.model.Deadline;
+import org.peerquery.registry.node.MemberDirectory;
+import org.peerquery.registry.node.RegistryNode;
+import org.peerquery.security.Identity;
+import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.config.PeerConfig;
+import org.peerquery.storage.scheduler.DatabaseEvaluator;
+import org.peerquery.storage.scheduler.EvaluatorCounters;
+import org.peerquery.transport.EventLoops;
+import org.peerquery.transport.NettyTransport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One running member: its database, transport, registry node, query router and HTTP API.
+ *
+ * <p>It serves other peers' subqueries as soon as it is constructed, from its stored member
+ * directory, and waits for no voter. It becomes ready in the background.
+ */
+public final class Peer implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Peer.class);
+  private static final long GRAPH_TIMEOUT_MILLIS = 30_000;
+  private static final long WARM_UP_TIMEOUT_SECONDS = 30;
+
+  /** Closed from the last to the first, so that each outlives its users. */
+  private final ArrayDeque<AutoCloseable> components = new ArrayDeque<>();
+
+  private final PeerSettings settings;
+  private final MemberDirectory members;
+  private final RegistryNode registry;
+  private final RegistryPublisher publisher;
+  private final Routes routes = new Routes();
+  private volatile PeerPhase phase = PeerPhase.WAITING_FOR_REGISTRY;
+  private volatile boolean hasLeft;
+
+  public Peer(StateDirectory state, Path configFile, DispatchMode dispatchMode) throws IOException {
+    settings = state.readSettings();
+    try {
+      components.add(state.acquireLock());
+      // The database and TLS each load a native library, which takes most of the start-up time.
+      CompletableFuture<Catalog> catalogOpening =
+          CompletableFuture.supplyAsync(
+              () -> Catalog.openForServing(PeerConfig.loadFile(configFile)),
+              task -> Thread.ofPlatform().daemon().start(task));
+      members = MemberDirectory.loadDirectory(state.path());
+      EventLoopGroup eventLoops = addEventLoops(1);
+      Identity identity = Identity.loadFile(state.getIdentityFile());
+      NettyTransport transport = addComponent(new NettyTransport(identity, members, eventLoops));
+      registry = addComponent(new RegistryNode(members, transport, eventLoops));
+      Catalog catalog = awaitCatalog(catalogOpening);
+      DatabaseEvaluator evaluator =
+          addComponent(new DatabaseEvaluator(catalog, state.getSummaryFile()));
+      evaluator.runWarmUp();
+      // With a second core, the compiler does not delay the first subqueries.
+      if (Runtime.getRuntime().availableProcessors() == 1) {
+        try (NettyTransport loopback = new NettyTransport(identity, members, eventLoops)) {
+          evaluator.repeatWarmUp(new LoopbackEvaluator(loopback, members, evaluator));
+        }
+      }
+      Dispatcher dispatcher =
+          Dispatchers.startDispatcher(dispatchMode, transport, members, evaluator);
+      QueryRouter router =
+          addComponent(QueryRouter.startRouter(transport, members, registry, dispatcher));
+      publisher = new RegistryPublisher(registry, settings, catalog::findLayout, eventLoops.next());
+
+      HttpCounters httpCounters = new HttpCounters();
+      HeapTrimmer.scheduleChecks(eventLoops, httpCounters);
+      QueryRoutes.addRoutes(routes, settings.name(), router);
+      GraphRoutes.addRoutes(
+          routes, registry, removed -> hasLeft |= removed.equals(settings.name()));
+      MembershipRoutes.addRoutes(routes, registry);
+      CheckRoutes.addRoutes(
+          routes,
+          registry,
+          CheckService.startService(transport, members, registry, dispatcher, catalog));
+      ConsoleRoutes.addRoutes(routes, catalog.getConfig().searches());
+      new StatusRoutes(registry, transport, this::getPhase)
+          .addRoutes(
+              routes,
+              metrics -> {
+                metrics.addHttpMetrics(httpCounters);
+                metrics.addCounters(router.getCounters());
+                for (EvaluatorCounters.Counter counter : EvaluatorCounters.Counter.values()) {
+                  metrics.addCounter(
+                      counter.name().toLowerCase(Locale.ROOT),
+                      evaluator.getCounters().getTotal(counter));
+                }
+              });
+
+      SslContext httpsContext = settings.usesHttps() ? state.loadHttpsContext(settings) : null;
+
+      // From here on every query of the network waits for this peer, so slow steps come before.
+      transport.bindPort(PeerSettings.getListenHost(settings.host()), settings.port());
+      registry.startRoles();
+      catalog.addLayoutListener(layout -> publisher.publishChanges());
+      publisher.publishChanges();
+      InetSocketAddress httpAddress =
+          new InetSocketAddress(
+              PeerSettings.getListenHost(settings.httpHost()), settings.httpPort());
+      EventLoopGroup httpEventLoops =
+          addEventLoops(httpsContext == null ? 1 : HttpServer.HTTPS_THREAD_COUNT);
+      components.add(
+          new HttpServer(
+              httpAddress, httpsContext, routes, state.readTokens(), httpCounters, httpEventLoops));
+      var _ = publisher.getFirstPublication().thenRun(() -> prepareRouter(router, eventLoops));
+    } catch (IOException | RuntimeException failure) {
+      closeComponents();
+      throw failure;
+    }
+  }
+
+  public PeerPhase getPhase() {
+    return hasLeft
+            || registry.isLockedOut()
+            || publisher.isRefused()
+            || members.findMember(settings.name()) == null
+        ? PeerPhase.NOT_MEMBER
+        : phase;
+  }
+
+  /** Finishes the active HTTP requests, then stops. Other peers treat that like a crash. */
+  @Override
+  public void close() {
+    LOGGER.info("Peer {} is stopping", settings.name());
+    closeComponents();
+  }
+
+  List<Routes.Route> listRoutes() {
+    return routes.listRoutes();
+  }
+
+  /** Queries fail without the graph, so unlike the warm-up this step is never skipped. */
+  private void prepareRouter(QueryRouter router, EventLoopGroup eventLoops) {
+    phase = PeerPhase.WARMING_UP;
+    var _ =
+        router
+            .prepareLocalPlanning(Deadline.afterMillis(GRAPH_TIMEOUT_MILLIS))
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure == null) {
+                    warmUp(router);
+                  } else if (!eventLoops.isShuttingDown()) {
+                    LOGGER.warn(
+                        "Loading the mapping graph failed, and is retried: {}", failure.toString());
+                    var _ =
+                        eventLoops.schedule(
+                            () -> prepareRouter(router, eventLoops), 5, TimeUnit.SECONDS);
+                  }
+                });
+  }
+
+  private void warmUp(QueryRouter router) {
+    var _ =
+        router
+            .warmUp()
+            .copy()
+            .orTimeout(WARM_UP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+            .whenComplete(
+                (result, failure) -> {
+                  if (failure != null) {
+                    LOGGER.warn(
+                        "The warm-up did not finish, so the first queries may be slow: {}",
+                        failure.toString());
+                  }
+                  phase = PeerPhase.READY;
+                  LOGGER.info("Peer {} is ready at {}", settings.name(), settings.getUrl());
+                });
+  }
+
+  private EventLoopGroup addEventLoops(int threadCount) {
+    EventLoopGroup eventLoops = EventLoops.createGroup(threadCount);
+    components.add(
+        () -> eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly());
+    return eventLoops;
+  }
+
+  private static Catalog awaitCatalog(CompletableFuture<Catalog> opening) {
+    try {
+      return opening.join();
+    } catch (CompletionException exception) {
+      throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
+    }
+  }
+
+  private <T extends AutoCloseable> T addComponent(T component) {
+    components.add(component);
+    return component;
+  }
+
+  private synchronized void closeComponents() {
+    for (AutoCloseable component = components.pollLast();
+        component != null;
+        component = components.pollLast()) {
+      try {
+        component.close();
+      } catch (Exception exception) {
+        LOGGER.warn("Closing {} failed", component, exception);
+      }
+    }
+  }
+}

@@ -1,0 +1,387 @@
+package org.peerquery.coordinate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.peerquery.Polling.waitUntil;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.peerquery.coordinate.admission.AskerLimit;
+import org.peerquery.dispatch.Dispatcher;
+import org.peerquery.logic.PeerSubquery;
+import org.peerquery.logic.Selection;
+import org.peerquery.logic.SubqueryResult;
+import org.peerquery.model.Deadline;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.Json;
+import org.peerquery.model.MappingGraph;
+import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.Row;
+import org.peerquery.security.Identity;
+import org.peerquery.transport.Member;
+import org.peerquery.transport.Role;
+import org.peerquery.transport.StaticAddressBook;
+import org.peerquery.transport.TestPeer;
+
+/** Routes queries of the peer bonn over real connections. Each peer replies with its own name. */
+final class QueryRouterTest {
+  private static final String BODY =
+      "{\"sql\": \"SELECT title FROM letter\", \"timeout_ms\": 60000}";
+
+  private final StaticAddressBook addressBook = new StaticAddressBook();
+  private final Map<String, Node> nodes = new HashMap<>();
+  private final Node asker = startNode("bonn");
+
+  @AfterEach
+  void stopNodes() {
+    nodes.values().forEach(Node::stopNode);
+  }
+
+  @Test
+  void peerWithoutCoordinatorsAnswersByItself() throws Exception {
+    asker.graphs.latestGraph = null;
+    JsonNode answer = requestAnswer(BODY);
+    assertThat(answer.path("rows").toString()).isEqualTo("[[\"bonn\"],[\"weimar\"]]");
+    assertThat(answer.path("sources").toString()).isEqualTo("[[\"bonn\"],[\"weimar\"]]");
+    assertThat(answer.path("covered").toString())
+        .isEqualTo(
+            "[{\"peer\":\"bonn\",\"paths\":[[]]},{\"peer\":\"weimar\",\"paths\":[[\"weimar_to_bonn\"]]}]");
+    assertThat(answer.path("status").asText()).isEqualTo("complete");
+  }
+
+  @Test
+  void onlyAPeerWithoutCoordinatorsWaitsForTheGraph() throws Exception {
+    asker.graphs.confirmation = new CompletableFuture<>();
+    CompletableFuture<?> preparation =
+        asker.router.prepareLocalPlanning(Deadline.afterMillis(60_000));
+    assertThat(preparation).isNotDone();
+    startCoordinators();
+    assertThat(asker.router.prepareLocalPlanning(Deadline.afterMillis(60_000))).isCompleted();
+    asker.graphs.confirmation.complete(2L);
+    waitUntil("the graph is compiled", preparation::isDone);
+    assertThat(preparation).isCompleted();
+  }
+
+  @Test
+  void answerFromAStaleGraphIsDiscarded() throws Exception {
+    asker.graphs.latestGraph = FakeGraphSource.GRAPHS.getFirst();
+    asker.graphs.confirmation = new CompletableFuture<>();
+    CompletableFuture<QueryResponse> response = submitBody(BODY);
+    waitUntil("the stale graph was used", () -> asker.deadlines.size() == 1);
+    asker.graphs.confirmation.complete(2L);
+    JsonNode answer = Json.MAPPER.readTree(response.get().body());
+    assertThat(answer.path("version").asLong()).isEqualTo(2);
+    assertThat(answer.path("rows")).hasSize(2);
+  }
+
+  @Test
+  void errorFromAStaleGraphIsDiscarded() throws Exception {
+    asker.graphs.latestGraph =
+        new MappingGraph(0, new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
+    assertThat(requestAnswer(BODY).path("rows")).hasSize(2);
+  }
+
+  @Test
+  void onlyAQueryThatNamesItsVersionIsAnsweredWithoutAQuorum() throws Exception {
+    asker.graphs.confirmation =
+        CompletableFuture.failedFuture(
+            new PeerQueryException(ErrorCode.VERSION_UNCONFIRMED, "no quorum"));
+    assertFailure(submitBody(BODY), ErrorCode.VERSION_UNCONFIRMED);
+    JsonNode answer = requestAnswer(BODY.replace("}", ", \"version\": 1}"));
+    assertThat(answer.path("version").asLong()).isEqualTo(1);
+    assertThat(answer.path("rows")).hasSize(1);
+  }
+
+  @Test
+  void queriesStayAtOneCoordinatorAndSurviveTheLossOfAll() throws Exception {
+    List<Node> ranked = startCoordinators();
+    for (int index = 0; index < 3; index++) {
+      requestAnswer(BODY);
+    }
+    assertThat(ranked.getFirst().deadlines).hasSize(3);
+    ranked.getFirst().peer.pauseEventLoop();
+    assertThat(requestAnswer(BODY).path("rows")).hasSize(2);
+    assertThat(ranked.getLast().deadlines).hasSize(1);
+    assertThat(asker.deadlines).isEmpty();
+    ranked.getLast().stopNode();
+    assertThat(requestAnswer(BODY).path("rows")).hasSize(2);
+    assertThat(asker.deadlines).hasSize(1);
+  }
+
+  @Test
+  void askerInALargeNetworkWaitsForANewCoordinator() throws Exception {
+    startCoordinators().forEach(Node::stopNode);
+    for (int index = 0; index < 64; index++) {
+      addressBook.putMember(
+          new Member("member" + index, asker.member.host(), asker.member.port(), Set.of(), ""));
+    }
+    assertFailure(submitBody(BODY), ErrorCode.UNAVAILABLE);
+    Node replacement = startNode("kassel");
+    replacement.publishAsCoordinator();
+    replacement.waitUntilWarm();
+    assertThat(requestAnswer(BODY).path("rows")).hasSize(2);
+    assertThat(asker.deadlines).isEmpty();
+  }
+
+  @Test
+  void startingCoordinatorIsUsedOnlyIfNoOtherIsReady() throws Exception {
+    Node starting = startNode("aachen");
+    starting.graphs.latestGraph = null;
+    starting.publishAsCoordinator();
+    Node ready = startNode("jena");
+    ready.publishAsCoordinator();
+    ready.waitUntilWarm();
+    requestAnswer(BODY);
+    assertThat(ready.deadlines).hasSize(1);
+    ready.stopNode();
+    requestAnswer(BODY);
+    assertThat(starting.deadlines).hasSize(1);
+    assertThat(asker.deadlines).isEmpty();
+  }
+
+  @Test
+  void busyAskerSpillsAndCancellationReachesTheDispatcher() {
+    List<Node> ranked = startCoordinators();
+    ranked.forEach(node -> node.repliesOnlyOnCancel = true);
+    List<CompletableFuture<QueryResponse>> responses =
+        Stream.generate(() -> submitBody(BODY)).limit(12).toList();
+    waitUntil(
+        "all queries are dispatched",
+        () -> ranked.stream().mapToInt(node -> node.deadlines.size()).sum() == 12);
+    assertThat(ranked).allMatch(node -> !node.deadlines.isEmpty());
+    responses.forEach(response -> response.cancel(false));
+    waitUntil(
+        "all dispatches are cancelled",
+        () ->
+            ranked.stream()
+                .flatMap(node -> node.deadlines.stream())
+                .allMatch(Deadline::isCancelled));
+  }
+
+  @Test
+  void coordinatorWithoutAQuorumPassesTheQueryOn() throws Exception {
+    List<Node> ranked = startCoordinators();
+    ranked.getFirst().graphs.confirmation =
+        CompletableFuture.failedFuture(
+            new PeerQueryException(ErrorCode.VERSION_UNCONFIRMED, "no quorum"));
+    assertThat(requestAnswer(BODY).path("rows")).hasSize(2);
+    ranked.getLast().graphs.confirmation = ranked.getFirst().graphs.confirmation;
+    assertFailure(submitBody(BODY), ErrorCode.VERSION_UNCONFIRMED);
+    assertThat(asker.deadlines).isEmpty();
+  }
+
+  @Test
+  void localQueryEndsAtItsDeadlineAlthoughAStepDoesNot() {
+    asker.graphs.confirmation = new CompletableFuture<>();
+    CompletableFuture<QueryResponse> response = submitBody(BODY.replace("60000", "100"));
+    waitUntil("the query has ended", response::isDone);
+    assertFailure(response, ErrorCode.DEADLINE_EXCEEDED);
+  }
+
+  @Test
+  void forwardedQueryEndsAtItsDeadlineAlthoughTheCoordinatorNeverReplies() {
+    startCoordinators().forEach(node -> node.graphs.confirmation = new CompletableFuture<>());
+    CompletableFuture<QueryResponse> response = submitBody(BODY.replace("60000", "100"));
+    waitUntil("the query has ended", response::isDone);
+    assertFailure(response, ErrorCode.DEADLINE_EXCEEDED);
+  }
+
+  @Test
+  void transferCountsTowardTheTimeout() {
+    asker.repliesOnlyOnCancel = true;
+    CompletableFuture<QueryResponse> response = submitBody(BODY, TimeUnit.SECONDS.toNanos(20));
+    waitUntil("the query is dispatched", () -> !asker.deadlines.isEmpty());
+    assertThat(asker.deadlines).allMatch(deadline -> deadline.getRemainingMillis() < 40_000);
+    response.cancel(false);
+  }
+
+  @Test
+  void shortTimeoutExcludesTheTransfer() {
+    asker.graphs.confirmation = new CompletableFuture<>();
+    long startNanos = System.nanoTime();
+    assertFailure(
+        submitBody(BODY.replace("60000", "400"), TimeUnit.MINUTES.toNanos(1)),
+        ErrorCode.DEADLINE_EXCEEDED);
+    assertThat(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)).isGreaterThan(200);
+  }
+
+  @Test
+  void slowTransfersDoNotShrinkTheAskersWindow() {
+    asker.graphs.confirmation = new CompletableFuture<>();
+    long intervalMillis = 2 * TimeUnit.NANOSECONDS.toMillis(AskerLimit.CONFIRMATION_NANOS);
+    for (int count = 0; count < 3; count++) {
+      assertFailure(submitBody(BODY, TimeUnit.MINUTES.toNanos(1)), ErrorCode.DEADLINE_EXCEEDED);
+      waitUntil("the interval has passed", Deadline.afterMillis(intervalMillis)::isExpired);
+    }
+    List<CompletableFuture<QueryResponse>> responses =
+        Stream.generate(() -> submitBody(BODY)).limit(2 * AskerLimit.MIN_LIMIT).toList();
+    assertThat(asker.router.shedRequest(System.nanoTime())).isFalse();
+    asker.graphs.confirmation.complete(2L);
+    assertThat(responses).allMatch(response -> response.join().body().length > 0);
+  }
+
+  @Test
+  void burstBeyondTheAskersWindowWaitsAndIsAnswered() {
+    asker.graphs.confirmation = new CompletableFuture<>();
+    List<CompletableFuture<QueryResponse>> responses =
+        Stream.generate(() -> submitBody(BODY)).limit(AskerLimit.INITIAL_LIMIT + 3).toList();
+    waitUntil("the window is full", () -> asker.deadlines.size() >= AskerLimit.INITIAL_LIMIT);
+    assertThat(asker.deadlines).hasSize(AskerLimit.INITIAL_LIMIT);
+    asker.graphs.confirmation.complete(2L);
+    assertThat(responses).allMatch(response -> response.join().body().length > 0);
+  }
+
+  @Test
+  void invalidQueryIsNotRerouted() {
+    startCoordinators();
+    assertFailure(submitBody("{\"sql\": \"SELECT nothing FROM letter\"}"), ErrorCode.INVALID_SQL);
+    assertThat(asker.router.getCounters())
+        .containsEntry("queries_rerouted", 0L)
+        .containsEntry("queries_failed", 1L);
+  }
+
+  private JsonNode explainQuery(String json) throws Exception {
+    byte[] body = json.getBytes(StandardCharsets.UTF_8);
+    return Json.MAPPER.readTree(
+        asker
+            .router
+            .submitRequest(
+                new QueryRequest(QueryRequest.Kind.EXPLAIN, "bonn", body, System.nanoTime(), false),
+                0)
+            .get()
+            .body());
+  }
+
+  @Test
+  void explanationNamesTheMissingIndexOfAPagesSortColumn() throws Exception {
+    JsonNode explanation =
+        explainQuery("{\"sql\": \"SELECT title, sender FROM letter ORDER BY sender LIMIT 5\"}");
+    assertThat(explanation.path("missing_indexes").findValuesAsText("column"))
+        .containsExactly("sender", "sender");
+  }
+
+  @Test
+  void explanationNamesPathsSqlAndMissingIndexes() throws Exception {
+    JsonNode explanation =
+        explainQuery(
+            "{\"sql\": \"SELECT title FROM letter WHERE sender = ?\", \"params\": [\"Goethe\"]}");
+    JsonNode subquery = explanation.at("/goals/0/subqueries/1");
+    assertThat(subquery.path("paths").toString()).isEqualTo("[[\"weimar_to_bonn\"]]");
+    assertThat(subquery.at("/sql/0").asText()).contains("FROM letter");
+    assertThat(explanation.path("rewritings_made").asInt()).isEqualTo(2);
+    assertThat(explanation.path("missing_indexes").findValuesAsText("column"))
+        .containsExactly("sender", "sender");
+    assertThat(asker.deadlines).isEmpty();
+  }
+
+  /** Returns two warm coordinators, the asker's preferred one first. */
+  private List<Node> startCoordinators() {
+    for (String name : List.of("aachen", "jena")) {
+      Node node = startNode(name);
+      node.publishAsCoordinator();
+      node.waitUntilWarm();
+    }
+    return new CoordinatorRanking("bonn")
+        .updateMembers(addressBook).stream()
+            .map(name -> Objects.requireNonNull(nodes.get(name)))
+            .toList();
+  }
+
+  private Node startNode(String name) {
+    Node node = new Node(name, addressBook);
+    nodes.put(name, node);
+    return node;
+  }
+
+  private CompletableFuture<QueryResponse> submitBody(String body) {
+    return submitBody(body, 0);
+  }
+
+  private CompletableFuture<QueryResponse> submitBody(String body, long transferNanos) {
+    return asker.router.submitRequest(
+        new QueryRequest(
+            QueryRequest.Kind.QUERY,
+            "bonn",
+            body.getBytes(StandardCharsets.UTF_8),
+            System.nanoTime(),
+            false),
+        transferNanos);
+  }
+
+  private JsonNode requestAnswer(String body) throws Exception {
+    return Json.MAPPER.readTree(submitBody(body).get().body());
+  }
+
+  private static void assertFailure(CompletableFuture<QueryResponse> response, ErrorCode expected) {
+    assertThatThrownBy(response::join).extracting(QueryRouter::getErrorCode).isEqualTo(expected);
+  }
+
+  private static final class Node implements Dispatcher {
+    final FakeGraphSource graphs = new FakeGraphSource();
+    final List<Deadline> deadlines = new CopyOnWriteArrayList<>();
+    final StaticAddressBook addressBook;
+    final TestPeer peer;
+    final QueryRouter router;
+    final Member member;
+    volatile boolean repliesOnlyOnCancel;
+    private boolean stopped;
+
+    Node(String name, StaticAddressBook addressBook) {
+      this.addressBook = addressBook;
+      peer = new TestPeer(Identity.generateIdentity(name), addressBook);
+      router = QueryRouter.startRouter(peer.getTransport(), addressBook, graphs, this);
+      member = peer.bindPort(0);
+      addressBook.putMember(member);
+    }
+
+    void publishAsCoordinator() {
+      addressBook.putMember(
+          new Member(
+              member.name(),
+              member.host(),
+              member.port(),
+              Set.of(Role.COORDINATOR),
+              member.fingerprint()));
+    }
+
+    void waitUntilWarm() {
+      router.getCoordinator().startWarmUp().join();
+    }
+
+    void stopNode() {
+      if (!stopped) {
+        stopped = true;
+        peer.close();
+        router.close();
+      }
+    }
+
+    @Override
+    public CompletableFuture<List<SubqueryResult>> dispatchSubqueries(
+        String asker, List<PeerSubquery> subqueries, Selection selection, Deadline deadline) {
+      deadlines.add(deadline);
+      List<SubqueryResult> results =
+          subqueries.stream()
+              .map(
+                  subquery ->
+                      new SubqueryResult(
+                          List.of(new Row(new Object[] {subquery.peer()})), false, null))
+              .toList();
+      CompletableFuture<List<SubqueryResult>> reply = new CompletableFuture<>();
+      deadline.addCancelListener(() -> reply.complete(results));
+      return repliesOnlyOnCancel ? reply : CompletableFuture.completedFuture(results);
+    }
+  }
+}

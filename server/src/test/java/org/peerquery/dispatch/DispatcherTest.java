@@ -1,0 +1,268 @@
+package org.peerquery.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.peerquery.Polling.waitUntil;
+import static org.peerquery.dispatch.TestNetwork.PEER_COUNT;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.peerquery.logic.EncodedSubquery;
+import org.peerquery.logic.Selection;
+import org.peerquery.logic.SubqueryResult;
+import org.peerquery.model.Deadline;
+import org.peerquery.model.UnreachedReason;
+import org.peerquery.security.Identity;
+import org.peerquery.storage.scheduler.SubqueryEvaluator;
+import org.peerquery.transport.NettyTransport;
+import org.peerquery.transport.StaticAddressBook;
+import org.peerquery.transport.TestPeer;
+import org.peerquery.transport.TransportCounters;
+
+@Timeout(60)
+class DispatcherTest {
+  private static final int RELAY_COUNT = 2;
+
+  @ParameterizedTest
+  @EnumSource
+  void eachConcurrentQueryGetsItsOwnResults(DispatchMode mode) {
+    try (TestNetwork network = new TestNetwork(mode, RELAY_COUNT)) {
+      // The distinct commands overflow the peers' dictionaries several times.
+      Random random = new Random(1);
+      String padding = "x".repeat(8_000);
+      List<List<String>> commands = new ArrayList<>();
+      List<CompletableFuture<List<SubqueryResult>>> futures = new ArrayList<>();
+      for (int query = 0; query < 300; query++) {
+        commands.add(
+            IntStream.range(0, PEER_COUNT)
+                .mapToObj(peer -> random.nextBoolean() ? "empty" : padding + random.nextInt(100))
+                .toList());
+        futures.add(network.dispatchCommands(commands.getLast()::get, query, createDeadline()));
+      }
+      for (int query = 0; query < futures.size(); query++) {
+        for (int peer = 0; peer < PEER_COUNT; peer++) {
+          String command = commands.get(query).get(peer);
+          assertThat(futures.get(query).join().get(peer))
+              .isEqualTo(
+                  command.equals("empty")
+                      ? SubqueryResult.EMPTY
+                      : ScriptedEvaluator.createEcho(
+                          "p" + peer, command, TestNetwork.ASKER, query));
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void carriesLargeResultsAndFailures(DispatchMode mode) {
+    try (TestNetwork network = new TestNetwork(mode, RELAY_COUNT)) {
+      List<SubqueryResult> results =
+          network
+              .dispatchCommands(peer -> peer == 4 ? "fail" : "large", 1, createDeadline())
+              .join();
+      assertThat(listFailures(results)).isEqualTo(Map.of(4, UnreachedReason.DATABASE_ERROR));
+      assertThat(results)
+          .filteredOn(SubqueryResult::hasMore)
+          .hasSize(PEER_COUNT - 1)
+          .allMatch(result -> result.rows().size() == ScriptedEvaluator.LARGE_ROW_COUNT);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void relayAndPeerOfAnotherReleaseCostOnlyTheirOwnRows(DispatchMode mode) {
+    try (TestNetwork network = new TestNetwork(mode, RELAY_COUNT)) {
+      network.restartAsOtherRelease(1);
+      network.restartAsOtherRelease(5);
+      List<SubqueryResult> results =
+          network.dispatchCommands(peer -> "echo", 1, createDeadline()).join();
+      for (int peer = 0; peer < PEER_COUNT; peer++) {
+        assertThat(results.get(peer))
+            .isEqualTo(
+                peer == 1 || peer == 5
+                    ? SubqueryResult.ofFailure(UnreachedReason.UNREACHABLE)
+                    : ScriptedEvaluator.createEcho("p" + peer, "echo", TestNetwork.ASKER, 1));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void killedPeersCostOnlyTheirOwnRowsUntilTheyRestart(DispatchMode mode) {
+    try (TestNetwork network = new TestNetwork(mode, RELAY_COUNT)) {
+      assertThat(dispatchEcho(network)).isEmpty();
+      Map<Integer, UnreachedReason> expected = new HashMap<>();
+      for (int peer : List.of(5, 1, 2)) {
+        network.getPeer(peer).close();
+        expected.put(peer, UnreachedReason.UNREACHABLE);
+        assertThat(dispatchEcho(network)).isEqualTo(expected);
+      }
+      expected.keySet().forEach(network::restartPeer);
+      assertThat(dispatchEcho(network)).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void pausedRelayAndPeerCostOnlyTheirOwnRowsUntilTheyResume(DispatchMode mode) {
+    try (TestNetwork network = new TestNetwork(mode, RELAY_COUNT)) {
+      assertThat(dispatchEcho(network)).isEmpty();
+      network.getPeer(1).pauseEventLoop();
+      network.getPeer(5).pauseEventLoop();
+      assertThat(dispatchEcho(network)).containsOnlyKeys(1, 5);
+      assertThat(dispatchEcho(network)).containsOnlyKeys(1, 5);
+      network.getPeer(1).resumeEventLoop();
+      network.getPeer(5).resumeEventLoop();
+      waitUntil("all peers are covered", () -> dispatchEcho(network).isEmpty());
+    }
+  }
+
+  @Test
+  void relayInSlowStartIsUsedForFailover() {
+    try (TestNetwork network = new TestNetwork(DispatchMode.AUTO, 2)) {
+      NettyTransport coordinator = network.getPeer(0).getTransport();
+      network.getPeer(1).close();
+      assertThat(dispatchEcho(network)).containsOnlyKeys(1);
+      assertThat(dispatchEcho(network)).containsOnlyKeys(1);
+      network.restartPeer(1);
+      waitUntil("p1 is reachable", () -> !coordinator.isSuspected("p1"));
+      long handshakeCount = coordinator.getCounters().handshakes();
+      network.getPeer(2).pauseEventLoop();
+      assertThat(dispatchEcho(network)).containsOnlyKeys(2);
+      // Only p1 may connect to p0. Without a relay, p0 would connect to each of the other peers.
+      assertThat(coordinator.getCounters().handshakes()).isLessThanOrEqualTo(handshakeCount + 1);
+    }
+  }
+
+  @Test
+  void coordinatorRequestsSummariesOnlyWhileNoRelayIsUp() {
+    try (TestNetwork network = new TestNetwork(DispatchMode.AUTO, 2)) {
+      network.restartWithoutRelaying(1);
+      assertThat(dispatchEcho(network)).isEmpty();
+      assertThat(network.getEvaluator(1).getSummaryRequestCount()).isZero();
+      network.getPeer(2).close();
+      assertThat(dispatchEcho(network)).containsOnlyKeys(2);
+      assertThat(network.getEvaluator(1).getSummaryRequestCount()).isPositive();
+    }
+  }
+
+  @Test
+  void loopbackEvaluatorReachesTheLocalEvaluatorThroughTls() {
+    StaticAddressBook addressBook = new StaticAddressBook();
+    try (TestPeer peer = new TestPeer(Identity.generateIdentity("p0"), addressBook)) {
+      SubqueryEvaluator.Task task =
+          new SubqueryEvaluator.Task(
+              7,
+              TestNetwork.ASKER,
+              new EncodedSubquery("echo".getBytes(StandardCharsets.UTF_8)),
+              new Selection(List.of(), null, 3),
+              Deadline.afterMillis(60_000));
+      CompletableFuture<List<SubqueryEvaluator.Completion>> completions = new CompletableFuture<>();
+      new LoopbackEvaluator(peer.getTransport(), addressBook, new ScriptedEvaluator("p0"))
+          .submitBatch(List.of(task), completions::complete);
+      assertThat(completions.join())
+          .containsExactly(
+              new SubqueryEvaluator.Completion(
+                  7, ScriptedEvaluator.createEcho("p0", "echo", TestNetwork.ASKER, 3)));
+      assertThat(peer.getTransport().getCounters().handshakes()).isPositive();
+    }
+  }
+
+  @Test
+  void relaySendsAPeerManySubqueriesInOneFrameAndRepeatedOnesAsReferences() {
+    try (TestNetwork network = new TestNetwork(DispatchMode.AUTO, RELAY_COUNT)) {
+      String command = "x".repeat(1_000);
+      network.getPeer(0).pauseEventLoop();
+      var queries =
+          IntStream.range(0, 200)
+              .mapToObj(query -> network.dispatchCommands(peer -> command, query, createDeadline()))
+              .toList();
+      network.getPeer(0).resumeEventLoop();
+      assertThat(queries).allMatch(query -> listFailures(query.join()).isEmpty());
+      TransportCounters counters = network.getPeer(5).getTransport().getCounters();
+      assertThat(counters.framesReceived()).isLessThan(queries.size() / 4);
+      assertThat(counters.bytesReceived()).isLessThan(queries.size() * command.length() / 10);
+    }
+  }
+
+  @Test
+  void slowSubqueryDelaysNoOtherQueryAndIsNotDropped() {
+    try (TestNetwork network = new TestNetwork(DispatchMode.AUTO, RELAY_COUNT)) {
+      var slowQuery =
+          network.dispatchCommands(peer -> peer == 5 ? "hold" : "echo", 1, createDeadline());
+      assertThat(dispatchEcho(network)).isEmpty();
+      List<SubqueryResult> expiredResults =
+          network
+              .dispatchCommands(peer -> peer == 6 ? "hold" : "echo", 1, Deadline.afterMillis(2_500))
+              .join();
+      assertThat(listFailures(expiredResults)).isEqualTo(Map.of(6, UnreachedReason.TIMEOUT));
+      waitUntil(
+          "the expired subquery is cancelled",
+          () -> network.getEvaluator(6).countRunningTasks() == 0);
+      assertThat(slowQuery).isNotDone();
+      network.getEvaluator(5).releaseTasks();
+      assertThat(listFailures(slowQuery.join())).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void cancellationAndTheDeathOfTheCoordinatorReachEveryPeer(DispatchMode mode) {
+    try (TestNetwork network = new TestNetwork(mode, RELAY_COUNT)) {
+      Deadline deadline = createDeadline();
+      var query = network.dispatchCommands(peer -> "hold", 1, deadline);
+      waitForRunningTasks(network, 1);
+      deadline.cancel();
+      assertThat(query.join()).containsOnly(SubqueryResult.ofFailure(UnreachedReason.TIMEOUT));
+      waitForRunningTasks(network, 0);
+      var _ = network.dispatchCommands(peer -> "hold", 1, createDeadline());
+      waitForRunningTasks(network, 1);
+      network.getPeer(0).close();
+      waitForRunningTasks(network, 0);
+    }
+  }
+
+  @Test
+  void queueToASlowPeerIsBounded() {
+    try (TestNetwork network = new TestNetwork(DispatchMode.DIRECT, 0)) {
+      for (int query = 0; query < CallChannel.MAX_CALL_COUNT; query++) {
+        var _ = network.dispatchCommands(peer -> peer == 5 ? "hold" : "empty", 1, createDeadline());
+      }
+      assertThat(dispatchEcho(network)).containsEntry(5, UnreachedReason.OVERLOADED);
+    }
+  }
+
+  private static Deadline createDeadline() {
+    return Deadline.afterMillis(120_000);
+  }
+
+  private static Map<Integer, UnreachedReason> dispatchEcho(TestNetwork network) {
+    return listFailures(network.dispatchCommands(peer -> "echo", 1, createDeadline()).join());
+  }
+
+  private static Map<Integer, UnreachedReason> listFailures(List<SubqueryResult> results) {
+    return IntStream.range(0, results.size())
+        .filter(peer -> results.get(peer).failure() != null)
+        .boxed()
+        .collect(Collectors.toMap(peer -> peer, peer -> results.get(peer).failure()));
+  }
+
+  private static void waitForRunningTasks(TestNetwork network, int taskCount) {
+    waitUntil(
+        "each peer runs " + taskCount + " tasks",
+        () ->
+            IntStream.range(0, PEER_COUNT)
+                .allMatch(peer -> network.getEvaluator(peer).countRunningTasks() == taskCount));
+  }
+}

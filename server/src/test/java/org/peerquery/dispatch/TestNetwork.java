@@ -1,0 +1,117 @@
+package org.peerquery.dispatch;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import org.peerquery.logic.EncodedSubquery;
+import org.peerquery.logic.PeerSubquery;
+import org.peerquery.logic.Selection;
+import org.peerquery.logic.SubqueryResult;
+import org.peerquery.model.Deadline;
+import org.peerquery.model.MappingPath;
+import org.peerquery.security.Identity;
+import org.peerquery.storage.scheduler.SubqueryEvaluator;
+import org.peerquery.transport.NettyTransport;
+import org.peerquery.transport.Role;
+import org.peerquery.transport.StaticAddressBook;
+import org.peerquery.transport.TestPeer;
+
+/** Peers p0, p1, ... on a chain of mappings. p0 dispatches, and the peers after it are relays. */
+final class TestNetwork implements AutoCloseable {
+  static final int PEER_COUNT = 8;
+  static final String ASKER = "asker";
+
+  private final StaticAddressBook addressBook = new StaticAddressBook();
+  private final DispatchMode mode;
+  private final int relayCount;
+  private final TestPeer[] peers = new TestPeer[PEER_COUNT];
+  private final ScriptedEvaluator[] evaluators = new ScriptedEvaluator[PEER_COUNT];
+  private final Dispatcher[] dispatchers = new Dispatcher[PEER_COUNT];
+
+  TestNetwork(DispatchMode mode, int relayCount) {
+    this.mode = mode;
+    this.relayCount = relayCount;
+    for (int index = 0; index < PEER_COUNT; index++) {
+      startPeer(index, Identity.generateIdentity("p" + index), 0);
+    }
+  }
+
+  TestPeer getPeer(int index) {
+    return peers[index];
+  }
+
+  ScriptedEvaluator getEvaluator(int index) {
+    return evaluators[index];
+  }
+
+  void restartPeer(int index) {
+    startPeer(index, peers[index].getIdentity(), peers[index].getPort());
+  }
+
+  /** Restarts a peer with {@code evaluator} instead of its scripted one. */
+  void replaceEvaluator(int index, SubqueryEvaluator evaluator) {
+    peers[index].close();
+    startPeer(index, peers[index].getIdentity(), peers[index].getPort(), evaluator);
+  }
+
+  /** Restarts a peer as a release that knows none of this release's message types. */
+  void restartAsOtherRelease(int index) {
+    TestPeer previous = peers[index];
+    previous.close();
+    peers[index] = new TestPeer(previous.getIdentity(), addressBook);
+    peers[index].bindPort(previous.getPort());
+  }
+
+  /** Restarts a relay so that it evaluates subqueries, but fails every call to relay them. */
+  void restartWithoutRelaying(int index) {
+    restartAsOtherRelease(index);
+    NettyTransport transport = peers[index].getTransport();
+    transport.registerStreamHandler(
+        Dispatchers.EVALUATE,
+        stream -> new EvaluationSession(stream, transport.getEventLoop(), evaluators[index]));
+  }
+
+  Dispatcher getDispatcher() {
+    return dispatchers[0];
+  }
+
+  /** Sends each peer the command for its index, with {@code rowLimit} as the selection. */
+  CompletableFuture<List<SubqueryResult>> dispatchCommands(
+      IntFunction<String> commands, int rowLimit, Deadline deadline) {
+    List<PeerSubquery> subqueries = new ArrayList<>();
+    MappingPath path = MappingPath.Empty.INSTANCE;
+    for (int index = 0; index < PEER_COUNT; index++) {
+      subqueries.add(
+          new PeerSubquery(
+              "p" + index,
+              new EncodedSubquery(commands.apply(index).getBytes(StandardCharsets.UTF_8)),
+              List.of(path)));
+      path = new MappingPath.Step(path, "m" + index, "p" + (index + 1));
+    }
+    return dispatchers[0].dispatchSubqueries(
+        ASKER, subqueries, new Selection(List.of(), null, rowLimit), deadline);
+  }
+
+  @Override
+  public void close() {
+    Arrays.stream(peers).forEach(TestPeer::close);
+  }
+
+  private void startPeer(int index, Identity identity, int port) {
+    evaluators[index] = new ScriptedEvaluator(identity.getName());
+    startPeer(index, identity, port, evaluators[index]);
+  }
+
+  private void startPeer(int index, Identity identity, int port, SubqueryEvaluator evaluator) {
+    peers[index] = new TestPeer(identity, addressBook);
+    dispatchers[index] =
+        Dispatchers.startDispatcher(mode, peers[index].getTransport(), addressBook, evaluator);
+    addressBook.putMember(
+        index >= 1 && index <= relayCount
+            ? peers[index].bindPort(port, Role.RELAY)
+            : peers[index].bindPort(port));
+  }
+}

@@ -1,0 +1,69 @@
+package org.peerquery.storage.catalog;
+
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.model.ValueType;
+import org.peerquery.storage.connector.ProbeMethod;
+
+/** A stored column with its published type and the values that stand for NULL. */
+public record PublishedColumn(
+    StoredColumn stored, ValueType type, Set<Object> nullValues, ProbeMethod probeMethod) {
+  /** Returns the cell for a value that a {@code Cursor} read. */
+  public @Nullable Object convertValue(@Nullable Object storedValue) {
+    Object value = storedValue == null ? null : convertOrReject(storedValue);
+    return value == null || (!nullValues.isEmpty() && nullValues.contains(value)) ? null : value;
+  }
+
+  /** Returns null if {@code storedValue} is invalid for the column's type. */
+  @Nullable Object convertOrReject(Object storedValue) {
+    if (storedValue instanceof String text) {
+      if (stored.storage() == Storage.SQLITE_NUMBER && isNumeric()) {
+        // SQLite has stored every numeral as a number, and a numeric probe finds no text.
+        return null;
+      }
+      if (stored.storage() == Storage.FLOAT) {
+        Object number =
+            StoredValues.convertValue(
+                Float.toString((float) Double.parseDouble(text)), ValueType.DECIMAL);
+        return number == null ? null : StoredValues.convertNumber(number, type);
+      }
+      if (stored.storage() == Storage.TIMESTAMP && text.contains("-00")) {
+        // MariaDB can store a month or a day of zero.
+        return null;
+      }
+      if (stored.storage() == Storage.TIMESTAMP && text.indexOf('.') >= 0) {
+        // MariaDB pads fractional seconds and PostgreSQL does not.
+        return StoredValues.convertValue(text.replaceFirst("\\.?0*$", ""), type);
+      }
+    }
+    return StoredValues.convertValue(storedValue, type);
+  }
+
+  /** Returns whether an index finds the rows with one value. */
+  public boolean supportsLookups() {
+    return stored.indexed() && probeMethod != ProbeMethod.NONE;
+  }
+
+  public boolean isNumeric() {
+    return type == ValueType.INTEGER || type == ValueType.DECIMAL;
+  }
+
+  /** Returns whether the stored values are unique and stay distinct after conversion. */
+  public boolean isUnique() {
+    return stored.unique()
+        && switch (stored.storage()) {
+          case SQLITE_NUMBER, INTEGER, DECIMAL -> isNumeric();
+          case DATE -> type == ValueType.DATE;
+          case SQLITE_TEXT,
+              SQLITE_NOCASE_TEXT,
+              SQLITE_ANY,
+              TEXT,
+              TEXT_WITHOUT_LIKE,
+              FLOAT,
+              TIMESTAMP,
+              UUID,
+              OTHER ->
+              false;
+        };
+  }
+}

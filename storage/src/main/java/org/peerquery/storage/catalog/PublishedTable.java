@@ -1,0 +1,33 @@
+package org.peerquery.storage.catalog;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.StringJoiner;
+
+/** The table at {@code index} in the layout, and how to read it. */
+public record PublishedTable(
+    int index,
+    boolean view,
+    String fromSql,
+    List<PublishedColumn> columns,
+    List<String> signature) {
+  /** Returns {@code SELECT ... FROM ...} for the given columns, in their order. */
+  public String formatSelect(BitSet selectedColumns) {
+    StringJoiner expressions = new StringJoiner(", ").setEmptyValue("1");
+    for (int column = selectedColumns.nextSetBit(0);
+        column >= 0;
+        column = selectedColumns.nextSetBit(column + 1)) {
+      expressions.add(columns.get(column).stored().readSql());
+    }
+    return "SELECT " + expressions + " FROM " + fromSql;
+  }
+
+  /** Returns each column's zero-based index in the result of {@link #formatSelect}. */
+  public static int[] mapResultIndexes(BitSet selectedColumns) {
+    int[] indexes = new int[selectedColumns.length()];
+    for (int column = 0, count = 0; column < indexes.length; column++) {
+      indexes[column] = selectedColumns.get(column) ? count++ : -1;
+    }
+    return indexes;
+  }
+}

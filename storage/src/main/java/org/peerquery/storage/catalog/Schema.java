@@ -1,0 +1,13 @@
+package org.peerquery.storage.catalog;
+
+import java.util.List;
+import org.peerquery.model.Layout;
+
+/**
+ * What the peer publishes while the database's schema has the hash {@code digest}.
+ *
+ * @param fingerprint the fingerprint of {@code layout}
+ */
+public record Schema(long digest, Layout layout, long fingerprint, List<PublishedTable> tables) {
+  public static final Schema UNKNOWN = new Schema(0, new Layout(List.of()), 0, List.of());
+}

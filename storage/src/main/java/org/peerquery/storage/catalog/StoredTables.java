@@ -1,0 +1,61 @@
+package org.peerquery.storage.catalog;
+
+import java.sql.SQLException;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Values;
+
+/** Finds a database's tables and columns by name, ignoring case. It describes each table once. */
+public final class StoredTables {
+  private final SchemaReader reader;
+  private final List<String> storedNames;
+  private final Map<String, StoredTable> storedTables = new HashMap<>();
+
+  public StoredTables(SchemaReader reader) throws SQLException {
+    this.reader = reader;
+    this.storedNames = reader.listTables().stream().sorted().toList();
+  }
+
+  public List<String> getNames() {
+    return storedNames;
+  }
+
+  @Nullable StoredTable findTable(String name) throws SQLException {
+    String storedName = findName(storedNames, name);
+    return storedName == null ? null : getTable(storedName);
+  }
+
+  public StoredTable getTable(String storedName) throws SQLException {
+    StoredTable table = storedTables.get(storedName);
+    if (table == null) {
+      table = reader.describeTable(storedName);
+      storedTables.put(storedName, table);
+    }
+    return table;
+  }
+
+  static @Nullable StoredColumn findColumn(StoredTable table, String name) {
+    List<String> names = listColumnNames(table);
+    String found = findName(names, name);
+    return found == null ? null : table.columns().get(names.indexOf(found));
+  }
+
+  static List<String> listColumnNames(StoredTable table) {
+    return table.columns().stream().map(StoredColumn::name).toList();
+  }
+
+  /** Prefers the exact spelling, since a server can hold names that differ only in case. */
+  static @Nullable String findName(Collection<String> names, String name) {
+    if (names.contains(name)) {
+      return name;
+    }
+    String normalized = Values.normalizeText(name);
+    return names.stream()
+        .filter(candidate -> Values.normalizeText(candidate).equalsIgnoreCase(normalized))
+        .findFirst()
+        .orElse(null);
+  }
+}

@@ -1,0 +1,91 @@
+package org.peerquery.storage.config;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.ValueType;
+
+/**
+ * The contents of {@code peer.yaml}. Names are as written; {@code Catalog} resolves them against
+ * the database.
+ *
+ * @param tables the listed tables, or null for {@code all}
+ * @param views the SQL of each view by name
+ */
+public record PeerConfig(
+    Path file,
+    Database database,
+    @Nullable List<Name> tables,
+    Map<Name, String> views,
+    List<Name> local,
+    List<Name> shared,
+    Map<Name, ValueType> types,
+    Map<Name, List<String>> nullValues,
+    LoadLimit loadLimit,
+    List<SavedSearch> searches) {
+  public static final String FILE_NAME = "peer.yaml";
+  public static final String DEFAULT_DATABASE = "catalog.db";
+
+  /** Throws {@code INVALID_CONFIGURATION} with the line and the remedy. */
+  public static PeerConfig loadFile(Path peerYaml) {
+    return new PeerConfigParser(peerYaml).parseConfig();
+  }
+
+  /** Returns the configuration of a {@code file} that names a database and publishes nothing. */
+  public static PeerConfig ofDatabase(Path file, Database database) {
+    return new PeerConfig(
+        file,
+        database,
+        List.of(),
+        Map.of(),
+        List.of(),
+        List.of(),
+        Map.of(),
+        Map.of(),
+        LoadLimit.DEFAULT,
+        List.of());
+  }
+
+  /** A table name or {@code table.column}, with its line for error messages. */
+  public record Name(String text, int line) {}
+
+  /**
+   * Where the database is, and how to log in.
+   *
+   * @param location a JDBC URL, or the path of an SQLite file relative to {@code peer.yaml}
+   * @param passwordVariable the environment variable that holds the password
+   * @param passwordFile the file that holds the password, relative to {@code peer.yaml}
+   */
+  public record Database(
+      String location,
+      @Nullable String user,
+      @Nullable String passwordVariable,
+      @Nullable String passwordFile) {
+    /** Omits the URL's parameters, which can hold a password. */
+    @Override
+    public String toString() {
+      return location.replaceFirst("[?;].*", "").replaceFirst("//.*@", "//");
+    }
+  }
+
+  /**
+   * The load that the member allows on its database.
+   *
+   * @param connections the most subqueries that run on the database at once
+   * @param busyPercent the largest share of time for which each connection works
+   */
+  public record LoadLimit(int connections, int busyPercent) {
+    public static final LoadLimit DEFAULT = new LoadLimit(3, 100);
+  }
+
+  /** A query that the web console offers as a form, with one label for each {@code ?}. */
+  public record SavedSearch(String title, String sql, List<String> parameterLabels) {}
+
+  public static PeerQueryException createError(Path file, int line, String message) {
+    return new PeerQueryException(
+        ErrorCode.INVALID_CONFIGURATION, file + ", line " + line + ": " + message);
+  }
+}

@@ -1,0 +1,274 @@
+package org.peerquery.storage.config;
+
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.ValueType;
+import org.peerquery.model.Values;
+import org.peerquery.storage.config.PeerConfig.Name;
+import org.yaml.snakeyaml.LoaderOptions;
+import org.yaml.snakeyaml.composer.Composer;
+import org.yaml.snakeyaml.error.MarkedYAMLException;
+import org.yaml.snakeyaml.error.YAMLException;
+import org.yaml.snakeyaml.nodes.MappingNode;
+import org.yaml.snakeyaml.nodes.Node;
+import org.yaml.snakeyaml.nodes.NodeTuple;
+import org.yaml.snakeyaml.nodes.ScalarNode;
+import org.yaml.snakeyaml.nodes.SequenceNode;
+import org.yaml.snakeyaml.nodes.Tag;
+import org.yaml.snakeyaml.parser.ParserImpl;
+import org.yaml.snakeyaml.reader.StreamReader;
+import org.yaml.snakeyaml.resolver.Resolver;
+
+/**
+ * Reads YAML nodes, not objects: nodes have line numbers, and {@code no} or {@code 007} stays text.
+ */
+final class PeerConfigParser {
+  private static final long MAX_FILE_BYTES = 1 << 20;
+  private static final int MAX_CONNECTIONS = 64;
+  private static final char NO_BREAK_SPACE = '\u00A0';
+  private static final List<String> TOP_LEVEL_KEYS =
+      List.of(
+          "tables",
+          "database",
+          "database_user",
+          "database_password_env",
+          "database_password_file",
+          "views",
+          "local",
+          "shared",
+          "types",
+          "null_values",
+          "load_limit",
+          "searches");
+
+  private final Path file;
+
+  PeerConfigParser(Path file) {
+    this.file = file;
+  }
+
+  PeerConfig parseConfig() {
+    String text = readFile();
+    try {
+      return parseSettings(readSettings(parseDocument(text), TOP_LEVEL_KEYS));
+    } catch (PeerQueryException e) {
+      int index = text.indexOf(NO_BREAK_SPACE);
+      if (index < 0) {
+        throw e;
+      }
+      throw new PeerQueryException(
+          e.getCode(),
+          e.getMessage()
+              + "\nLine "
+              + text.substring(0, index + 1).lines().count()
+              + " has a no-break space (U+00A0), which is no white space in YAML. Replace it with a plain space.",
+          e);
+    }
+  }
+
+  private PeerConfig parseSettings(Map<String, Node> settings) {
+    Node tables = settings.get("tables");
+    if (tables == null || isNull(tables)) {
+      throw PeerConfig.createError(
+          file,
+          1,
+          "`tables` is required. List the tables to publish, as in `tables: [letter, person]`, or write `tables: all`.");
+    }
+    boolean publishesAll =
+        tables instanceof ScalarNode scalar && scalar.getValue().equalsIgnoreCase("all");
+    return new PeerConfig(
+        file,
+        parseDatabase(settings),
+        publishesAll ? null : readList(tables, this::readName),
+        readMap(settings.get("views"), this::readText),
+        readList(settings.get("local"), this::readName),
+        readList(settings.get("shared"), this::readName),
+        readMap(settings.get("types"), this::parseType),
+        readMap(settings.get("null_values"), node -> readList(node, this::readText)),
+        parseLoadLimit(settings.get("load_limit")),
+        readList(settings.get("searches"), this::parseSearch));
+  }
+
+  private String readFile() {
+    try {
+      if (Files.size(file) > MAX_FILE_BYTES) {
+        throw createFileError("is larger than the limit of " + MAX_FILE_BYTES + " bytes.");
+      }
+      return Files.readString(file);
+    } catch (NoSuchFileException e) {
+      throw createFileError("does not exist. Draft it with `peerquery peer init`.");
+    } catch (CharacterCodingException e) {
+      throw createFileError("is not encoded in UTF-8. Save it as UTF-8.");
+    } catch (IOException e) {
+      throw createFileError("cannot be read: " + e.getMessage());
+    }
+  }
+
+  private @Nullable Node parseDocument(String text) {
+    try {
+      LoaderOptions options = new LoaderOptions();
+      StreamReader reader = new StreamReader(text);
+      return new Composer(new ParserImpl(reader, options), new Resolver(), options).getSingleNode();
+    } catch (MarkedYAMLException e) {
+      throw PeerConfig.createError(
+          file, e.getProblemMark().getLine() + 1, "invalid YAML: " + e.getProblem());
+    } catch (YAMLException e) {
+      throw createFileError("cannot be read as UTF-8 YAML: " + e.getMessage());
+    }
+  }
+
+  private PeerConfig.Database parseDatabase(Map<String, Node> settings) {
+    String location = readOptionalText(settings.get("database"));
+    Node passwordFile = settings.get("database_password_file");
+    if (passwordFile != null && settings.containsKey("database_password_env")) {
+      throw createError(
+          passwordFile, "set only one of `database_password_env` and `database_password_file`.");
+    }
+    return new PeerConfig.Database(
+        location == null ? PeerConfig.DEFAULT_DATABASE : location,
+        readOptionalText(settings.get("database_user")),
+        readOptionalText(settings.get("database_password_env")),
+        readOptionalText(passwordFile));
+  }
+
+  private ValueType parseType(Node node) {
+    String name = readText(node);
+    for (ValueType type : ValueType.values()) {
+      if (type.name().equalsIgnoreCase(name)) {
+        return type;
+      }
+    }
+    throw createError(
+        node, "unknown type `" + name + "`. Use text, integer, decimal, date or boolean.");
+  }
+
+  private PeerConfig.LoadLimit parseLoadLimit(@Nullable Node node) {
+    Map<String, Node> settings = readSettings(node, List.of("connections", "busy_percent"));
+    PeerConfig.LoadLimit defaults = PeerConfig.LoadLimit.DEFAULT;
+    return new PeerConfig.LoadLimit(
+        readInteger(settings, "connections", 2, MAX_CONNECTIONS, defaults.connections()),
+        readInteger(settings, "busy_percent", 1, 100, defaults.busyPercent()));
+  }
+
+  private PeerConfig.SavedSearch parseSearch(Node node) {
+    Map<String, Node> settings = readSettings(node, List.of("title", "sql", "parameters"));
+    String title = readOptionalText(settings.get("title"));
+    String sql = readOptionalText(settings.get("sql"));
+    if (title == null || sql == null) {
+      throw createError(node, "each entry of `searches` needs `title` and `sql`.");
+    }
+    return new PeerConfig.SavedSearch(
+        title, sql, readList(settings.get("parameters"), this::readText));
+  }
+
+  private int readInteger(
+      Map<String, Node> settings, String key, int minimum, int maximum, int defaultValue) {
+    Node node = settings.get(key);
+    if (node == null) {
+      return defaultValue;
+    }
+    String text = readText(node);
+    if (Values.parseCanonical(ValueType.INTEGER, text) instanceof Long value
+        && value >= minimum
+        && value <= maximum) {
+      return value.intValue();
+    }
+    throw createError(
+        node, "`%s` is `%s`. Use an integer from %d to %d.".formatted(key, text, minimum, maximum));
+  }
+
+  private Map<String, Node> readSettings(@Nullable Node node, List<String> validKeys) {
+    Map<String, Node> settings = new HashMap<>();
+    readMap(node, value -> value)
+        .forEach(
+            (name, value) -> {
+              String key = name.text().toLowerCase(Locale.ROOT);
+              if (!validKeys.contains(key)) {
+                throw PeerConfig.createError(
+                    file,
+                    name.line(),
+                    "unknown key `"
+                        + name.text()
+                        + "`. Use one of: "
+                        + String.join(", ", validKeys)
+                        + ".");
+              }
+              settings.put(key, value);
+            });
+    return settings;
+  }
+
+  private <T> Map<Name, T> readMap(@Nullable Node node, Function<Node, T> valueReader) {
+    if (node == null || isNull(node)) {
+      return Map.of();
+    }
+    if (!(node instanceof MappingNode mapping)) {
+      throw createError(node, "expected `key: value` entries, with a space after the colon.");
+    }
+    Map<Name, T> entries = new LinkedHashMap<>();
+    Set<String> keys = new HashSet<>();
+    for (NodeTuple entry : mapping.getValue()) {
+      Name name = readName(entry.getKeyNode());
+      if (!keys.add(name.text().toLowerCase(Locale.ROOT))) {
+        throw createError(
+            entry.getKeyNode(), "duplicate key `" + name.text() + "`. Merge the two entries.");
+      }
+      entries.put(name, valueReader.apply(entry.getValueNode()));
+    }
+    return Collections.unmodifiableMap(entries);
+  }
+
+  private <T> List<T> readList(@Nullable Node node, Function<Node, T> itemReader) {
+    if (node == null || isNull(node)) {
+      return List.of();
+    }
+    if (!(node instanceof SequenceNode sequence)) {
+      throw createError(node, "expected a list, such as `[first, second]`.");
+    }
+    return sequence.getValue().stream().map(itemReader).toList();
+  }
+
+  private Name readName(Node node) {
+    return new Name(readText(node), node.getStartMark().getLine() + 1);
+  }
+
+  private @Nullable String readOptionalText(@Nullable Node node) {
+    return node == null ? null : readText(node);
+  }
+
+  private String readText(Node node) {
+    if (node instanceof ScalarNode scalar && !isNull(node)) {
+      return scalar.getValue();
+    }
+    throw createError(
+        node,
+        "expected one text value. Quote it if it is empty or `null`, or contains `: `, `[` or `{`.");
+  }
+
+  private static boolean isNull(Node node) {
+    return node.getTag().equals(Tag.NULL);
+  }
+
+  private PeerQueryException createError(Node node, String message) {
+    return PeerConfig.createError(file, node.getStartMark().getLine() + 1, message);
+  }
+
+  private PeerQueryException createFileError(String message) {
+    return new PeerQueryException(ErrorCode.INVALID_CONFIGURATION, file + " " + message);
+  }
+}

@@ -1,0 +1,79 @@
+package org.peerquery.storage.connector;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/** Helpers for statements outside the subquery path. */
+public final class Jdbc {
+  private Jdbc() {}
+
+  /** Returns all rows as text, with an empty string for NULL. */
+  public static List<String[]> queryRows(Connection connection, String sql, String... parameters)
+      throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      for (int index = 0; index < parameters.length; index++) {
+        statement.setString(index + 1, parameters[index]);
+      }
+      try (ResultSet results = statement.executeQuery()) {
+        List<String[]> rows = new ArrayList<>();
+        while (results.next()) {
+          String[] row = new String[results.getMetaData().getColumnCount()];
+          for (int index = 0; index < row.length; index++) {
+            row[index] = Objects.requireNonNullElse(results.getString(index + 1), "");
+          }
+          rows.add(row);
+        }
+        return rows;
+      }
+    }
+  }
+
+  public static List<String> queryColumn(Connection connection, String sql, String... parameters)
+      throws SQLException {
+    return queryRows(connection, sql, parameters).stream().map(row -> row[0]).toList();
+  }
+
+  public static void executeSql(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  public static String quoteIdentifier(String name) {
+    return '"' + name.replace("\"", "\"\"") + '"';
+  }
+
+  /** Returns a 64-bit FNV-1a hash of a query's rows, without holding them in memory. */
+  public static long hashRows(Connection connection, String sql) throws SQLException {
+    long hash = 0xcbf29ce484222325L;
+    try (Statement statement = connection.createStatement();
+        ResultSet results = statement.executeQuery(sql)) {
+      while (results.next()) {
+        String text = String.valueOf(results.getString(1));
+        for (int index = 0; index < text.length(); index++) {
+          hash = (hash ^ text.charAt(index)) * 0x100000001b3L;
+        }
+      }
+    }
+    return hash;
+  }
+
+  /** Closes a connection that may be broken. It has written nothing, so a failure loses nothing. */
+  public static void closeConnection(@Nullable Connection connection) {
+    try {
+      if (connection != null) {
+        connection.close();
+      }
+    } catch (SQLException e) {
+      LoggerFactory.getLogger(Jdbc.class).debug("Closing a database connection failed", e);
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package org.peerquery.storage.connector;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.storage.catalog.PublishedTable;
+import org.peerquery.storage.catalog.StoredColumn;
+
+/**
+ * One SQL execution on one table. It returns a superset of the rows that the caller needs, so the
+ * engine's collation and coercions never decide an answer.
+ *
+ * @param parameters the keys, the prefix, or two inclusive bounds of which null is infinite
+ */
+public record Probe(Kind kind, int column, List<@Nullable Object> parameters) {
+  public static final Probe SCAN = new Probe(Kind.SCAN, 0, List.of());
+  static final int MAX_KEYS = 256;
+
+  public enum Kind {
+    SCAN,
+    /** Each stored value of one column, which is the only one selected. Only SQLite gets it. */
+    DISTINCT,
+    KEYS,
+    /**
+     * Text that starts with the one parameter. Only servers get it, and their dialect formats it.
+     */
+    PREFIX,
+    RANGE,
+    /** A range in index order. The engine may return only its first rows. */
+    ASCENDING_RANGE,
+    /** A range in reverse index order. The engine may return only its first rows. */
+    DESCENDING_RANGE
+  }
+
+  /** Returns the clauses after {@code FROM}, with {@code keyCount} placeholders for keys. */
+  public String formatClauses(PublishedTable table, int keyCount) {
+    if (kind == Kind.SCAN) {
+      return "";
+    }
+    StoredColumn stored = table.columns().get(column).stored();
+    String operand = stored.probeSql();
+    String placeholder = stored.parameterSql();
+    if (kind == Kind.KEYS) {
+      return " WHERE "
+          + operand
+          + " IN ("
+          + String.join(", ", Collections.nCopies(keyCount, placeholder))
+          + ")";
+    }
+
+    StringJoiner bounds = new StringJoiner(" AND ").setEmptyValue(operand + " IS NOT NULL");
+    if (parameters.get(0) != null) {
+      bounds.add(operand + " >= " + placeholder);
+    }
+    if (parameters.get(1) != null) {
+      bounds.add(operand + " <= " + placeholder);
+    }
+    return " WHERE "
+        + bounds
+        + (kind == Kind.RANGE
+            ? ""
+            : " ORDER BY " + operand + (kind == Kind.DESCENDING_RANGE ? " DESC" : ""));
+  }
+}

@@ -1,0 +1,51 @@
+package org.peerquery.storage.connector;
+
+import org.peerquery.model.ValueType;
+import org.peerquery.storage.catalog.Storage;
+
+/** The conditions on a published column that its engine can test without losing a row. */
+public enum ProbeMethod {
+  NONE,
+  TEXT_KEYS,
+  TEXT_OR_NUMBER_KEYS,
+  UUID,
+  TEXT_LIKE,
+  NOCASE_PREFIX,
+  TEXT_RANGE,
+  SQLITE_NUMBER,
+  NUMBER,
+  DATE_TEXT,
+  DATE,
+  TIMESTAMP;
+
+  public static ProbeMethod findMethod(Storage storage, ValueType type) {
+    boolean text = type == ValueType.TEXT;
+    boolean numeric = type == ValueType.INTEGER || type == ValueType.DECIMAL;
+    boolean date = type == ValueType.DATE;
+    return switch (storage) {
+      case SQLITE_TEXT -> text ? TEXT_RANGE : date ? DATE_TEXT : NONE;
+      case SQLITE_NOCASE_TEXT -> text ? NOCASE_PREFIX : date ? DATE_TEXT : NONE;
+      case SQLITE_NUMBER ->
+          text ? TEXT_OR_NUMBER_KEYS : date ? DATE_TEXT : numeric ? SQLITE_NUMBER : NONE;
+      case SQLITE_ANY -> text ? TEXT_OR_NUMBER_KEYS : date ? DATE_TEXT : NONE;
+      case TEXT -> text ? TEXT_LIKE : NONE;
+      case TEXT_WITHOUT_LIKE -> text ? TEXT_KEYS : NONE;
+      case INTEGER, DECIMAL -> numeric ? NUMBER : NONE;
+      case DATE -> date ? DATE : NONE;
+      case TIMESTAMP -> date ? TIMESTAMP : NONE;
+      case UUID -> text ? UUID : NONE;
+      case FLOAT, OTHER -> NONE;
+    };
+  }
+
+  public boolean supportsPrefixes() {
+    return this == TEXT_LIKE || this == NOCASE_PREFIX || this == TEXT_RANGE;
+  }
+
+  public boolean supportsRanges() {
+    return switch (this) {
+      case TEXT_RANGE, SQLITE_NUMBER, NUMBER, DATE_TEXT, DATE, TIMESTAMP -> true;
+      case NONE, TEXT_KEYS, TEXT_OR_NUMBER_KEYS, UUID, TEXT_LIKE, NOCASE_PREFIX -> false;
+    };
+  }
+}

@@ -1,0 +1,215 @@
+package org.peerquery.storage.connector;
+
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.Domain;
+import org.peerquery.logic.Interval;
+import org.peerquery.logic.Prefixes;
+import org.peerquery.model.ValueType;
+import org.peerquery.model.Values;
+import org.peerquery.storage.catalog.PublishedColumn;
+
+/** Chooses the probes that together return every row whose value in one column is in a domain. */
+public final class ProbePlanner {
+  /** Each probe of a column without an index is a scan inside the engine. */
+  private static final int MAX_UNINDEXED_PROBES = 4;
+
+  private static final List<Probe> SCAN = List.of(Probe.SCAN);
+  private static final Pattern UUID =
+      Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+  private static final LocalDate MIN_DATE = LocalDate.of(1, 1, 1);
+  private static final LocalDate MAX_DATE = LocalDate.of(9999, 12, 31);
+
+  private final PublishedColumn column;
+  private final int columnIndex;
+  private final List<@Nullable Object> keys = new ArrayList<>();
+  private final List<Probe> probes = new ArrayList<>(1);
+
+  private ProbePlanner(PublishedColumn column, int columnIndex) {
+    this.column = column;
+    this.columnIndex = columnIndex;
+  }
+
+  public static List<Probe> planProbes(PublishedColumn column, int columnIndex, Domain domain) {
+    ProbePlanner planner = new ProbePlanner(column, columnIndex);
+    List<Interval> intervals = domain.intervals();
+    for (int index = 0; index < intervals.size(); index++) {
+      if (!planner.addInterval(intervals.get(index))) {
+        return SCAN;
+      }
+    }
+    List<@Nullable Object> keys = planner.keys;
+    for (int start = 0; start < keys.size(); start += Probe.MAX_KEYS) {
+      planner.probes.add(
+          new Probe(
+              Probe.Kind.KEYS,
+              columnIndex,
+              keys.size() <= Probe.MAX_KEYS
+                  ? keys
+                  : keys.subList(start, Math.min(keys.size(), start + Probe.MAX_KEYS))));
+    }
+    return column.stored().indexed() || planner.probes.size() <= MAX_UNINDEXED_PROBES
+        ? planner.probes
+        : SCAN;
+  }
+
+  /** Plans the probes for one value. */
+  public static List<Probe> planLookup(PublishedColumn column, int columnIndex, Object key) {
+    return key instanceof Long && column.probeMethod() == ProbeMethod.SQLITE_NUMBER
+        ? List.of(new Probe(Probe.Kind.KEYS, columnIndex, List.of(key)))
+        : planProbes(
+            column, columnIndex, new Domain(false, List.of(Interval.ofPoint(key)), List.of()));
+  }
+
+  /**
+   * Plans a read of the index from one end of {@code range}. It may miss rows. Requires {@link
+   * ProbeMethod#supportsRanges}.
+   */
+  public static Probe planOrderedProbe(
+      PublishedColumn column, int columnIndex, Interval range, boolean descending) {
+    List<@Nullable Object> bounds =
+        column.type() == ValueType.TEXT
+            ? TextRanges.toBounds(
+                getText(range.low()), range.high() instanceof String high ? high : null)
+            : new ProbePlanner(column, columnIndex).convertBounds(range);
+    return new Probe(
+        descending ? Probe.Kind.DESCENDING_RANGE : Probe.Kind.ASCENDING_RANGE, columnIndex, bounds);
+  }
+
+  /** Returns false if only a scan finds the rows in {@code interval}. */
+  private boolean addInterval(Interval interval) {
+    ProbeMethod method = column.probeMethod();
+    Object low = interval.low();
+    if (method == ProbeMethod.NONE || (low == null && interval.high() == null)) {
+      return false;
+    }
+    if (low != null
+        && interval.isPoint()
+        && method != ProbeMethod.DATE_TEXT
+        && method != ProbeMethod.TIMESTAMP) {
+      return addKey(low);
+    }
+    String prefix = column.type() == ValueType.TEXT ? Prefixes.findPrefix(interval) : null;
+    if (prefix != null) {
+      return addPrefixes(Spellings.listPrefixes(prefix));
+    }
+    if (method == ProbeMethod.TEXT_RANGE) {
+      TextRanges.coverRange(
+          getText(low), interval.high() instanceof String high ? high : null, this::addRange);
+    } else if (method.supportsRanges()) {
+      addRange(convertBounds(interval));
+    }
+    return method.supportsRanges();
+  }
+
+  /** Skips a key that the column cannot hold. */
+  private boolean addKey(Object value) {
+    if (column.type() == ValueType.TEXT) {
+      return !(value instanceof String text) || addText(text);
+    }
+    if (column.type() == ValueType.DATE ? value instanceof LocalDate : value instanceof Long) {
+      keys.add(value);
+    } else if (value instanceof BigDecimal decimal && column.type() == ValueType.DECIMAL) {
+      keys.add(
+          column.probeMethod() == ProbeMethod.SQLITE_NUMBER
+              ? (Object) decimal.doubleValue()
+              : decimal);
+    }
+    return true;
+  }
+
+  private boolean addText(String text) {
+    if (column.probeMethod() == ProbeMethod.UUID) {
+      if (UUID.matcher(text).matches()) {
+        keys.add(text);
+      }
+      return true;
+    }
+    if (column.probeMethod() == ProbeMethod.TEXT_OR_NUMBER_KEYS
+        && Values.parseCanonical(ValueType.DECIMAL, text) instanceof Number number) {
+      keys.add(number instanceof Long ? number : (Object) number.doubleValue());
+    }
+    Spellings spellings = Spellings.listSpellings(text);
+    if (!spellings.complete()) {
+      return addPrefixes(spellings.texts());
+    }
+    keys.addAll(spellings.texts());
+    return true;
+  }
+
+  private boolean addPrefixes(List<String> prefixes) {
+    ProbeMethod method = column.probeMethod();
+    if (!method.supportsPrefixes() || prefixes.contains("")) {
+      return false;
+    }
+    for (String prefix : prefixes) {
+      if (method == ProbeMethod.TEXT_LIKE) {
+        probes.add(
+            new Probe(Probe.Kind.PREFIX, columnIndex, Arrays.<@Nullable Object>asList(prefix)));
+      } else {
+        String start = method == ProbeMethod.NOCASE_PREFIX ? foldAscii(prefix) : prefix;
+        addRange(TextRanges.toBounds(start, Prefixes.findSuccessor(start)));
+      }
+    }
+    return true;
+  }
+
+  private void addRange(List<@Nullable Object> bounds) {
+    probes.add(new Probe(Probe.Kind.RANGE, columnIndex, bounds));
+  }
+
+  /** Converts the bounds of a range of numbers or dates. A bound of another type is ignored. */
+  private List<@Nullable Object> convertBounds(Interval range) {
+    Object low = range.low();
+    Object high = range.high();
+    if (column.probeMethod() == ProbeMethod.SQLITE_NUMBER) {
+      return Arrays.<@Nullable Object>asList(
+          low instanceof Long
+              ? low
+              : (Object)
+                  (low instanceof BigDecimal decimal
+                      ? Math.nextDown(decimal.doubleValue())
+                      : Double.NEGATIVE_INFINITY),
+          high instanceof Long
+              ? high
+              : (Object)
+                  (high instanceof BigDecimal decimal
+                      ? Math.nextUp(decimal.doubleValue())
+                      : Double.POSITIVE_INFINITY));
+    }
+    if (column.isNumeric()) {
+      return Arrays.<@Nullable Object>asList(
+          low instanceof Number ? low : null, high instanceof Number ? high : null);
+    }
+    LocalDate first = low instanceof LocalDate date ? date : MIN_DATE;
+    LocalDate last = high instanceof LocalDate date ? date : MAX_DATE;
+    if (column.probeMethod() == ProbeMethod.DATE_TEXT) {
+      // The tilde sorts after the time of day that can follow the date.
+      return Arrays.<@Nullable Object>asList(first.toString(), last.toString().concat("~"));
+    }
+    return Arrays.<@Nullable Object>asList(
+        first,
+        column.probeMethod() == ProbeMethod.DATE
+            ? last
+            : last.isBefore(MAX_DATE) ? last.plusDays(1) : null);
+  }
+
+  private static String getText(@Nullable Object bound) {
+    return bound instanceof String text ? text : "";
+  }
+
+  private static String foldAscii(String text) {
+    char[] characters = text.toCharArray();
+    for (int index = 0; index < characters.length; index++) {
+      if (characters[index] < 0x80) {
+        characters[index] = Character.toLowerCase(characters[index]);
+      }
+    }
+    return new String(characters);
+  }
+}

@@ -1,0 +1,55 @@
+package org.peerquery.storage.connector;
+
+import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.storage.catalog.Storage;
+import org.peerquery.storage.catalog.StoredColumn;
+
+/**
+ * The limit on the size of one value that is read from a database.
+ *
+ * <p>A server's driver holds a whole row before it returns a value, so the server applies the
+ * limit, in the select list. It sends a tag before each value, another tag for NULL, and SQL NULL
+ * for a value over the limit. MariaDB's own NULL for text over {@code max_allowed_packet} is thus
+ * an error too.
+ */
+public final class ValueLimit {
+  public static final int MAX_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 16, 4 << 20, 64 << 20);
+
+  private static final char NULL_TAG = '-';
+  private static final char VALUE_TAG = '=';
+
+  private ValueLimit() {}
+
+  /**
+   * Returns the expression that reads {@code textSql}, the text of {@code valueSql}, from a server.
+   * Its result needs {@link #decodeValue} if {@link #isTagged} holds.
+   */
+  public static String formatReadSql(Storage storage, String valueSql, String textSql) {
+    return isTagged(storage)
+        ? "CASE WHEN %s IS NULL THEN '%s' WHEN octet_length(%s) <= %s THEN concat('%s', %s) END"
+            .formatted(valueSql, NULL_TAG, textSql, MAX_BYTES, VALUE_TAG, textSql)
+        : textSql;
+  }
+
+  /** Numbers, dates and UUIDs cannot reach the limit. */
+  public static boolean isTagged(Storage storage) {
+    return storage == Storage.TEXT
+        || storage == Storage.TEXT_WITHOUT_LIKE
+        || storage == Storage.OTHER;
+  }
+
+  public static @Nullable String decodeValue(StoredColumn column, @Nullable String taggedValue)
+      throws SQLException {
+    if (taggedValue == null) {
+      throw new SQLException(
+          "a value of column "
+              + column.name()
+              + " exceeds "
+              + MAX_BYTES
+              + " bytes or the server's packet limit; publish a view without it");
+    }
+    return taggedValue.charAt(0) == NULL_TAG ? null : taggedValue.substring(1);
+  }
+}

@@ -1,0 +1,179 @@
+package org.peerquery.storage.connector.server;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Properties;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.mariadb.jdbc.Driver;
+import org.peerquery.model.ValueType;
+import org.peerquery.storage.catalog.Storage;
+import org.peerquery.storage.catalog.StoredColumn;
+import org.peerquery.storage.connector.Jdbc;
+import org.peerquery.storage.connector.ValueLimit;
+
+/** MariaDB and MySQL. */
+final class MariaDbDialect implements Dialect {
+  private static final int LOCK_WAIT_TIMEOUT_ERROR = 1205;
+  private static final int MAX_KEY_CHARACTERS = 768;
+
+  @Override
+  public @Nullable Connection openConnection(String url, Properties properties)
+      throws SQLException {
+    properties.setProperty("allowLocalInfile", "false");
+    properties.setProperty(
+        "connectTimeout", String.valueOf(TimeUnit.SECONDS.toMillis(CONNECT_TIMEOUT_SECONDS)));
+    if (url.matches("jdbc:\\w+://(localhost|127\\.0\\.0\\.1|\\[::1])(:\\d+)?/.*")
+        && !url.contains("sslMode")) {
+      // The driver requires verified TLS by default, which a server on the same machine seldom
+      // offers.
+      properties.setProperty("sslMode", "disable");
+      // Without TLS, MySQL's default authentication encrypts the password with the server's RSA
+      // key.
+      properties.setProperty("allowPublicKeyRetrieval", "true");
+    }
+    return new Driver().connect(url.replaceFirst("^jdbc:mysql:", "jdbc:mariadb:"), properties);
+  }
+
+  /** A server's default {@code sql_select_limit} would cut results short without an error. */
+  @Override
+  public void configureSession(Connection connection) throws SQLException {
+    Jdbc.executeSql(
+        connection,
+        "SET time_zone = '+00:00', sql_auto_is_null = 0, sql_select_limit = 18446744073709551615, lock_wait_timeout = "
+            + LOCK_TIMEOUT_SECONDS);
+    Jdbc.executeSql(
+        connection, "SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY");
+  }
+
+  @Override
+  public void abortConnection(Connection connection) throws SQLException {
+    try {
+      connection.unwrap(org.mariadb.jdbc.Connection.class).cancelCurrentQuery();
+    } finally {
+      connection.abort(Runnable::run);
+    }
+  }
+
+  /** The server streams a result without round trips. */
+  @Override
+  public int getMaxFetchSize() {
+    return 1;
+  }
+
+  @Override
+  public boolean interleavesResults() {
+    return false;
+  }
+
+  @Override
+  public boolean acceptsText(String text) {
+    return true;
+  }
+
+  @Override
+  public boolean isLockConflict(SQLException failure) {
+    return failure.getErrorCode() == LOCK_WAIT_TIMEOUT_ERROR;
+  }
+
+  @Override
+  public String quoteIdentifier(String name) {
+    return '`' + name.replace("`", "``") + '`';
+  }
+
+  @Override
+  public String getSchemaDigestSql() {
+    return """
+        SELECT hex(concat_ws(',', table_name, ordinal_position, column_name, column_type, collation_name)) FROM information_schema.columns WHERE table_schema = database()
+        UNION ALL SELECT hex(concat_ws(',', table_name, index_name, seq_in_index, column_name, non_unique)) FROM information_schema.statistics WHERE table_schema = database()
+        UNION ALL SELECT hex(concat_ws(',', table_name, column_name, referenced_table_name, referenced_column_name)) FROM information_schema.key_column_usage WHERE table_schema = database()
+        ORDER BY 1
+        """;
+  }
+
+  @Override
+  public String getTablesSql() {
+    return "SELECT table_name, table_schema, table_type = 'VIEW' FROM information_schema.tables WHERE table_schema = database() AND table_type <> 'SEQUENCE'";
+  }
+
+  @Override
+  public String getIndexesSql() {
+    return """
+        SELECT max(CASE WHEN seq_in_index = 1 THEN column_name END), max(non_unique) = 0 AND count(*) = 1 FROM information_schema.statistics
+        WHERE table_schema = database() AND table_name = ? AND index_type <> 'FULLTEXT' GROUP BY index_name
+        """;
+  }
+
+  @Override
+  public StoredColumn describeColumn(
+      Connection connection, String fromSql, String name, String typeName) throws SQLException {
+    String baseName = typeName.toUpperCase(Locale.ROOT).replace(" UNSIGNED", "");
+    Storage storage =
+        switch (baseName) {
+          case "BOOLEAN", "TINYINT", "SMALLINT", "MEDIUMINT", "INT", "INTEGER", "BIGINT" ->
+              Storage.INTEGER;
+          case "DECIMAL" -> Storage.DECIMAL;
+          case "FLOAT" -> Storage.FLOAT;
+          case "DATE" -> Storage.DATE;
+          case "DATETIME", "TIMESTAMP" -> Storage.TIMESTAMP;
+          case "CHAR", "VARCHAR", "TINYTEXT", "TEXT", "MEDIUMTEXT", "LONGTEXT" -> Storage.TEXT;
+          case "UUID" -> Storage.UUID;
+          default -> Storage.OTHER;
+        };
+    ValueType type =
+        switch (baseName) {
+          case "FLOAT", "DOUBLE" -> ValueType.DECIMAL;
+          case "BOOLEAN" -> ValueType.BOOLEAN;
+          case "YEAR", "BIT" -> ValueType.INTEGER;
+          default -> storage.getDefaultType();
+        };
+    String quoted = quoteIdentifier(name);
+    boolean binary =
+        baseName.endsWith("BLOB") || baseName.endsWith("BINARY") || baseName.equals("GEOMETRY");
+    String conversion =
+        switch (baseName) {
+          case "BIT", "BOOLEAN" -> " + 0";
+          // The text of a FLOAT has only six significant digits.
+          case "FLOAT" -> " + 0e0";
+          default -> "";
+        };
+    String textSql = binary ? "NULL" : "CAST(" + quoted + conversion + " AS CHAR)";
+    String readSql = ValueLimit.formatReadSql(storage, binary ? "NULL" : quoted, textSql);
+    String parameterSql = "?";
+    if (storage == Storage.TEXT) {
+      // A parameter outside the column's character set is an error unless it is converted, and the
+      // index needs its collation.
+      String[] names =
+          Jdbc.queryRows(
+                  connection,
+                  "SELECT charset(max(%1$s)), collation(max(%1$s)) FROM (SELECT %1$s FROM %2$s LIMIT 0) AS no_rows"
+                      .formatted(quoted, fromSql))
+              .getFirst();
+      parameterSql =
+          "CONVERT(? USING %s) COLLATE %s"
+              .formatted(quoteIdentifier(names[0]), quoteIdentifier(names[1]));
+    }
+    return new StoredColumn(name, type, storage, readSql, quoted, parameterSql, false, false);
+  }
+
+  /**
+   * Under many collations the index range that the server derives from {@code LIKE} omits text
+   * whose next character is a control, supplementary or U+FFFD. Two more ranges cover those
+   * (journal/engine-independence.md).
+   */
+  @Override
+  public String formatPrefixCondition(
+      StoredColumn column, String prefix, List<@Nullable Object> parameters) {
+    StringBuilder condition =
+        new StringBuilder(Dialect.super.formatPrefixCondition(column, prefix, parameters));
+    for (int highest : new int[] {0xFFFD, Character.MAX_CODE_POINT}) {
+      condition.append(
+          " OR %1$s BETWEEN %2$s AND %2$s".formatted(column.probeSql(), column.parameterSql()));
+      parameters.add(prefix + '\0');
+      parameters.add(prefix + Character.toString(highest).repeat(MAX_KEY_CHARACTERS));
+    }
+    return condition.toString();
+  }
+}

@@ -1,0 +1,148 @@
+package org.peerquery.storage.connector.server;
+
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.storage.catalog.PublishedTable;
+import org.peerquery.storage.catalog.StoredColumn;
+import org.peerquery.storage.connector.Cursor;
+import org.peerquery.storage.connector.ValueLimit;
+
+/** A streamed result of text values. */
+final class ServerCursor implements Cursor {
+  private static final int NULL_LENGTH = -1;
+
+  /** The widest row so far determines the size of later fetches. */
+  private static final int FIRST_FETCH_SIZE = 16;
+
+  private final PreparedStatement statement;
+  private final ResultSet results;
+  private final List<StoredColumn> resultColumns;
+  private final int maxFetchSize;
+  private final int[] resultIndexes;
+  private final @Nullable String[] values;
+  private @Nullable FileChannel spoolFile;
+  private @Nullable DataInputStream spoolInput;
+  private boolean streaming = true;
+  private long maxRowLength;
+
+  ServerCursor(PreparedStatement statement, PublishedTable table, BitSet columns, int maxFetchSize)
+      throws SQLException {
+    this.statement = statement;
+    this.maxFetchSize = maxFetchSize;
+    statement.setFetchSize(Math.min(FIRST_FETCH_SIZE, maxFetchSize));
+    this.results = statement.executeQuery();
+    this.resultColumns =
+        columns.stream().mapToObj(column -> table.columns().get(column).stored()).toList();
+    this.resultIndexes = PublishedTable.mapResultIndexes(columns);
+    this.values = new String[columns.cardinality()];
+  }
+
+  @Override
+  public boolean advanceRow() throws SQLException {
+    if (spoolInput != null) {
+      return readSpooledRow(spoolInput);
+    }
+    streaming = streaming && results.next();
+    long rowLength = 1;
+    for (int index = 0; streaming && index < values.length; index++) {
+      String value = readText(index);
+      values[index] = value;
+      rowLength += value == null ? 0 : value.length();
+    }
+    if (streaming && rowLength > maxRowLength) {
+      maxRowLength = rowLength;
+      results.setFetchSize(Math.clamp(ValueLimit.MAX_BYTES / rowLength, 1, maxFetchSize));
+    }
+    return streaming;
+  }
+
+  @Override
+  public @Nullable Object readValue(int column) {
+    return values[resultIndexes[column]];
+  }
+
+  /**
+   * Moves the unread rows to a temporary file. The MariaDB driver would move them to the heap when
+   * another statement runs.
+   */
+  void spoolRows() throws SQLException {
+    if (!streaming) {
+      return;
+    }
+    streaming = false;
+    try {
+      FileChannel file =
+          FileChannel.open(
+              Files.createTempFile("peerquery", ".rows"),
+              StandardOpenOption.READ,
+              StandardOpenOption.WRITE,
+              StandardOpenOption.DELETE_ON_CLOSE);
+      spoolFile = file;
+      DataOutputStream output =
+          new DataOutputStream(new BufferedOutputStream(Channels.newOutputStream(file)));
+      while (results.next()) {
+        output.writeBoolean(true);
+        for (int index = 0; index < values.length; index++) {
+          String value = readText(index);
+          byte[] bytes = value == null ? new byte[0] : value.getBytes(StandardCharsets.UTF_8);
+          output.writeInt(value == null ? NULL_LENGTH : bytes.length);
+          output.write(bytes);
+        }
+      }
+      output.writeBoolean(false);
+      output.flush();
+      spoolInput =
+          new DataInputStream(new BufferedInputStream(Channels.newInputStream(file.position(0))));
+    } catch (IOException e) {
+      throw new SQLException("cannot write rows to a temporary file: " + e, e);
+    }
+  }
+
+  @Override
+  public void close() throws SQLException {
+    streaming = false;
+    try (statement) {
+      if (spoolFile != null) {
+        spoolFile.close();
+      }
+    } catch (IOException e) {
+      throw new SQLException("cannot close a temporary file: " + e, e);
+    }
+  }
+
+  private @Nullable String readText(int index) throws SQLException {
+    StoredColumn column = resultColumns.get(index);
+    String text = results.getString(index + 1);
+    return ValueLimit.isTagged(column.storage()) ? ValueLimit.decodeValue(column, text) : text;
+  }
+
+  private boolean readSpooledRow(DataInputStream input) throws SQLException {
+    try {
+      boolean hasRow = input.readBoolean();
+      for (int index = 0; hasRow && index < values.length; index++) {
+        int length = input.readInt();
+        values[index] =
+            length == NULL_LENGTH
+                ? null
+                : new String(input.readNBytes(length), StandardCharsets.UTF_8);
+      }
+      return hasRow;
+    } catch (IOException e) {
+      throw new SQLException("cannot read rows from a temporary file: " + e, e);
+    }
+  }
+}

@@ -1,0 +1,190 @@
+package org.peerquery.storage.connector.sqlite;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.model.ValueType;
+import org.peerquery.storage.catalog.SchemaReader;
+import org.peerquery.storage.catalog.Storage;
+import org.peerquery.storage.catalog.StoredColumn;
+import org.peerquery.storage.catalog.StoredTable;
+import org.peerquery.storage.connector.Jdbc;
+import org.sqlite.core.Codes;
+
+/** Describes an SQLite database through its pragmas. */
+final class SqliteSchemaReader implements SchemaReader {
+  /**
+   * The unary plus hides the value from SQLite's planner. With {@code sqlite_stat4} statistics it
+   * would otherwise compile the statement again for each new value.
+   */
+  private static final String PARAMETER_SQL = "+?";
+
+  private static final String BINARY = "BINARY";
+  private static final String NOCASE = "NOCASE";
+
+  private final Connection connection;
+  private final boolean utf8;
+
+  SqliteSchemaReader(Connection connection, boolean utf8) {
+    this.connection = connection;
+    this.utf8 = utf8;
+  }
+
+  @Override
+  public List<String> listTables() throws SQLException {
+    return Jdbc.queryColumn(
+        connection,
+        "SELECT name FROM pragma_table_list WHERE schema = 'main' AND type <> 'shadow' AND name NOT LIKE 'sqlite!_%' ESCAPE '!'");
+  }
+
+  @Override
+  public StoredTable describeTable(String name) throws SQLException {
+    boolean view =
+        !Jdbc.queryRows(
+                connection, "SELECT 1 FROM sqlite_schema WHERE type = 'view' AND name = ?", name)
+            .isEmpty();
+    return describeRelation(name, name, Jdbc.quoteIdentifier(name), view);
+  }
+
+  /** Only a real view reports each column's affinity. A temporary one is held in memory. */
+  @Override
+  public StoredTable describeView(String name, String sql) throws SQLException {
+    String fromSql = StoredTable.wrapView(sql);
+    connection.prepareStatement("SELECT * FROM " + fromSql).close();
+    String viewName = "peerquery_view_" + Long.toHexString(System.nanoTime());
+    Jdbc.executeSql(connection, "CREATE TEMP VIEW " + viewName + " AS SELECT * FROM " + fromSql);
+    return describeRelation(name, viewName, fromSql, true);
+  }
+
+  private StoredTable describeRelation(String name, String storedName, String fromSql, boolean view)
+      throws SQLException {
+    List<String[]> columnRows =
+        Jdbc.queryRows(
+            connection,
+            "SELECT name, upper(type), pk FROM pragma_table_xinfo(?) WHERE hidden <> 1",
+            storedName);
+    List<String> primaryKey =
+        columnRows.stream()
+            .filter(row -> !row[2].equals("0"))
+            .sorted(Comparator.comparingInt(row -> Integer.parseInt(row[2])))
+            .map(row -> row[0])
+            .toList();
+    Map<String, String> indexCollations = new HashMap<>();
+    Set<String> uniqueColumns = new HashSet<>();
+    for (String[] index :
+        Jdbc.queryRows(
+            connection,
+            """
+        SELECT c.name, upper(c.coll), i."unique" AND (SELECT count(*) FROM pragma_index_info(i.name)) = 1
+        FROM pragma_index_list(?) i, pragma_index_xinfo(i.name) c WHERE c.seqno = 0 AND NOT i.partial
+        """,
+            storedName)) {
+      if (index[1].equals(BINARY)
+          || (index[1].equals(NOCASE) && !indexCollations.containsKey(index[0]))) {
+        indexCollations.put(index[0], index[1]);
+      }
+      if (index[2].equals("1")) {
+        uniqueColumns.add(index[0]);
+      }
+    }
+    List<StoredColumn> columns = new ArrayList<>();
+    for (String[] row : columnRows) {
+      String quoted = Jdbc.quoteIdentifier(row[0]);
+      boolean soleKey = primaryKey.equals(List.of(row[0]));
+      String collation = view ? findIndexCollation(fromSql, quoted) : indexCollations.get(row[0]);
+      boolean indexed = collation != null || (soleKey && row[1].equals("INTEGER"));
+      // The explicit collation selects the index, and replaces a collation that only the member's
+      // application defines.
+      String probeSql = quoted + " COLLATE " + (collation == null ? BINARY : collation);
+      columns.add(
+          new StoredColumn(
+              row[0],
+              findType(row[1]),
+              findStorage(row[1], NOCASE.equals(collation)),
+              quoted,
+              probeSql,
+              PARAMETER_SQL,
+              indexed,
+              soleKey || uniqueColumns.contains(row[0])));
+    }
+    Map<String, StoredTable.Reference> foreignKeys = new HashMap<>();
+    for (String[] row :
+        Jdbc.queryRows(
+            connection,
+            "SELECT \"from\", \"table\", \"to\", seq FROM pragma_foreign_key_list(?)",
+            storedName)) {
+      foreignKeys.put(
+          row[0],
+          new StoredTable.Reference(
+              row[1], row[2].isEmpty() ? null : row[2], Integer.parseInt(row[3])));
+    }
+    return new StoredTable(name, view, fromSql, columns, primaryKey, foreignKeys, List.of());
+  }
+
+  /** Returns the collation under which an equality on a view's column needs no scan, if any. */
+  private @Nullable String findIndexCollation(String fromSql, String column) throws SQLException {
+    for (String collation : List.of(BINARY, NOCASE)) {
+      String sql =
+          "EXPLAIN QUERY PLAN SELECT * FROM "
+              + fromSql
+              + " WHERE "
+              + column
+              + " COLLATE "
+              + collation
+              + " = ?";
+      if (Jdbc.queryRows(connection, sql, "").stream()
+          .noneMatch(step -> step[3].startsWith("SCAN") || step[3].contains("AUTOMATIC"))) {
+        return collation;
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable ValueType findType(String declared) {
+    if (declared.isEmpty() || declared.equals("ANY")) {
+      return null;
+    }
+    if (declared.contains("INT")) {
+      return ValueType.INTEGER;
+    }
+    if (declared.startsWith("BOOL")) {
+      return ValueType.BOOLEAN;
+    }
+    if (declared.equals("DATE")) {
+      return ValueType.DATE;
+    }
+    boolean decimal =
+        !hasTextAffinity(declared)
+            && Stream.of("REAL", "FLOA", "DOUB", "DEC", "NUM").anyMatch(declared::contains);
+    return decimal ? ValueType.DECIMAL : ValueType.TEXT;
+  }
+
+  /** Follows SQLite's rules for column affinity. */
+  private Storage findStorage(String declared, boolean ignoresCase) {
+    if (hasTextAffinity(declared)) {
+      return !utf8
+          ? Storage.SQLITE_ANY
+          : ignoresCase ? Storage.SQLITE_NOCASE_TEXT : Storage.SQLITE_TEXT;
+    }
+    boolean untyped = declared.isEmpty() || declared.equals("ANY") || declared.contains("BLOB");
+    return untyped ? Storage.SQLITE_ANY : Storage.SQLITE_NUMBER;
+  }
+
+  private static boolean hasTextAffinity(String declared) {
+    return !declared.contains("INT")
+        && (declared.contains("CHAR") || declared.contains("CLOB") || declared.contains("TEXT"));
+  }
+
+  @Override
+  public boolean isInvalidSql(SQLException failure) {
+    return failure.getErrorCode() == Codes.SQLITE_ERROR;
+  }
+}

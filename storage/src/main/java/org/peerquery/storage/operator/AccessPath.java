@@ -1,0 +1,70 @@
+package org.peerquery.storage.operator;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.Domain;
+import org.peerquery.logic.Interval;
+import org.peerquery.logic.Prefixes;
+import org.peerquery.storage.catalog.PublishedColumn;
+import org.peerquery.storage.connector.ProbeMethod;
+
+/**
+ * A way to find the rows of an atom: probe {@code column} for {@code domain}.
+ *
+ * @param cost a rank; it has no unit, since no statistics of the member's data are known
+ */
+record AccessPath(int atomIndex, int column, Domain domain, int cost) {
+  static final int RANGE_COST = 3000;
+
+  private static final int ROWS_PER_KEY = 10;
+  private static final int PREFIX_COST = 300;
+  private static final int OPEN_RANGE_COST = 30_000;
+  private static final int UNINDEXED_COST = 50_000;
+
+  /** A mapping's constant is mostly a code, such as a role, that a large share of the rows has. */
+  private static final int CONSTANT_COST = 100_000;
+
+  static AccessPath estimatePath(
+      int atomIndex, int columnIndex, PublishedColumn column, Domain domain, boolean fromRequest) {
+    int cost = 0;
+    boolean probed = true;
+    boolean uniqueKeys = column.isUnique();
+    List<Interval> intervals = domain.intervals();
+    for (int index = 0; index < intervals.size() && cost < OPEN_RANGE_COST; index++) {
+      Interval interval = intervals.get(index);
+      if (interval.isPoint()) {
+        probed &= column.probeMethod() != ProbeMethod.NONE;
+        cost += column.isUnique() ? 1 : ROWS_PER_KEY;
+      } else if (Prefixes.findPrefix(interval) != null) {
+        probed &= column.probeMethod().supportsPrefixes();
+        cost += PREFIX_COST;
+      } else {
+        probed &=
+            column.probeMethod().supportsRanges()
+                && (interval.low() != null || interval.high() != null);
+        cost += interval.low() == null || interval.high() == null ? OPEN_RANGE_COST : RANGE_COST;
+        uniqueKeys = false;
+      }
+    }
+    return new AccessPath(
+        atomIndex,
+        columnIndex,
+        domain,
+        Math.min(cost, OPEN_RANGE_COST)
+            + (probed && column.stored().indexed() ? 0 : UNINDEXED_COST)
+            + (fromRequest || uniqueKeys ? 0 : CONSTANT_COST));
+  }
+
+  boolean usesIndex() {
+    return cost % CONSTANT_COST < UNINDEXED_COST;
+  }
+
+  /** Returns whether this path is the better way to read one table. */
+  boolean readsFasterThan(@Nullable AccessPath other) {
+    return other == null || (usesIndex() == other.usesIndex() ? cost < other.cost : usesIndex());
+  }
+
+  boolean isFromRequest() {
+    return cost < CONSTANT_COST;
+  }
+}

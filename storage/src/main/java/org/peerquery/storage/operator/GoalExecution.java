@@ -1,0 +1,190 @@
+package org.peerquery.storage.operator;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.Atom;
+import org.peerquery.logic.Domain;
+import org.peerquery.logic.DomainPushdown;
+import org.peerquery.logic.Goal;
+import org.peerquery.logic.Interval;
+import org.peerquery.logic.Output;
+import org.peerquery.logic.Selection;
+import org.peerquery.logic.Term;
+import org.peerquery.model.Row;
+import org.peerquery.model.SortKey;
+import org.peerquery.storage.catalog.PublishedColumn;
+import org.peerquery.storage.connector.Probe;
+import org.peerquery.storage.connector.ProbePlanner;
+
+/** Chooses the rows that one goal starts from, and passes them to a lookup join or a block join. */
+final class GoalExecution {
+  /**
+   * A frequent name has thousands of rows in a large table. Once they are all buffered, no other
+   * index is tried, and the task's other goals reuse them.
+   */
+  private static final int SELECTIVE_READ_AHEAD_BYTES = 512 << 10;
+
+  private final GoalRequest request;
+  private final Goal goal;
+  private final @Nullable Domain[] variableDomains;
+
+  GoalExecution(GoalRequest request) {
+    this.request = request;
+    this.goal = request.compiled().getGoal();
+    this.variableDomains = new Domain[goal.variableCount()];
+    System.arraycopy(
+        request.compiled().getConstantDomains(), 0, variableDomains, 0, variableDomains.length);
+    for (int index = 0; index < request.filters().size(); index++) {
+      Selection.Filter filter = request.filters().get(index);
+      DomainPushdown.pushDomain(
+          Objects.requireNonNull(request.compiled().findRequiredOutput(filter.column())).term(),
+          filter.domain(),
+          variableDomains);
+    }
+  }
+
+  /** Adds all rows to the collector. */
+  void collectRows() throws SQLException {
+    if (goal.required().atoms().isEmpty()) {
+      new BlockJoin(request, variableDomains).joinGroupsOnly();
+      return;
+    }
+    List<AccessPath> paths = listPaths();
+    if (paths == null) {
+      return;
+    }
+    AccessPath best = paths.isEmpty() ? null : paths.get(0);
+    boolean isSelective = best != null && best.cost() < AccessPath.RANGE_COST;
+    try (RowStream rows =
+        openRows(best, isSelective ? SELECTIVE_READ_AHEAD_BYTES : RowStream.READ_AHEAD_BYTES)) {
+      if (rows.isFullyBuffered() || !joinAlternativePath(paths)) {
+        joinRows(best == null ? 0 : best.atomIndex(), rows, false);
+      }
+    }
+  }
+
+  /**
+   * The ranks are guesses. If the first of {@code paths} has many rows, another index may have few.
+   * Returns whether one had.
+   */
+  private boolean joinAlternativePath(List<AccessPath> paths) throws SQLException {
+    for (int index = 1; index < paths.size(); index++) {
+      AccessPath path = paths.get(index);
+      if (path.usesIndex()) {
+        try (RowStream rows = openRows(path, RowStream.READ_AHEAD_BYTES)) {
+          if (rows.isFullyBuffered()) {
+            joinRows(path.atomIndex(), rows, false);
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Adds rows in about the order of {@code key} until the page is full, if an index has that order
+   * and no filter is more selective. The page's last row then bounds the rows that matter.
+   */
+  void sampleRows(SortKey key, Interval remaining) throws SQLException {
+    Output output = request.compiled().findRequiredOutput(key.column());
+    List<AccessPath> paths = listPaths();
+    if (output == null
+        || !(output.term() instanceof Term.Variable variable)
+        || paths == null
+        || (!paths.isEmpty() && paths.get(0).cost() < AccessPath.RANGE_COST)) {
+      return;
+    }
+    Domain domain =
+        Objects.requireNonNullElse(variableDomains[variable.index()], Domain.VALUES)
+            .intersectDomain(Domain.ofIntervals(List.of(remaining)));
+    List<Atom> atoms = goal.required().atoms();
+    for (int atomIndex = 0;
+        atomIndex < atoms.size() && !domain.intervals().isEmpty();
+        atomIndex++) {
+      Atom atom = atoms.get(atomIndex);
+      for (int index = 0; index < atom.getWidth(); index++) {
+        PublishedColumn column =
+            request.fetcher().getTable(atom.getTableIndex()).columns().get(index);
+        if (atom.getVariable(index) == variable.index()
+            && column.stored().indexed()
+            && column.probeMethod().supportsRanges()) {
+          Interval hull =
+              new Interval(
+                  domain.intervals().getFirst().low(),
+                  true,
+                  domain.intervals().getLast().high(),
+                  true);
+          List<Probe> probes =
+              List.of(ProbePlanner.planOrderedProbe(column, index, hull, key.descending()));
+          try (RowStream rows =
+              request
+                  .fetcher()
+                  .openProbes(
+                      atom.getTableIndex(), new AccessPath(atomIndex, index, domain, 0), probes)) {
+            joinRows(atomIndex, rows, true);
+          }
+          return;
+        }
+      }
+    }
+  }
+
+  /** Returns the paths to start from, the best first, or null if the goal has no row. */
+  @SuppressWarnings("ReferenceEquality") // A filter replaces the domain that it narrows.
+  private @Nullable List<AccessPath> listPaths() {
+    List<AccessPath> paths = new ArrayList<>(2);
+    List<Atom> atoms = goal.required().atoms();
+    for (int atomIndex = 0; atomIndex < atoms.size(); atomIndex++) {
+      Atom atom = atoms.get(atomIndex);
+      for (int column = 0; column < atom.getWidth(); column++) {
+        int variable = atom.getVariable(column);
+        Domain domain = variable == Atom.UNUSED ? null : variableDomains[variable];
+        if (domain == null) {
+          continue;
+        }
+        if (domain.intervals().isEmpty()) {
+          return null;
+        }
+        paths.add(
+            AccessPath.estimatePath(
+                atomIndex,
+                column,
+                request.fetcher().getTable(atom.getTableIndex()).columns().get(column),
+                domain,
+                domain != request.compiled().getConstantDomains()[variable]));
+        if (paths.getLast().cost() < paths.get(0).cost()) {
+          Collections.swap(paths, 0, paths.size() - 1);
+        }
+      }
+    }
+    return paths;
+  }
+
+  private RowStream openRows(@Nullable AccessPath path, int readAheadBytes) throws SQLException {
+    return request
+        .fetcher()
+        .openRows(
+            goal.required().atoms().get(path == null ? 0 : path.atomIndex()).getTableIndex(),
+            path,
+            readAheadBytes);
+  }
+
+  private void joinRows(int atomIndex, RowStream rows, boolean stopsAtFullPage)
+      throws SQLException {
+    if (!rows.isFullyBuffered() || !joinFewRows(atomIndex, rows.getBufferedRows())) {
+      new BlockJoin(request, variableDomains).joinStartRows(atomIndex, rows, stopsAtFullPage);
+    }
+  }
+
+  /** Returns false if {@code startRows} need block joins. */
+  private boolean joinFewRows(int atomIndex, List<Row> startRows) throws SQLException {
+    return startRows.isEmpty()
+        || (LookupJoin.appliesTo(request)
+            && new LookupJoin(request).joinStartRows(atomIndex, startRows));
+  }
+}

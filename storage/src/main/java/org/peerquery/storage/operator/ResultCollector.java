@@ -1,0 +1,128 @@
+package org.peerquery.storage.operator;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.RowOrder;
+import org.peerquery.logic.Selection;
+import org.peerquery.logic.SubqueryResult;
+import org.peerquery.model.Row;
+import org.peerquery.model.UnreachedReason;
+import org.peerquery.storage.scheduler.WorkBudget;
+import org.peerquery.wire.EncodedRows;
+
+/**
+ * Collects the distinct rows of one task. For a page it keeps only the first rows, plus one that
+ * shows that more follow.
+ */
+final class ResultCollector {
+  /** Wide rows count as more work, so a time slice also bounds the size of a result. */
+  private static final int BYTES_PER_WORK_UNIT = 512;
+
+  private final Selection selection;
+  private final long memoryLimit;
+  private final WorkBudget budget;
+
+  // The first row creates one of these two, since most tasks have no row.
+  private @Nullable EncodedRows unorderedRows;
+  private @Nullable NavigableSet<Row> pageRows;
+  private long bytes;
+
+  ResultCollector(Selection selection, long memoryLimit, WorkBudget budget) {
+    this.selection = selection;
+    this.memoryLimit = memoryLimit;
+    this.budget = budget;
+  }
+
+  int getRowLimit() {
+    return selection.rowLimit();
+  }
+
+  /**
+   * Returns a number of bindings that probably ends a probe, and else one that is never reached.
+   */
+  long estimateFirstBlockSize() {
+    return selection.isProbe() ? 2 * (selection.rowLimit() + 1L) : Integer.MAX_VALUE;
+  }
+
+  long getMemoryLimit() {
+    return memoryLimit;
+  }
+
+  void addRow(Row row) {
+    Selection.Page page = selection.page();
+    if (page == null) {
+      if (unorderedRows == null) {
+        unorderedRows = new EncodedRows();
+      }
+      addUnorderedRow(unorderedRows, row);
+    } else {
+      if (pageRows == null) {
+        pageRows = new TreeSet<>(new RowOrder(page.order()));
+      }
+      addPageRow(pageRows, page.after(), row);
+    }
+    if (bytes > memoryLimit) {
+      throw budget.stopAtRowLimit();
+    }
+  }
+
+  private void addUnorderedRow(EncodedRows rows, Row row) {
+    long rowBytes = MemoryEstimates.estimateBytes(row);
+    // Such a row or result could not be sent, and encoding it might exhaust the heap.
+    if (Math.max(rowBytes, rows.getByteCount()) > SubqueryResult.MAX_ENCODED_BYTES) {
+      throw budget.stopAtRowLimit();
+    }
+    if (rows.size() >= selection.rowLimit() && !rows.containsRow(row)) {
+      throw budget.stopAtRowLimit();
+    }
+    if (rows.addRow(row)) {
+      bytes += rowBytes;
+      budget.chargeRows((int) (rowBytes / BYTES_PER_WORK_UNIT));
+    }
+  }
+
+  private void addPageRow(NavigableSet<Row> sorted, @Nullable Row after, Row row) {
+    Comparator<? super Row> order = Objects.requireNonNull(sorted.comparator());
+    boolean full = sorted.size() > selection.rowLimit();
+    if ((full && order.compare(row, sorted.last()) >= 0)
+        || (after != null && order.compare(row, after) <= 0)
+        || !sorted.add(row)) {
+      return;
+    }
+    bytes +=
+        MemoryEstimates.estimateBytes(row)
+            - (full ? MemoryEstimates.estimateBytes(sorted.removeLast()) : 0);
+  }
+
+  /** Returns a row that no row of the page follows, or null while the page is not full. */
+  @Nullable Row findPageBound() {
+    return pageRows != null && pageRows.size() > selection.rowLimit() ? pageRows.last() : null;
+  }
+
+  SubqueryResult buildResult() {
+    if (pageRows == null) {
+      return unorderedRows == null
+          ? SubqueryResult.EMPTY
+          : new SubqueryResult(unorderedRows, false, null);
+    }
+    List<Row> list = new ArrayList<>(pageRows);
+    boolean hasMore = list.size() > selection.rowLimit();
+    if (hasMore) {
+      list.removeLast();
+    }
+    return new SubqueryResult(list, hasMore, null);
+  }
+
+  /** The rows of an unfinished page are dropped, since they are not its first rows. */
+  SubqueryResult buildTruncatedResult() {
+    return new SubqueryResult(
+        unorderedRows == null || selection.isProbe() ? List.of() : unorderedRows,
+        false,
+        UnreachedReason.ROW_LIMIT);
+  }
+}

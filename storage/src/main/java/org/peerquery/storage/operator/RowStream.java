@@ -1,0 +1,102 @@
+package org.peerquery.storage.operator;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Row;
+import org.peerquery.storage.catalog.PublishedTable;
+import org.peerquery.storage.connector.Cursor;
+import org.peerquery.storage.connector.Probe;
+
+/**
+ * The converted rows of a list of probes, indexed by table column. A row can occur more than once.
+ */
+final class RowStream implements AutoCloseable {
+  static final int READ_AHEAD_BYTES = 64 << 10;
+
+  private final RowFetcher fetcher;
+  private final PublishedTable table;
+  private final @Nullable AccessPath path;
+  private final List<Probe> probes;
+  private List<Row> bufferedRows;
+  private int bufferIndex;
+  private int probeIndex;
+  private @Nullable Cursor cursor;
+
+  RowStream(
+      RowFetcher fetcher,
+      PublishedTable table,
+      @Nullable AccessPath path,
+      List<Probe> probes,
+      List<Row> bufferedRows) {
+    this.fetcher = fetcher;
+    this.table = table;
+    this.path = path;
+    this.probes = probes;
+    this.bufferedRows = bufferedRows;
+  }
+
+  static RowStream ofRows(RowFetcher fetcher, PublishedTable table, List<Row> rows) {
+    return new RowStream(fetcher, table, null, List.of(), rows);
+  }
+
+  /** Buffers the first rows, and returns whether they are all. Closes the stream if it fails. */
+  boolean readAhead(int maxBytes) throws SQLException {
+    try {
+      long bytes = 0;
+      for (Row row = fetchRow(); row != null; row = fetchRow()) {
+        if (bytes == 0) {
+          bufferedRows = new ArrayList<>();
+        }
+        bufferedRows.add(row);
+        bytes += MemoryEstimates.estimateBytes(row);
+        if (bytes >= maxBytes) {
+          break;
+        }
+      }
+      return isFullyBuffered();
+    } catch (SQLException | RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  boolean isFullyBuffered() {
+    return cursor == null && probeIndex == probes.size();
+  }
+
+  List<Row> getBufferedRows() {
+    return bufferedRows;
+  }
+
+  @Nullable Row readRow() throws SQLException {
+    return bufferIndex < bufferedRows.size() ? bufferedRows.get(bufferIndex++) : fetchRow();
+  }
+
+  @Override
+  public void close() throws SQLException {
+    Cursor closing = cursor;
+    cursor = null;
+    if (closing != null) {
+      closing.close();
+    }
+  }
+
+  private @Nullable Row fetchRow() throws SQLException {
+    while (!isFullyBuffered()) {
+      if (cursor == null) {
+        cursor = fetcher.openCursor(table, probes.get(probeIndex++));
+      }
+      Cursor current = cursor;
+      while (current.advanceRow()) {
+        Row row = fetcher.readRow(current, table, path);
+        if (row != null) {
+          return row;
+        }
+      }
+      close();
+    }
+    return null;
+  }
+}

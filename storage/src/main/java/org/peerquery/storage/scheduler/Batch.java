@@ -1,0 +1,43 @@
+package org.peerquery.storage.scheduler;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.peerquery.logic.SubqueryResult;
+import org.peerquery.model.UnreachedReason;
+import org.peerquery.storage.scheduler.SubqueryEvaluator.Completion;
+import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tasks that wait for a connection, and the receiver of their results.
+ *
+ * @param earlyCompletions the results of other tasks, which are delivered with the first of these
+ */
+record Batch(
+    List<Task> tasks,
+    Consumer<List<Completion>> listener,
+    List<Completion> earlyCompletions,
+    long arrivalNanos) {
+  /** A failing listener must not end the thread that all tasks depend on. */
+  void deliverCompletions(List<Completion> completions) {
+    try {
+      listener.accept(completions);
+    } catch (RuntimeException | OutOfMemoryError e) {
+      LoggerFactory.getLogger(Batch.class).error("The listener of a subquery failed", e);
+    }
+  }
+
+  /** Returns the batch of all but the first {@code taskCount} tasks, with no completions. */
+  Batch skipTasks(int taskCount) {
+    return new Batch(
+        tasks.subList(taskCount, tasks.size()), listener, new ArrayList<>(), arrivalNanos);
+  }
+
+  void failTasks(UnreachedReason reason) {
+    List<Completion> completions = new ArrayList<>(earlyCompletions);
+    tasks.forEach(
+        task -> completions.add(new Completion(task.id(), SubqueryResult.ofFailure(reason))));
+    deliverCompletions(completions);
+  }
+}

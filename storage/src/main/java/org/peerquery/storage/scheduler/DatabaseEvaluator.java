@@ -1,0 +1,190 @@
+package org.peerquery.storage.scheduler;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.SubqueryResult;
+import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.config.PeerConfig;
+import org.peerquery.storage.connector.sqlite.OptimisticSession;
+import org.peerquery.storage.connector.sqlite.SqliteFileWatch;
+import org.peerquery.storage.scheduler.EvaluatorCounters.Counter;
+import org.peerquery.storage.summary.DataSummary;
+import org.peerquery.storage.summary.SummaryFile;
+import org.peerquery.storage.summary.VersionedCache;
+
+/**
+ * Evaluates subqueries on a {@link Catalog}, in up to three lanes. Thread-safe.
+ *
+ * <p>Each batch runs in the quick lane, on one thread and one snapshot. A task that uses up its
+ * time slice starts again in a lane with a longer one, and then in a lane with none, so a heavy
+ * task delays only other heavy tasks.
+ */
+public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable {
+  private static final long MAX_INLINE_FILE_BYTES = 256 << 20;
+  private static final long MEDIUM_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private final Catalog catalog;
+  private final EvaluatorCounters counters = new EvaluatorCounters();
+  private final @Nullable VersionedCache cache;
+  private final QuickLane quickLane;
+
+  public DatabaseEvaluator(Catalog catalog) {
+    this(catalog, null);
+  }
+
+  /** {@code summaryFile} keeps the filters of an SQLite database across restarts. */
+  public DatabaseEvaluator(Catalog catalog, @Nullable Path summaryFile) {
+    this(
+        catalog,
+        summaryFile,
+        Runtime.getRuntime().maxMemory() / 2 / (catalog.getConfig().loadLimit().connections() + 1),
+        fitsPageCache(catalog.getConfig()));
+  }
+
+  /**
+   * @param memoryLimit the most bytes of one result
+   * @param inline whether an idle quick lane runs in the caller's thread, which saves two wake-ups
+   */
+  public DatabaseEvaluator(
+      Catalog catalog, @Nullable Path summaryFile, long memoryLimit, boolean inline) {
+    this.catalog = catalog;
+    PeerConfig config = catalog.getConfig();
+    PeerConfig.LoadLimit limit = config.loadLimit();
+    Supplier<Worker> workerFactory = () -> new Worker(catalog, counters, memoryLimit);
+    SlowLane heavyLane =
+        new SlowLane(
+            workerFactory,
+            counters,
+            Math.max(1, limit.connections() - 2),
+            WorkBudget.UNLIMITED,
+            null);
+    SlowLane slowLane =
+        limit.connections() > 2
+            ? new SlowLane(workerFactory, counters, 1, MEDIUM_SLICE_NANOS, heavyLane)
+            : heavyLane;
+    if (!Catalog.isEmbedded(config)) {
+      this.cache = null;
+      this.quickLane =
+          new QuickLane(workerFactory.get(), counters, slowLane, null, /* inline= */ false);
+      return;
+    }
+    Path file = Catalog.resolveFile(config);
+    SqliteFileWatch watch = new SqliteFileWatch(file);
+    OptimisticSession session = new OptimisticSession(file, watch);
+    // Neither filter builds nor inline batches are throttled.
+    boolean unthrottled = limit.busyPercent() == 100;
+    this.cache =
+        unthrottled
+            ? new VersionedCache(
+                catalog, counters, watch, summaryFile == null ? null : new SummaryFile(summaryFile))
+            : null;
+    this.quickLane =
+        new QuickLane(
+            new Worker(catalog, counters, memoryLimit, session),
+            counters,
+            slowLane,
+            new QuickLane.WatchedFile(watch, session, cache),
+            inline && unthrottled);
+  }
+
+  public EvaluatorCounters getCounters() {
+    return counters;
+  }
+
+  /**
+   * Opens the connection, and loads and compiles the subquery path with a few lookups. Blocks for
+   * up to a second.
+   */
+  public void runWarmUp() {
+    quickLane.pollDatabase();
+    WarmUp.runLookups(catalog.getLayout(), this);
+  }
+
+  /**
+   * Repeats the lookups through {@code route}, which must lead to this evaluator, so that they get
+   * compiled. Blocks for up to three seconds.
+   */
+  public void repeatWarmUp(SubqueryEvaluator route) {
+    WarmUp.repeatLookups(catalog.getLayout(), route);
+    quickLane.pollDatabase();
+  }
+
+  @Override
+  public void submitBatch(List<Task> tasks, Consumer<List<Completion>> listener) {
+    counters.addCount(Counter.SUBQUERIES, tasks.size());
+    quickLane.recordActivity();
+    Batch batch = createBatch(tasks, listener);
+    if (batch.tasks().isEmpty()) {
+      batch.deliverCompletions(batch.earlyCompletions());
+    } else {
+      quickLane.submitBatch(batch);
+    }
+  }
+
+  @Override
+  public @Nullable DataSummary findCurrentSummary() {
+    quickLane.recordActivity();
+    VersionedCache.Contents contents = findContents();
+    return cache != null && contents != null && cache.confirmContents(contents)
+        ? contents.summary()
+        : null;
+  }
+
+  private VersionedCache.@Nullable Contents findContents() {
+    VersionedCache.Contents contents = cache == null ? null : cache.findContents();
+    if (cache != null && contents == null) {
+      quickLane.shortenPollInterval();
+    }
+    return contents;
+  }
+
+  /** Completes the tasks that need no SQL. */
+  private Batch createBatch(List<Task> tasks, Consumer<List<Completion>> listener) {
+    List<Completion> completions = new ArrayList<>(tasks.size());
+    List<Task> remaining = new ArrayList<>();
+    VersionedCache.Contents contents = findContents();
+    for (int index = 0; index < tasks.size(); index++) {
+      Task task = tasks.get(index);
+      if (contents != null
+          && contents.summary().excludesRequest(task.subquery(), task.selection())) {
+        completions.add(new Completion(task.id(), SubqueryResult.EMPTY));
+      } else {
+        remaining.add(task);
+      }
+    }
+    if (cache != null
+        && contents != null
+        && !completions.isEmpty()
+        && !cache.confirmContents(contents)) {
+      completions.clear();
+      remaining = new ArrayList<>(tasks);
+    }
+    counters.addCount(Counter.CACHED_SUBQUERIES, completions.size());
+    return new Batch(remaining, listener, completions, System.nanoTime());
+  }
+
+  /**
+   * Fails the waiting tasks and interrupts the running ones. The threads close their connections as
+   * they end.
+   */
+  @Override
+  public void close() {
+    quickLane.closeLane();
+    if (cache != null) {
+      cache.closeCache();
+    }
+  }
+
+  /**
+   * A small SQLite file stays in the page cache, so reading it does not block the caller on a disk.
+   */
+  private static boolean fitsPageCache(PeerConfig config) {
+    return Catalog.isEmbedded(config)
+        && Catalog.resolveFile(config).toFile().length() <= MAX_INLINE_FILE_BYTES;
+  }
+}

@@ -1,0 +1,269 @@
+package org.peerquery.storage.scheduler;
+
+import java.util.List;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.SubqueryResult;
+import org.peerquery.model.UnreachedReason;
+import org.peerquery.storage.connector.sqlite.OptimisticSession;
+import org.peerquery.storage.connector.sqlite.SqliteFileWatch;
+import org.peerquery.storage.scheduler.EvaluatorCounters.Counter;
+import org.peerquery.storage.scheduler.SubqueryEvaluator.Completion;
+import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
+import org.peerquery.storage.summary.VersionedCache;
+
+/**
+ * Runs each batch on one snapshot, and passes a task that uses up its time slice to the next lane.
+ * While idle, it polls the schema and the version of an SQLite file. Thread-safe.
+ */
+public final class QuickLane {
+  private static final int MAX_QUEUED_TASKS = 8192;
+
+  /** Decoding and compiling a subquery cannot be interrupted, and take time by its size. */
+  static final int MAX_INLINE_SUBQUERY_BYTES = 16 << 10;
+
+  private static final long MAX_QUEUE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** A version that two consecutive polls see is stable. */
+  private static final long POLL_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(SqliteFileWatch.MIN_STABLE_AGE_MILLIS + 10);
+
+  /** Batches notice a new schema themselves, so a busy peer seldom wakes to poll. */
+  private static final long BUSY_POLL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final long QUICK_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long SERVER_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /**
+   * After a task overran, slices are this many times shorter for a while, since more such tasks are
+   * likely.
+   */
+  private static final int SLICE_REDUCTION = 10;
+
+  private static final long SLICE_REDUCTION_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** An SQLite file, and the users of its stable versions. {@code session} is the worker's. */
+  public record WatchedFile(
+      SqliteFileWatch watch, OptimisticSession session, @Nullable VersionedCache cache) {
+    /** Returns false if the file has no stable version. Requires an open snapshot. */
+    public boolean adoptStableVersion() {
+      SqliteFileWatch.Version version = watch.findStableVersion();
+      if (version != null) {
+        session.adoptVersion(version);
+        if (cache != null) {
+          cache.adoptVersion(version);
+        }
+      }
+      return version != null;
+    }
+  }
+
+  private final EvaluatorCounters counters;
+  private final SlowLane slowLane;
+  private final @Nullable WatchedFile file;
+  private final boolean inline;
+  private final ConcurrentLinkedQueue<Batch> queue = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger queuedTaskCount = new AtomicInteger();
+  private final Thread thread;
+
+  /** Guards {@code worker}, {@code inlineBudget} and {@code overrunNanos}. */
+  private final ReentrantLock workerLock = new ReentrantLock();
+
+  private final Worker worker;
+  private final InlineBudget inlineBudget = new InlineBudget(System.nanoTime());
+  private long overrunNanos = System.nanoTime() - SLICE_REDUCTION_NANOS;
+  private volatile long pollIntervalNanos = POLL_NANOS;
+  private volatile boolean closed;
+
+  /** Whether a request arrived since the last poll. */
+  private volatile boolean active;
+
+  /**
+   * @param file null if the database is a server
+   * @param inline whether an idle lane runs in the caller's thread
+   */
+  QuickLane(
+      Worker worker,
+      EvaluatorCounters counters,
+      SlowLane slowLane,
+      @Nullable WatchedFile file,
+      boolean inline) {
+    this.worker = worker;
+    this.counters = counters;
+    this.slowLane = slowLane;
+    this.file = file;
+    this.inline = inline;
+    this.thread = Thread.ofPlatform().name("subquery").daemon().unstarted(this::runBatches);
+    thread.start();
+  }
+
+  void recordActivity() {
+    active = true;
+  }
+
+  /** Polls as often as an idle peer does, until the file has a stable version. */
+  void shortenPollInterval() {
+    if (pollIntervalNanos != POLL_NANOS) {
+      pollIntervalNanos = POLL_NANOS;
+      LockSupport.unpark(thread);
+    }
+  }
+
+  void submitBatch(Batch batch) {
+    List<Task> tasks = batch.tasks();
+    Batch oldest = queue.peek();
+    if (oldest == null && inline && !closed && runInline(batch)) {
+      return;
+    }
+    if (oldest != null
+        && (queuedTaskCount.get() + tasks.size() > MAX_QUEUED_TASKS
+            || batch.arrivalNanos() - oldest.arrivalNanos() > MAX_QUEUE_DELAY_NANOS)) {
+      counters.addCount(Counter.REFUSALS, tasks.size());
+      batch.failTasks(UnreachedReason.OVERLOADED);
+      return;
+    }
+    enqueueBatch(batch);
+  }
+
+  private void enqueueBatch(Batch batch) {
+    queuedTaskCount.addAndGet(batch.tasks().size());
+    queue.add(batch);
+    if (closed) {
+      failQueuedBatches();
+    } else {
+      LockSupport.unpark(thread);
+    }
+  }
+
+  /** Fails the queued tasks and interrupts the running ones, in the later lanes too. */
+  void closeLane() {
+    closed = true;
+    thread.interrupt();
+    slowLane.closeLane();
+    failQueuedBatches();
+  }
+
+  private boolean runInline(Batch batch) {
+    if (workerLock.isHeldByCurrentThread() || !workerLock.tryLock()) {
+      return false;
+    }
+    long startNanos = System.nanoTime();
+    inlineBudget.beginEvaluation(startNanos);
+    try {
+      if (closed || !inlineBudget.hasCredit(startNanos) || !worker.tryBeginBatch()) {
+        return false;
+      }
+      runBatch(batch, /* isInline= */ true);
+      return true;
+    } finally {
+      inlineBudget.endEvaluation(System.nanoTime());
+      workerLock.unlock();
+    }
+  }
+
+  private void runBatches() {
+    for (long lastPollNanos = System.nanoTime(); !closed; ) {
+      long startNanos = System.nanoTime();
+      long pollDelayNanos = lastPollNanos + pollIntervalNanos - startNanos;
+      // Only a poll enables the caches of a file, which a lane with a backlog needs most.
+      Batch batch = file != null && pollDelayNanos <= 0 ? null : pollBatch();
+      if (batch != null) {
+        workerLock.lock();
+        try {
+          runBatch(batch, /* isInline= */ false);
+        } finally {
+          workerLock.unlock();
+        }
+      } else if (pollDelayNanos <= 0) {
+        pollIntervalNanos = pollDatabase() && active ? BUSY_POLL_NANOS : POLL_NANOS;
+        active = false;
+        lastPollNanos = System.nanoTime();
+      } else {
+        LockSupport.parkNanos(pollDelayNanos);
+        continue;
+      }
+      worker.throttleLoad(startNanos);
+    }
+    workerLock.lock();
+    try {
+      worker.close();
+      if (file != null) {
+        file.watch().closeFiles();
+      }
+    } finally {
+      workerLock.unlock();
+    }
+  }
+
+  /**
+   * Notices a new schema, and a file that has stopped changing. Returns false if the database is
+   * unreadable, or is a file without a stable version.
+   */
+  boolean pollDatabase() {
+    workerLock.lock();
+    try {
+      if (closed || !worker.tryBeginBatch()) {
+        return false;
+      }
+      boolean isStable = file == null || file.adoptStableVersion();
+      worker.endBatch();
+      return isStable;
+    } finally {
+      workerLock.unlock();
+    }
+  }
+
+  private boolean mayRunInline(Task task) {
+    return worker.hasSnapshot()
+        && task.subquery().getBytes().length <= MAX_INLINE_SUBQUERY_BYTES
+        && inlineBudget.hasCredit(System.nanoTime());
+  }
+
+  /** If {@code isInline}, queues the tasks that could block the caller for long. */
+  private void runBatch(Batch batch, boolean isInline) {
+    List<Task> tasks = batch.tasks();
+    List<Completion> completions = batch.earlyCompletions();
+    for (int index = 0; index < tasks.size(); index++) {
+      Task task = tasks.get(index);
+      if (isInline && !mayRunInline(task)) {
+        enqueueBatch(batch.skipTasks(index));
+        break;
+      }
+      boolean reduced = batch.arrivalNanos() - overrunNanos < SLICE_REDUCTION_NANOS;
+      SubqueryResult result =
+          worker.runTask(
+              task,
+              file == null
+                  ? SERVER_SLICE_NANOS
+                  : reduced ? QUICK_SLICE_NANOS / SLICE_REDUCTION : QUICK_SLICE_NANOS);
+      if (result != null) {
+        completions.add(new Completion(task.id(), result));
+      } else {
+        overrunNanos = System.nanoTime();
+        slowLane.submitTask(task, batch.listener());
+      }
+    }
+    worker.endBatch();
+    if (!completions.isEmpty()) {
+      batch.deliverCompletions(completions);
+    }
+  }
+
+  private @Nullable Batch pollBatch() {
+    Batch batch = queue.poll();
+    if (batch != null) {
+      queuedTaskCount.addAndGet(-batch.tasks().size());
+    }
+    return batch;
+  }
+
+  private void failQueuedBatches() {
+    for (Batch batch = pollBatch(); batch != null; batch = pollBatch()) {
+      batch.failTasks(UnreachedReason.UNREACHABLE);
+    }
+  }
+}

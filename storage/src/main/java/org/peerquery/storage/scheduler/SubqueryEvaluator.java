@@ -1,0 +1,36 @@
+package org.peerquery.storage.scheduler;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.EncodedSubquery;
+import org.peerquery.logic.Selection;
+import org.peerquery.logic.SubqueryResult;
+import org.peerquery.model.Deadline;
+import org.peerquery.storage.summary.DataSummary;
+
+/** Evaluates subqueries on the member's own database. */
+public interface SubqueryEvaluator {
+  /**
+   * Starts {@code tasks} without waiting for a lock or a server; quick ones may run in this call.
+   * Each runs on one snapshot taken after this call began.
+   *
+   * <p>{@code listener} receives each task exactly once, on any thread. Quick tasks complete in one
+   * call, so that their replies share a message, and a slow task does not delay them.
+   */
+  void submitBatch(List<Task> tasks, Consumer<List<Completion>> listener);
+
+  /**
+   * Returns a summary of the database as it is during this call, or null if there is none. An
+   * instance is returned again only if nothing was committed in between. Does not block.
+   */
+  default @Nullable DataSummary findCurrentSummary() {
+    return null;
+  }
+
+  /** A request for rows. Cancellation or expiry of {@code deadline} interrupts its SQL. */
+  record Task(
+      long id, String asker, EncodedSubquery subquery, Selection selection, Deadline deadline) {}
+
+  record Completion(long taskId, SubqueryResult result) {}
+}

@@ -1,0 +1,117 @@
+package org.peerquery.storage.scheduler;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.peerquery.logic.Atom;
+import org.peerquery.logic.Conjunction;
+import org.peerquery.logic.Constraint;
+import org.peerquery.logic.Domain;
+import org.peerquery.logic.EncodedSubquery;
+import org.peerquery.logic.Goal;
+import org.peerquery.logic.GoalCodec;
+import org.peerquery.logic.LikePattern;
+import org.peerquery.logic.Output;
+import org.peerquery.logic.Selection;
+import org.peerquery.logic.Subquery;
+import org.peerquery.logic.Term;
+import org.peerquery.model.Column;
+import org.peerquery.model.Deadline;
+import org.peerquery.model.Layout;
+import org.peerquery.model.ValueType;
+import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
+
+/**
+ * Sends lookups that load the classes of the subquery path, so that the first real request does
+ * not.
+ */
+final class WarmUp {
+  private static final long TIMEOUT_MILLIS = 1000;
+  private static final int MAX_TABLES = 4;
+  private static final int REPETITION_COUNT = 30;
+  private static final long REPETITION_TIMEOUT_MILLIS = 2000;
+
+  private WarmUp() {}
+
+  static void repeatLookups(Layout layout, SubqueryEvaluator evaluator) {
+    Deadline deadline = Deadline.afterMillis(REPETITION_TIMEOUT_MILLIS);
+    for (int count = 0; count < REPETITION_COUNT && !deadline.isExpired(); count++) {
+      runLookups(layout, evaluator);
+    }
+  }
+
+  static void runLookups(Layout layout, SubqueryEvaluator evaluator) {
+    Deadline deadline = Deadline.afterMillis(TIMEOUT_MILLIS);
+    long fingerprint = layout.computeFingerprint();
+    List<Task> tasks = new ArrayList<>();
+    Map<ValueType, Integer> countsByType = new EnumMap<>(ValueType.class);
+    for (int tableIndex = 0; tableIndex < layout.tables().size(); tableIndex++) {
+      List<Column> columns = layout.tables().get(tableIndex).columns();
+      for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
+        Column column = columns.get(columnIndex);
+        List<Domain> domains = column.indexed() ? listDomains(column) : List.of();
+        if (domains.isEmpty() || countsByType.merge(column.type(), 1, Integer::sum) > MAX_TABLES) {
+          continue;
+        }
+        EncodedSubquery subquery =
+            GoalCodec.encodeSubquery(
+                new Subquery(
+                    fingerprint, List.of(createSelfJoin(tableIndex, columnIndex, columns.size()))));
+        for (Domain domain : domains) {
+          tasks.add(
+              new Task(
+                  tasks.size(),
+                  "",
+                  subquery,
+                  new Selection(List.of(new Selection.Filter(columnIndex, domain)), null, 1),
+                  deadline));
+        }
+      }
+    }
+    CountDownLatch pending = new CountDownLatch(tasks.size());
+    evaluator.submitBatch(tasks, completions -> completions.forEach(_ -> pending.countDown()));
+    try {
+      if (!pending.await(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)) {
+        deadline.cancel();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Returns values that match no more than one row. */
+  private static List<Domain> listDomains(Column column) {
+    if (column.type() == ValueType.TEXT) {
+      return List.of(
+          Domain.ofPoints(List.of("Kü warm-up")),
+          Domain.ofPattern(new LikePattern("warm-up ü%", false, false)));
+    }
+    return column.type() == ValueType.INTEGER && column.unique()
+        ? List.of(Domain.ofPoints(List.of(1L)))
+        : List.of();
+  }
+
+  private static Goal createSelfJoin(int tableIndex, int keyColumn, int columnCount) {
+    int[] keyOnly = new int[keyColumn + 1];
+    Arrays.fill(keyOnly, Atom.UNUSED);
+    keyOnly[keyColumn] = keyColumn;
+    List<Output> outputs =
+        IntStream.range(0, columnCount)
+            .mapToObj(column -> new Output(column, new Term.Variable(column), List.of()))
+            .toList();
+    Constraint notNull = new Constraint.Member(new Term.Variable(keyColumn), Domain.NOT_NULL);
+    Conjunction required =
+        new Conjunction(
+            List.of(new Atom(tableIndex, IntStream.range(0, columnCount).toArray(), false)),
+            List.of(notNull),
+            outputs);
+    Conjunction optional =
+        new Conjunction(List.of(new Atom(tableIndex, keyOnly, false)), List.of(), List.of());
+    return new Goal(columnCount, columnCount, required, List.of(List.of(optional)));
+  }
+}

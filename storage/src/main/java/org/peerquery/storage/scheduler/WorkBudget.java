@@ -1,0 +1,113 @@
+package org.peerquery.storage.scheduler;
+
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Deadline;
+import org.peerquery.storage.connector.Session;
+
+/**
+ * Decides when one attempt at a task must stop. A watchdog thread may poll too.
+ *
+ * <p>On SQLite the time slice counts work, at a microsecond a row, so a task that only waits for a
+ * core is not restarted. The clock stops it much later, for a slow disk. On a server only the clock
+ * counts.
+ */
+public final class WorkBudget {
+  public static final long UNLIMITED = Long.MAX_VALUE;
+  private static final int UNITS_PER_POLL = 256;
+  private static final int UNITS_PER_ENGINE_POLL = 64;
+  private static final long NANOS_PER_UNIT = 1000;
+  private static final int CLOCK_TOLERANCE_FACTOR = 50;
+  private static final long WRITER_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  enum StopReason {
+    DEADLINE,
+    TIME_SLICE,
+    WAITING_WRITER,
+    ROW_LIMIT
+  }
+
+  /** Unwinds an attempt. */
+  public static final class StoppedException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    StoppedException() {
+      super(null, null, false, false);
+    }
+  }
+
+  private final Deadline deadline;
+  private final long sliceNanos;
+  private final Session session;
+  private final Thread owner = Thread.currentThread();
+  private long writerCheckNanos;
+  private int units;
+  private long polledUnits;
+  private boolean started;
+  private long startNanos;
+  private volatile @Nullable StopReason stopReason;
+
+  /** After {@code lockHoldNanos}, the attempt stops for a writer that {@code session} blocks. */
+  public WorkBudget(Deadline deadline, long sliceNanos, long lockHoldNanos, Session session) {
+    this.deadline = deadline;
+    this.sliceNanos = sliceNanos;
+    this.writerCheckNanos = lockHoldNanos;
+    this.session = session;
+  }
+
+  /** Accounts for work that takes about as long as {@code rowCount} rows. */
+  public void chargeRows(int rowCount) {
+    units += rowCount;
+    if (units >= UNITS_PER_POLL) {
+      int chargedUnits = units;
+      units = 0;
+      if (shouldStop(chargedUnits)) {
+        throw new StoppedException();
+      }
+    }
+  }
+
+  /** Returns whether the running SQL must stop. */
+  public boolean pollFromEngine() {
+    return shouldStop(UNITS_PER_ENGINE_POLL);
+  }
+
+  private synchronized boolean shouldStop(int chargedUnits) {
+    polledUnits += chargedUnits;
+    long now = System.nanoTime();
+    if (!started) {
+      started = true;
+      startNanos = now;
+    }
+    long elapsedNanos = now - startNanos;
+    long usedNanos =
+        session.isEmbedded()
+            ? Math.max(polledUnits * NANOS_PER_UNIT, elapsedNanos / CLOCK_TOLERANCE_FACTOR)
+            : elapsedNanos;
+    if (deadline.isExpired() || owner.isInterrupted()) {
+      stopReason = StopReason.DEADLINE;
+    } else if (usedNanos >= sliceNanos) {
+      stopReason = StopReason.TIME_SLICE;
+    } else if (elapsedNanos >= writerCheckNanos) {
+      writerCheckNanos = elapsedNanos + WRITER_CHECK_NANOS;
+      if (session.isBlockingWriter()) {
+        stopReason = StopReason.WAITING_WRITER;
+      }
+    }
+    return stopReason != null;
+  }
+
+  /** Returns the work that was counted so far, as a time. */
+  public synchronized long getWorkNanos() {
+    return polledUnits * NANOS_PER_UNIT;
+  }
+
+  public StoppedException stopAtRowLimit() {
+    stopReason = StopReason.ROW_LIMIT;
+    return new StoppedException();
+  }
+
+  @Nullable StopReason getStopReason() {
+    return stopReason;
+  }
+}

@@ -1,0 +1,276 @@
+package org.peerquery.storage.scheduler;
+
+import java.sql.SQLException;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.SubqueryResult;
+import org.peerquery.model.Deadline;
+import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.UnreachedReason;
+import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.catalog.Schema;
+import org.peerquery.storage.connector.Session;
+import org.peerquery.storage.operator.CompiledSubquery;
+import org.peerquery.storage.operator.SubqueryCache;
+import org.peerquery.storage.operator.SubqueryExecution;
+import org.peerquery.storage.scheduler.EvaluatorCounters.Counter;
+import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs tasks on one connection, and turns every failure into a result. Used by one thread at a
+ * time.
+ */
+public final class Worker implements AutoCloseable {
+  private static final long MAX_LOCK_WAIT_MILLIS = 2000;
+  private static final long FIRST_LOCK_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long MAX_LOCK_HOLD_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long IDLE_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long LOG_INTERVAL_MILLIS = 10_000;
+
+  private final Catalog catalog;
+  private final EvaluatorCounters counters;
+  private final Session session;
+  private final long memoryLimit;
+  private final BooleanSupplier interruption = this::shouldInterrupt;
+  private volatile @Nullable WorkBudget budget;
+  private @Nullable SubqueryCache cache;
+  private boolean inSnapshot;
+  private boolean unavailable;
+  private @Nullable Deadline lockDeadline;
+  private Deadline logDeadline = Deadline.afterMillis(0);
+  private long resumeNanos = System.nanoTime();
+
+  public Worker(Catalog catalog, EvaluatorCounters counters, long memoryLimit) {
+    this(catalog, counters, memoryLimit, Catalog.createSession(catalog.getConfig()));
+  }
+
+  public Worker(Catalog catalog, EvaluatorCounters counters, long memoryLimit, Session session) {
+    this.catalog = catalog;
+    this.counters = counters;
+    this.memoryLimit = memoryLimit;
+    this.session = session;
+  }
+
+  /**
+   * Runs {@code task} on the open snapshot or a new one. Returns null if it needs more than {@code
+   * sliceNanos}, or if a write overlapped an optimistic read. The caller calls {@link #endBatch}
+   * before it runs a task that arrived later.
+   */
+  public @Nullable SubqueryResult runTask(Task task, long sliceNanos) {
+    long lockHoldNanos = FIRST_LOCK_HOLD_NANOS;
+    for (boolean retried = false; !unavailable; ) {
+      if (task.deadline().isExpired() || Thread.currentThread().isInterrupted()) {
+        return SubqueryResult.ofFailure(UnreachedReason.TIMEOUT);
+      }
+      WorkBudget attempt = new WorkBudget(task.deadline(), sliceNanos, lockHoldNanos, session);
+      try {
+        SubqueryResult result = attemptTask(task, attempt);
+        return discardInvalidSnapshot() ? null : result;
+      } catch (WorkBudget.StoppedException e) {
+        endSnapshot();
+      } catch (SQLException e) {
+        if (discardInvalidSnapshot()) {
+          return null;
+        }
+        boolean hadSnapshot = inSnapshot;
+        close();
+        if (attempt.getStopReason() == null) {
+          // A second attempt on a new connection overcomes a server's restart and notices a new
+          // schema.
+          if (retried || session.isLockConflict(e)) {
+            unavailable = !hadSnapshot;
+            return reportFailure(e);
+          }
+          retried = true;
+        }
+      } catch (RuntimeException | OutOfMemoryError e) {
+        if (discardInvalidSnapshot()) {
+          return null;
+        }
+        close();
+        return reportFailure(e);
+      } finally {
+        budget = null;
+      }
+      if (attempt.getStopReason() == WorkBudget.StopReason.TIME_SLICE) {
+        counters.addCount(Counter.DEMOTIONS, 1);
+        return null;
+      }
+      if (attempt.getStopReason() == WorkBudget.StopReason.WAITING_WRITER) {
+        waitForWriter(task.deadline(), lockHoldNanos);
+        lockHoldNanos = Math.min(2 * lockHoldNanos, MAX_LOCK_HOLD_NANOS);
+      }
+    }
+    counters.addCount(Counter.DATABASE_ERRORS, 1);
+    return SubqueryResult.ofFailure(UnreachedReason.DATABASE_ERROR);
+  }
+
+  /** Returns whether the next task can start without waiting for a lock. */
+  boolean hasSnapshot() {
+    return inSnapshot;
+  }
+
+  public void endBatch() {
+    endSnapshot();
+    unavailable = false;
+  }
+
+  /** Starts a batch without waiting for a lock, and returns whether the database could be read. */
+  public boolean tryBeginBatch() {
+    try {
+      beginSnapshot();
+      return true;
+    } catch (SQLException | RuntimeException e) {
+      close();
+      return false;
+    }
+  }
+
+  /**
+   * Sleeps so that the work since {@code startNanos} stays within the member's {@code
+   * busy_percent}.
+   */
+  void throttleLoad(long startNanos) {
+    int busyPercent = catalog.getConfig().loadLimit().busyPercent();
+    if (busyPercent < 100) {
+      long creditNanos = Math.min(startNanos - resumeNanos, IDLE_BURST_NANOS);
+      resumeNanos = startNanos - creditNanos + (System.nanoTime() - startNanos) * 100 / busyPercent;
+      while (resumeNanos - System.nanoTime() > 0 && !Thread.currentThread().isInterrupted()) {
+        LockSupport.parkNanos(resumeNanos - System.nanoTime());
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    inSnapshot = false;
+    session.close();
+  }
+
+  private SubqueryResult attemptTask(Task task, WorkBudget attempt) throws SQLException {
+    if (!inSnapshot) {
+      waitForSnapshot(task.deadline());
+    }
+    SubqueryCache subqueries = Objects.requireNonNull(cache);
+    CompiledSubquery subquery = subqueries.findSubquery(task.subquery());
+    if (subquery == null) {
+      counters.addCount(Counter.COMPILATIONS, 1);
+      subquery = subqueries.compileSubquery(task.subquery());
+    }
+    if (subquery == null) {
+      return SubqueryResult.ofFailure(UnreachedReason.LAYOUT_CHANGED);
+    }
+    SubqueryExecution execution =
+        new SubqueryExecution(subquery, task.selection(), session, attempt, memoryLimit);
+    budget = attempt;
+    try {
+      return execution.evaluateSubquery();
+    } catch (WorkBudget.StoppedException e) {
+      if (attempt.getStopReason() != WorkBudget.StopReason.ROW_LIMIT) {
+        throw e;
+      }
+      endSnapshot();
+      return execution.buildTruncatedResult();
+    } finally {
+      counters.addCount(Counter.SQL_EXECUTIONS, execution.getExecutionCount());
+    }
+  }
+
+  /**
+   * Waits for a writer's lock, but no longer once it has outlasted the limit, and leaves time to
+   * report it.
+   */
+  private void waitForSnapshot(Deadline deadline) throws SQLException {
+    Deadline waitDeadline = null;
+    while (true) {
+      try {
+        beginSnapshot();
+        return;
+      } catch (SQLException e) {
+        if (!session.isLockConflict(e)) {
+          throw e;
+        }
+        lockDeadline =
+            lockDeadline != null ? lockDeadline : Deadline.afterMillis(MAX_LOCK_WAIT_MILLIS);
+        waitDeadline =
+            waitDeadline != null
+                ? waitDeadline
+                : Deadline.afterMillis(deadline.getRemainingMillis() / 2);
+        if (lockDeadline.isExpired() || waitDeadline.isExpired()) {
+          throw e;
+        }
+        LockSupport.parkNanos(Catalog.LOCK_RETRY_NANOS);
+      }
+    }
+  }
+
+  private void beginSnapshot() throws SQLException {
+    long digest = session.beginSnapshot(interruption);
+    Schema schema = catalog.resolveSchema(session, digest);
+    if (cache == null || cache.getSchemaDigest() != digest) {
+      cache = new SubqueryCache(schema);
+    }
+    inSnapshot = true;
+    lockDeadline = null;
+    counters.addCount(Counter.SNAPSHOTS, 1);
+  }
+
+  /** Returns whether the snapshot was invalid. */
+  private boolean discardInvalidSnapshot() {
+    if (session.validateSnapshot()) {
+      return false;
+    }
+    close();
+    counters.addCount(Counter.DEMOTIONS, 1);
+    return true;
+  }
+
+  private void endSnapshot() {
+    try {
+      if (inSnapshot) {
+        inSnapshot = false;
+        session.endSnapshot();
+      }
+    } catch (SQLException e) {
+      // The results are already read, and closing the connection ends the transaction too.
+      close();
+    }
+  }
+
+  private void waitForWriter(Deadline deadline, long timeoutNanos) {
+    long startNanos = System.nanoTime();
+    while (session.isBlockingWriter()
+        && !deadline.isExpired()
+        && System.nanoTime() - startNanos < timeoutNanos) {
+      LockSupport.parkNanos(Catalog.LOCK_RETRY_NANOS);
+    }
+  }
+
+  private boolean shouldInterrupt() {
+    WorkBudget current = budget;
+    return current != null && current.pollFromEngine();
+  }
+
+  private SubqueryResult reportFailure(Throwable failure) {
+    counters.addCount(Counter.DATABASE_ERRORS, 1);
+    if (logDeadline.isExpired()) {
+      logDeadline = Deadline.afterMillis(LOG_INTERVAL_MILLIS);
+      boolean expected = failure instanceof SQLException || failure instanceof PeerQueryException;
+      LoggerFactory.getLogger(Worker.class)
+          .warn(
+              "A subquery on "
+                  + catalog.getConfig().database()
+                  + " failed: "
+                  + failure.getMessage(),
+              expected ? null : failure);
+    }
+    return SubqueryResult.ofFailure(
+        failure instanceof OutOfMemoryError
+            ? UnreachedReason.OVERLOADED
+            : UnreachedReason.DATABASE_ERROR);
+  }
+}

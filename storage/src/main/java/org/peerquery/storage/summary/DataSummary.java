@@ -1,0 +1,140 @@
+package org.peerquery.storage.summary;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.peerquery.logic.Domain;
+import org.peerquery.logic.EncodedSubquery;
+import org.peerquery.logic.OutputSources;
+import org.peerquery.logic.Selection;
+import org.peerquery.model.PeerQueryException;
+import org.peerquery.storage.catalog.PublishedTable;
+import org.peerquery.storage.catalog.Schema;
+import org.peerquery.wire.ByteReader;
+import org.peerquery.wire.ByteWriter;
+
+/**
+ * The {@link ValueFilter value filters} of one version of a database. They prove most subqueries
+ * empty for that version, at the peer or at its relay. Immutable, and compared by identity.
+ */
+public final class DataSummary {
+  private static final int MAX_FILTERS = 8;
+
+  private final long fingerprint;
+  private final boolean hasRepeatableResults;
+
+  /** The column of each filter: its table's index in the high half, and its own in the low half. */
+  private final long[] keys;
+
+  private final ValueFilter[] filters;
+  private final LongConsumer missingFilterListener;
+  private final OutputSources.SourceTest sourceTest = this::excludesDomain;
+
+  private DataSummary(
+      long fingerprint,
+      boolean hasRepeatableResults,
+      long[] keys,
+      ValueFilter[] filters,
+      LongConsumer missingFilterListener) {
+    this.fingerprint = fingerprint;
+    this.hasRepeatableResults = hasRepeatableResults;
+    this.keys = keys;
+    this.filters = filters;
+    this.missingFilterListener = missingFilterListener;
+  }
+
+  /** {@code missingFilterListener} receives the key of each column whose filter a test lacks. */
+  static DataSummary createEmpty(Schema schema, LongConsumer missingFilterListener) {
+    return new DataSummary(
+        schema.fingerprint(),
+        schema.tables().stream().noneMatch(PublishedTable::view),
+        new long[0],
+        new ValueFilter[0],
+        missingFilterListener);
+  }
+
+  public static DataSummary readFrom(ByteReader reader) {
+    long fingerprint = reader.readLong();
+    boolean hasRepeatableResults = reader.readBoolean();
+    long[] keys = new long[reader.readIndex(MAX_FILTERS + 1)];
+    ValueFilter[] filters = new ValueFilter[keys.length];
+    for (int index = 0; index < keys.length; index++) {
+      keys[index] = reader.readVarint();
+      filters[index] = ValueFilter.readFrom(reader);
+    }
+    return new DataSummary(fingerprint, hasRepeatableResults, keys, filters, _ -> {});
+  }
+
+  public void writeTo(ByteWriter writer) {
+    writer.writeLong(fingerprint);
+    writer.writeBoolean(hasRepeatableResults);
+    writer.writeVarint(keys.length);
+    for (int index = 0; index < keys.length; index++) {
+      writer.writeVarint(keys[index]);
+      filters[index].writeTo(writer);
+    }
+  }
+
+  /**
+   * Returns whether a request has the same result until the next commit. A view can change without
+   * one, as one that reads the clock does.
+   */
+  public boolean hasRepeatableResults() {
+    return hasRepeatableResults;
+  }
+
+  public long getByteCount() {
+    return Arrays.stream(filters).mapToLong(ValueFilter::getByteCount).sum();
+  }
+
+  /** Returns true only if {@code subquery} has no row in {@code selection}. */
+  public boolean excludesRequest(EncodedSubquery subquery, Selection selection) {
+    List<Selection.Filter> conditions = selection.filters();
+    try {
+      for (int index = 0; index < conditions.size(); index++) {
+        if (OutputSources.excludesFilter(
+            subquery, fingerprint, conditions.get(index), sourceTest)) {
+          return true;
+        }
+      }
+      return false;
+    } catch (PeerQueryException malformed) {
+      // The worker decodes the subquery and reports it.
+      return false;
+    }
+  }
+
+  long getFingerprint() {
+    return fingerprint;
+  }
+
+  DataSummary withFiltersOf(DataSummary other) {
+    return new DataSummary(
+        fingerprint, hasRepeatableResults, other.keys, other.filters, missingFilterListener);
+  }
+
+  DataSummary withFilter(long key, ValueFilter filter) {
+    if (keys.length == MAX_FILTERS) {
+      return this;
+    }
+    long[] newKeys = Arrays.copyOf(keys, keys.length + 1);
+    ValueFilter[] newFilters = Arrays.copyOf(filters, keys.length + 1);
+    newKeys[keys.length] = key;
+    newFilters[keys.length] = filter;
+    return new DataSummary(
+        fingerprint, hasRepeatableResults, newKeys, newFilters, missingFilterListener);
+  }
+
+  private boolean excludesDomain(int tableIndex, int column, Domain domain) {
+    long key = (long) tableIndex << Integer.SIZE | column;
+    for (int index = 0; index < keys.length; index++) {
+      if (keys[index] == key) {
+        return filters[index].excludesDomain(domain);
+      }
+    }
+    if (keys.length < MAX_FILTERS && ValueFilter.appliesTo(domain)) {
+      missingFilterListener.accept(key);
+    }
+    return false;
+  }
+}

@@ -1,0 +1,168 @@
+package org.peerquery.storage.summary;
+
+import java.sql.SQLException;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Deadline;
+import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.catalog.PublishedColumn;
+import org.peerquery.storage.catalog.PublishedTable;
+import org.peerquery.storage.catalog.Schema;
+import org.peerquery.storage.connector.Cursor;
+import org.peerquery.storage.connector.Probe;
+import org.peerquery.storage.connector.Session;
+import org.peerquery.storage.connector.sqlite.SqliteFileWatch.Version;
+import org.peerquery.storage.scheduler.WorkBudget;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Builds the {@link ValueFilter value filters} of often searched columns, one at a time, on a
+ * thread and a connection of their own. Thread-safe.
+ *
+ * <p>A commit drops all filters. A column is read again only once its lookups in one version have
+ * cost as much as its last build, so rebuilding at most doubles the work of having no filter, and a
+ * file that is often written gets none (journal/writes.md).
+ */
+final class FilterBuilder {
+  private static final int MIN_LOOKUPS_BEFORE_BUILD = 32;
+
+  /** What a filter saves a subquery without rows, as {@link WorkBudget} counts work. */
+  private static final long LOOKUP_WORK_NANOS = 30_000;
+
+  private static final int MAX_TRACKED_COLUMNS = 256;
+  private static final long BUILD_TIMEOUT_MILLIS = 60_000;
+  private static final long BUILD_WORK_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long BUILD_LOCK_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  interface FilterListener {
+    /** {@code filter} was read from a snapshot that began after {@code version} was current. */
+    void handleFilter(Version version, long key, ValueFilter filter);
+  }
+
+  /** The demand for a filter of one column. */
+  private static final class Candidate {
+    long lookupCount;
+    long requiredLookupCount = MIN_LOOKUPS_BEFORE_BUILD;
+  }
+
+  private final Catalog catalog;
+  private final FilterListener listener;
+  private final Map<Long, Candidate> candidates = new HashMap<>();
+  private @Nullable Thread thread;
+  private boolean closed;
+
+  FilterBuilder(Catalog catalog, FilterListener listener) {
+    this.catalog = catalog;
+    this.listener = listener;
+  }
+
+  /** Counts a lookup in the column with the {@link DataSummary} key {@code key}. */
+  synchronized void recordLookup(Version version, long key) {
+    Candidate candidate = candidates.get(key);
+    if (candidate == null) {
+      if (candidates.size() < MAX_TRACKED_COLUMNS
+          && findIndexedColumn(catalog.getSchema(), key) != null) {
+        candidates.put(key, new Candidate());
+      }
+    } else if (++candidate.lookupCount >= candidate.requiredLookupCount
+        && thread == null
+        && !closed) {
+      thread =
+          Thread.ofPlatform()
+              .name("subquery-filter")
+              .daemon()
+              .start(() -> runBuild(version, key, candidate));
+    }
+  }
+
+  synchronized void resetLookupCounts() {
+    candidates.values().forEach(candidate -> candidate.lookupCount = 0);
+  }
+
+  synchronized void closeBuilder() {
+    closed = true;
+    if (thread != null) {
+      thread.interrupt();
+    }
+  }
+
+  private void runBuild(Version version, long key, Candidate candidate) {
+    Session session = Catalog.createSession(catalog.getConfig());
+    WorkBudget budget =
+        new WorkBudget(
+            Deadline.afterMillis(BUILD_TIMEOUT_MILLIS),
+            BUILD_WORK_NANOS,
+            BUILD_LOCK_HOLD_NANOS,
+            session);
+    ValueFilter filter = null;
+    try {
+      try (session) {
+        filter = buildFilter(session, key, budget);
+      }
+      if (filter != null) {
+        listener.handleFilter(version, key, filter);
+      }
+    } catch (SQLException | WorkBudget.StoppedException e) {
+      LoggerFactory.getLogger(FilterBuilder.class)
+          .debug("Lookups continue in SQL without a value filter", e);
+    } finally {
+      finishBuild(candidate, budget.getWorkNanos(), filter != null);
+    }
+  }
+
+  /** Returns null if the column has no index or too many values. */
+  private @Nullable ValueFilter buildFilter(Session session, long key, WorkBudget budget)
+      throws SQLException {
+    Schema schema = catalog.resolveSchema(session, session.beginSnapshot(budget::pollFromEngine));
+    PublishedColumn column = findIndexedColumn(schema, key);
+    if (column == null) {
+      return null;
+    }
+    int columnIndex = (int) key;
+    BitSet columns = new BitSet();
+    columns.set(columnIndex);
+    ValueFilter.Entries entries = new ValueFilter.Entries();
+    try (Cursor cursor =
+        session.openCursor(
+            schema.tables().get((int) (key >>> Integer.SIZE)),
+            columns,
+            new Probe(Probe.Kind.DISTINCT, columnIndex, List.of()))) {
+      while (cursor.advanceRow()) {
+        budget.chargeRows(1);
+        Object value = column.convertValue(cursor.readValue(columnIndex));
+        if (value != null && !entries.addValue(value)) {
+          return null;
+        }
+      }
+    }
+    return entries.createFilter();
+  }
+
+  private synchronized void finishBuild(Candidate candidate, long workNanos, boolean succeeded) {
+    candidate.lookupCount = 0;
+    candidate.requiredLookupCount =
+        (succeeded ? MIN_LOOKUPS_BEFORE_BUILD : candidate.requiredLookupCount)
+            + workNanos / LOOKUP_WORK_NANOS;
+    thread = null;
+  }
+
+  /**
+   * A view can change without a commit, as one that reads the clock does, so nothing of it is
+   * cached.
+   */
+  private static @Nullable PublishedColumn findIndexedColumn(Schema schema, long key) {
+    int tableIndex = (int) (key >>> Integer.SIZE);
+    PublishedTable table =
+        tableIndex < schema.tables().size() ? schema.tables().get(tableIndex) : null;
+    return table != null
+            && !table.view()
+            && (int) key < table.columns().size()
+            && table.columns().get((int) key).stored().indexed()
+        ? table.columns().get((int) key)
+        : null;
+  }
+}

@@ -1,0 +1,111 @@
+package org.peerquery.storage.summary;
+
+import org.jspecify.annotations.Nullable;
+import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.catalog.Schema;
+import org.peerquery.storage.connector.sqlite.SqliteFileWatch;
+import org.peerquery.storage.connector.sqlite.SqliteFileWatch.Status;
+import org.peerquery.storage.connector.sqlite.SqliteFileWatch.Version;
+import org.peerquery.storage.scheduler.EvaluatorCounters;
+import org.peerquery.storage.scheduler.EvaluatorCounters.Counter;
+
+/**
+ * Holds the {@link DataSummary} of an SQLite file while that is unchanged. Thread-safe.
+ *
+ * <p>A summary begins without filters, which already lets the relay keep results, and gets them
+ * from the {@link FilterBuilder} or, after a restart, from the {@link SummaryFile}. An answer
+ * counts only if {@link #confirmContents}, called after the task arrived, finds the version of the
+ * contents still current. Stable versions never recur, so that one was also current for everything
+ * that was read into the contents, and no commit can be missed.
+ */
+public final class VersionedCache {
+  /** What is known about one version of the file. */
+  public record Contents(Version version, Schema schema, DataSummary summary) {}
+
+  private final Catalog catalog;
+  private final EvaluatorCounters counters;
+  private final SqliteFileWatch watch;
+  private final FilterBuilder builder;
+  private final @Nullable SummaryFile summaryFile;
+  private boolean hasAdoptedVersion;
+  private volatile @Nullable Contents current;
+
+  public VersionedCache(
+      Catalog catalog,
+      EvaluatorCounters counters,
+      SqliteFileWatch watch,
+      @Nullable SummaryFile summaryFile) {
+    this.summaryFile = summaryFile;
+    this.catalog = catalog;
+    this.counters = counters;
+    this.watch = watch;
+    this.builder = new FilterBuilder(catalog, this::addFilter);
+  }
+
+  /** Requires an open snapshot that has resolved the catalog's schema. */
+  public synchronized void adoptVersion(Version stableVersion) {
+    Contents contents = findContents();
+    if (contents == null || !contents.version.equals(stableVersion)) {
+      builder.resetLookupCounts();
+      Schema schema = catalog.getSchema();
+      DataSummary summary =
+          DataSummary.createEmpty(schema, key -> builder.recordLookup(stableVersion, key));
+      DataSummary saved =
+          summaryFile == null || hasAdoptedVersion
+              ? null
+              : summaryFile.loadSummary(stableVersion, schema);
+      hasAdoptedVersion = true;
+      current =
+          new Contents(
+              stableVersion, schema, saved == null ? summary : summary.withFiltersOf(saved));
+    }
+  }
+
+  /** Returns contents that are yet to be confirmed, or null. */
+  public @Nullable Contents findContents() {
+    Contents contents = current;
+    return contents != null
+            && contents.summary.getFingerprint() == catalog.getSchema().fingerprint()
+        ? contents
+        : null;
+  }
+
+  /**
+   * Returns whether the database is unlocked and still as {@code contents} describe it. Drops them
+   * if it has changed.
+   */
+  public boolean confirmContents(Contents contents) {
+    Status status = watch.checkVersion(contents.version);
+    if (status == Status.CHANGED) {
+      dropContents(contents.version);
+    }
+    return status == Status.CURRENT;
+  }
+
+  public void closeCache() {
+    builder.closeBuilder();
+  }
+
+  private synchronized void dropContents(Version staleVersion) {
+    if (current != null && current.version.equals(staleVersion)) {
+      current = null;
+    }
+  }
+
+  /** A filter of later data does no harm, because {@code version} is then never confirmed. */
+  private void addFilter(Version version, long key, ValueFilter filter) {
+    Contents contents;
+    synchronized (this) {
+      if (current == null || !current.version.equals(version)) {
+        return;
+      }
+      contents = new Contents(version, current.schema, current.summary.withFilter(key, filter));
+      current = contents;
+    }
+    // Another process could not tell that the filter was read from a temporary replacement.
+    if (summaryFile != null && watch.checkVersion(version) != Status.CHANGED) {
+      summaryFile.saveSummary(version, contents.schema, contents.summary);
+    }
+    counters.addCount(Counter.FILTER_BUILDS, 1);
+  }
+}

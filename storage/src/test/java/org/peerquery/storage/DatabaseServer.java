@@ -1,0 +1,277 @@
+package org.peerquery.storage;
+
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.peerquery.Polling.waitUntil;
+
+import java.io.File;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+
+/**
+ * A PostgreSQL, MariaDB or MySQL server of its own for a test, on a free loopback port. The test is
+ * skipped if the server is not installed. Peers connect as a user that may only SELECT.
+ */
+public final class DatabaseServer implements AutoCloseable {
+  public enum Engine {
+    POSTGRESQL("postgres"),
+    MARIADB("mariadbd"),
+    MYSQL("mysqld");
+
+    private final String serverProgram;
+
+    Engine(String serverProgram) {
+      this.serverProgram = serverProgram;
+    }
+  }
+
+  private static final String READER = "reader";
+  private static final String PASSWORD = "test password";
+  private static final boolean IS_ROOT = System.getProperty("user.name").equals("root");
+
+  private final Engine engine;
+  private final Path directory;
+  private final int port;
+  private Process process;
+
+  private DatabaseServer(Engine engine) throws IOException {
+    this.engine = engine;
+    this.directory = Files.createTempDirectory("peerquery-database");
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      this.port = socket.getLocalPort();
+    }
+  }
+
+  public static DatabaseServer startServer(Engine engine)
+      throws IOException, InterruptedException, SQLException {
+    assumeTrue(findProgram(engine.serverProgram) != null, engine + " is not installed");
+    DatabaseServer server = new DatabaseServer(engine);
+    server.initializeData();
+    server.startProcess();
+    server.executeSql(
+        server.getSystemDatabase(),
+        engine == Engine.POSTGRESQL
+            ? "CREATE USER reader PASSWORD '%s'; GRANT pg_read_all_data TO reader"
+                .formatted(PASSWORD)
+            : "CREATE USER reader@'127.0.0.1' IDENTIFIED BY '%s'; GRANT SELECT ON *.* TO reader@'127.0.0.1'"
+                .formatted(PASSWORD));
+    return server;
+  }
+
+  /**
+   * Creates a database, runs the statements of {@code sql} in it, and returns the lines of a
+   * peer.yaml that reads it.
+   */
+  public String createDatabase(String name, String sql) throws IOException, SQLException {
+    executeSql(getSystemDatabase(), "CREATE DATABASE " + name);
+    executeSql(name, sql);
+    return formatSettings(name);
+  }
+
+  public String formatSettings(String database) throws IOException {
+    return "database: %s\ndatabase_user: %s\ndatabase_password_file: %s\n"
+        .formatted(
+            getUrl(database),
+            READER,
+            Files.writeString(directory.resolve("password"), PASSWORD + "\n"));
+  }
+
+  public String getUrl(String database) {
+    return "jdbc:%s://127.0.0.1:%d/%s"
+        .formatted(engine.name().toLowerCase(Locale.ROOT), port, database);
+  }
+
+  /** Connects with all privileges. */
+  public Connection openConnection(String database) throws SQLException {
+    return DriverManager.getConnection(
+        getUrl(database).replace("jdbc:mysql:", "jdbc:mariadb:")
+            + (engine == Engine.POSTGRESQL
+                ? "?user=postgres&stringtype=unspecified"
+                : "?user=root&allowMultiQueries=true&sslMode=disable"));
+  }
+
+  public void executeSql(String database, String sql) throws SQLException {
+    try (Connection connection = openConnection(database);
+        Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  public String getSystemDatabase() {
+    return engine == Engine.POSTGRESQL ? "postgres" : "mysql";
+  }
+
+  public void startProcess() throws IOException {
+    process =
+        engine == Engine.POSTGRESQL
+            ? launchProgram(
+                "postgres",
+                "-D",
+                getDataPath(),
+                "-p",
+                "" + port,
+                "-h",
+                "127.0.0.1",
+                "-k",
+                "",
+                "-F",
+                "-c",
+                "timezone=Asia/Tokyo")
+            : launchProgram(
+                engine.serverProgram,
+                "--no-defaults",
+                "--datadir=" + getDataPath(),
+                "--port=" + port,
+                "--bind-address=127.0.0.1",
+                "--socket=" + directory.resolve("socket"),
+                "--user=" + System.getProperty("user.name"),
+                "--skip-name-resolve",
+                "--character-set-server=utf8mb4",
+                "--default-time-zone=+09:00",
+                "--innodb-flush-log-at-trx-commit=0",
+                "--loose-innodb-log-file-size=16M",
+                "--loose-mysqlx=OFF",
+                "--skip-log-bin");
+    try {
+      waitUntil("the server is ready", this::isReady);
+    } catch (AssertionError e) {
+      process.destroy();
+      throw e;
+    }
+  }
+
+  public void stopProcess() throws IOException, InterruptedException {
+    if (engine == Engine.POSTGRESQL) {
+      launchProgram("pg_ctl", "stop", "-D", getDataPath(), "-m", "fast").waitFor();
+    }
+    process.destroy();
+    process.waitFor();
+  }
+
+  @Override
+  public void close() throws IOException {
+    try {
+      stopProcess();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    try (Stream<Path> paths = Files.walk(directory)) {
+      paths.sorted(Comparator.reverseOrder()).map(Path::toFile).forEach(File::delete);
+    }
+  }
+
+  private void initializeData() throws IOException, InterruptedException {
+    if (IS_ROOT && engine == Engine.POSTGRESQL) {
+      Files.setOwner(
+          directory,
+          directory
+              .getFileSystem()
+              .getUserPrincipalLookupService()
+              .lookupPrincipalByName("nobody"));
+    }
+    Process initializer =
+        engine == Engine.POSTGRESQL
+            ? launchProgram(
+                "initdb",
+                "-D",
+                getDataPath(),
+                "-U",
+                "postgres",
+                "-A",
+                "trust",
+                "-E",
+                "UTF8",
+                "--locale=C",
+                "--no-sync")
+            : engine == Engine.MYSQL
+                ? launchMySqlInitializer()
+                : launchProgram(
+                    "mariadb-install-db",
+                    "--no-defaults",
+                    "--datadir=" + getDataPath(),
+                    "--auth-root-authentication-method=normal",
+                    "--skip-test-db",
+                    "--innodb-log-file-size=16M");
+    if (initializer.waitFor() != 0) {
+      throw new IOException(Files.readString(directory.resolve("log")));
+    }
+    if (engine == Engine.POSTGRESQL) {
+      Files.writeString(
+          Path.of(getDataPath(), "pg_hba.conf"),
+          "host all reader 127.0.0.1/32 scram-sha-256\nhost all all 127.0.0.1/32 trust\n");
+    }
+  }
+
+  private Process launchMySqlInitializer() throws IOException {
+    Path script =
+        Files.writeString(
+            directory.resolve("init.sql"),
+            "CREATE USER root@'127.0.0.1';\nGRANT ALL ON *.* TO root@'127.0.0.1' WITH GRANT OPTION;\n");
+    return launchProgram(
+        engine.serverProgram,
+        "--no-defaults",
+        "--initialize-insecure",
+        "--datadir=" + getDataPath(),
+        "--user=" + System.getProperty("user.name"),
+        "--init-file=" + script);
+  }
+
+  private boolean isReady() {
+    if (!process.isAlive()) {
+      throw new AssertionError(engine + " exited; see " + directory.resolve("log"));
+    }
+    try (Connection connection = openConnection(getSystemDatabase())) {
+      return connection.isValid(0);
+    } catch (SQLException starting) {
+      return false;
+    }
+  }
+
+  private String getDataPath() {
+    return directory.resolve("data").toString();
+  }
+
+  /** PostgreSQL runs only as an unprivileged user. */
+  private Process launchProgram(String name, String... arguments) throws IOException {
+    List<String> command =
+        new ArrayList<>(
+            IS_ROOT && engine == Engine.POSTGRESQL
+                ? List.of("setpriv", "--reuid=nobody", "--regid=65534", "--clear-groups")
+                : List.of());
+    command.add(String.valueOf(findProgram(name)));
+    command.addAll(List.of(arguments));
+    return new ProcessBuilder(command)
+        .directory(directory.toFile())
+        .redirectErrorStream(true)
+        .redirectOutput(ProcessBuilder.Redirect.appendTo(directory.resolve("log").toFile()))
+        .start();
+  }
+
+  private static Path findProgram(String name) {
+    Stream<Path> debianVersions =
+        Stream.ofNullable(new File("/usr/lib/postgresql").listFiles())
+            .flatMap(Arrays::stream)
+            .map(version -> version.toPath().resolve("bin"));
+    return Stream.concat(
+            debianVersions,
+            Arrays.stream((System.getenv("PATH") + ":/usr/sbin").split(":", -1)).map(Path::of))
+        .map(path -> path.resolve(name))
+        .filter(Files::isExecutable)
+        // MariaDB installs mysqld as a link to its own server.
+        .filter(path -> !path.endsWith("mysqld") || !Files.isSymbolicLink(path))
+        .findFirst()
+        .orElse(null);
+  }
+}

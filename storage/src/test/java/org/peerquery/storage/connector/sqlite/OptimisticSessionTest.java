@@ -1,0 +1,176 @@
+package org.peerquery.storage.connector.sqlite;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.peerquery.Polling.waitUntil;
+import static org.peerquery.storage.Subqueries.createAtom;
+import static org.peerquery.storage.Subqueries.createGoal;
+import static org.peerquery.storage.Subqueries.formatRows;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.sql.Connection;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.peerquery.logic.SubqueryResult;
+import org.peerquery.model.UnreachedReason;
+import org.peerquery.storage.RandomGoals;
+import org.peerquery.storage.SqliteFixture;
+import org.peerquery.storage.Subqueries;
+import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.connector.Jdbc;
+import org.peerquery.storage.scheduler.EvaluatorCounters;
+import org.peerquery.storage.scheduler.EvaluatorCounters.Counter;
+import org.peerquery.storage.scheduler.QuickLane;
+import org.peerquery.storage.scheduler.SubqueryEvaluator.Completion;
+import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
+import org.peerquery.storage.scheduler.WorkBudget;
+import org.peerquery.storage.scheduler.Worker;
+
+class OptimisticSessionTest {
+  private static final String PERSONS =
+      """
+      CREATE TABLE person (id INTEGER PRIMARY KEY, name TEXT, note TEXT);
+      WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 500) INSERT INTO person SELECT i, 'old', hex(zeroblob(500)) FROM n;
+      """;
+
+  private final EvaluatorCounters counters = new EvaluatorCounters();
+  @TempDir Path directory;
+  private Path file;
+  private Catalog catalog;
+  private OptimisticSession session;
+  private SqliteFileWatch watch;
+  private Worker worker;
+
+  private void adoptDatabase(String sql) throws Exception {
+    catalog = SqliteFixture.createCatalog(directory, sql, "tables: all");
+    file = directory.resolve("catalog.db");
+    watch = new SqliteFileWatch(file);
+    session = new OptimisticSession(file, watch);
+    worker = new Worker(catalog, counters, 64 << 20, session);
+    assumeTrue(
+        watch.readVersion() != null, "the temporary directory is not on a local file system");
+    waitUntil(
+        "the session reads without locks",
+        () -> {
+          assertThat(worker.tryBeginBatch()).isTrue();
+          new QuickLane.WatchedFile(watch, session, null).adoptStableVersion();
+          worker.endBatch();
+          return session.findLookupCache() != null;
+        });
+  }
+
+  @AfterEach
+  void closeSession() throws Exception {
+    worker.close();
+    watch.closeFiles();
+  }
+
+  private SubqueryResult runTask(Task task) {
+    SubqueryResult result = worker.runTask(task, WorkBudget.UNLIMITED);
+    worker.endBatch();
+    return result;
+  }
+
+  private SubqueryResult findPerson() {
+    return runTask(
+        Subqueries.createTask(
+            catalog.getLayout(),
+            Subqueries.selectValue(0, 1L),
+            createGoal(List.of(createAtom(0, 0, 1)), 0, 1)));
+  }
+
+  private void cachePerson() {
+    for (int count = 0; count < 4; count++) {
+      assertThat(formatRows(findPerson())).containsExactly("[1, old]");
+    }
+    assertThat(counters.getTotal(Counter.SQL_EXECUTIONS)).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DELETE", "WAL"})
+  void cachedLookupMissesNoCommit(String journalMode) throws Exception {
+    adoptDatabase(PERSONS);
+    cachePerson();
+    try (Connection writer = SqliteFixture.openWriter(directory)) {
+      Jdbc.executeSql(writer, "PRAGMA journal_mode = " + journalMode);
+      Jdbc.executeSql(writer, "UPDATE person SET name = 'new' WHERE id = 1");
+      assertThat(formatRows(findPerson())).containsExactly("[1, new]");
+    }
+  }
+
+  @Test
+  void cachedLookupInWalModeSeesACommitAndNoUncommittedRow() throws Exception {
+    SqliteFixture.executeSql(directory, "PRAGMA journal_mode = WAL");
+    adoptDatabase(PERSONS);
+    cachePerson();
+    try (Connection writer = SqliteFixture.openWriter(directory)) {
+      Jdbc.executeSql(writer, "BEGIN");
+      Jdbc.executeSql(writer, "UPDATE person SET name = 'new' WHERE id = 1");
+      cachePerson();
+      Jdbc.executeSql(writer, "COMMIT");
+      assertThat(formatRows(findPerson())).containsExactly("[1, new]");
+    }
+  }
+
+  @Test
+  void discardsAReadOfUncommittedPages() throws Exception {
+    adoptDatabase(PERSONS);
+    assertThat(worker.tryBeginBatch()).isTrue();
+    try (Connection writer = SqliteFixture.openWriter(directory)) {
+      // The small cache makes the writer spill pages into the file before it commits.
+      Jdbc.executeSql(writer, "PRAGMA cache_size = 10");
+      Jdbc.executeSql(writer, "BEGIN");
+      Jdbc.executeSql(writer, "UPDATE person SET name = 'new'");
+      assertThat(findPerson()).isNull();
+      Jdbc.executeSql(writer, "ROLLBACK");
+    }
+    assertThat(formatRows(findPerson())).containsExactly("[1, old]");
+  }
+
+  @Test
+  void reportsALockAndReleasesNoneOfTheProcess() throws Exception {
+    adoptDatabase(PERSONS);
+    cachePerson();
+    try (Connection writer = SqliteFixture.openWriter(directory)) {
+      Jdbc.executeSql(writer, "BEGIN EXCLUSIVE");
+      assertThat(findPerson().failure()).isEqualTo(UnreachedReason.DATABASE_ERROR);
+      assertThat(watch.checkVersion(watch.readVersion())).isEqualTo(SqliteFileWatch.Status.LOCKED);
+    }
+  }
+
+  @Test
+  void reportsCorruptionThatKeepsTheHeaderSizeAndModificationTime() throws Exception {
+    adoptDatabase(PERSONS);
+    cachePerson();
+    FileTime time = Files.getLastModifiedTime(file);
+    byte[] corrupted = new byte[(int) Files.size(file)];
+    System.arraycopy(Files.readAllBytes(file), 0, corrupted, 0, 100);
+    Files.setLastModifiedTime(Files.write(file, corrupted), time);
+    assertThat(findPerson().failure()).isEqualTo(UnreachedReason.DATABASE_ERROR);
+  }
+
+  /** Every column has an index, so most goals run as lookup joins. */
+  @Test
+  void cachedLookupJoinsEqualNestedLoopsOnRandomGoals() throws Exception {
+    SqliteFixture.executeSql(
+        directory,
+        "CREATE TABLE keyed (a TEXT, b TEXT COLLATE NOCASE, c INTEGER, d BIGINT, e REAL, f DATE)");
+    try (Connection connection = SqliteFixture.openWriter(directory)) {
+      connection.setAutoCommit(false);
+      RandomGoals.insertRows(connection, "keyed", 30, 1);
+      connection.commit();
+    }
+    adoptDatabase("abcdef".replaceAll("[a-f]", "CREATE INDEX keyed_$0 ON keyed ($0);"));
+    new RandomGoals(catalog, 1)
+        .checkSubqueries(
+            (tasks, listener) ->
+                listener.accept(List.of(new Completion(0, runTask(tasks.getFirst())))),
+            Integer.getInteger("goalCount", 300));
+  }
+}

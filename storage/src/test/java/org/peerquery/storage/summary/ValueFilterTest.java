@@ -1,0 +1,53 @@
+package org.peerquery.storage.summary;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.peerquery.logic.Domain;
+import org.peerquery.logic.LikePattern;
+import org.peerquery.storage.RandomGoals;
+
+class ValueFilterTest {
+  @Test
+  void filterHoldsEveryValueAndPrefixAndFewOthers() {
+    ValueFilter.Entries entries = new ValueFilter.Entries();
+    List<String> values =
+        Stream.concat(
+                RandomGoals.TEXTS.stream(),
+                IntStream.range(0, 5000).mapToObj(index -> "Name" + index + ", J."))
+            .toList();
+    values.forEach(entries::addValue);
+    ValueFilter filter = entries.createFilter();
+    for (String value : values) {
+      assertThat(filter.excludesDomain(Domain.ofPoints(List.of(value, "absent")))).isFalse();
+      for (int length = 0; length <= value.length(); length++) {
+        String pattern = value.substring(0, length).replaceAll("[\\\\%_]", "\\\\$0") + "%";
+        assertThat(filter.excludesDomain(Domain.ofPattern(new LikePattern(pattern, false, false))))
+            .as(pattern)
+            .isFalse();
+      }
+    }
+    assertThat(
+            IntStream.range(5000, 15_000)
+                .filter(
+                    index ->
+                        !filter.excludesDomain(Domain.ofPoints(List.of("Name" + index + ", J.")))))
+        .hasSizeLessThan(200);
+  }
+
+  @Test
+  void filterOfAMillionNamesExcludesMostOthers() {
+    ValueFilter.Entries entries = new ValueFilter.Entries();
+    assertThat(IntStream.range(0, 1_000_000).allMatch(index -> entries.addValue(index + ", J.")))
+        .isTrue();
+    ValueFilter filter = entries.createFilter();
+    assertThat(filter.excludesDomain(Domain.ofPoints(List.of("999999, J.")))).isFalse();
+    assertThat(
+            IntStream.range(1_000_000, 1_010_000)
+                .filter(index -> !filter.excludesDomain(Domain.ofPoints(List.of(index + ", J.")))))
+        .hasSizeLessThan(500);
+  }
+}

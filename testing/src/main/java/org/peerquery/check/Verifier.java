@@ -1,0 +1,180 @@
+package org.peerquery.check;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.Json;
+import org.peerquery.model.Mapping;
+import org.peerquery.model.MappingGraph;
+import org.peerquery.model.PeerQueryException;
+
+/** Checks a history against the four promises of docs/guarantees.md. */
+public final class Verifier {
+  /**
+   * The outcome of verifying one history.
+   *
+   * @param counts how often each kind of operation and outcome occurred
+   */
+  public record Report(List<Violation> violations, SortedMap<String, Long> counts) {}
+
+  private final Map<Long, MappingGraph> graphs = new HashMap<>();
+  private final Map<String, Long> counts = new ConcurrentHashMap<>();
+  private final List<Operation> faults;
+  private final Set<String> leavingPeers = new HashSet<>();
+  private final StoredLetters letters;
+  private final ChangeVerifier changes;
+  private final long slackMicros;
+
+  private Verifier(List<Operation> operations, Duration clockSkew, Duration deadlineSlack)
+      throws IOException {
+    NavigableMap<Long, GraphSnapshot> snapshots = new TreeMap<>();
+    Map<List<?>, Mapping> parsedMappings = new HashMap<>();
+    for (Operation operation : operations) {
+      if (operation.request() instanceof Request.ReadVersion read) {
+        GraphSnapshot snapshot =
+            Json.MAPPER.readValue(operation.response().body(), GraphSnapshot.class);
+        snapshots.put(read.version(), snapshot);
+        graphs.put(read.version(), snapshot.compileGraph(parsedMappings));
+      } else if (operation.request() instanceof Request.Leave leave) {
+        leavingPeers.add(leave.peer());
+      }
+    }
+    if (snapshots.isEmpty()) {
+      throw new PeerQueryException(
+          ErrorCode.INVALID_CONFIGURATION,
+          "the history holds no version of the graph; run 'history audit' first");
+    }
+    faults =
+        operations.stream()
+            .filter(operation -> operation.request() instanceof Request.Fault)
+            .toList();
+    letters = new StoredLetters(operations, clockSkew.toNanos() / 1000);
+    changes = new ChangeVerifier(operations, snapshots, clockSkew.toNanos() / 1000);
+    slackMicros = deadlineSlack.toNanos() / 1000;
+  }
+
+  /**
+   * Verifies all files of {@code historyDirectory}.
+   *
+   * @param clockSkew how far the clocks of two recorders may differ
+   * @param deadlineSlack how long after its {@code timeout_ms} a response may reach the recorder
+   */
+  public static Report verifyHistory(
+      Path historyDirectory, Duration clockSkew, Duration deadlineSlack) throws IOException {
+    return verifyOperations(History.readOperations(historyDirectory), clockSkew, deadlineSlack);
+  }
+
+  static Report verifyOperations(
+      List<Operation> operations, Duration clockSkew, Duration deadlineSlack) throws IOException {
+    Verifier verifier = new Verifier(operations, clockSkew, deadlineSlack);
+    List<Violation> violations = new ArrayList<>(verifier.changes.checkChanges());
+    violations.addAll(
+        operations.parallelStream()
+            .flatMap(operation -> verifier.checkOperation(operation).stream())
+            .toList());
+    return new Report(violations, new TreeMap<>(verifier.counts));
+  }
+
+  private List<Violation> checkOperation(Operation operation) {
+    Request request = operation.request();
+    addCount(
+        request instanceof Request.Fault fault
+            ? "Fault " + fault.kind()
+            : request.getClass().getSimpleName()
+                + (request instanceof Request.SetRole set
+                    ? " " + set.role() + " " + set.granted()
+                    : "")
+                + " status "
+                + operation.response().status());
+    if (request instanceof Request.AwaitRecovery(String peer) && !operation.hasSucceeded()) {
+      return List.of(
+          new Violation(
+              4,
+              operation.formatId(),
+              peer
+                  + " gives no complete answer after the last fault: "
+                  + operation.response().body()));
+    }
+    if (!(request instanceof Request.Ask ask) || operation.endMicros() == Operation.NEVER) {
+      return List.of();
+    }
+    List<Violation> violations = new ArrayList<>();
+    checkTermination(operation, ask)
+        .ifPresent(
+            description -> violations.add(new Violation(4, operation.formatId(), description)));
+    if (operation.hasSucceeded()) {
+      JsonNode answer = operation.response().parseBody();
+      addCount("Answer " + answer.path("status").asText());
+      Set.copyOf(answer.path("unreached").findValuesAsText("reason"))
+          .forEach(reason -> addCount("Answer with reason " + reason));
+      counts.merge("Answer rows", (long) answer.path("rows").size(), Long::sum);
+      long version = answer.path("version").asLong();
+      if (ask.version() == null) {
+        changes.checkFreshness(operation, version).ifPresent(violations::add);
+      }
+      MappingGraph graph = graphs.get(version);
+      if (graph == null
+          || !graph.layouts().containsKey(ask.peer())
+          || (ask.version() != null && ask.version() != version)) {
+        violations.add(
+            new Violation(
+                1,
+                operation.formatId(),
+                "version " + version + " is lost, lacks " + ask.peer() + " or was not requested"));
+      } else {
+        violations.addAll(new AnswerVerifier(operation, ask, answer, graph).checkAnswer(letters));
+      }
+    }
+    return violations;
+  }
+
+  private Optional<String> checkTermination(Operation operation, Request.Ask ask) {
+    int status = operation.response().status();
+    boolean isRefusal =
+        status == 429
+            || status == 503
+            || ((status == 403 || status == 404) && leavingPeers.contains(ask.peer()));
+    if (status != 0 && status != 200 && !isRefusal) {
+      return Optional.of(ask.peer() + " failed with " + operation.response());
+    }
+    // A peer that is stopped, or that the recorder may be cut off from, cannot meet a deadline.
+    if (!ask.sameHost()
+        || faults.stream()
+            .anyMatch(
+                fault ->
+                    fault.recorder().equals(operation.recorder())
+                        && !fault.endsBefore(operation, 0)
+                        && !operation.endsBefore(fault, 0)
+                        && ((Request.Fault) fault.request()).peers().contains(ask.peer()))) {
+      return Optional.empty();
+    }
+    long durationMicros = operation.endMicros() - operation.startMicros();
+    counts.merge("Longest wait at an undisturbed peer, ms", durationMicros / 1000, Math::max);
+    return status == 0 || durationMicros > 1000 * ask.timeoutMillis() + slackMicros
+        ? Optional.of(
+            ask.peer()
+                + " ended after "
+                + durationMicros / 1000
+                + " ms with status "
+                + status
+                + (status == 0 ? ": " + operation.response().body() : ""))
+        : Optional.empty();
+  }
+
+  private void addCount(String name) {
+    counts.merge(name, 1L, Long::sum);
+  }
+}

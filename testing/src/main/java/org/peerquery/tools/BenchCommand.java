@@ -1,0 +1,167 @@
+package org.peerquery.tools;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.bench.Benchmark;
+import org.peerquery.bench.LoadProfile;
+import org.peerquery.bench.Report;
+import org.peerquery.bench.ReportPrinter;
+import org.peerquery.bench.Scenario;
+import org.peerquery.cli.Main;
+import org.peerquery.cli.ReportingCommand;
+import org.peerquery.generate.GeneratedNetwork;
+import org.peerquery.generate.NetworkSpec;
+import org.peerquery.generate.QueryKind;
+import org.peerquery.model.Json;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "bench",
+    description = {
+      "Measures a running cluster of a generated network under load and churn.",
+      "It checks every answer, and exits with status 1 if one is wrong."
+    })
+@SuppressWarnings("NullAway.Init")
+final class BenchCommand extends ReportingCommand {
+  @Parameters(paramLabel = "NETWORK", description = "The directory that 'generate' wrote.")
+  private Path networkDirectory;
+
+  @Option(
+      names = "--state",
+      required = true,
+      paramLabel = "DIR",
+      description = "The directory with cluster.json.")
+  private Path stateDirectory;
+
+  @Mixin private LoadOptions loadOptions;
+
+  @Option(
+      names = "--kind",
+      paramLabel = "KIND",
+      description = "Send one kind of query instead of the mix: ${COMPLETION-CANDIDATES}.")
+  private @Nullable QueryKind onlyKind;
+
+  @Option(
+      names = "--hot-share",
+      paramLabel = "SHARE",
+      description =
+          "Share of queries asked at the largest hub for one person. Default: ${DEFAULT-VALUE}.")
+  private double hotShare = 0;
+
+  @Option(names = "--gzip", description = "Ask for compressed answers.")
+  private boolean gzip;
+
+  @Option(
+      names = "--writes",
+      paramLabel = "RATE",
+      description =
+          "Commits per second, each to the database of a random local peer. Default: ${DEFAULT-VALUE}.")
+  private double writesPerSecond = 0;
+
+  @Option(
+      names = "--restarts-per-hour",
+      paramLabel = "SHARE",
+      description =
+          "Share of local peers that go down each hour, a third of them paused. Default: ${DEFAULT-VALUE}.")
+  private double restartsPerHour = 0.05;
+
+  @Option(
+      names = "--downtime",
+      paramLabel = "SECONDS",
+      description = "How long a peer stays down. Default: ${DEFAULT-VALUE}.")
+  private int downtimeSeconds = 15;
+
+  @Option(
+      names = "--edit-interval",
+      paramLabel = "SECONDS",
+      description = "Time between mapping edits, or 0 for none. Default: ${DEFAULT-VALUE}.")
+  private int editIntervalSeconds = 30;
+
+  @Option(
+      names = "--role-fault",
+      paramLabel = "kill|pause",
+      description =
+          "Take down the largest hub, a relay and the registry leader, 5 s into the measurement.")
+  private Scenario.@Nullable Fault roleFault;
+
+  @Option(
+      names = "--outage",
+      paramLabel = "NAME,START,END",
+      description =
+          "Declare that a peer or a host will be down between two Unix times, in seconds. Repeatable.")
+  private List<String> outages = new ArrayList<>();
+
+  @Option(
+      names = "--samples",
+      paramLabel = "FILE",
+      description = "Write each query's start, latency and outcome to a new file, as JSON Lines.")
+  private @Nullable Path sampleFile;
+
+  @Option(
+      names = "--json",
+      description = "Print the report as JSON, and the summary line to standard error.")
+  private boolean json;
+
+  @Override
+  public Integer call() throws IOException {
+    LoadProfile profile = loadOptions.createProfile();
+    Scenario scenario =
+        new Scenario(
+            onlyKind,
+            hotShare,
+            gzip,
+            writesPerSecond,
+            restartsPerHour,
+            Duration.ofSeconds(downtimeSeconds),
+            Duration.ofSeconds(editIntervalSeconds),
+            roleFault,
+            outages.stream().map(this::parseOutage).toList());
+    GeneratedNetwork network = new GeneratedNetwork(NetworkSpec.readManifest(networkDirectory));
+    PrintWriter out = getOut();
+    PrintWriter err = getErr();
+    err.println(
+        "Sending queries for "
+            + profile.warmUp().plus(profile.duration()).toSeconds()
+            + " s with --seed "
+            + profile.seed());
+    Report report;
+    try (Writer sampleOutput =
+        sampleFile == null
+            ? null
+            : Files.newBufferedWriter(sampleFile, StandardOpenOption.CREATE_NEW)) {
+      report = Benchmark.runBenchmark(network, stateDirectory, profile, scenario, sampleOutput);
+    }
+    if (json) {
+      out.println(Json.MAPPER.writeValueAsString(report));
+      err.println(ReportPrinter.formatSummaryLine(report));
+    } else {
+      ReportPrinter.printReport(report, out);
+    }
+    return report.wrongCount() == 0 ? Main.EXIT_SUCCESS : Main.EXIT_ERROR;
+  }
+
+  private Scenario.ExternalOutage parseOutage(String text) {
+    String[] parts = text.split(",", -1);
+    if (!text.matches("[^,]+,\\d{1,10},\\d{1,10}")
+        || Long.parseLong(parts[1]) >= Long.parseLong(parts[2])) {
+      throw createUsageError(
+          "--outage must be NAME,START,END with START before END, but is '" + text + "'");
+    }
+    return new Scenario.ExternalOutage(
+        parts[0],
+        Instant.ofEpochSecond(Long.parseLong(parts[1])),
+        Instant.ofEpochSecond(Long.parseLong(parts[2])));
+  }
+}

@@ -1,0 +1,204 @@
+package org.peerquery.tools;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import org.peerquery.check.Auditor;
+import org.peerquery.check.CheckNetwork;
+import org.peerquery.check.Recorder;
+import org.peerquery.check.Verifier;
+import org.peerquery.cli.Main;
+import org.peerquery.cli.ReportingCommand;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Groups the steps of the history checker. */
+@Command(
+    name = "history",
+    description =
+        "Records a test cluster under faults, and checks the record against the guarantees.",
+    subcommands = {
+      HistoryCommand.Init.class,
+      HistoryCommand.RecordStep.class,
+      HistoryCommand.Audit.class,
+      HistoryCommand.Verify.class
+    })
+final class HistoryCommand {
+  private HistoryCommand() {}
+
+  abstract static class Step extends ReportingCommand {
+    @Parameters(
+        index = "0",
+        paramLabel = "HISTORY",
+        description = "The directory of the history's files.")
+    Path historyDirectory = Path.of("");
+  }
+
+  abstract static class ClusterStep extends Step {
+    @Option(
+        names = "--state",
+        required = true,
+        paramLabel = "DIR",
+        description = "The directory of a cluster on the network of 'history init'.")
+    Path stateDirectory = Path.of("");
+  }
+
+  @Command(name = "init", description = "Writes the network to test, and begins its history.")
+  static final class Init extends Step {
+    @Option(
+        names = "--network",
+        required = true,
+        paramLabel = "DIR",
+        description = "A new directory for the network.")
+    Path networkDirectory = Path.of("");
+
+    @Option(names = "--peers", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+    int peerCount = 12;
+
+    // Off by default, so that a seed keeps its network; see journal/history-checker.md.
+    @Option(
+        names = "--large-results",
+        description =
+            "Adds rows, so that some queries fetch up to 4,200 from one peer in several requests.")
+    boolean hasLargeResults;
+
+    @Option(names = "--seed", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+    long seed = 1;
+
+    @Override
+    public Integer call() throws IOException, SQLException {
+      CheckNetwork.createNetwork(networkDirectory, historyDirectory, peerCount, seed);
+      if (hasLargeResults) {
+        CheckNetwork.addLargeResults(networkDirectory, historyDirectory, peerCount, seed);
+      }
+      return Main.EXIT_SUCCESS;
+    }
+  }
+
+  @Command(
+      name = "record",
+      description =
+          "Queries, edits and kills this host's peers, and erases their state. Run one on each host.")
+  static final class RecordStep extends ClusterStep {
+    @Option(names = "--seconds", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+    long seconds = 60;
+
+    @Option(
+        names = "--queries",
+        paramLabel = "RATE",
+        description = "Queries a second. Default: ${DEFAULT-VALUE}.")
+    double queryRate = 100;
+
+    @Option(
+        names = "--writes",
+        paramLabel = "RATE",
+        description = "Database writes a second. Default: ${DEFAULT-VALUE}.")
+    double writeRate = 10;
+
+    @Option(
+        names = "--edits",
+        paramLabel = "RATE",
+        description = "Mapping edits a second. Default: ${DEFAULT-VALUE}.")
+    double editRate = 1;
+
+    @Option(
+        names = "--faults",
+        paramLabel = "RATE",
+        description = "Faults a second, of which two run at once. Default: ${DEFAULT-VALUE}.")
+    double faultRate = 0.3;
+
+    @Option(
+        names = "--role-changes",
+        paramLabel = "RATE",
+        description =
+            "Voter replacements and changes of relay and coordinator roles a second. Use it on all hosts or on none. Default: ${DEFAULT-VALUE}.")
+    double roleChangeRate = 0;
+
+    @Option(
+        names = "--cache-probes",
+        paramLabel = "RATE",
+        description =
+            "Writes a second that change the answer of a repeated query. Default: ${DEFAULT-VALUE}.")
+    double cacheProbeRate = 0;
+
+    @Option(
+        names = "--query-variants",
+        paramLabel = "RATE",
+        description =
+            "Queries a second with random columns, conditions and joins. Default: ${DEFAULT-VALUE}.")
+    double queryVariantRate = 0;
+
+    @Option(
+        names = "--timeout-ms",
+        paramLabel = "N",
+        description = "The timeout of each query. Default: ${DEFAULT-VALUE}.")
+    long queryTimeoutMillis = Recorder.DEFAULT_QUERY_TIMEOUT_MILLIS;
+
+    @Option(names = "--seed", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+    long seed = 1;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException, ExecutionException {
+      Recorder.recordHistory(
+          stateDirectory,
+          historyDirectory,
+          Duration.ofSeconds(seconds),
+          new Recorder.Rates(
+              queryRate,
+              writeRate,
+              editRate,
+              faultRate,
+              roleChangeRate,
+              cacheProbeRate,
+              queryVariantRate),
+          queryTimeoutMillis,
+          seed);
+      return Main.EXIT_SUCCESS;
+    }
+  }
+
+  @Command(
+      name = "audit",
+      description =
+          "Records the recovery and every version of the graph. Run it once, after all recorders have ended.")
+  static final class Audit extends ClusterStep {
+    @Override
+    public Integer call() throws IOException {
+      Auditor.auditCluster(stateDirectory, historyDirectory);
+      return Main.EXIT_SUCCESS;
+    }
+  }
+
+  @Command(
+      name = "verify",
+      description = "Checks the files of all hosts. Exit status 1 if a promise was broken.")
+  static final class Verify extends Step {
+    @Option(
+        names = "--clock-skew-ms",
+        paramLabel = "N",
+        description = "How far two recorders' clocks may differ. Default: ${DEFAULT-VALUE}.")
+    long clockSkewMillis = 100;
+
+    @Option(
+        names = "--deadline-slack-ms",
+        paramLabel = "N",
+        description = "How late a response may reach the recorder. Default: ${DEFAULT-VALUE}.")
+    long deadlineSlackMillis = 250;
+
+    @Override
+    public Integer call() throws IOException {
+      Verifier.Report report =
+          Verifier.verifyHistory(
+              historyDirectory,
+              Duration.ofMillis(clockSkewMillis),
+              Duration.ofMillis(deadlineSlackMillis));
+      report.violations().forEach(getOut()::println);
+      report.counts().forEach((name, count) -> getOut().println(name + ": " + count));
+      getOut().println("violations: " + report.violations().size());
+      return report.violations().isEmpty() ? Main.EXIT_SUCCESS : Main.EXIT_ERROR;
+    }
+  }
+}

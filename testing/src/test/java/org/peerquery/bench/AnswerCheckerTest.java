@@ -1,0 +1,217 @@
+package org.peerquery.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.peerquery.generate.AnswerOracle;
+import org.peerquery.generate.ExpectedAnswer;
+import org.peerquery.generate.Field;
+import org.peerquery.generate.GeneratedNetwork;
+import org.peerquery.generate.LetterQuery;
+import org.peerquery.generate.MappingSpec;
+import org.peerquery.generate.NetworkSpec;
+import org.peerquery.generate.QueryKind;
+import org.peerquery.generate.Workload;
+import org.peerquery.model.Json;
+import org.peerquery.model.Row;
+
+/** Builds right answers, plants one violation in each, and expects the checker to name it. */
+class AnswerCheckerTest {
+  private static final int VERSION = 7;
+  private static final int NO_PEER = -1;
+
+  private final GeneratedNetwork network = new GeneratedNetwork(new NetworkSpec(1, 12, 40, 30, 0));
+  private final AnswerOracle oracle = new AnswerOracle(network);
+  private final LetterQuery query = new Workload(network, 1).createQuery(QueryKind.BY_PERSON, 0, 0);
+  private ExpectedAnswer expected = oracle.computeAnswer(query);
+  private final int downPeer = expected.derivations().getLast().letterPeer();
+
+  @Test
+  void acceptsRightAnswers() throws IOException {
+    assertThat(checkAnswer(buildAnswer(NO_PEER))).isEqualTo(Verdict.COMPLETE);
+    assertThat(checkAnswer(buildAnswer(downPeer))).isEqualTo(Verdict.PARTIAL);
+  }
+
+  @Test
+  void partialAnswerFailsUnlessAnOutageExplainsIt() throws IOException {
+    assertThat(checkAnswer(buildAnswer((downPeer + 1) % 12)).outcome())
+        .isEqualTo(Outcome.UNEXPLAINED_PARTIAL);
+  }
+
+  @Test
+  void detectsMissingInventedAndRepeatedRows() throws IOException {
+    for (int unreachedPeer : List.of(NO_PEER, downPeer)) {
+      assertViolation(
+          unreachedPeer,
+          "missing row",
+          answer -> List.of("rows", "sources").forEach(field -> answer.withArray(field).remove(0)));
+      assertViolation(
+          unreachedPeer,
+          "unexpected row",
+          answer -> answer.withArray("/rows/0").set(0, "invented"));
+      assertViolation(
+          unreachedPeer,
+          "unexpected row",
+          answer ->
+              List.of("rows", "sources")
+                  .forEach(field -> answer.withArray(field).add(answer.get(field).get(0))));
+      assertViolation(unreachedPeer, " row", answer -> answer.withArray("/rows/0").setNull(4));
+    }
+  }
+
+  @Test
+  void detectsWrongVersionStatusCoverageAndSources() throws IOException {
+    assertViolation(NO_PEER, "stale version", answer -> answer.put("version", VERSION - 1));
+    assertViolation(downPeer, "status contradicts", answer -> answer.put("status", "complete"));
+    assertViolation(
+        downPeer,
+        "missing from coverage",
+        answer -> answer.put("status", "complete").putArray("unreached"));
+    assertViolation(
+        downPeer,
+        "both covered",
+        answer -> answer.withArray("covered").add(answer.at("/unreached/0")));
+    assertViolation(NO_PEER, "wrong sources", answer -> answer.withArray("/sources/0").removeAll());
+    assertViolation(NO_PEER, "wrong columns", answer -> answer.withArray("columns").remove(0));
+  }
+
+  @Test
+  void checksOrderAndLimit() throws IOException {
+    expected =
+        oracle.computeAnswer(
+            new LetterQuery(
+                query.kind(),
+                0,
+                query.senders(),
+                query.outputs(),
+                query.conditions(),
+                Field.DATE,
+                true,
+                5));
+    for (int unreachedPeer : List.of(NO_PEER, downPeer)) {
+      assertThat(checkAnswer(buildAnswer(unreachedPeer)).outcome().isSuccess()).isTrue();
+      assertViolation(
+          unreachedPeer,
+          "out of order",
+          answer ->
+              List.of("rows", "sources")
+                  .forEach(
+                      field -> answer.withArray(field).add(answer.withArray(field).remove(0))));
+      assertViolation(
+          unreachedPeer,
+          "missing row",
+          answer -> List.of("rows", "sources").forEach(field -> answer.withArray(field).remove(4)));
+    }
+  }
+
+  @Test
+  void rejectsPathsThatDoNotReachTheirPeerAndTruncatedBodies() throws IOException {
+    ObjectNode answer = buildAnswer(NO_PEER);
+    byte[] body = Json.MAPPER.writeValueAsBytes(answer);
+    for (int length = 1; length < body.length; length += 13) {
+      byte[] truncated = Arrays.copyOf(body, length);
+      assertThatThrownBy(() -> new AnswerReader(network).readAnswer(truncated, 0))
+          .isInstanceOf(IOException.class);
+    }
+    answer.withArray("/covered/11/paths/0").remove(0);
+    assertThatThrownBy(() -> checkAnswer(answer)).hasMessageContaining("path");
+  }
+
+  @Test
+  void outageExplainsQueriesUntilTwoSecondsAfterItsEnd() {
+    long second = 1_000_000_000;
+    OutageLog outages = new OutageLog();
+    outages.beginOutage(1, 10 * second);
+    assertThat(outages.explainsUnreached(1, 8 * second, 9 * second)).isFalse();
+    assertThat(outages.explainsUnreached(1, 9 * second, 11 * second)).isTrue();
+    outages.endOutage(1, 20 * second);
+    assertThat(outages.explainsUnreached(1, 22 * second, 23 * second)).isTrue();
+    assertThat(outages.explainsUnreached(1, 22 * second + 1, 23 * second)).isFalse();
+    assertThat(outages.explainsUnreached(2, 15 * second, 16 * second)).isFalse();
+  }
+
+  @Test
+  void answerForAnUnacknowledgedVersionWaitsForTheEdit() {
+    VersionHistory history = new VersionHistory(VERSION, oracle);
+    history.beginEdit();
+    CompletableFuture<AnswerOracle> beforeEdit = history.findOracle(VERSION + 1);
+    CompletableFuture<AnswerOracle> afterEdit = history.findOracle(VERSION + 2);
+    assertThat(history.findOracle(VERSION)).isCompletedWithValue(oracle);
+    assertThat(afterEdit).isNotDone();
+    history.acknowledgeEdit(VERSION + 2, network.getMappings().getFirst());
+    assertThat(beforeEdit.join()).isSameAs(oracle);
+    assertThat(afterEdit.join()).isNotSameAs(oracle);
+  }
+
+  private void assertViolation(
+      int unreachedPeer, String reason, Consumer<ObjectNode> plantViolation) throws IOException {
+    ObjectNode answer = buildAnswer(unreachedPeer);
+    plantViolation.accept(answer);
+    Verdict verdict = checkAnswer(answer);
+    assertThat(verdict.outcome()).isEqualTo(Outcome.WRONG);
+    assertThat(verdict.reason()).contains(reason);
+  }
+
+  private Verdict checkAnswer(ObjectNode answer) throws IOException {
+    return new AnswerChecker(
+            new AnswerReader(network).readAnswer(Json.MAPPER.writeValueAsBytes(answer), 0),
+            expected,
+            network.getPeerNames())
+        .checkAnswer(VERSION, peer -> peer == downPeer);
+  }
+
+  private ObjectNode buildAnswer(int unreachedPeer) {
+    ObjectNode answer =
+        Json.MAPPER
+            .createObjectNode()
+            .put("status", unreachedPeer == NO_PEER ? "complete" : "partial")
+            .put("version", VERSION);
+    query
+        .outputs()
+        .forEach(field -> answer.withArray("columns").add(LetterQuery.getColumnName(field)));
+    for (Row row : expected.listRows(peer -> peer != unreachedPeer)) {
+      answer.withArray("rows").add(Json.MAPPER.valueToTree(row.toList()));
+      ArrayNode sources = answer.withArray("sources").addArray();
+      expected.derivations().stream()
+          .filter(derivation -> derivation.row().equals(row))
+          .forEach(derivation -> sources.add(network.getPeerNames().get(derivation.letterPeer())));
+    }
+    answer.putArray("unreached");
+    findPaths()
+        .forEach(
+            (peer, path) -> {
+              ObjectNode entry =
+                  answer.withArray(peer == unreachedPeer ? "unreached" : "covered").addObject();
+              entry
+                  .put("peer", network.getPeerNames().get(peer))
+                  .set("paths", Json.MAPPER.valueToTree(List.of(path)));
+            });
+    return answer;
+  }
+
+  private Map<Integer, List<String>> findPaths() {
+    Map<Integer, List<String>> paths = new TreeMap<>(Map.of(0, List.of()));
+    while (paths.size() < network.getPeerNames().size()) {
+      for (MappingSpec mapping : network.getMappings()) {
+        if (paths.containsKey(mapping.target())) {
+          paths.putIfAbsent(
+              mapping.source(),
+              Stream.concat(paths.get(mapping.target()).stream(), Stream.of(mapping.name()))
+                  .toList());
+        }
+      }
+    }
+    return paths;
+  }
+}
