@@ -41,6 +41,8 @@ public final class SqliteFileWatch {
   private static final long LOCK_BYTE_COUNT = 512;
 
   /**
+   * Creates the watch of one database file.
+   *
    * @param words the file's status, and its header with the change counter
    * @param walWords the state of the log, or null in a rollback journal mode
    */
