@@ -1,31 +1,129 @@
 package org.peerquery.model;
 
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The tables that a peer publishes. Compiled forms address them by index. */
 public record Layout(List<Table> tables) {
+  private static final long FNV_OFFSET_BASIS = 0xcbf29ce484222325L;
+  private static final long FNV_PRIME = 0x100000001b3L;
+
   public Layout {
     tables = List.copyOf(tables);
   }
 
-  /** Hashes all that a plan depends on, which excludes indexes and foreign keys (64-bit FNV-1a). */
+  public Column getColumn(ColumnId id) {
+    return tables.get(id.tableIndex()).columns().get(id.columnIndex());
+  }
+
+  /** Finds a column by the exact spelling of both names. */
+  public @Nullable ColumnId findColumn(String tableName, String columnName) {
+    int tableIndex = findTableIndex(tableName);
+    List<Column> columns = tableIndex < 0 ? List.of() : tables.get(tableIndex).columns();
+    for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
+      if (columns.get(columnIndex).name().equals(columnName)) {
+        return new ColumnId(tableIndex, columnIndex);
+      }
+    }
+    return null;
+  }
+
+  /** Returns the published column that a foreign key on {@code id} references, or null. */
+  public @Nullable ColumnId findReference(ColumnId id) {
+    Column column = getColumn(id);
+    if (column.referencedTable() == null) {
+      return null;
+    }
+    if (column.referencedColumn() != null) {
+      return findColumn(column.referencedTable(), column.referencedColumn());
+    }
+    int tableIndex = findTableIndex(column.referencedTable());
+    List<Integer> primaryKey = tableIndex < 0 ? List.of() : tables.get(tableIndex).primaryKey();
+    return primaryKey.size() == 1 ? new ColumnId(tableIndex, primaryKey.getFirst()) : null;
+  }
+
+  /**
+   * Returns whether {@code id} is a shared column outside code tables that is its table's whole
+   * primary key or {@code records} entry, or that a foreign key references. Visits every column.
+   */
+  public boolean isNaturalKey(ColumnId id) {
+    Table table = tables.get(id.tableIndex());
+    if (table.isCodeTable() || getColumn(id).local()) {
+      return false;
+    }
+    List<Integer> key = List.of(id.columnIndex());
+    if (table.primaryKey().equals(key) || table.recordColumns().equals(key)) {
+      return true;
+    }
+    for (int tableIndex = 0; tableIndex < tables.size(); tableIndex++) {
+      List<Column> columns = tables.get(tableIndex).columns();
+      for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
+        if (table.name().equals(columns.get(columnIndex).referencedTable())
+            && id.equals(findReference(new ColumnId(tableIndex, columnIndex)))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Hashes all that a plan depends on, which is everything but the indexes (64-bit FNV-1a). It
+   * reads every code row, so callers on a query's path keep the result.
+   */
   public long computeFingerprint() {
     StringBuilder text = new StringBuilder();
     for (Table table : tables) {
-      text.append(table.name()).append('\0');
+      appendFields(
+          text,
+          table.name(),
+          table.columns().size(),
+          table.primaryKey(),
+          table.recordColumns(),
+          table.linkTemplate(),
+          table.codeRows() == null ? null : table.codeRows().size());
       for (Column column : table.columns()) {
-        text.append(column.name())
-            .append('\1')
-            .append(column.type())
-            .append(column.local())
-            .append(column.unique())
-            .append('\2');
+        appendFields(
+            text,
+            column.name(),
+            column.type(),
+            column.local(),
+            column.unique(),
+            column.referencedTable(),
+            column.referencedColumn(),
+            column.peerScoped(),
+            column.defaultValue());
+      }
+      for (Row row : Objects.requireNonNullElse(table.codeRows(), List.<Row>of())) {
+        appendFields(text, row.toList().toArray());
       }
     }
-    long hash = 0xcbf29ce484222325L;
+    long hash = FNV_OFFSET_BASIS;
     for (int index = 0; index < text.length(); index++) {
-      hash = (hash ^ text.charAt(index)) * 0x100000001b3L;
+      hash = (hash ^ text.charAt(index)) * FNV_PRIME;
     }
     return hash;
+  }
+
+  /** Each field has a length prefix, so that different field lists give different texts. */
+  private static void appendFields(StringBuilder text, @Nullable Object... fields) {
+    for (Object field : fields) {
+      if (field == null) {
+        text.append('-');
+      } else {
+        String value = Values.formatValue(field);
+        text.append(value.length()).append(':').append(value);
+      }
+    }
+  }
+
+  private int findTableIndex(String name) {
+    for (int tableIndex = 0; tableIndex < tables.size(); tableIndex++) {
+      if (tables.get(tableIndex).name().equals(name)) {
+        return tableIndex;
+      }
+    }
+    return -1;
   }
 }

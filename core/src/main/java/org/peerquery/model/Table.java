@@ -1,6 +1,7 @@
 package org.peerquery.model;
 
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,9 @@ public record Table(
     List<Integer> recordColumns,
     @Nullable List<Row> codeRows,
     @Nullable String linkTemplate) {
+  /** Matches a column name in {@code linkTemplate}, as group 1. */
+  public static final Pattern LINK_PLACEHOLDER = Pattern.compile("\\{([^{}]*)}");
+
   public Table {
     columns = List.copyOf(columns);
     primaryKey = List.copyOf(primaryKey);

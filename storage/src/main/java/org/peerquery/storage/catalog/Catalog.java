@@ -2,7 +2,6 @@ package org.peerquery.storage.catalog;
 
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -16,8 +15,6 @@ import org.peerquery.model.Layout;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Row;
 import org.peerquery.storage.config.PeerConfig;
-import org.peerquery.storage.connector.Cursor;
-import org.peerquery.storage.connector.Probe;
 import org.peerquery.storage.connector.Session;
 import org.peerquery.storage.connector.server.ServerSession;
 import org.peerquery.storage.connector.sqlite.SqliteSession;
@@ -54,7 +51,7 @@ public final class Catalog {
             (session, digest) ->
                 new SchemaBuilder(
                         config,
-                        session.createSchemaReader(),
+                        session,
                         error -> {
                           throw error;
                         })
@@ -113,14 +110,7 @@ public final class Catalog {
    */
   public void scanTable(int tableIndex, Consumer<Row> consumer) {
     scanStoredRows(
-        tableIndex,
-        Long.MAX_VALUE,
-        (table, cells) -> {
-          for (int column = 0; column < cells.length; column++) {
-            cells[column] = table.columns().get(column).convertValue(cells[column]);
-          }
-          consumer.accept(new Row(cells));
-        });
+        tableIndex, Long.MAX_VALUE, (table, cells) -> consumer.accept(table.convertRow(cells)));
   }
 
   /**
@@ -154,17 +144,7 @@ public final class Catalog {
             throw new SQLException("its layout changed; repeat the request");
           }
           PublishedTable table = current.tables().get(tableIndex);
-          BitSet columns = new BitSet();
-          columns.set(0, table.columns().size());
-          try (Cursor cursor = session.openCursor(table, columns, Probe.SCAN)) {
-            for (long rowCount = 0; rowCount < rowLimit && cursor.advanceRow(); rowCount++) {
-              @Nullable Object[] cells = new Object[table.columns().size()];
-              for (int column = 0; column < cells.length; column++) {
-                cells[column] = cursor.readValue(column);
-              }
-              consumer.accept(table, cells);
-            }
-          }
+          TableScan.scanCells(session, table, rowLimit, cells -> consumer.accept(table, cells));
           return current;
         });
   }
@@ -183,7 +163,7 @@ public final class Catalog {
     Schema rebuilt =
         new SchemaBuilder(
                 config,
-                session.createSchemaReader(),
+                session,
                 error ->
                     LoggerFactory.getLogger(Catalog.class)
                         .warn("Withholding a table. {}", error.getMessage()))

@@ -5,10 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ValueType;
-import org.peerquery.storage.config.ColumnSettings;
-import org.peerquery.storage.config.ColumnSettings.ColumnKey;
 import org.peerquery.storage.config.PeerConfig;
 
 /** Decides whether a column holds surrogate keys, by the rules of docs/databases.md. */
@@ -16,60 +13,43 @@ public final class ColumnClassifier {
   /** Whether a column is local, and the rule that decides it. */
   public record Classification(boolean local, String reason) {}
 
-  private final StoredTables storedTables;
-  private final ColumnSettings settings;
+  private final Settings settings;
 
-  public ColumnClassifier(StoredTables storedTables, ColumnSettings settings) {
-    this.storedTables = storedTables;
+  public ColumnClassifier(Settings settings) {
     this.settings = settings;
   }
 
-  public Classification classifyColumn(StoredTable table, StoredColumn column) throws SQLException {
-    return classifyColumn(table, column, new HashSet<>());
+  public Classification classifyColumn(TableColumn column) throws SQLException {
+    return classifyColumn(column, new HashSet<>());
   }
 
-  private Classification classifyColumn(
-      StoredTable table, StoredColumn column, Set<ColumnKey> visited) throws SQLException {
-    ColumnKey key = new ColumnKey(table.name(), column.name());
-    Boolean override = settings.localOverrides().get(key);
+  private Classification classifyColumn(TableColumn column, Set<TableColumn> visited)
+      throws SQLException {
+    Boolean override = settings.localOverrides.get(column);
     if (override != null) {
       return new Classification(override, "set in " + PeerConfig.FILE_NAME);
     }
-    StoredTable.Reference reference = table.foreignKeys().get(column.name());
-    StoredTable parent =
-        reference != null && visited.add(key) ? storedTables.findTable(reference.table()) : null;
-    StoredColumn parentColumn =
-        reference == null || parent == null ? null : findReferencedColumn(parent, reference);
-    if (parent != null && parentColumn != null) {
+    TableColumn parent = settings.findReference(column);
+    if (parent != null && visited.add(column)) {
       return new Classification(
-          classifyColumn(parent, parentColumn, visited).local(),
-          "foreign key to " + parent.name() + "." + parentColumn.name());
+          classifyColumn(parent, visited).local(), "foreign key to " + parent);
     }
-    if (table.primaryKey().equals(List.of(column.name()))) {
+    StoredTable table = column.table();
+    String name = column.column().name();
+    if (settings.getPrimaryKey(table).equals(List.of(name))) {
       return new Classification(true, "single-column primary key");
     }
-    if (settings.findType(table, column) == ValueType.INTEGER) {
-      String name = column.name().toLowerCase(Locale.ROOT);
-      if (name.equals("id") || name.endsWith("_id")) {
+    if (settings.findType(column) == ValueType.INTEGER) {
+      if (name.equalsIgnoreCase("id") || name.toLowerCase(Locale.ROOT).endsWith("_id")) {
         return new Classification(true, "integer named id or *_id");
       }
-      if (reference != null && parent == null) {
+      if (table.foreignKeys().containsKey(name)) {
         return new Classification(true, "integer foreign key that leads to no readable column");
       }
-      if (table.view() && !settings.types().containsKey(key)) {
+      if (table.view() && !settings.types.containsKey(column)) {
         return new Classification(true, "integer of a view that `types` does not list");
       }
     }
     return new Classification(false, "no sign of a surrogate key");
-  }
-
-  private static @Nullable StoredColumn findReferencedColumn(
-      StoredTable parent, StoredTable.Reference reference) {
-    if (reference.column() != null) {
-      return StoredTables.findColumn(parent, reference.column());
-    }
-    return reference.keyIndex() < parent.primaryKey().size()
-        ? StoredTables.findColumn(parent, parent.primaryKey().get(reference.keyIndex()))
-        : null;
   }
 }

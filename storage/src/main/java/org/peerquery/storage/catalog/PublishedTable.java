@@ -3,6 +3,8 @@ package org.peerquery.storage.catalog;
 import java.util.BitSet;
 import java.util.List;
 import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Row;
 
 /** The table at {@code index} in the layout, and how to read it. */
 public record PublishedTable(
@@ -20,6 +22,14 @@ public record PublishedTable(
       expressions.add(columns.get(column).stored().readSql());
     }
     return "SELECT " + expressions + " FROM " + fromSql;
+  }
+
+  /** Converts in place the cells that a {@code Cursor} read from all columns. */
+  public Row convertRow(@Nullable Object[] cells) {
+    for (int column = 0; column < cells.length; column++) {
+      cells[column] = columns.get(column).convertValue(cells[column]);
+    }
+    return new Row(cells);
   }
 
   /** Returns each column's zero-based index in the result of {@link #formatSelect}. */

@@ -9,16 +9,17 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Column;
+import org.peerquery.model.ColumnId;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Layout;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.Row;
 import org.peerquery.model.Table;
-import org.peerquery.model.ValueType;
-import org.peerquery.storage.config.ColumnSettings;
-import org.peerquery.storage.config.ColumnSettings.ColumnKey;
 import org.peerquery.storage.config.PeerConfig;
 import org.peerquery.storage.config.PeerConfig.Name;
+import org.peerquery.storage.connector.Session;
 
 /** Applies {@code peer.yaml} to the tables of a database. Used once. */
 final class SchemaBuilder {
@@ -28,57 +29,95 @@ final class SchemaBuilder {
   private final StoredTables storedTables;
   private final SortedMap<String, StoredTable> published = new TreeMap<>();
   private final Set<String> withheldNames = new HashSet<>();
-  private final ColumnSettings settings = new ColumnSettings();
-  private final ColumnClassifier classifier;
+  private final Session session;
 
   /**
    * If {@code errorHandler} returns, the table at fault is withheld. Publishing it without a
    * setting that no longer applies, as after a column was renamed, could give wrong answers.
    */
-  SchemaBuilder(PeerConfig config, SchemaReader reader, Consumer<PeerQueryException> errorHandler)
+  SchemaBuilder(PeerConfig config, Session session, Consumer<PeerQueryException> errorHandler)
       throws SQLException {
     this.config = config;
-    this.reader = reader;
+    this.session = session;
+    this.reader = session.createSchemaReader();
     this.errorHandler = errorHandler;
     this.storedTables = new StoredTables(reader);
-    this.classifier = new ColumnClassifier(storedTables, settings);
   }
 
   Schema buildSchema(long digest) throws SQLException {
     collectTables();
-    collectSettings();
-    published.keySet().removeAll(withheldNames);
-    List<Table> tables = new ArrayList<>();
-    List<PublishedTable> publishedTables = new ArrayList<>();
-    for (StoredTable table : published.values()) {
-      List<Column> columns = new ArrayList<>();
-      List<PublishedColumn> publishedColumns = new ArrayList<>();
-      for (StoredColumn stored : table.columns()) {
-        PublishedColumn column = settings.publishColumn(table, stored);
-        StoredTable.Reference reference = table.foreignKeys().get(stored.name());
-        publishedColumns.add(column);
-        columns.add(
-            new Column(
-                stored.name(),
-                column.type(),
-                classifier.classifyColumn(table, stored).local(),
-                column.isUnique(),
-                stored.indexed(),
-                reference == null
-                    ? null
-                    : StoredTables.findName(published.keySet(), reference.table())));
+    Settings settings =
+        new SettingsResolver(storedTables, this::reportError)
+            .resolveSettings(config.declarations());
+    checkTypes(settings);
+    // A table that is withheld while a schema is built changes the indexes and references of
+    // others.
+    while (true) {
+      published.keySet().removeAll(withheldNames);
+      withheldNames.clear();
+      List<Table> tables = new ArrayList<>();
+      List<PublishedTable> publishedTables = new ArrayList<>();
+      for (StoredTable table : published.values()) {
+        PublishedTable publishedTable = settings.publishTable(tables.size(), table);
+        publishedTables.add(publishedTable);
+        tables.add(createTable(settings, table, publishedTable));
       }
-      publishedTables.add(
-          new PublishedTable(
-              tables.size(),
-              table.view(),
-              table.fromSql(),
-              List.copyOf(publishedColumns),
-              table.signature()));
-      tables.add(new Table(table.name(), columns));
+      Layout layout = new Layout(tables);
+      checkPeerScoped(settings, layout);
+      if (withheldNames.isEmpty()) {
+        return new Schema(
+            digest, layout, layout.computeFingerprint(), List.copyOf(publishedTables));
+      }
     }
-    Layout layout = new Layout(tables);
-    return new Schema(digest, layout, layout.computeFingerprint(), List.copyOf(publishedTables));
+  }
+
+  private Table createTable(Settings settings, StoredTable table, PublishedTable publishedTable)
+      throws SQLException {
+    List<Column> columns = new ArrayList<>();
+    for (PublishedColumn publishedColumn : publishedTable.columns()) {
+      TableColumn column = new TableColumn(table, publishedColumn.stored());
+      TableColumn parent = settings.findReference(column);
+      if (parent != null && !isPublished(parent.table())) {
+        parent = null;
+      }
+      columns.add(
+          new Column(
+              column.column().name(),
+              publishedColumn.type(),
+              new ColumnClassifier(settings).classifyColumn(column).local(),
+              publishedColumn.isUnique(),
+              column.column().indexed(),
+              parent == null ? null : parent.table().name(),
+              parent == null ? null : parent.column().name(),
+              settings.peerScoped.containsKey(column),
+              settings.defaults.get(column)));
+    }
+    List<String> names = StoredTables.listColumnNames(table);
+    return new Table(
+        table.name(),
+        columns,
+        settings.getPrimaryKey(table).stream().map(names::indexOf).toList(),
+        settings.records.getOrDefault(table, List.of()).stream().map(names::indexOf).toList(),
+        readCodeRows(settings, table, publishedTable),
+        settings.links.get(table));
+  }
+
+  private @Nullable List<Row> readCodeRows(
+      Settings settings, StoredTable table, PublishedTable publishedTable) throws SQLException {
+    Name name = settings.codeTables.get(table);
+    List<Row> rows = name == null ? null : CodeRows.readRows(session, publishedTable);
+    if (name != null && rows == null) {
+      reportError(
+          name,
+          table,
+          "the code table `%s` has more than %d rows or %d characters. Remove it from `code_tables`, or list a view with fewer rows or columns."
+              .formatted(table.name(), CodeRows.MAX_ROWS, CodeRows.MAX_CHARACTERS));
+    }
+    return rows;
+  }
+
+  private boolean isPublished(StoredTable table) {
+    return table.equals(published.get(table.name()));
   }
 
   private void collectTables() throws SQLException {
@@ -115,29 +154,19 @@ final class SchemaBuilder {
         continue;
       }
       try {
-        published.put(name.text(), reader.describeView(name.text(), view.getValue()));
+        StoredTable table = reader.describeView(name.text(), view.getValue());
+        storedTables.addView(table);
+        published.put(name.text(), table);
       } catch (SQLException e) {
         reportInvalidSql(name, e, "A view is one SELECT with distinct column names.");
       }
     }
   }
 
-  private void collectSettings() throws SQLException {
-    for (Name name : config.local()) {
-      putSetting(settings.localOverrides(), name, true);
-    }
-    for (Name name : config.shared()) {
-      putSetting(settings.localOverrides(), name, false);
-    }
-    for (Map.Entry<Name, ValueType> entry : config.types().entrySet()) {
-      putSetting(settings.types(), entry.getKey(), entry.getValue());
-    }
-    for (Map.Entry<Name, List<String>> entry : config.nullValues().entrySet()) {
-      putSetting(settings.nullValues(), entry.getKey(), entry.getValue());
-    }
+  private void checkTypes(Settings settings) {
     for (StoredTable table : published.values()) {
       for (StoredColumn column : table.columns()) {
-        if (settings.findType(table, column) == null) {
+        if (settings.findType(new TableColumn(table, column)) == null) {
           String name = table.name() + "." + column.name();
           withheldNames.add(table.name());
           errorHandler.accept(
@@ -150,44 +179,18 @@ final class SchemaBuilder {
     }
   }
 
-  /** Tries each dot as the separator, since a table or column name can contain one. */
-  private <T> void putSetting(Map<ColumnKey, T> valuesByColumn, Name name, T value)
-      throws SQLException {
-    String text = name.text();
-    StoredTable table = null;
-    for (int dot = text.indexOf('.'); dot >= 0; dot = text.indexOf('.', dot + 1)) {
-      String publishedName = StoredTables.findName(published.keySet(), text.substring(0, dot));
-      StoredTable candidate =
-          publishedName != null
-              ? published.get(publishedName)
-              : storedTables.findTable(text.substring(0, dot));
-      if (candidate == null) {
-        continue;
-      }
-      table = candidate;
-      StoredColumn column = StoredTables.findColumn(table, text.substring(dot + 1));
-      if (column != null) {
-        T previous = valuesByColumn.put(new ColumnKey(table.name(), column.name()), value);
-        if (previous != null && !previous.equals(value)) {
-          reportError(name, "`" + text + "` has two conflicting settings. Remove one.");
-        }
-        return;
-      }
-    }
-    if (table == null) {
-      reportError(name, "`" + text + "` names no table or view. Write `table.column`.");
-    } else {
-      withheldNames.add(table.name());
-      reportError(
-          name,
-          "there is no column `"
-              + text
-              + "`. `"
-              + table.name()
-              + "` has: "
-              + String.join(", ", StoredTables.listColumnNames(table))
-              + ".");
-    }
+  private void checkPeerScoped(Settings settings, Layout layout) {
+    settings.peerScoped.forEach(
+        (column, name) -> {
+          ColumnId id = layout.findColumn(column.table().name(), column.column().name());
+          if (id != null && isPublished(column.table()) && !layout.isNaturalKey(id)) {
+            reportError(
+                name,
+                column.table(),
+                "`peer_scoped` lists `%s`, which is no natural key. List the column that it references, or name it alone in `primary_keys` or `records`."
+                    .formatted(column));
+          }
+        });
   }
 
   /** Rethrows a transient failure, which must not remove a table from the layout. */
@@ -198,6 +201,13 @@ final class SchemaBuilder {
     reportError(
         name,
         "the database cannot read `" + name.text() + "`: " + cause.getMessage() + ". " + remedy);
+  }
+
+  private void reportError(Name name, @Nullable StoredTable table, String message) {
+    if (table != null) {
+      withheldNames.add(table.name());
+    }
+    reportError(name, message);
   }
 
   private void reportError(Name name, String message) {

@@ -13,6 +13,7 @@ public final class StoredTables {
   private final SchemaReader reader;
   private final List<String> storedNames;
   private final Map<String, StoredTable> storedTables = new HashMap<>();
+  private final Map<String, StoredTable> views = new HashMap<>();
 
   public StoredTables(SchemaReader reader) throws SQLException {
     this.reader = reader;
@@ -23,7 +24,17 @@ public final class StoredTables {
     return storedNames;
   }
 
+  /** Makes {@link #findTable} prefer {@code view} to a stored table of the same name. */
+  void addView(StoredTable view) {
+    views.put(view.name(), view);
+  }
+
   @Nullable StoredTable findTable(String name) throws SQLException {
+    String viewName = findName(views.keySet(), name);
+    return viewName != null ? views.get(viewName) : findStoredTable(name);
+  }
+
+  @Nullable StoredTable findStoredTable(String name) throws SQLException {
     String storedName = findName(storedNames, name);
     return storedName == null ? null : getTable(storedName);
   }
@@ -37,10 +48,10 @@ public final class StoredTables {
     return table;
   }
 
-  static @Nullable StoredColumn findColumn(StoredTable table, String name) {
+  public static @Nullable TableColumn findColumn(StoredTable table, String name) {
     List<String> names = listColumnNames(table);
     String found = findName(names, name);
-    return found == null ? null : table.columns().get(names.indexOf(found));
+    return found == null ? null : new TableColumn(table, table.columns().get(names.indexOf(found)));
   }
 
   static List<String> listColumnNames(StoredTable table) {

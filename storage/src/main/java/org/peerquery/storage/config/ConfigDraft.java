@@ -14,9 +14,11 @@ import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.catalog.ColumnClassifier;
+import org.peerquery.storage.catalog.Settings;
 import org.peerquery.storage.catalog.StoredColumn;
 import org.peerquery.storage.catalog.StoredTable;
 import org.peerquery.storage.catalog.StoredTables;
+import org.peerquery.storage.catalog.TableColumn;
 
 /** Drafts a {@code peer.yaml} that describes a database in comments and publishes nothing. */
 public final class ConfigDraft {
@@ -105,7 +107,7 @@ public final class ConfigDraft {
             .orElse(1);
     for (StoredColumn column : table.columns()) {
       ColumnClassifier.Classification classification =
-          new ColumnClassifier(tables, new ColumnSettings()).classifyColumn(table, column);
+          new ColumnClassifier(new Settings(tables)).classifyColumn(new TableColumn(table, column));
       String type = column.type() == null ? "NO TYPE" : column.type().getWireName();
       draft.append(
           ("#   %-" + width + "s  %-7s  %-7s  %-6s  %s\n")

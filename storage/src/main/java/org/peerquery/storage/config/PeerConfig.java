@@ -6,7 +6,6 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
-import org.peerquery.model.ValueType;
 
 /**
  * The contents of {@code peer.yaml}. Names are as written; {@code Catalog} resolves them against
@@ -20,10 +19,7 @@ public record PeerConfig(
     Database database,
     @Nullable List<Name> tables,
     Map<Name, String> views,
-    List<Name> local,
-    List<Name> shared,
-    Map<Name, ValueType> types,
-    Map<Name, List<String>> nullValues,
+    Declarations declarations,
     LoadLimit loadLimit,
     List<SavedSearch> searches) {
   public static final String FILE_NAME = "peer.yaml";
@@ -37,16 +33,7 @@ public record PeerConfig(
   /** Returns the configuration of a {@code file} that names a database and publishes nothing. */
   public static PeerConfig ofDatabase(Path file, Database database) {
     return new PeerConfig(
-        file,
-        database,
-        List.of(),
-        Map.of(),
-        List.of(),
-        List.of(),
-        Map.of(),
-        Map.of(),
-        LoadLimit.DEFAULT,
-        List.of());
+        file, database, List.of(), Map.of(), Declarations.NONE, LoadLimit.DEFAULT, List.of());
   }
 
   /** A table name or {@code table.column}, with its line for error messages. */

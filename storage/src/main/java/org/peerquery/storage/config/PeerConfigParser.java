@@ -17,6 +17,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.Table;
 import org.peerquery.model.ValueType;
 import org.peerquery.model.Values;
 import org.peerquery.storage.config.PeerConfig.Name;
@@ -51,8 +52,15 @@ final class PeerConfigParser {
           "views",
           "local",
           "shared",
+          "peer_scoped",
           "types",
           "null_values",
+          "primary_keys",
+          "references",
+          "records",
+          "defaults",
+          "code_tables",
+          "links",
           "load_limit",
           "searches");
 
@@ -96,12 +104,48 @@ final class PeerConfigParser {
         parseDatabase(settings),
         publishesAll ? null : readList(tables, this::readName),
         readMap(settings.get("views"), this::readText),
-        readList(settings.get("local"), this::readName),
-        readList(settings.get("shared"), this::readName),
-        readMap(settings.get("types"), this::parseType),
-        readMap(settings.get("null_values"), node -> readList(node, this::readText)),
+        parseDeclarations(settings),
         parseLoadLimit(settings.get("load_limit")),
         readList(settings.get("searches"), this::parseSearch));
+  }
+
+  private Declarations parseDeclarations(Map<String, Node> settings) {
+    return new Declarations(
+        readList(settings.get("local"), this::readName),
+        readList(settings.get("shared"), this::readName),
+        readList(settings.get("peer_scoped"), this::readName),
+        readMap(settings.get("types"), this::parseType),
+        readMap(settings.get("null_values"), node -> readList(node, this::readText)),
+        readMap(settings.get("primary_keys"), this::readColumnNames),
+        readMap(settings.get("references"), this::readName),
+        readMap(settings.get("records"), this::readColumnNames),
+        readMap(settings.get("defaults"), this::readText),
+        readList(settings.get("code_tables"), this::readName),
+        readMap(settings.get("links"), this::parseLink));
+  }
+
+  private List<Name> readColumnNames(Node node) {
+    List<Name> names =
+        node instanceof SequenceNode ? readList(node, this::readName) : List.of(readName(node));
+    if (names.isEmpty()) {
+      throw createError(node, "expected a column, or a list of at least one column.");
+    }
+    return names;
+  }
+
+  /** Other members' pages show the link, so no scheme such as {@code javascript:} is accepted. */
+  private String parseLink(Node node) {
+    String template = readText(node);
+    if (!Table.LINK_PLACEHOLDER
+        .matcher(template)
+        .replaceAll("x")
+        .matches("(?i)https?://[^\\s{}]+")) {
+      throw createError(
+          node,
+          "the link `%s` must be an http or https URL without spaces, with column names in braces, as in \"https://example.org/letters/{id}\"."
+              .formatted(template));
+    }
+    return template;
   }
 
   private String readFile() {

@@ -112,6 +112,19 @@ class CatalogTest {
       tables: []\\nviews: {v: SELECT year + 1 AS next FROM letter} | types: {v.next: text}
       tables: all\\nload_limit: {connections: 0} | integer from 2 to 64
       tables: all\\nsearches: [{title: x}] | needs `title` and `sql`
+      tables: all\\nprimary_keys: {leter: id} | line 2: `leter` names no table
+      tables: all\\nprimary_keys: {letter: [id, ID]} | `letter.id` is listed twice
+      tables: all\\nrecords: {letter: code} | there is no column `letter.code`
+      tables: all\\nrecords: {letter: []} | at least one column
+      tables: all\\nreferences: {letter.year: person} | Write `table.column`
+      tables: all\\nreferences: {letter.year: letter.year} | must reference another column
+      tables: all\\npeer_scoped: [letter.year] | `letter.year`, which is no natural key
+      tables: all\\nlocal: [repository.isil]\\npeer_scoped: [repository.isil] | two conflicting
+      tables: all\\ndefaults: {letter.year: unknown} | default `unknown` of `letter.year` is not a valid integer
+      tables: all\\ncode_tables: [role] | `role` names no table
+      tables: all\\nlinks: {letter: 'https://example.org/{code}'} | there is no column `letter.code`
+      tables: all\\nlinks: {letter: 'https://example.org/{id'} | must be an http or https URL
+      tables: all\\nlinks: {letter: 'javascript:alert({id})'} | must be an http or https URL
       tables: [a | invalid YAML
       local: []\\ntables:\u00A0all | Line 2 has a no-break space
       """)
