@@ -7,10 +7,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.NamedCsvRecord;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -204,22 +202,7 @@ final class LettersExampleTest {
   }
 
   private static NetworkDirectory buildNetwork(String name, String... options) throws Exception {
-    Path network = directory.resolve(name);
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-XX:TieredStopAtLevel=1",
-                "-Dexample.directory=examples/letters",
-                "-cp",
-                System.getProperty("java.class.path"),
-                "examples/letters/BuildNetwork.java",
-                LETTERS.toString(),
-                network.toString()));
-    command.addAll(List.of(options));
-    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
-    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-    assertThat(process.waitFor()).as(output).isZero();
-    return NetworkDirectory.scanDirectory(network);
+    return ExampleNetworks.buildNetwork(
+        "BuildLettersNetwork", LETTERS, directory.resolve(name), options);
   }
 }

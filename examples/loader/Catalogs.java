@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the members' databases. */
 final class Catalogs {
-  private static final String CATALOG_FILE = "catalog.db";
+  static final String CATALOG_FILE = "catalog.db";
 
   private Catalogs() {}
 
@@ -26,23 +26,24 @@ final class Catalogs {
    * Loads {@code rows} into the temporary tables input_row and input_person, and runs {@code
    * script}.
    */
-  static void createCatalog(
-      Path peerDirectory, List<LetterRow> rows, String defaultHolder, String script)
+  static void loadRows(Path database, List<LetterRow> rows, String defaultHolder, String script)
       throws SQLException {
-    try (Connection catalog = openCatalog(peerDirectory);
+    try (Connection catalog = openCatalog(database);
         Statement statement = catalog.createStatement()) {
       catalog.setAutoCommit(false);
       statement.executeUpdate(
-          "CREATE TEMP TABLE input_row (reference, sent, holder, sender_id, addressee_id);"
+          "CREATE TEMP TABLE input_row (reference, date_from, date_to, sent, holder, sender_id, addressee_id);"
               + "CREATE TEMP TABLE input_person (id INTEGER PRIMARY KEY, name, surname, forename, gnd)");
       Map<LetterRow.Person, Integer> personIds = new LinkedHashMap<>();
-      try (PreparedStatement insert = prepareInsert(catalog, "input_row", 5)) {
+      try (PreparedStatement insert = prepareInsert(catalog, "input_row", 7)) {
         for (LetterRow row : rows) {
           personIds.putIfAbsent(row.sender(), personIds.size() + 1);
           personIds.putIfAbsent(row.addressee(), personIds.size() + 1);
           addRow(
               insert,
               row.reference(),
+              row.dateFrom(),
+              row.dateTo(),
               Objects.toString(row.sent(), null),
               Objects.requireNonNullElse(row.holder(), defaultHolder),
               personIds.get(row.sender()),
@@ -75,7 +76,7 @@ final class Catalogs {
   static void moveToServer(Path peerDirectory, String url, String user, String passwordVariable)
       throws SQLException, IOException {
     String password = System.getenv(passwordVariable);
-    try (Connection catalog = openCatalog(peerDirectory);
+    try (Connection catalog = openCatalog(peerDirectory.resolve(CATALOG_FILE));
         Connection server = DriverManager.getConnection(url, user, password);
         Statement listing = catalog.createStatement();
         Statement definition = server.createStatement();
@@ -122,9 +123,8 @@ final class Catalogs {
     }
   }
 
-  private static Connection openCatalog(Path peerDirectory) throws SQLException {
-    return DriverManager.getConnection(
-        "jdbc:sqlite:" + peerDirectory.resolve(CATALOG_FILE).toUri());
+  private static Connection openCatalog(Path database) throws SQLException {
+    return DriverManager.getConnection("jdbc:sqlite:" + database.toUri());
   }
 
   private static PreparedStatement prepareInsert(

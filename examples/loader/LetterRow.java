@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.text.Normalizer;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
@@ -23,10 +24,14 @@ import org.jspecify.annotations.Nullable;
  * One CSV row: a letter with one of its senders and one of its addressees.
  *
  * @param reference the file's name and the letter's id, which together identify the letter
+ * @param dateFrom the date, or the start of its range, as YYYY, YYYY-MM or YYYY-MM-DD
+ * @param dateTo the end of the range
  * @param sent the date, if it is known to the day
  */
 record LetterRow(
     String reference,
+    @Nullable String dateFrom,
+    @Nullable String dateTo,
     @Nullable LocalDate sent,
     @Nullable String holder,
     Person sender,
@@ -34,7 +39,7 @@ record LetterRow(
   private static final List<String> REQUIRED_COLUMNS =
       List.of("letter_id", "sender", "sender_ref", "addressee", "addressee_ref", "date_when");
   private static final Pattern GND_URI = Pattern.compile("d-nb\\.info/gnd/([0-9X-]+)");
-  private static final Pattern PARTIAL_DATE = Pattern.compile("(\\d{4}(-\\d\\d)?)?");
+  private static final Pattern PARTIAL_DATE = Pattern.compile("\\d{4}(-(0[1-9]|1[0-2]))?");
 
   /** A name of one word has no forename, so the members that split names cannot pass it on. */
   record Person(@Nullable String surname, @Nullable String forename, @Nullable String gnd) {
@@ -62,6 +67,25 @@ record LetterRow(
     @Nullable String formatName() {
       return forename == null ? surname : surname + ", " + forename;
     }
+
+    Person createFillerCopy(String prefix) {
+      return new Person(
+          surname == null ? null : prefix + surname,
+          forename,
+          gnd == null ? null : prefix + "-" + gnd);
+    }
+  }
+
+  /** Returns this row with {@code prefix} before its reference, surnames and identifiers. */
+  LetterRow createFillerCopy(String prefix) {
+    return new LetterRow(
+        prefix + "/" + reference,
+        dateFrom,
+        dateTo,
+        sent,
+        holder,
+        sender.createFillerCopy(prefix),
+        addressee.createFillerCopy(prefix));
   }
 
   static List<LetterRow> readDirectory(Path directory) throws IOException {
@@ -102,6 +126,7 @@ record LetterRow(
       for (CsvRecord record : parser) {
         List<String> cells =
             record.getFields().stream()
+                .map(cell -> Normalizer.normalize(cell, Normalizer.Form.NFC))
                 .map(cell -> cell.replaceAll("[\\h\\v]+", " ").strip())
                 .toList();
         if (cells.stream().allMatch(String::isEmpty)) {
@@ -141,17 +166,29 @@ record LetterRow(
             .map(column -> fields.getOrDefault(column, ""))
             .filter(part -> !part.isEmpty())
             .collect(Collectors.joining(", "));
-    String date = fields.get("date_when");
+    String date = readDate(fields, "date_when", location);
+    return new LetterRow(
+        prefix + fields.get("letter_id"),
+        date != null ? date : readDate(fields, "date_not_before", location),
+        readDate(fields, "date_not_after", location),
+        date == null || PARTIAL_DATE.matcher(date).matches() ? null : LocalDate.parse(date),
+        holder.isEmpty() ? null : holder,
+        Person.parsePerson(fields.get("sender"), fields.get("sender_ref")),
+        Person.parsePerson(fields.get("addressee"), fields.get("addressee_ref")));
+  }
+
+  /** Returns the validated cell of {@code column}, or null if it is empty or absent. */
+  private static @Nullable String readDate(
+      Map<String, String> fields, String column, String location) {
+    String date = fields.getOrDefault(column, "");
+    if (date.isEmpty()) {
+      return null;
+    }
     try {
-      return new LetterRow(
-          prefix + fields.get("letter_id"),
-          PARTIAL_DATE.matcher(date).matches() ? null : LocalDate.parse(date),
-          holder.isEmpty() ? null : holder,
-          Person.parsePerson(fields.get("sender"), fields.get("sender_ref")),
-          Person.parsePerson(fields.get("addressee"), fields.get("addressee_ref")));
+      return PARTIAL_DATE.matcher(date).matches() ? date : LocalDate.parse(date).toString();
     } catch (DateTimeParseException e) {
       throw new IllegalArgumentException(
-          location + ": date_when is '" + date + "'; write YYYY-MM-DD, YYYY-MM or YYYY", e);
+          location + ": " + column + " is '" + date + "'; write YYYY-MM-DD, YYYY-MM or YYYY", e);
     }
   }
 }

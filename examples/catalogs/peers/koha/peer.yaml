@@ -1,0 +1,2 @@
+tables: all
+records: {items: biblionumber, marc_name: biblionumber, marc_date: biblionumber}
