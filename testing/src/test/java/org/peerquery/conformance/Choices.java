@@ -6,32 +6,32 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /** Seeded random choices. */
-final class Choices {
+public final class Choices {
   private final SplittableRandom random;
 
-  Choices(long seed) {
+  public Choices(long seed) {
     this.random = new SplittableRandom(seed);
   }
 
   /** Returns true with a probability of {@code percent}. */
-  boolean drawChance(int percent) {
+  public boolean drawChance(int percent) {
     return random.nextInt(100) < percent;
   }
 
-  int drawBetween(int minimum, int maximum) {
+  public int drawBetween(int minimum, int maximum) {
     return random.nextInt(minimum, maximum + 1);
   }
 
-  <T> T drawOne(List<T> options) {
+  public <T> T drawOne(List<T> options) {
     return options.get(random.nextInt(options.size()));
   }
 
-  String drawOne(String... options) {
+  public String drawOne(String... options) {
     return drawOne(List.of(options));
   }
 
   /** Returns up to {@code count} distinct options in random order. */
-  <T> List<T> drawSome(List<T> options, int count) {
+  public <T> List<T> drawSome(List<T> options, int count) {
     List<T> shuffled = new ArrayList<>(options);
     Collections.shuffle(shuffled, random);
     return shuffled.subList(0, Math.min(count, shuffled.size()));

@@ -20,6 +20,7 @@ final class RandomMapping {
   private final List<RandomTable> sourceTables;
   private final String target;
   private final List<RandomTable> targetTables;
+  private final RandomDeclarations targetDeclarations;
 
   /** The attribute whose columns receive keys instead of values in this mapping, if any. */
   private final @Nullable Attribute keyedAttribute;
@@ -29,12 +30,14 @@ final class RandomMapping {
       String source,
       List<RandomTable> sourceTables,
       String target,
-      List<RandomTable> targetTables) {
+      List<RandomTable> targetTables,
+      RandomDeclarations targetDeclarations) {
     this.choices = choices;
     this.source = source;
     this.sourceTables = sourceTables;
     this.target = target;
     this.targetTables = targetTables;
+    this.targetDeclarations = targetDeclarations;
     this.keyedAttribute =
         choices.drawChance(10) ? choices.drawOne(targetTables.getFirst().attributes()) : null;
   }
@@ -57,6 +60,9 @@ final class RandomMapping {
     }
     if (choices.drawChance(15)) {
       rules.add(generateTableRule(choices.drawOne(targetTables)));
+    }
+    if (RandomDeclarations.IS_ENABLED && choices.drawChance(25)) {
+      rules.addFirst(choices.drawOne("SET KEYS BY VALUE;\n", "SET KEYS BY ROW;\n"));
     }
     return (networkScope ? "SET JOIN SCOPE NETWORK;\n" : "") + String.join("", rules);
   }
@@ -90,7 +96,9 @@ final class RandomMapping {
         .keyColumns()
         .forEach(
             (column, referenced) -> {
-              if (choices.drawChance(93)) {
+              if (targetDeclarations.referencesCodeTable(table, column) && choices.drawChance(60)) {
+                outputs.put(column, generateCode(body));
+              } else if (choices.drawChance(93)) {
                 outputs.put(
                     column,
                     keys.computeIfAbsent(
@@ -121,6 +129,18 @@ final class RandomMapping {
             : "";
     return "INSERT INTO %s.%s (%s)\n%s%s\n;\n"
         .formatted(target, table.name(), String.join(", ", outputs.keySet()), select, union);
+  }
+
+  /** Returns a literal or a {@code CASE} that yields an id of a code table. */
+  private String generateCode(RandomBody body) {
+    String code = choices.drawOne("1", "2", "3");
+    return choices.drawSome(body.listSharedColumns(), choices.drawBetween(0, 1)).stream()
+        .map(
+            column ->
+                "CASE %s WHEN %s THEN %s ELSE 1 END"
+                    .formatted(column.sql(), choices.drawOne(column.attribute().literals), code))
+        .findFirst()
+        .orElse(code);
   }
 
   private String generateConstantRule(RandomTable table, RandomBody body) {

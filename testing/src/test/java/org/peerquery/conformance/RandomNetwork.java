@@ -17,6 +17,7 @@ final class RandomNetwork {
   private final Choices choices;
   private final SortedMap<String, List<RandomTable>> layouts = new TreeMap<>();
   private final SortedMap<String, String> mappings = new TreeMap<>();
+  private final Map<String, RandomDeclarations> declarations = new TreeMap<>();
   private final int networkScopePercent;
 
   private RandomNetwork(long seed) {
@@ -43,13 +44,15 @@ final class RandomNetwork {
               ? layouts.get(drawPeer())
               : RandomTable.generateLayout(choices, families);
       layouts.put("p" + index, tables);
+      RandomDeclarations declared = new RandomDeclarations(choices, tables);
+      declarations.put("p" + index, declared);
       peers.put(
           "p" + index,
           new CaseFile.Peer(
               tables.stream()
-                  .map(table -> table.generateScript(choices))
+                  .map(table -> table.generateScript(choices, declared.getUniqueAttribute(table)))
                   .collect(Collectors.joining()),
-              "tables: all\n"));
+              declared.formatYaml()));
     }
     return peers;
   }
@@ -75,7 +78,13 @@ final class RandomNetwork {
       Map<String, String> destination, String source, String target, String suffix) {
     destination.put(
         source + "_to_" + target + suffix,
-        new RandomMapping(choices, source, layouts.get(source), target, layouts.get(target))
+        new RandomMapping(
+                choices,
+                source,
+                layouts.get(source),
+                target,
+                layouts.get(target),
+                declarations.get(target))
             .generateSql(choices.drawChance(networkScopePercent)));
   }
 

@@ -28,6 +28,7 @@ import org.peerquery.rewrite.Planner;
  * Compares the planner, the executor and the database evaluator with the reference evaluator on
  * random cyclic networks. {@code -Dseed=} sets the first seed and {@code -DnetworkCount=} their
  * number. Each failure is shrunk and saved as a case file, which {@code -Dcase=FILE} replays.
+ * {@code -DusesDeclarations=} switches {@link RandomDeclarations}.
  */
 @ParameterizedClass
 @ValueSource(booleans = {false, true})

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table of a random network.
@@ -49,7 +50,7 @@ record RandomTable(String name, SortedMap<String, String> keyColumns, List<Attri
   }
 
   /** Returns the statements that create and fill this table, one on each line. */
-  String generateScript(Choices choices) {
+  String generateScript(Choices choices, @Nullable Attribute uniqueAttribute) {
     List<String> definitions = new ArrayList<>();
     keyColumns
         .keySet()
@@ -65,7 +66,7 @@ record RandomTable(String name, SortedMap<String, String> keyColumns, List<Attri
               + " "
               + attribute.sqlType
               + (attribute.isText() && choices.drawChance(15) ? " COLLATE NOCASE" : "")
-              + (choices.drawChance(8) ? " UNIQUE" : ""));
+              + (choices.drawChance(8) || attribute == uniqueAttribute ? " UNIQUE" : ""));
     }
     StringBuilder script =
         new StringBuilder(

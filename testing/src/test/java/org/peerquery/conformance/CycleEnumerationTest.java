@@ -1,0 +1,160 @@
+package org.peerquery.conformance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Disabled;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.peerquery.cluster.DemoNetwork;
+import org.peerquery.conformance.cycles.CycleEnumeration;
+import org.peerquery.conformance.cycles.CycleNetwork;
+import org.peerquery.execute.Answer;
+import org.peerquery.execute.ExecutionLimits;
+import org.peerquery.lint.MappingChecker;
+import org.peerquery.model.Deadline;
+import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.Query;
+import org.peerquery.model.Row;
+import org.peerquery.reference.CaseFile;
+import org.peerquery.reference.CaseFile.CaseQuery;
+import org.peerquery.reference.ChaseLimits;
+import org.peerquery.reference.ReferenceEvaluator;
+import org.peerquery.rewrite.Planner;
+
+/**
+ * Requires a complete answer, with the reference evaluator's rows, to narrow and wide queries at
+ * each peer of the networks of {@link CycleEnumeration}.
+ *
+ * <p>{@code -Dseed=} and {@code -DnetworkCount=} select a sample. {@code -Dnetwork=} selects one
+ * name instead, or all enumerated networks that match a regular expression. The case file of each
+ * failed network, with the reference rows, is written to target/cycles; with {@code
+ * -DwritesAllCases=true}, that of each network.
+ */
+@Disabled("the planner does not close all of these cycles yet")
+final class CycleEnumerationTest {
+  private static final Path CASE_DIRECTORY = Path.of("target/cycles");
+  private static final ChaseLimits CHASE_LIMITS = new ChaseLimits(30, 50_000, 12, 500);
+  private static final long PLANNING_TIMEOUT_MILLIS = Long.getLong("planningTimeoutMillis", 5_000);
+
+  /** A network has the last status that one of its queries has. */
+  private enum Status {
+    COMPLETE,
+    /** The reference evaluator cannot prove its answer final. */
+    UNVERIFIED,
+    LIMITED,
+    /** The check of value functions on cycles refuses the mappings. */
+    REFUSED,
+    WRONG,
+    ERROR
+  }
+
+  private record Outcome(String networkName, Status status, String detail) {}
+
+  @TempDir Path scratchDirectory;
+
+  @Test
+  void plansFinishOnSmallCycles() {
+    String namePattern = System.getProperty("network");
+    long firstSeed = Long.getLong("seed", 0);
+    List<CycleNetwork> networks =
+        namePattern != null
+            ? CycleEnumeration.findNetworks(namePattern)
+            : LongStream.range(firstSeed, firstSeed + Integer.getInteger("networkCount", 40))
+                .mapToObj(CycleEnumeration::drawNetwork)
+                .toList();
+
+    List<Outcome> outcomes =
+        networks.parallelStream().map(network -> runNetwork(network.generateCase())).toList();
+
+    Map<Status, Long> counts =
+        outcomes.stream()
+            .collect(Collectors.groupingBy(Outcome::status, TreeMap::new, Collectors.counting()));
+    System.out.println(networks.size() + " networks: " + counts);
+    assertThat(counts).as("networks by status").containsOnlyKeys(Status.COMPLETE);
+  }
+
+  private Outcome runNetwork(CaseFile caseFile) {
+    List<CaseQuery> queries = new ArrayList<>(caseFile.queries());
+    Outcome outcome;
+    try {
+      Path directory = Files.createTempDirectory(scratchDirectory, "cycle");
+      Planner planner = new Planner();
+      try (LocalNetwork network =
+          new LocalNetwork(
+              caseFile.writeNetwork(directory),
+              (graph, peer, query, _) ->
+                  planner.planQuery(
+                      graph, peer, query, Deadline.afterMillis(PLANNING_TIMEOUT_MILLIS)))) {
+        outcome = runQueries(caseFile.name(), network, queries);
+      } finally {
+        DemoNetwork.deleteTree(directory);
+      }
+    } catch (IOException | RuntimeException | StackOverflowError e) {
+      outcome = new Outcome(caseFile.name(), Status.ERROR, e + " at " + e.getStackTrace()[0]);
+    }
+    if (outcome.status() != Status.COMPLETE) {
+      System.out.println(outcome.status() + " " + caseFile.name() + " " + outcome.detail());
+    }
+    if (outcome.status() != Status.COMPLETE || Boolean.getBoolean("writesAllCases")) {
+      writeCase(
+          new CaseFile(
+              caseFile.name(), caseFile.comment(), caseFile.peers(), caseFile.mappings(), queries));
+    }
+    return outcome;
+  }
+
+  /** Replaces each of {@code queries} by a copy that has the reference rows. */
+  private static Outcome runQueries(String name, LocalNetwork network, List<CaseQuery> queries) {
+    try {
+      MappingChecker.checkCycles(network.getGraph(), network.getGraph().mappings().keySet());
+    } catch (PeerQueryException e) {
+      return new Outcome(name, Status.REFUSED, e.getMessage());
+    }
+    ReferenceEvaluator reference =
+        ReferenceEvaluator.chaseNetwork(
+            network.getGraph(), network.getData().readStoredRows(), CHASE_LIMITS);
+    List<Outcome> outcomes = new ArrayList<>();
+    for (int index = 0; index < queries.size(); index++) {
+      CaseQuery caseQuery = queries.get(index);
+      String peer = caseQuery.peer();
+      Query query = network.parseQuery(peer, caseQuery.sql(), caseQuery.params());
+      var expected = reference.evaluateQuery(peer, query);
+      var rows = expected.rows().stream().map(Row::toList).toList();
+      queries.set(
+          index, new CaseQuery(peer, caseQuery.sql(), caseQuery.params(), rows, null, null));
+      Answer answer = network.executeQuery(peer, query, Map.of(), ExecutionLimits.DEFAULT);
+      String violation = new AnswerChecker(reference, peer, query).findViolation(answer, Set.of());
+      String location = "query " + index + " at " + peer;
+      if (violation != null) {
+        outcomes.add(new Outcome(name, Status.WRONG, location + ": " + violation));
+      } else if (!answer.isComplete()) {
+        outcomes.add(new Outcome(name, Status.LIMITED, location));
+      } else {
+        Status status = expected.isFinal() ? Status.COMPLETE : Status.UNVERIFIED;
+        outcomes.add(new Outcome(name, status, location));
+      }
+    }
+    return outcomes.stream().max(Comparator.comparing(Outcome::status)).orElseThrow();
+  }
+
+  private static void writeCase(CaseFile caseFile) {
+    try {
+      Path file = Files.createDirectories(CASE_DIRECTORY).resolve(caseFile.name() + ".json");
+      CaseFile.JSON.writerWithDefaultPrettyPrinter().writeValue(file.toFile(), caseFile);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
