@@ -5,6 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A type-checked expression of a query or rule, with names resolved and parameters bound. */
 public sealed interface Expression {
+  Expression NULL = new Literal(null);
+
   /** Column {@code columnIndex} of the entry {@code fromIndex} in {@link Select#from}. */
   record ColumnRef(int fromIndex, int columnIndex) implements Expression {}
 

@@ -8,10 +8,12 @@ import static org.peerquery.sql.SqlErrors.quoteExcerpt;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import net.sf.jsqlparser.statement.insert.Insert;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
+import org.peerquery.model.KeyMode;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Mapping;
 import org.peerquery.model.PeerQueryException;
@@ -24,13 +26,14 @@ import org.peerquery.model.Rule;
 public final class MappingParser {
   private static final String RULE_FORM =
       "INSERT INTO target.table (column, ...) SELECT ... FROM source.table";
-  private static final List<String> NETWORK_SCOPE = List.of("SET", "JOIN", "SCOPE", "NETWORK");
+  private static final String SETTINGS =
+      "SET JOIN SCOPE NETWORK; and either SET KEYS BY VALUE; or SET KEYS BY ROW;";
 
   /** The names of the peers that a mapping links. */
   public record Endpoints(String source, String target) {}
 
-  /** A mapping's first {@code INSERT}, and whether {@code SET JOIN SCOPE NETWORK} precedes it. */
-  private record Header(boolean networkScope, SqlStatement firstRule) {}
+  /** A mapping's first {@code INSERT}, and what the {@code SET} statements before it say. */
+  private record Header(boolean networkScope, KeyMode keyMode, SqlStatement firstRule) {}
 
   private MappingParser() {}
 
@@ -64,18 +67,33 @@ public final class MappingParser {
 
   private static Header readHeader(SqlLexer lexer) {
     SqlStatement statement = lexer.readStatement();
-    boolean networkScope =
-        statement != null
-            && IntStream.range(0, statement.getTokenCount())
-                .mapToObj(statement::getUpperCaseImage)
-                .limit(NETWORK_SCOPE.size() + 1L)
-                .toList()
-                .equals(NETWORK_SCOPE);
-    SqlStatement firstRule = networkScope ? lexer.readStatement() : statement;
-    if (firstRule == null) {
+    boolean networkScope = false;
+    KeyMode keyMode = KeyMode.DEFAULT;
+    for (;
+        statement != null && statement.getUpperCaseImage(0).equals("SET");
+        statement = lexer.readStatement()) {
+      String text =
+          IntStream.range(0, statement.getTokenCount())
+              .mapToObj(statement::getUpperCaseImage)
+              .collect(Collectors.joining(" "));
+      if (text.equals("SET JOIN SCOPE NETWORK") && !networkScope) {
+        networkScope = true;
+      } else if (text.equals("SET KEYS BY VALUE") && keyMode == KeyMode.DEFAULT) {
+        keyMode = KeyMode.BY_VALUE;
+      } else if (text.equals("SET KEYS BY ROW") && keyMode == KeyMode.DEFAULT) {
+        keyMode = KeyMode.BY_ROW;
+      } else {
+        throw createUnsupported(
+            statement.getLine(),
+            quoteExcerpt(text)
+                + " is unknown or repeats a setting; a mapping may start with "
+                + SETTINGS);
+      }
+    }
+    if (statement == null) {
       throw createInvalid(1, "the mapping has no rule; write " + RULE_FORM);
     }
-    return new Header(networkScope, firstRule);
+    return new Header(networkScope, keyMode, statement);
   }
 
   private static void requireInsert(SqlStatement statement) {
@@ -87,7 +105,8 @@ public final class MappingParser {
               + quoteExcerpt((statement.getImage(0) + " " + statement.getImage(1)).strip())
               + "; write "
               + RULE_FORM
-              + ", optionally after one leading SET JOIN SCOPE NETWORK;");
+              + ", optionally after one leading "
+              + SETTINGS);
     }
   }
 
@@ -154,7 +173,13 @@ public final class MappingParser {
             statement.getLine(), "the number of rules", SqlLimits.MAX_RULES, "split the mapping");
       }
     }
-    return new Mapping(name, endpoints.source(), endpoints.target(), header.networkScope(), rules);
+    return new Mapping(
+        name,
+        endpoints.source(),
+        endpoints.target(),
+        header.networkScope(),
+        header.keyMode(),
+        rules);
   }
 
   private static Layout requireLayout(

@@ -6,6 +6,7 @@ import static org.peerquery.sql.SqlErrors.quoteExcerpt;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.peerquery.model.Layout;
 import org.peerquery.model.Rule;
 import org.peerquery.model.Select;
 import org.peerquery.model.Table;
+import org.peerquery.model.ValueFunction;
 
 /** Binds the rules of one mapping, and checks that they use each key label consistently. */
 final class RuleBinder {
@@ -89,7 +91,9 @@ final class RuleBinder {
     }
     Select select = binder.createSelect(outputs);
     Disjuncts.checkLimit(select, line);
-    return new Rule(tableIndex, select, line);
+    Set<Integer> explicitNullColumns = new HashSet<>(columnIndexes);
+    explicitNullColumns.removeIf(index -> !outputs.get(index).equals(Expression.NULL));
+    return new Rule(tableIndex, select, line, explicitNullColumns);
   }
 
   private static List<Integer> resolveTargetColumns(Table table, List<Syntax.ColumnName> names) {
@@ -125,12 +129,22 @@ final class RuleBinder {
               + value.name()
               + "), or list the column under 'shared' in peer.yaml if all peers use the same values");
     }
-    if (column.local() && !value.isNull()) {
+    boolean isCode =
+        value.isConstant()
+            || (value.expression() instanceof Expression.Call call
+                && call.function() instanceof ValueFunction.CodeList);
+    boolean referencesCodeTable =
+        targetLayout.tables().stream()
+            .anyMatch(
+                other -> other.isCodeTable() && other.name().equals(column.referencedTable()));
+    if (column.local() && !value.isNull() && !(isCode && referencesCodeTable)) {
       throw createInvalid(
           value.line(),
           "the local column "
               + targetName
-              + " accepts only MAKE_KEY, not "
+              + (referencesCodeTable
+                  ? " accepts only MAKE_KEY, a literal or CASE, not "
+                  : " accepts only MAKE_KEY, not ")
               + value.name()
               + "; write MAKE_KEY('label', ...), or list the column under 'shared' in peer.yaml if all peers use the same values");
     }

@@ -1,0 +1,113 @@
+package org.peerquery.keys;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.keys.KeyedLayout.Kind;
+import org.peerquery.model.ColumnId;
+import org.peerquery.model.Condition;
+import org.peerquery.model.Conditions;
+import org.peerquery.model.Expression;
+import org.peerquery.model.Expression.ColumnRef;
+import org.peerquery.model.Select;
+
+/** Rewrites the conditions of one {@link Select} to read hidden columns. */
+final class BodyCompiler {
+  private final Select select;
+  private final KeyedLayout layout;
+  private final KeyLinks links;
+  private final boolean readsUnion;
+
+  /**
+   * Creates the compiler for {@code select}, which reads the union of all paths if {@code
+   * readsUnion}, and otherwise one path whose last mapping has {@code pathLinks}.
+   */
+  BodyCompiler(Select select, KeyedLayout layout, KeyLinks pathLinks, boolean readsUnion) {
+    this.select = select;
+    this.layout = layout;
+    this.links = readsUnion ? layout.getScopedLinks() : pathLinks;
+    this.readsUnion = readsUnion;
+  }
+
+  Select compileSelect() {
+    return select.storedOnly()
+        ? select
+        : new Select(
+            select.from().stream()
+                .map(
+                    from ->
+                        new Select.From(
+                            from.tableIndex(), from.optional(), compileCondition(from.on())))
+                .toList(),
+            compileCondition(select.where()),
+            select.outputs(),
+            false);
+  }
+
+  /** Returns the first column of the set that links {@code column} to a natural key, or null. */
+  @Nullable ColumnId findLink(ColumnRef column) {
+    return links.findRepresentative(getColumnId(column));
+  }
+
+  /** Returns the hidden column of {@code kind} for {@code column}, or else {@code column}. */
+  ColumnRef getHiddenColumn(Kind kind, ColumnRef column) {
+    int index =
+        layout.findHiddenColumn(kind, getColumnId(column).tableIndex(), column.columnIndex());
+    return index < 0 || select.storedOnly() ? column : new ColumnRef(column.fromIndex(), index);
+  }
+
+  ColumnRef getRecordColumn(int fromIndex) {
+    return new ColumnRef(
+        fromIndex, layout.getRecordColumn(select.from().get(fromIndex).tableIndex()));
+  }
+
+  private ColumnId getColumnId(ColumnRef column) {
+    return new ColumnId(select.from().get(column.fromIndex()).tableIndex(), column.columnIndex());
+  }
+
+  private Condition compileCondition(Condition condition) {
+    return Conditions.mapComparisons(
+        condition,
+        comparison ->
+            switch (comparison) {
+              case Condition.Equal(ColumnRef left, ColumnRef right) -> compileJoin(left, right);
+              case Condition.Compare _, Condition.In _, Condition.Like _ ->
+                  Conditions.mapOperands(comparison, this::readComparedValue);
+              default -> comparison;
+            });
+  }
+
+  private Expression readComparedValue(Expression operand) {
+    return operand instanceof ColumnRef column
+        ? getHiddenColumn(Kind.COMPARED_VALUE, column)
+        : operand;
+  }
+
+  private Condition compileJoin(ColumnRef left, ColumnRef right) {
+    Condition equality = new Condition.Equal(left, right);
+    if (links.linksColumns(getColumnId(left), getColumnId(right))) {
+      return new Condition.And(List.of(equality, equateHiddenColumns(Kind.KEY, left, right)));
+    }
+    if (readsUnion
+        && (findLink(left) != null || findLink(right) != null)
+        && hasPathValue(left)
+        && hasPathValue(right)) {
+      // The keys are equal if the last mapping links the columns, and the path values if it does
+      // not.
+      Condition pathEquality =
+          new Condition.Or(
+              List.of(
+                  equateHiddenColumns(Kind.KEY, left, right),
+                  equateHiddenColumns(Kind.PATH_VALUE, left, right)));
+      return new Condition.And(List.of(equality, pathEquality));
+    }
+    return equality;
+  }
+
+  private boolean hasPathValue(ColumnRef column) {
+    return !getHiddenColumn(Kind.PATH_VALUE, column).equals(column);
+  }
+
+  private Condition equateHiddenColumns(Kind kind, ColumnRef left, ColumnRef right) {
+    return new Condition.Equal(getHiddenColumn(kind, left), getHiddenColumn(kind, right));
+  }
+}

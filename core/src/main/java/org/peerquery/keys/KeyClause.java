@@ -1,0 +1,13 @@
+package org.peerquery.keys;
+
+/** Which rows one key of a mapping groups. docs/mappings.md numbers these from 1 to 4. */
+public enum KeyClause {
+  /** It is made from a primary key, and stands for that whole row. */
+  PRIMARY_KEY,
+  /** It is made from shared columns, and stands for the whole row. */
+  ROW,
+  /** Source rows share a lookup row as far as they agree on it. */
+  LOOKUP,
+  /** It groups rows by value. */
+  VALUE
+}

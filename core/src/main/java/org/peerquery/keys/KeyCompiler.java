@@ -1,0 +1,77 @@
+package org.peerquery.keys;
+
+import java.util.List;
+import org.peerquery.model.Layout;
+import org.peerquery.model.Mapping;
+import org.peerquery.model.Select;
+
+/**
+ * Compiles the key clauses, defaults and {@code peer_scoped} keys of docs/mappings.md into ordinary
+ * rules and queries over {@link KeyedLayout extended layouts}. All layouts passed in are published
+ * ones. Deterministic and thread-safe.
+ */
+public final class KeyCompiler {
+  private KeyCompiler() {}
+
+  /**
+   * Compiles {@code mapping} for the rows of one path.
+   *
+   * <p>With {@link KeyLinks#NONE} the rules read no hidden key, except through a whole row. {@code
+   * ONLY} rules read no hidden column but the record. The rules of a network-scoped mapping ignore
+   * {@code sourceLinks}, and already have the bodies that {@link #compileQuery} gives.
+   *
+   * @param sourceLinks those of the previous mapping on the path, or {@link KeyLinks#NONE} for
+   *     stored rows
+   * @param tracksRecords if false, the record column is NULL and no lookup row has a variant for it
+   */
+  public static List<KeyedRule> compileMapping(
+      Mapping mapping,
+      Layout sourceLayout,
+      KeyLinks sourceLinks,
+      Layout targetLayout,
+      boolean tracksRecords) {
+    KeyedLayout source = KeyedLayout.of(sourceLayout);
+    KeyLinks targetLinks = KeyLinks.of(mapping, targetLayout);
+    RuleCompiler.Context context =
+        new RuleCompiler.Context(
+            sourceLayout,
+            KeyedLayout.of(targetLayout),
+            targetLinks,
+            targetLinks.retainPeerScoped(targetLayout),
+            tracksRecords);
+    List<RuleCompiler> compilers =
+        mapping.rules().stream()
+            .map(
+                rule ->
+                    new RuleCompiler(
+                        context,
+                        rule,
+                        new BodyCompiler(
+                            rule.select(), source, sourceLinks, mapping.networkScope())))
+            .toList();
+    for (MappingKey key : KeyClassifier.classifyKeys(mapping, sourceLayout, targetLayout)) {
+      KeyVariants variants =
+          new KeyVariants(
+              key, targetLayout, use -> compilers.get(use.ruleIndex()).getBody(), tracksRecords);
+      for (List<KeyUse> group : key.getGroups()) {
+        KeyUse parent = variants.findLookupParent(group);
+        for (KeyUse use : group) {
+          compilers.get(use.ruleIndex()).addUse(use, parent, variants.listVariants(use, parent));
+        }
+      }
+    }
+    return compilers.stream().flatMap(compiler -> compiler.compileRule().stream()).toList();
+  }
+
+  /**
+   * Compiles a branch of a query, which reads the union of all paths. Its outputs stay as they are.
+   *
+   * <p>It does not need the {@link KeyLinks} of any mapping. A join within a {@code peer_scoped}
+   * key and its foreign keys also equates their hidden keys. A join of one of these with any other
+   * column also requires that the hidden keys or else the {@link KeyedLayout.Kind#PATH_VALUE path
+   * values} be equal. Both are local columns, so such a join holds only within one path.
+   */
+  public static Select compileQuery(Select select, Layout layout) {
+    return new BodyCompiler(select, KeyedLayout.of(layout), KeyLinks.NONE, true).compileSelect();
+  }
+}

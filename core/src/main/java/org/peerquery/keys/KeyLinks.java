@@ -1,0 +1,144 @@
+package org.peerquery.keys;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.model.ColumnId;
+import org.peerquery.model.Expression;
+import org.peerquery.model.Expressions;
+import org.peerquery.model.Layout;
+import org.peerquery.model.Mapping;
+import org.peerquery.model.Rule;
+
+/**
+ * Disjoint sets of published columns, each a natural key with the columns that refer to it in the
+ * rows of one mapping. The next mapping compares hidden keys when it joins two columns of one set.
+ * Immutable and equal by value.
+ */
+public final class KeyLinks {
+  /** The links of stored rows, and of a union of paths. */
+  public static final KeyLinks NONE = new KeyLinks(Map.of());
+
+  private static final Comparator<ColumnId> COLUMN_ORDER =
+      Comparator.comparingInt(ColumnId::tableIndex).thenComparingInt(ColumnId::columnIndex);
+
+  /** Maps each linked column to the first column of its set. */
+  private final Map<ColumnId, ColumnId> representatives;
+
+  private final int hash;
+
+  private KeyLinks(Map<ColumnId, ColumnId> representatives) {
+    this.representatives = Map.copyOf(representatives);
+    this.hash = this.representatives.hashCode();
+  }
+
+  /** Returns the links in the rows that {@code mapping} writes to {@code targetLayout}. */
+  public static KeyLinks of(Mapping mapping, Layout targetLayout) {
+    KeyLinks declared = collectDeclaredLinks(targetLayout);
+    if (declared.equals(NONE)) {
+      return NONE;
+    }
+    Map<Expression, List<ColumnId>> columnsBySignature = new HashMap<>();
+    for (Rule rule : mapping.rules()) {
+      List<Expression> outputs =
+          Expressions.renameEntries(
+              rule.select().outputs(), index -> rule.select().from().get(index).tableIndex());
+      for (int index = 0; index < outputs.size(); index++) {
+        ColumnId id = new ColumnId(rule.targetTableIndex(), index);
+        if (!(outputs.get(index) instanceof Expression.Literal) && isLinkable(targetLayout, id)) {
+          columnsBySignature.computeIfAbsent(outputs.get(index), _ -> new ArrayList<>()).add(id);
+        }
+      }
+    }
+    Map<ColumnId, ColumnId> representatives = new HashMap<>(declared.representatives);
+    for (List<ColumnId> columns : columnsBySignature.values()) {
+      if (columns.stream().anyMatch(targetLayout::isNaturalKey)) {
+        mergeSets(representatives, columns);
+      }
+    }
+    return new KeyLinks(representatives);
+  }
+
+  /** Returns the links that hold for every mapping: natural keys and their foreign keys. */
+  static KeyLinks collectDeclaredLinks(Layout layout) {
+    Map<ColumnId, ColumnId> representatives = new HashMap<>();
+    for (int tableIndex = 0; tableIndex < layout.tables().size(); tableIndex++) {
+      for (int index = 0; index < layout.tables().get(tableIndex).columns().size(); index++) {
+        ColumnId id = new ColumnId(tableIndex, index);
+        if (layout.isNaturalKey(id)) {
+          mergeSets(representatives, List.of(id));
+        }
+        ColumnId referenced = layout.findReference(id);
+        if (referenced != null && isLinkable(layout, id) && isLinkable(layout, referenced)) {
+          mergeSets(representatives, List.of(id, referenced));
+        }
+      }
+    }
+    return representatives.isEmpty() ? NONE : new KeyLinks(representatives);
+  }
+
+  private static void mergeSets(Map<ColumnId, ColumnId> representatives, List<ColumnId> columns) {
+    Set<ColumnId> merged =
+        columns.stream()
+            .map(id -> representatives.computeIfAbsent(id, _ -> id))
+            .collect(Collectors.toSet());
+    if (merged.size() > 1) {
+      ColumnId first = merged.stream().min(COLUMN_ORDER).orElseThrow();
+      representatives.replaceAll((_, current) -> merged.contains(current) ? first : current);
+    }
+  }
+
+  private static boolean isLinkable(Layout layout, ColumnId id) {
+    return !layout.tables().get(id.tableIndex()).isCodeTable() && !layout.getColumn(id).local();
+  }
+
+  /** Returns the sets that contain a {@code peer_scoped} column. */
+  KeyLinks retainPeerScoped(Layout layout) {
+    Set<ColumnId> scoped =
+        representatives.entrySet().stream()
+            .filter(entry -> layout.getColumn(entry.getKey()).peerScoped())
+            .map(Map.Entry::getValue)
+            .collect(Collectors.toSet());
+    Map<ColumnId, ColumnId> retained = new HashMap<>(representatives);
+    retained.values().retainAll(scoped);
+    return new KeyLinks(retained);
+  }
+
+  /** Returns the first column of the set that contains {@code column}, or null if none does. */
+  public @Nullable ColumnId findRepresentative(ColumnId column) {
+    return representatives.get(column);
+  }
+
+  /** Returns the columns of all sets. */
+  public Set<ColumnId> getColumns() {
+    return representatives.keySet();
+  }
+
+  public boolean linksColumns(ColumnId left, ColumnId right) {
+    ColumnId representative = representatives.get(left);
+    return representative != null && representative.equals(representatives.get(right));
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return this == other
+        || (other instanceof KeyLinks links
+            && hash == links.hash
+            && representatives.equals(links.representatives));
+  }
+
+  @Override
+  public int hashCode() {
+    return hash;
+  }
+
+  @Override
+  public String toString() {
+    return representatives.toString();
+  }
+}

@@ -1,0 +1,130 @@
+package org.peerquery.keys;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import org.peerquery.model.ColumnId;
+import org.peerquery.model.Condition;
+import org.peerquery.model.Conditions;
+import org.peerquery.model.Expression;
+import org.peerquery.model.Expressions;
+import org.peerquery.model.Layout;
+import org.peerquery.model.Rule;
+import org.peerquery.model.Select;
+
+/**
+ * An output of a rule that is a {@code MAKE_KEY}, or a value for a natural key or for a column that
+ * refers to one.
+ *
+ * @param ruleIndex the index of {@code rule} in its mapping, which tells equal rules apart
+ * @param column the index of the target column
+ */
+record KeyUse(int ruleIndex, Rule rule, int column) {
+  Select getSelect() {
+    return rule.select();
+  }
+
+  Expression getOutput() {
+    return rule.select().outputs().get(column);
+  }
+
+  boolean isMakeKey() {
+    return getOutput() instanceof Expression.MakeKey;
+  }
+
+  List<Expression> getArguments() {
+    return listKeyArguments(rule.select(), List.of(column));
+  }
+
+  /**
+   * Lists the outputs for {@code columns}, with each {@code MAKE_KEY} replaced by its arguments.
+   */
+  static List<Expression> listKeyArguments(Select select, List<Integer> columns) {
+    List<Expression> arguments = new ArrayList<>();
+    for (int column : columns) {
+      Expression output = select.outputs().get(column);
+      arguments.addAll(
+          output instanceof Expression.MakeKey key ? key.arguments() : List.of(output));
+    }
+    return arguments;
+  }
+
+  /** Returns the only {@code FROM} entry that the arguments read, or -1. */
+  int findFromIndex() {
+    List<Integer> indexes = Expressions.listFromIndexes(getArguments());
+    return indexes.size() == 1 ? indexes.getFirst() : -1;
+  }
+
+  /** Returns the index of the source table of {@link #findFromIndex}, or -1. */
+  int findTableIndex() {
+    int fromIndex = findFromIndex();
+    return fromIndex < 0 ? -1 : getTableIndex(fromIndex);
+  }
+
+  int getTableIndex(int fromIndex) {
+    return rule.select().from().get(fromIndex).tableIndex();
+  }
+
+  /** Replaces {@code FROM} entries by their tables, so that expressions of two rules compare. */
+  List<Expression> computeSignature(List<Expression> expressions) {
+    IntUnaryOperator renaming = this::getTableIndex;
+    return Expressions.renameEntries(expressions, renaming);
+  }
+
+  List<Expression> computeSignature() {
+    return computeSignature(getArguments());
+  }
+
+  /** Lists the source columns and rows that the rule writes, other than those of this key. */
+  List<Expression> listAttributes() {
+    List<Expression> attributes =
+        new ArrayList<>(Expressions.listReferences(getSelect().outputs()));
+    attributes.removeAll(Expressions.listReferences(getArguments()));
+    return attributes;
+  }
+
+  List<ColumnId> listSourceColumns() {
+    return Expressions.listColumns(getArguments()).stream()
+        .map(column -> new ColumnId(getTableIndex(column.fromIndex()), column.columnIndex()))
+        .toList();
+  }
+
+  /** Returns whether {@code arguments} include this use's whole row or its primary key. */
+  boolean identifiesRow(List<Expression> arguments, Layout sourceLayout) {
+    int fromIndex = findFromIndex();
+    if (fromIndex < 0) {
+      return false;
+    }
+    List<Integer> primaryKey = sourceLayout.tables().get(getTableIndex(fromIndex)).primaryKey();
+    return arguments.contains(new Expression.WholeRow(fromIndex))
+        || (!primaryKey.isEmpty()
+            && primaryKey.stream()
+                .allMatch(index -> arguments.contains(new Expression.ColumnRef(fromIndex, index))));
+  }
+
+  boolean readsSharedColumns(Layout sourceLayout) {
+    int fromIndex = findFromIndex();
+    return fromIndex >= 0
+        && !getArguments().contains(new Expression.WholeRow(fromIndex))
+        && listSourceColumns().stream().noneMatch(id -> sourceLayout.getColumn(id).local());
+  }
+
+  /** Returns whether the rule writes this key as its row's key, and another source column. */
+  boolean isParent(Layout targetLayout) {
+    int tableIndex = rule.targetTableIndex();
+    return (targetLayout.tables().get(tableIndex).primaryKey().equals(List.of(column))
+            || targetLayout.isNaturalKey(new ColumnId(tableIndex, column)))
+        && !listAttributes().isEmpty();
+  }
+
+  /** Returns whether the rule joins the key's table to itself on a column of the key. */
+  boolean hasSelfJoin() {
+    List<Expression> references = Expressions.listReferences(getArguments());
+    return Conditions.listConjuncts(getSelect()).stream()
+        .anyMatch(
+            conjunct ->
+                conjunct instanceof Condition.Equal(Expression left, Expression right)
+                    && (references.contains(left) || references.contains(right))
+                    && computeSignature(List.of(left)).equals(computeSignature(List.of(right))));
+  }
+}

@@ -1,0 +1,157 @@
+package org.peerquery.keys;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.peerquery.model.Column;
+import org.peerquery.model.Layout;
+import org.peerquery.model.Table;
+import org.peerquery.model.ValueType;
+
+/**
+ * A layout whose tables have hidden columns after the published ones. It depends on the published
+ * layout alone. Immutable.
+ */
+public final class KeyedLayout {
+  /** What a hidden column holds in a derived row. */
+  public enum Kind {
+    /**
+     * The key that keeps the rows of a natural key apart, or NULL if the last mapping does not link
+     * the published column to one. Local.
+     */
+    KEY,
+    /**
+     * A key made from the published value alone, so that an equality holds by value within one
+     * path. Only layouts with a {@code peer_scoped} column have these. Local.
+     */
+    PATH_VALUE,
+    /** What comparisons with literals read: the listed value, or the default if it is unlisted. */
+    COMPARED_VALUE,
+    /** The text that names the row's record. Shared. */
+    RECORD
+  }
+
+  /**
+   * A hidden column.
+   *
+   * @param publishedColumn the index of the column whose value it holds in a stored row, or -1 for
+   *     {@link Kind#RECORD}, which holds the stored row's record
+   */
+  public record HiddenColumn(Kind kind, int publishedColumn) {}
+
+  private static final HiddenColumn RECORD_COLUMN = new HiddenColumn(Kind.RECORD, -1);
+
+  private final Layout publishedLayout;
+  private final Layout extendedLayout;
+  private final List<List<HiddenColumn>> hiddenColumns = new ArrayList<>();
+  private final KeyLinks scopedLinks;
+
+  private KeyedLayout(Layout layout) {
+    publishedLayout = layout;
+    KeyLinks declaredLinks = KeyLinks.collectDeclaredLinks(layout);
+    scopedLinks = declaredLinks.retainPeerScoped(layout);
+    Set<ValueType> scopedTypes = new HashSet<>();
+    scopedLinks
+        .getColumns()
+        .forEach(id -> scopedTypes.add(getComparisonType(layout.getColumn(id))));
+    List<Table> tables = new ArrayList<>();
+    for (Table table : layout.tables()) {
+      List<HiddenColumn> hidden = new ArrayList<>();
+      for (int index = 0; index < table.columns().size(); index++) {
+        Column column = table.columns().get(index);
+        if (!column.local() && !table.isCodeTable() && !declaredLinks.equals(KeyLinks.NONE)) {
+          hidden.add(new HiddenColumn(Kind.KEY, index));
+          if (scopedTypes.contains(getComparisonType(column))) {
+            hidden.add(new HiddenColumn(Kind.PATH_VALUE, index));
+          }
+        }
+        if (column.defaultValue() != null) {
+          hidden.add(new HiddenColumn(Kind.COMPARED_VALUE, index));
+        }
+      }
+      hidden.add(RECORD_COLUMN);
+      hiddenColumns.add(List.copyOf(hidden));
+      tables.add(extendTable(table, hidden));
+    }
+    extendedLayout = new Layout(tables);
+  }
+
+  public static KeyedLayout of(Layout layout) {
+    return new KeyedLayout(layout);
+  }
+
+  private static ValueType getComparisonType(Column column) {
+    return column.type() == ValueType.INTEGER ? ValueType.DECIMAL : column.type();
+  }
+
+  private static Table extendTable(Table table, List<HiddenColumn> hiddenColumns) {
+    List<Column> columns = new ArrayList<>(table.columns());
+    for (HiddenColumn hidden : hiddenColumns) {
+      if (hidden.kind() == Kind.RECORD) {
+        columns.add(new Column("#record", ValueType.TEXT, false, false, false, null));
+      } else {
+        Column published = table.columns().get(hidden.publishedColumn());
+        columns.add(
+            new Column(
+                published.name() + "#" + hidden.kind().name().toLowerCase(Locale.ROOT),
+                published.type(),
+                published.local() || hidden.kind() != Kind.COMPARED_VALUE,
+                published.unique(),
+                published.indexed(),
+                null));
+      }
+    }
+    return new Table(
+        table.name(),
+        columns,
+        table.primaryKey(),
+        table.recordColumns(),
+        table.codeRows(),
+        table.linkTemplate());
+  }
+
+  public Layout getPublishedLayout() {
+    return publishedLayout;
+  }
+
+  /** Returns the layout with the hidden columns. Its code rows have the published cells only. */
+  public Layout getExtendedLayout() {
+    return extendedLayout;
+  }
+
+  public int countPublishedColumns(int tableIndex) {
+    return publishedLayout.tables().get(tableIndex).columns().size();
+  }
+
+  /** Lists the hidden columns of a table in the order in which they follow the published ones. */
+  public List<HiddenColumn> getHiddenColumns(int tableIndex) {
+    return hiddenColumns.get(tableIndex);
+  }
+
+  /** Returns the index of the hidden column of {@code kind} for {@code columnIndex}, or -1. */
+  public int findHiddenColumn(Kind kind, int tableIndex, int columnIndex) {
+    int offset = hiddenColumns.get(tableIndex).indexOf(new HiddenColumn(kind, columnIndex));
+    return offset < 0 ? -1 : countPublishedColumns(tableIndex) + offset;
+  }
+
+  /** Returns the index of the record column, which is the last one. */
+  public int getRecordColumn(int tableIndex) {
+    return extendedLayout.tables().get(tableIndex).columns().size() - 1;
+  }
+
+  /**
+   * Returns the index of the published column whose value the extended column {@code columnIndex}
+   * holds in a stored row or a code row, or -1 for the record column.
+   */
+  public int getStoredColumn(int tableIndex, int columnIndex) {
+    int offset = columnIndex - countPublishedColumns(tableIndex);
+    return offset < 0 ? columnIndex : hiddenColumns.get(tableIndex).get(offset).publishedColumn();
+  }
+
+  /** Returns the {@code peer_scoped} natural keys, with the foreign keys that point to them. */
+  KeyLinks getScopedLinks() {
+    return scopedLinks;
+  }
+}

@@ -1,0 +1,194 @@
+package org.peerquery.keys;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.keys.KeyVariants.Variant;
+import org.peerquery.keys.KeyedLayout.HiddenColumn;
+import org.peerquery.model.ColumnId;
+import org.peerquery.model.Expression;
+import org.peerquery.model.Expression.MakeKey;
+import org.peerquery.model.Expressions;
+import org.peerquery.model.Layout;
+import org.peerquery.model.Rule;
+import org.peerquery.model.Select;
+import org.peerquery.model.Table;
+
+/** Builds the outputs of one rule for all extended target columns. */
+final class RuleCompiler {
+  /**
+   * What the rules of one mapping share.
+   *
+   * @param scopedTargetLinks the sets of {@code targetLinks} that contain a {@code peer_scoped} key
+   */
+  record Context(
+      Layout sourceLayout,
+      KeyedLayout target,
+      KeyLinks targetLinks,
+      KeyLinks scopedTargetLinks,
+      boolean tracksRecords) {}
+
+  private final Context context;
+  private final Rule rule;
+  private final BodyCompiler body;
+
+  /** The keys of each published column, unless this rule is the parent of their lookup row. */
+  private final Map<Integer, List<MakeKey>> keysByColumn = new HashMap<>();
+
+  /** For each lookup row that this rule writes, the variants of each column that holds its key. */
+  private final Map<Integer, Map<Integer, List<Variant>>> lookupRows = new LinkedHashMap<>();
+
+  RuleCompiler(Context context, Rule rule, BodyCompiler body) {
+    this.context = context;
+    this.rule = rule;
+    this.body = body;
+  }
+
+  BodyCompiler getBody() {
+    return body;
+  }
+
+  void addUse(KeyUse use, @Nullable KeyUse lookupParent, List<Variant> variants) {
+    if (lookupParent != null && lookupParent.ruleIndex() == use.ruleIndex()) {
+      lookupRows
+          .computeIfAbsent(lookupParent.column(), _ -> new HashMap<>())
+          .put(use.column(), variants);
+    } else {
+      keysByColumn.put(use.column(), variants.stream().map(Variant::key).toList());
+    }
+  }
+
+  /** Returns one rule for each combination of the variants of the lookup rows that it writes. */
+  List<KeyedRule> compileRule() {
+    List<Map<Integer, Variant>> combinations = List.of(Map.of());
+    for (Map<Integer, List<Variant>> variantsByColumn : lookupRows.values()) {
+      List<Map<Integer, Variant>> extended = new ArrayList<>();
+      int variantCount = variantsByColumn.values().iterator().next().size();
+      for (Map<Integer, Variant> combination : combinations) {
+        for (int index = 0; index < variantCount; index++) {
+          Map<Integer, Variant> copy = new HashMap<>(combination);
+          for (Map.Entry<Integer, List<Variant>> entry : variantsByColumn.entrySet()) {
+            copy.put(entry.getKey(), entry.getValue().get(index));
+          }
+          extended.add(copy);
+        }
+      }
+      combinations = extended;
+    }
+    Select select = body.compileSelect();
+    return combinations.stream().map(combination -> compileVariant(select, combination)).toList();
+  }
+
+  private KeyedRule compileVariant(Select select, Map<Integer, Variant> variantsByColumn) {
+    Map<Integer, List<MakeKey>> keys = new HashMap<>(keysByColumn);
+    Set<Integer> omittedColumns = new HashSet<>();
+    variantsByColumn.forEach(
+        (column, variant) -> {
+          keys.put(column, List.of(variant.key()));
+          omittedColumns.addAll(variant.omittedColumns());
+        });
+    boolean hasRecord =
+        context.tracksRecords()
+            && variantsByColumn.values().stream().noneMatch(Variant::omitsRecord);
+    List<HiddenColumn> hiddenColumns = context.target().getHiddenColumns(rule.targetTableIndex());
+    int publishedCount = select.outputs().size();
+    List<Expression> outputs = new ArrayList<>();
+    Map<Integer, List<Integer>> choiceColumns = new LinkedHashMap<>();
+    for (int index = 0; index < publishedCount + hiddenColumns.size(); index++) {
+      int column = context.target().getStoredColumn(rule.targetTableIndex(), index);
+      Expression output;
+      if (column < 0) {
+        output = hasRecord ? body.getRecordColumn(findRecordEntry()) : Expression.NULL;
+      } else if (omittedColumns.contains(column)) {
+        output = Expression.NULL;
+      } else {
+        output =
+            index < publishedCount
+                ? findPublishedOutput(column)
+                : findHiddenOutput(hiddenColumns.get(index - publishedCount));
+      }
+      if (output == null) {
+        List<MakeKey> alternatives = Objects.requireNonNull(keys.get(column));
+        output = alternatives.size() == 1 ? alternatives.getFirst() : Expression.NULL;
+        if (alternatives.size() > 1) {
+          choiceColumns.computeIfAbsent(column, _ -> new ArrayList<>()).add(index);
+        }
+      }
+      outputs.add(output);
+    }
+    List<KeyedRule.Choice> choices = new ArrayList<>();
+    choiceColumns.forEach(
+        (column, indexes) ->
+            choices.add(new KeyedRule.Choice(indexes, Objects.requireNonNull(keys.get(column)))));
+    return new KeyedRule(
+        rule.targetTableIndex(),
+        rule.line(),
+        new Select(select.from(), select.where(), outputs, select.storedOnly()),
+        choices);
+  }
+
+  /** Returns the output for a published column, or null if that is the column's compiled key. */
+  private @Nullable Expression findPublishedOutput(int column) {
+    Expression output = rule.select().outputs().get(column);
+    return output instanceof MakeKey ? null : output;
+  }
+
+  /**
+   * Returns the output for {@code hidden}, or null if that is its published column's compiled key.
+   */
+  private @Nullable Expression findHiddenOutput(HiddenColumn hidden) {
+    ColumnId id = new ColumnId(rule.targetTableIndex(), hidden.publishedColumn());
+    Expression output = rule.select().outputs().get(id.columnIndex());
+    if (hidden.kind() == KeyedLayout.Kind.COMPARED_VALUE) {
+      return !rule.listsColumn(id.columnIndex())
+          ? new Expression.Literal(getTargetTable().columns().get(id.columnIndex()).defaultValue())
+          : output instanceof MakeKey ? Expression.NULL : output;
+    }
+    if (output.equals(Expression.NULL)) {
+      return output;
+    }
+    if (hidden.kind() == KeyedLayout.Kind.KEY) {
+      return context.targetLinks().findRepresentative(id) == null ? Expression.NULL : null;
+    }
+    // A column that only this mapping links to a peer_scoped key joins it by the hidden key alone.
+    if (context.scopedTargetLinks().findRepresentative(id) != null
+        && context.target().getScopedLinks().findRepresentative(id) == null) {
+      return Expression.NULL;
+    }
+    return output instanceof MakeKey ? null : new MakeKey("#value", List.of(output));
+  }
+
+  private Table getTargetTable() {
+    return context.target().getPublishedLayout().tables().get(rule.targetTableIndex());
+  }
+
+  /** Returns the {@code FROM} entry whose record the rule's rows have. */
+  private int findRecordEntry() {
+    List<Table> tables =
+        rule.select().from().stream()
+            .map(from -> context.sourceLayout().tables().get(from.tableIndex()))
+            .toList();
+    for (Expression argument :
+        KeyUse.listKeyArguments(rule.select(), getTargetTable().getRecordKey())) {
+      int fromIndex = Expressions.getFromIndex(argument);
+      if (fromIndex >= 0
+          && !tables.get(fromIndex).isCodeTable()
+          && (!(argument instanceof Expression.ColumnRef column)
+              || tables.get(fromIndex).primaryKey().contains(column.columnIndex())
+              || tables.get(fromIndex).recordColumns().contains(column.columnIndex()))) {
+        return fromIndex;
+      }
+    }
+    return IntStream.range(0, tables.size())
+        .filter(index -> !tables.get(index).isCodeTable())
+        .findFirst()
+        .orElse(0);
+  }
+}
