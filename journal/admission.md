@@ -146,7 +146,7 @@ On 24 one-core machines, goodput was 68% in the first 5 s of overload, and at le
 
 ## Forty machines
 
-The method is in [the guarantees](../docs/guarantees.md#overload). Capacity was about 1,200/s. Each row is one run and,
+The method is in [the benchmark manual](../docs/benchmark.md#overload). Capacity was about 1,200/s. Each row is one run and,
 unless it says otherwise, adds to the rows above. Other work on the code entered the builds too.
 
 | Change | Burst | Complete a second, in each 10 s | Without an HTTP response, a second |

@@ -82,7 +82,7 @@ violation of any promise, and a longest wait of 2,015 ms.
 
 ## The second check
 
-On twelve machines, with the workloads of [the guarantees](../docs/guarantees.md#results), 92 partitions and 44 power losses:
+On twelve machines, with the workloads of [the later runs](#twelve-machines), 92 partitions and 44 power losses:
 
 | Run | Commit | Queries | Complete | Partial | Faults | Saved edits | Violations of 1, 2 or 3 | Late responses | Longest wait |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -183,7 +183,7 @@ time, 38 reached 1,800 ms, and one 1,900 ms. All runs logged garbage collections
 
 ## The fourth check
 
-[The guarantees](../docs/guarantees.md#twelve-machines) have its runs on twelve machines. Nine runs on one machine had 633,143 queries,
+[The run logs](#twelve-machines) have its runs on twelve machines. Nine runs on one machine had 633,143 queries,
 485 faults and 2,054 saved edits. It found no violation. The workloads had two gaps:
 
 | Gap | Change |
@@ -208,7 +208,7 @@ real processes:
 
 ## One-core hosts
 
-The independent check of `e7f7171` was the first with one-core hosts. It had the workloads of [the guarantees](../docs/guarantees.md#twelve-small-machines),
+The independent check of `e7f7171` was the first with one-core hosts. It had the workloads of [the run logs](#twelve-small-machines),
 with 3 cores on the larger hosts, 15 partitions and 12 power losses. On one machine, 283,370 queries and 304 faults had no violation.
 
 | Run | Queries | Complete | Partial | Faults | Saved edits | Late responses | Longest wait |
@@ -231,7 +231,7 @@ All 1,360 lookups were right, and only the 6 restarts without a change reused a 
 
 ## The check after the handshake fix
 
-The guarantees have its figures. Of the 329 queries with a timeout of 2 s that reached the one-core voter within a second of a restart or a resumption, the
+The run logs have its figures. Of the 329 queries with a timeout of 2 s that reached the one-core voter within a second of a restart or a resumption, the
 slowest took 1,809 ms. The earlier check had only three late responses, so the reproduction on one machine is the stronger evidence.
 On one machine, six runs each at `f3f9af6` and `96b9ee9` had 693,597 queries, 675 faults and no violation.
 
@@ -264,3 +264,124 @@ Those runs had about a tenth fewer complete answers than at `e7f7171`. Side by s
 - The late responses of seed 14 came from evaluation on the event loop. Folding `x + a + b` did matter:
   [deadlines.md](deadlines.md).
 - A cold, overloaded cluster still fails with 503 in its first seconds: [admission.md](admission.md).
+
+## Run logs up to `147c370`
+
+None of the following runs violated a promise. The hosts were AMD EPYC virtual machines, whose speed varies, and each run began with cold JVMs.
+Queries that are neither complete nor partial were refused, or went to a peer that was down or cut off. The fault counts
+exclude changes of layouts, roles and clocks. Violations are those of all four promises. The longest wait is that at a
+peer without a fault; the timeout was 2 s unless stated.
+
+### Twelve small machines
+
+12 peers over HTTPS, on nine machines of 2 cores and three of 1 core, with start-up caches. There were 5 voters, 3 relays and 2 coordinators; a voter,
+a relay and an ordinary peer had the one-core machines. Each host also ran `record --faults 0.05`, on one core with the query rate in parentheses.
+Its seed was 100 times the network seed, plus the host's index, plus 100,000 for each power loss; the one-core voter's were chosen beforehand for their pauses and restarts.
+
+| Workload | Network seed | Duration | Further options |
+| --- | --- | --- | --- |
+| Base | 111 | 260 s | `--queries 25` (10) `--writes 2 --edits 0.12` |
+| Cached | 112 | 260 s | `--queries 25` (10) `--query-variants 2 --writes 0 --cache-probes 0.1 --edits 0.02` |
+| Large | 113, with `--large-results` | 150 s | `--queries 6` (3) `--query-variants 1 --writes 0.2 --cache-probes 0.2 --edits 0.05 --timeout-ms 5000` |
+
+| Run | Commit | Queries | Complete | Partial | Faults | Saved edits | Violations | Longest wait |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Base | `f3f9af6` | 68,061 | 14,825 | 39,089 | 77 | 309 | 0 | 1,854 ms |
+| Cached | `f3f9af6` | 68,769 | 13,864 | 37,354 | 90 | 56 | 0 | 1,906 ms |
+| Large, timeout 5 s | `f3f9af6` | 11,806 | 2,432 | 7,325 | 51 | 63 | 0 | 4,921 ms |
+| Base | `96b9ee9` | 68,367 | 16,789 | 40,796 | 76 | 322 | 0 | 1,959 ms |
+| Total | | 217,003 | 47,910 | 124,564 | 294 | 750 | 0 | |
+
+The faults include 50 partitions (21 one-way) and 36 power losses, four of them of all hosts. Disks were replaced 19 times during those. One later
+fix, to how an upload counts toward the timeout, was checked on one machine only.
+
+### Twelve machines
+
+Commit `38f1bbb`, with more workloads. Each machine had 4 cores; there were 5 voters, 3 relays and 3 coordinators. The first three runs lasted 420 s, the others 330 s.
+Every host ran `record --faults 0.025` with:
+
+| Workload | Peers | Network seed | Further options |
+| --- | --- | --- | --- |
+| Base | 24 | 1 | `--queries 20 --writes 2 --edits 0.12` |
+| Roles | 24 | 43 | The same, and `--role-changes 0.5` |
+| Cached | 24 | 42 | `--queries 20 --query-variants 2 --writes 0 --cache-probes 0.3 --edits 0.02` |
+| Wide | 60 | 41 | `--queries 5 --query-variants 10 --writes 0 --cache-probes 0.5 --edits 0.03` |
+| Large | 24 | 44, with `--large-results` | `--queries 6 --query-variants 1 --writes 0.2 --cache-probes 0.2 --edits 0.05 --timeout-ms 5000` |
+
+| Run | Queries | Complete | Partial | Faults | Saved edits | Violations | Longest wait |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Base | 106,645 | 40,555 | 53,482 | 82 | 508 | 0 | 1,805 ms |
+| Wide | 79,245 | 33,042 | 27,213 | 84 | 131 | 0 | 1,853 ms |
+| Large, timeout 5 s | 38,370 | 19,562 | 15,979 | 94 | 230 | 0 | 4,731 ms |
+| Cached, skewed clocks | 85,458 | 38,816 | 33,542 | 82 | 75 | 0 | 2,039 ms |
+| Roles, skewed clocks | 83,573 | 29,446 | 31,078 | 54 | 476 | 0 | 1,829 ms |
+| Cached, skewed clocks, slow network | 90,393 | 37,643 | 45,462 | 87 | 83 | 0 | 1,842 ms |
+| Wide, partitions at relays | 64,562 | 19,245 | 35,296 | 79 | 111 | 0 | 1,799 ms |
+| Total | 548,246 | 218,309 | 242,052 | 562 | 1,614 | 0 | |
+
+The faults include 103 partitions (39 one-way) and 46 power losses that dropped unsynced writes. Nine of those hit all
+hosts, four of them with two peers' state erased. In the base run, one voter's host only queried, and was replaced by a
+new machine. Skewed clocks jumped every 30 s, to up to 2 hours from the true time. The slow network had round trips of 30
+to 60 ms and lost 0.5% of its packets.
+
+Status 429 ended 20% of the queries in the roles run, where the coordinators changed about once a second, 14% in the wide
+runs, and up to 4% in the others.
+
+### One machine
+
+Commit `1341799`, with 8 cores for 12 peers and the recorder, no start-up caches, and the commands of the manual.
+
+| Seed | Further options | Queries | Complete | Partial | Faults | Saved edits | Violations | Longest wait |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 101 | | 63,237 | 27,686 | 30,937 | 61 | 240 | 0 | 1,830 ms |
+| 102 | `--role-changes 0.5` | 63,181 | 26,379 | 29,856 | 68 | 237 | 0 | 1,820 ms |
+| 103 | `--writes 0 --edits 0.1 --faults 0.3 --cache-probes 0.6 --query-variants 20` | 66,509 | 37,052 | 22,971 | 53 | 22 | 0 | 1,826 ms |
+| 104 | `init --large-results`, and `--timeout-ms 5000` | 63,281 | 24,339 | 32,456 | 61 | 229 | 0 | 4,990 ms |
+| 105 | Those of 103 at half the query rates, for 240 s; peers with `-XX:ActiveProcessorCount=1` | 27,144 | 17,414 | 6,820 | 40 | 24 | 0 | 1,780 ms |
+| 106 | HTTPS, through `cluster init --hosts` | 63,487 | 31,698 | 23,203 | 56 | 259 | 0 | 1,868 ms |
+| Total | | 346,839 | 164,568 | 146,243 | 339 | 1,011 | 0 | |
+
+### Faults during a reply
+
+Five peer processes on 6 cores of a shared machine, one trial each. The reply had 18 MB, and the timeout was 5 s.
+
+| Event | Outcome |
+| --- | --- |
+| The source is killed, paused or throttled mid-reply | `partial` with the source unreached, after 0.9, 1.9 and 4.2 s |
+| The same at its relay | `complete` after 2.8 and 3.0 s; `partial` after 4.2 s |
+| The same at the coordinator | `partial` after 1.6 and 3.2 s; 503 after 4.8 s |
+| A view never ends, with or without rows; timeout 2 s | `partial` after 1.5 s |
+| The deadline passes or the client disconnects while that view runs | The source's CPU use falls from one core to at most 2% of one, over the next 500 ms |
+
+### Limits under a small heap
+
+Requests at and past the limits on [SQL](../docs/sql.md#limits) and [answers](../docs/answers.md#limits) were sent to 8 SQLite peers with
+heaps of 128 MiB, and 64 MiB for ordinary peers. The 49 cases covered request size, nesting, rules, planning work, and the
+number and width of rows, with up to 16 requests at once. No peer ran out of memory, and the query after each case was
+complete. An [oversized value](../docs/databases.md#load) in any database gives `database_error`.
+
+### Overload
+
+This is one run at commit `e5d67f2`, with 40 peers on 40 one-core AMD EPYC virtual machines, network seed 1 and the
+default roles. Five clients each sent a fifth of the [benchmark's](../docs/benchmark.md) mix over HTTPS. Capacity, the highest
+step with 99% complete answers, was 1,200/s. The limits were [tuned on this network](admission.md#forty-machines).
+
+| Load | Seconds | Complete, as a share of capacity | 429 | Its p50 and p99 at the slowest client | Connection closed |
+| --- | --- | --- | --- | --- | --- |
+| 6,000/s | 0 to 10 | 83% | 4,812/s | 4; 1,938 ms | 139/s |
+| 6,000/s | 10 to 20 | 94% | 4,870/s | 3; 1,513 ms | 0 |
+| 6,000/s | 20 to 30 | 115% | 4,637/s | 4; 169 ms | 0 |
+
+No response came after its timeout of 5 s. Goodput can exceed the capacity, because the JVMs are still compiling.
+
+- **Closed connections.** A peer that cannot keep up with TLS handshakes closes the connections that have waited for a
+  second. Clients should treat that like a 429.
+- **Recovery.** At half the capacity, 6% of the queries got 429 in the 10 s after the burst, and none in the next 10 s.
+- **A greedy asker.** While one peer was sent 2,500 lookups a second, all lookups at the others were complete, with a p99
+  of at most 163 ms.
+- **Heavy queries.** Beside 11 queries for all letters of the network in 40 s, all lookups were complete, with a median of
+  25 to 68 ms and a p99 of 0.3 to 0.8 s. Six of the 11 got partial answers, four 503 and one 429.
+
+800 warm peers on [one machine](../docs/performance.md#one-machine) answered all of 1,600 queries a second, the highest step tried. At
+6,000/s they gave 1,253, 1,567 and 1,656 complete answers a second in each 10 s, and 429 to all other queries, within 3.5 s.
+All lookups beside the greedy asker and the heavy queries were complete there too, the latter with a p99 of 0.8 to 2.7 s.

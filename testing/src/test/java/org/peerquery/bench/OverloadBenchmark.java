@@ -26,7 +26,7 @@ import org.peerquery.model.Json;
 /**
  * Sends open-loop load in consecutive phases to a cluster of a generated network, and prints the
  * rate and the latency of each outcome, refusals included. Unlike {@link Benchmark}, it does not
- * check rows. docs/guarantees.md has the command.
+ * check rows. docs/benchmark.md has the command.
  *
  * <p>Arguments: {@code NETWORK STATE TIMEOUT_MS PHASE...}, where a phase has the form {@code
  * SECONDS:TRAFFIC=RATE[:TRAFFIC=RATE]...}.
