@@ -1,7 +1,6 @@
 package org.peerquery.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.peerquery.Polling.waitUntil;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -34,8 +33,7 @@ class CaseNetworkTest {
 
   @TestFactory
   Stream<DynamicTest> answersEveryCaseCompletely() throws Exception {
-    List<CaseFile> cases = CaseFile.readExternalCases();
-    assumeFalse(cases.isEmpty(), "there is no directory of cases beside the checkout");
+    List<CaseFile> cases = CaseFile.readAllCases();
     cases.forEach(caseFile -> caseFile.writeNetwork(directory.resolve("network")));
     startCluster(NetworkDirectory.scanDirectory(directory.resolve("network")));
     return cases.stream()

@@ -14,12 +14,11 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.peerquery.keys.KeyedRule;
 import org.peerquery.model.Expression;
-import org.peerquery.model.Layout;
 import org.peerquery.model.Mapping;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.model.Row;
-import org.peerquery.model.Rule;
 
 /**
  * The forward chase: runs mappings on rows, and keeps one instance for each path.
@@ -43,11 +42,13 @@ final class Chase {
   }
 
   private final MappingGraph graph;
+  private final CompiledGraph compiledGraph;
   private final ChaseLimits limits;
   private final Map<String, List<Mapping>> mappingsBySource;
 
-  Chase(MappingGraph graph, ChaseLimits limits) {
+  Chase(MappingGraph graph, CompiledGraph compiledGraph, ChaseLimits limits) {
     this.graph = graph;
+    this.compiledGraph = compiledGraph;
     this.limits = limits;
     this.mappingsBySource =
         graph.mappings().values().stream().collect(Collectors.groupingBy(Mapping::source));
@@ -67,8 +68,7 @@ final class Chase {
       Instance instance = arrival.instance();
       List<Instance> expanded =
           closure.instances().computeIfAbsent(arrival.peer(), _ -> new ArrayList<>());
-      if (instance.countRows() == 0
-          || expanded.stream().anyMatch(earlier -> Homomorphism.canMapInto(instance, earlier))) {
+      if (instance.countRows() == 0 || expanded.stream().anyMatch(instance::isContainedIn)) {
         continue;
       }
       if (expanded.size() == limits.instanceCount()) {
@@ -169,15 +169,14 @@ final class Chase {
    */
   private Instance applyMapping(
       Mapping mapping, Instance input, Instance storedRows, Set<String> unfinishedPeers) {
-    Layout targetLayout = graph.getLayout(mapping.target());
-    List<List<Row>> tables =
-        targetLayout.tables().stream().<List<Row>>map(_ -> new ArrayList<>()).toList();
+    CompiledGraph.CompiledMapping compiled = compiledGraph.compileMapping(mapping, input.links());
+    List<List<Row>> tables = compiledGraph.createCodeTables(mapping.target());
     Map<Object, Key> keys = new HashMap<>();
     AtomicInteger rowCount = new AtomicInteger();
     try {
-      for (Rule rule : mapping.rules()) {
-        SelectEvaluator.evaluateSelect(
-            rule.select(),
+      for (KeyedRule rule : compiled.rules()) {
+        RuleEvaluator.evaluateRule(
+            rule,
             rule.select().storedOnly() ? storedRows : input,
             keys,
             row -> {
@@ -189,15 +188,15 @@ final class Chase {
       }
     } catch (LimitException e) {
       unfinishedPeers.add(mapping.target());
-      return Instance.createEmpty(targetLayout);
+      return Instance.createEmpty(graph.getLayout(mapping.target()));
     }
     // Dropping subsumed rows is a homomorphism too. Without it each LEFT JOIN on a path doubles the
     // rows.
-    return new Instance(tables.stream().map(Rows::removeSubsumed).toList());
+    return new Instance(tables.stream().map(Rows::removeSubsumed).toList(), compiled.targetLinks());
   }
 
   /** A concatenation on a cycle can double a text with each round trip. */
-  private boolean hasOversizedText(Row row, Rule rule) {
+  private boolean hasOversizedText(Row row, KeyedRule rule) {
     return IntStream.range(0, row.size())
         .anyMatch(
             column ->

@@ -8,7 +8,9 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.peerquery.model.Condition;
+import org.peerquery.model.Conditions;
 import org.peerquery.model.Expression;
+import org.peerquery.model.Expressions;
 import org.peerquery.model.Row;
 import org.peerquery.model.Select;
 
@@ -79,12 +81,13 @@ final class SelectEvaluator {
   private Loop prepareLoop(int fromIndex, Instance instance) {
     Select.From entry = select.from().get(fromIndex);
     List<Condition> filters =
-        listConjuncts(select.where())
+        Conditions.listConjuncts(select.where()).stream()
             .filter(conjunct -> listEntries(conjunct).max().orElse(0) == fromIndex)
             .toList();
     List<Expression> indexed = new ArrayList<>();
     List<Expression> probe = new ArrayList<>();
-    for (Condition conjunct : Stream.concat(listConjuncts(entry.on()), filters.stream()).toList()) {
+    for (Condition conjunct :
+        Stream.concat(Conditions.listConjuncts(entry.on()).stream(), filters.stream()).toList()) {
       if (conjunct instanceof Condition.Equal(Expression left, Expression right)) {
         for (List<Expression> sides : List.of(List.of(left, right), List.of(right, left))) {
           if (listEntries(sides.get(0)).allMatch(index -> index == fromIndex)
@@ -106,35 +109,11 @@ final class SelectEvaluator {
     return new Loop(entry, probe, index, new Condition.And(filters));
   }
 
-  private static Stream<Condition> listConjuncts(Condition condition) {
-    return condition instanceof Condition.And and
-        ? and.operands().stream().flatMap(SelectEvaluator::listConjuncts)
-        : Stream.of(condition);
-  }
-
   private static IntStream listEntries(Condition condition) {
-    return switch (condition) {
-      case Condition.And and -> and.operands().stream().flatMapToInt(SelectEvaluator::listEntries);
-      case Condition.Or or -> or.operands().stream().flatMapToInt(SelectEvaluator::listEntries);
-      case Condition.Not not -> listEntries(not.operand());
-      case Condition.Equal equal ->
-          IntStream.concat(listEntries(equal.left()), listEntries(equal.right()));
-      case Condition.NotNull notNull -> listEntries(notNull.operand());
-      case Condition.Compare compare -> listEntries(compare.operand());
-      case Condition.In in -> listEntries(in.operand());
-      case Condition.Like like -> listEntries(like.operand());
-    };
+    return Conditions.listOperands(condition).stream().flatMapToInt(SelectEvaluator::listEntries);
   }
 
   private static IntStream listEntries(Expression expression) {
-    return switch (expression) {
-      case Expression.Literal _ -> IntStream.empty();
-      case Expression.ColumnRef column -> IntStream.of(column.fromIndex());
-      case Expression.WholeRow wholeRow -> IntStream.of(wholeRow.fromIndex());
-      case Expression.Call call ->
-          call.arguments().stream().flatMapToInt(SelectEvaluator::listEntries);
-      case Expression.MakeKey makeKey ->
-          makeKey.arguments().stream().flatMapToInt(SelectEvaluator::listEntries);
-    };
+    return Expressions.listFromIndexes(List.of(expression)).stream().mapToInt(Integer::intValue);
   }
 }

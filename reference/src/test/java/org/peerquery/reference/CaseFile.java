@@ -38,7 +38,7 @@ public record CaseFile(
     SortedMap<String, Peer> peers,
     SortedMap<String, String> mappings,
     List<CaseQuery> queries) {
-  private static final Path EXTERNAL_CASES = Path.of("../shared/cases");
+  private static final Path CASE_DIRECTORY = Path.of(System.getProperty("cases", "testing/cases"));
   private static final Pattern ORDER_BY = Pattern.compile("(?i)\\bORDER\\s+BY\\b");
 
   /** Reads numbers exactly: integers as {@code Long}, and others as {@code BigDecimal}. */
@@ -52,12 +52,17 @@ public record CaseFile(
   /** A peer, whose catalog.db is the result of the script {@code sql}. */
   public record Peer(String sql, @JsonProperty("peer_yaml") String peerYaml) {}
 
+  /** One group of an answer's {@code excluded}, without its detail. */
+  public record Exclusion(String reason, @Nullable String mapping, List<String> peers) {}
+
   /**
    * A query and its expected rows, whose order matters only with {@code ORDER BY}.
    *
    * @param edits mappings to save before this query, and with empty text to delete; they stay in
    *     force
    * @param failures for each failing peer, how many requests of this query it answers first
+   * @param sources the expected sources of each row
+   * @param excluded the expected groups of excluded peers; all other peers are covered
    */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   public record CaseQuery(
@@ -66,7 +71,20 @@ public record CaseFile(
       List<@Nullable Object> params,
       List<List<@Nullable Object>> rows,
       @Nullable SortedMap<String, String> edits,
-      @Nullable SortedMap<String, Integer> failures) {
+      @Nullable SortedMap<String, Integer> failures,
+      @Nullable List<List<String>> sources,
+      @Nullable List<Exclusion> excluded) {
+    /** Creates a query that expects neither sources nor exclusions. */
+    public CaseQuery(
+        String peer,
+        String sql,
+        List<@Nullable Object> params,
+        List<List<@Nullable Object>> rows,
+        @Nullable SortedMap<String, String> edits,
+        @Nullable SortedMap<String, Integer> failures) {
+      this(peer, sql, params, rows, edits, failures, null, null);
+    }
+
     /**
      * Asserts that {@code actualRows}, the {@code rows} field of an answer, are the expected rows.
      */
@@ -102,9 +120,14 @@ public record CaseFile(
     };
   }
 
-  /** Returns the cases in the optional directory beside the checkout, or none if it is absent. */
-  public static List<CaseFile> readExternalCases() {
-    return readDirectory(EXTERNAL_CASES);
+  /**
+   * Returns the cases in {@code testing/cases} or the directory {@code -Dcases}, and fails if there
+   * are none.
+   */
+  public static List<CaseFile> readAllCases() {
+    List<CaseFile> cases = readDirectory(CASE_DIRECTORY);
+    assertThat(cases).as("case files in %s", CASE_DIRECTORY.toAbsolutePath()).isNotEmpty();
+    return cases;
   }
 
   /** Returns the cases in {@code directory} by file name, or none if it is absent. */

@@ -7,6 +7,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.peerquery.keys.KeyLinks;
 import org.peerquery.model.Row;
 
 final class HomomorphismTest {
@@ -25,7 +26,9 @@ final class HomomorphismTest {
       List<Row> target = generateRows(random, images, 8);
       boolean expected = tryAllImages(source, target, sourceKeys, images);
       assertThat(
-              Homomorphism.canMapInto(new Instance(List.of(source)), new Instance(List.of(target))))
+              Homomorphism.canMapInto(
+                  new Instance(List.of(source), KeyLinks.NONE),
+                  new Instance(List.of(target), KeyLinks.NONE)))
           .as("seed %d", seed)
           .isEqualTo(expected);
       foundCount += expected ? 1 : 0;

@@ -25,7 +25,7 @@ final class CaseFilesTest {
 
   @TestFactory
   Stream<DynamicTest> referenceEvaluatorGivesTheExpectedRows() {
-    return CaseFile.readExternalCases().stream()
+    return CaseFile.readAllCases().stream()
         .map(
             caseFile ->
                 dynamicTest(
@@ -48,7 +48,7 @@ final class CaseFilesTest {
 
   @TestFactory
   Stream<DynamicTest> plannerAndExecutorGiveTheExpectedRowsCompletely() {
-    return CaseFile.readExternalCases().stream()
+    return CaseFile.readAllCases().stream()
         .map(
             caseFile ->
                 dynamicTest(

@@ -1,7 +1,6 @@
 package org.peerquery.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -17,11 +16,10 @@ import org.peerquery.reference.CaseFile;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.config.PeerConfig;
 
-class ExternalCasesParseTest {
+class CasesParseTest {
   @Test
   void compilesEveryMappingAndQuery(@TempDir Path directory) {
-    List<CaseFile> cases = CaseFile.readExternalCases();
-    assumeFalse(cases.isEmpty());
+    List<CaseFile> cases = CaseFile.readAllCases();
     QueryParser parser = new QueryParser();
     for (CaseFile scenario : cases) {
       Map<String, Layout> layouts = new HashMap<>();
