@@ -11,6 +11,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>org.peerquery</groupId>
+      <artifactId>peerquery-protocol</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
     </dependency>

@@ -1,10 +1,10 @@
 package org.peerquery.transport;
 
-import java.util.Arrays;
+import static org.peerquery.wire.Messages.parseMessage;
+
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
-import org.peerquery.wire.ByteReader;
-import org.peerquery.wire.ByteWriter;
+import org.peerquery.proto.TransportProto;
 
 /**
  * The unit of the wire protocol. The header holds, big-endian: protocol version (1 byte), kind (1),
@@ -12,7 +12,7 @@ import org.peerquery.wire.ByteWriter;
  */
 @SuppressWarnings("ArrayRecordComponent") // The payload is handed over, never compared.
 record Frame(Kind kind, int typeCode, int requestId, int timeoutMillis, byte[] payload) {
-  static final int PROTOCOL_VERSION = 1;
+  static final int PROTOCOL_VERSION = 2;
   static final int HEADER_BYTES = 15;
 
   /** The request id of an {@code ERROR} frame that states why the connection closes. */
@@ -44,10 +44,9 @@ record Frame(Kind kind, int typeCode, int requestId, int timeoutMillis, byte[] p
   }
 
   static Frame ofError(int requestId, PeerQueryException error) {
-    ByteWriter writer = new ByteWriter();
-    writer.writeString(error.getCode().name());
-    writer.writeString(String.valueOf(error.getMessage()));
-    return new Frame(Kind.ERROR, 0, requestId, 0, writer.toByteArray());
+    byte[] payload =
+        ErrorCodec.encodeError(error.getCode(), String.valueOf(error.getMessage())).toByteArray();
+    return new Frame(Kind.ERROR, 0, requestId, 0, payload);
   }
 
   static Header decodeHeader(byte[] bytes) {
@@ -95,14 +94,8 @@ record Frame(Kind kind, int typeCode, int requestId, int timeoutMillis, byte[] p
 
   /** Returns the exception that an {@code ERROR} frame carries. */
   PeerQueryException decodeError() {
-    ByteReader reader = new ByteReader(payload);
-    String codeName = reader.readString();
-    ErrorCode code =
-        Arrays.stream(ErrorCode.values())
-            .filter(candidate -> candidate.name().equals(codeName))
-            .findAny()
-            .orElse(ErrorCode.INTERNAL_ERROR);
-    return new PeerQueryException(code, reader.readString());
+    TransportProto.Error error = parseMessage(TransportProto.Error.parser(), payload);
+    return new PeerQueryException(ErrorCodec.decodeCode(error), error.getMessage());
   }
 
   private static int readInt(byte[] bytes, int offset) {

@@ -1,10 +1,15 @@
 package org.peerquery.transport;
 
+import static org.peerquery.wire.Messages.checkIndex;
+import static org.peerquery.wire.Messages.convertAll;
+
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.peerquery.wire.ByteReader;
-import org.peerquery.wire.ByteWriter;
+import org.peerquery.proto.TransportProto;
+import org.peerquery.wire.EnumCodec;
 
 /**
  * One entry of the member directory.
@@ -13,28 +18,34 @@ import org.peerquery.wire.ByteWriter;
  * @param fingerprint the fingerprint of the only public key that may act as {@code name}
  */
 public record Member(String name, String host, int port, Set<Role> roles, String fingerprint) {
+  public static final EnumCodec<Role, TransportProto.Role> ROLES =
+      new EnumCodec<>(Role.class, TransportProto.Role.class);
+
   private static final int PORT_COUNT = 65_536;
-  private static final Role[] ROLES = Role.values();
 
   public Member {
     roles = Set.copyOf(roles);
   }
 
-  public static Member readFrom(ByteReader reader) {
+  public static Member fromProto(TransportProto.Member member) {
     return new Member(
-        reader.readString(),
-        reader.readString(),
-        reader.readIndex(PORT_COUNT),
-        Set.copyOf(reader.readList(() -> reader.readEnum(ROLES))),
-        reader.readString());
+        member.getName(),
+        member.getHost(),
+        checkIndex(member.getPort(), PORT_COUNT),
+        member.getRolesList().stream()
+            .flatMap(role -> Stream.ofNullable(ROLES.findConstant(role)))
+            .collect(Collectors.toSet()),
+        member.getFingerprint());
   }
 
-  public void writeTo(ByteWriter writer) {
-    writer.writeString(name);
-    writer.writeString(host);
-    writer.writeVarint(port);
-    writer.writeList(new TreeSet<>(roles), writer::writeEnum);
-    writer.writeString(fingerprint);
+  public TransportProto.Member toProto() {
+    return TransportProto.Member.newBuilder()
+        .setName(name)
+        .setHost(host)
+        .setPort(port)
+        .addAllRoles(convertAll(new TreeSet<>(roles), ROLES::encodeConstant))
+        .setFingerprint(fingerprint)
+        .build();
   }
 
   /** Returns whether {@code other} has the same address and key, whatever its roles. */

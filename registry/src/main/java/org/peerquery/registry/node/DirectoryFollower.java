@@ -11,7 +11,6 @@ import org.peerquery.registry.protocol.QuorumReader;
 import org.peerquery.registry.protocol.Tasks;
 import org.peerquery.registry.state.Directory;
 import org.peerquery.transport.Transport;
-import org.peerquery.wire.ByteReader;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -76,7 +75,7 @@ final class DirectoryFollower implements AutoCloseable {
             Protocol.DIRECTORY,
             Protocol.encodeEmptyRequest(),
             Deadline.afterMillis(FETCH_TIMEOUT_MILLIS))
-        .thenAccept(reply -> directory.offerDirectory(Directory.readFrom(new ByteReader(reply))));
+        .thenAccept(reply -> directory.offerDirectory(Directory.decodeDirectory(reply)));
   }
 
   private void submitDirectoryTask() {

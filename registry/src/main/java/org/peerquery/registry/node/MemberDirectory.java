@@ -12,14 +12,13 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
-import org.peerquery.registry.protocol.Protocol;
 import org.peerquery.registry.state.Directory;
 import org.peerquery.registry.state.DurableFiles;
 import org.peerquery.registry.state.RecordFile;
+import org.peerquery.registry.upgrade.Version1Files;
 import org.peerquery.transport.AddressBook;
 import org.peerquery.transport.Member;
 import org.peerquery.transport.Role;
-import org.peerquery.wire.ByteReader;
 
 /**
  * This process's copy of the member directory. It is stored in the state directory, so that a
@@ -59,7 +58,8 @@ public final class MemberDirectory implements AddressBook {
     Path file = resolveFile(stateDirectory);
     List<byte[]> records =
         isStoredIn(stateDirectory)
-            ? RecordFile.decodeFile(Files.readAllBytes(file), file.toString()).records()
+            ? Version1Files.upgradeDirectory(
+                RecordFile.decodeFile(Files.readAllBytes(file), file.toString()))
             : List.of();
     if (records.isEmpty()) {
       throw new PeerQueryException(
@@ -67,8 +67,7 @@ public final class MemberDirectory implements AddressBook {
           file
               + " is missing or damaged; run 'peerquery peer join' with an invitation, or copy the file from any member");
     }
-    return new MemberDirectory(
-        stateDirectory, Directory.readFrom(new ByteReader(records.getFirst())));
+    return new MemberDirectory(stateDirectory, Directory.decodeDirectory(records.getFirst()));
   }
 
   /** Gives a member that lost its state directory the directory of another. It holds no secret. */
@@ -80,7 +79,7 @@ public final class MemberDirectory implements AddressBook {
   static void saveDirectory(Path stateDirectory, Directory directory) throws IOException {
     DurableFiles.replaceFile(
         resolveFile(stateDirectory),
-        RecordFile.encodeFile(List.of(Protocol.encodeBytes(directory::writeTo))));
+        RecordFile.encodeFile(List.of(directory.toProto().toByteArray())));
   }
 
   @Override

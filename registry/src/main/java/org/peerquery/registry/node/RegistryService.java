@@ -1,5 +1,7 @@
 package org.peerquery.registry.node;
 
+import static org.peerquery.wire.Messages.parseMessage;
+
 import java.io.IOException;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -9,6 +11,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.proto.RegistryProto;
 import org.peerquery.registry.RegistryStatus;
 import org.peerquery.registry.protocol.NodeStatus;
 import org.peerquery.registry.protocol.Protocol;
@@ -20,7 +23,6 @@ import org.peerquery.registry.voter.Voter;
 import org.peerquery.transport.Message;
 import org.peerquery.transport.Role;
 import org.peerquery.transport.Transport;
-import org.peerquery.wire.ByteReader;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,11 +60,11 @@ final class RegistryService implements AutoCloseable {
 
   void registerHandlers() {
     transport.registerRequestHandler(
-        Protocol.STATUS, request -> answerAtOnce(request, getStatus().encodeStatus()));
+        Protocol.STATUS, _ -> CompletableFuture.completedFuture(getStatus().encodeStatus()));
     transport.registerRequestHandler(Protocol.WATCH, this::handleWatch);
     transport.registerRequestHandler(
         Protocol.DIRECTORY,
-        request -> answerAtOnce(request, Protocol.encodeBytes(directory.getDirectory()::writeTo)));
+        _ -> CompletableFuture.completedFuture(directory.getDirectory().toProto().toByteArray()));
     transport.registerRequestHandler(
         Protocol.DELTA, request -> getVoter().answerRead(request, StateReads::answerDelta));
     transport.registerRequestHandler(
@@ -167,14 +169,10 @@ final class RegistryService implements AutoCloseable {
     answerWatches();
   }
 
-  private static CompletableFuture<byte[]> answerAtOnce(Message request, byte[] reply) {
-    Protocol.openRequest(request.payload());
-    return CompletableFuture.completedFuture(reply);
-  }
-
   private CompletableFuture<byte[]> handleWatch(Message request) {
-    ByteReader reader = Protocol.openRequest(request.payload());
-    Watch watch = new Watch(reader.readVarint(), reader.readVarint(), new CompletableFuture<>());
+    var versions = parseMessage(RegistryProto.WatchRequest.parser(), request.payload());
+    Watch watch =
+        new Watch(versions.getDirectoryVersion(), versions.getVersion(), new CompletableFuture<>());
     Runnable answer = () -> watch.reply.complete(getStatus().encodeStatus());
     watches.add(watch);
     var _ = watch.reply.whenComplete((reply, failure) -> watches.remove(watch));

@@ -12,6 +12,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
+import org.peerquery.proto.RegistryProto;
 import org.peerquery.registry.protocol.Configuration;
 import org.peerquery.registry.protocol.NodeStatus;
 import org.peerquery.registry.protocol.Protocol;
@@ -98,11 +99,11 @@ final class Watcher implements AutoCloseable {
     List<String> voters = directory.listVoterNames();
     String voter = voters.get(Math.floorMod(voterIndex.get(), voters.size()));
     byte[] request =
-        Protocol.encodeRequest(
-            writer -> {
-              writer.writeVarint(directory.getVersion());
-              writer.writeVarint(follower.isFollowing() ? follower.getVersion() : Long.MAX_VALUE);
-            });
+        RegistryProto.WatchRequest.newBuilder()
+            .setDirectoryVersion(directory.getVersion())
+            .setVersion(follower.isFollowing() ? follower.getVersion() : Long.MAX_VALUE)
+            .build()
+            .toByteArray();
     var _ =
         transport
             .sendRequest(voter, Protocol.WATCH, request, deadline)

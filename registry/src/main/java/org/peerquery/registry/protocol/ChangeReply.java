@@ -1,14 +1,17 @@
 package org.peerquery.registry.protocol;
 
-import java.util.Arrays;
+import static org.peerquery.wire.Messages.parseMessage;
+
+import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
+import org.peerquery.proto.RegistryProto;
 import org.peerquery.registry.SavedChange;
 import org.peerquery.registry.state.Directory;
-import org.peerquery.registry.state.StateCodec;
+import org.peerquery.transport.ErrorCodec;
 import org.peerquery.transport.Member;
-import org.peerquery.wire.ByteReader;
-import org.peerquery.wire.ByteWriter;
+import org.peerquery.wire.Messages;
 
 /** A voter's answer to a {@link ChangeRequest}. */
 public sealed interface ChangeReply {
@@ -26,50 +29,48 @@ public sealed interface ChangeReply {
   record Retry(@Nullable Member leader, boolean mayBeSaved, String reason) implements ChangeReply {}
 
   static ChangeReply decodeReply(byte[] payload) {
-    ByteReader reader = new ByteReader(payload);
-    return switch (reader.readIndex(3)) {
-      case 0 ->
-          new Saved(
-              new SavedChange(reader.readVarint(), reader.readList(reader::readString)),
-              StateCodec.readNullable(reader, Directory::readFrom));
-      case 1 -> new Refused(findErrorCode(reader.readString()), reader.readString());
-      default ->
-          new Retry(
-              StateCodec.readNullable(reader, Member::readFrom),
-              reader.readBoolean(),
-              reader.readString());
+    RegistryProto.ChangeReply reply = parseMessage(RegistryProto.ChangeReply.parser(), payload);
+    return switch (reply.getOutcomeCase()) {
+      case SAVED -> {
+        var saved = reply.getSaved();
+        yield new Saved(
+            new SavedChange(saved.getVersion(), List.copyOf(saved.getWarningsList())),
+            saved.hasDirectory() ? Directory.fromProto(saved.getDirectory()) : null);
+      }
+      case REFUSED ->
+          new Refused(ErrorCodec.decodeCode(reply.getRefused()), reply.getRefused().getMessage());
+      case RETRY -> {
+        var retry = reply.getRetry();
+        yield new Retry(
+            retry.hasLeader() ? Member.fromProto(retry.getLeader()) : null,
+            retry.getMayBeSaved(),
+            retry.getReason());
+      }
+      case OUTCOME_NOT_SET -> throw Messages.createUnknownError("outcome of a change");
     };
   }
 
-  /** A newer release may know more codes. */
-  private static ErrorCode findErrorCode(String name) {
-    return Arrays.stream(ErrorCode.values())
-        .filter(code -> code.name().equals(name))
-        .findAny()
-        .orElse(ErrorCode.INTERNAL_ERROR);
-  }
-
   default byte[] encodeReply() {
-    ByteWriter writer = new ByteWriter();
+    RegistryProto.ChangeReply.Builder reply = RegistryProto.ChangeReply.newBuilder();
     switch (this) {
       case Saved saved -> {
-        writer.writeVarint(0);
-        writer.writeVarint(saved.change().version());
-        writer.writeList(saved.change().warnings(), writer::writeString);
-        StateCodec.writeNullable(writer, saved.directory(), directory -> directory.writeTo(writer));
+        var encoded =
+            reply
+                .getSavedBuilder()
+                .setVersion(saved.change().version())
+                .addAllWarnings(saved.change().warnings());
+        Optional.ofNullable(saved.directory())
+            .map(Directory::toProto)
+            .ifPresent(encoded::setDirectory);
       }
-      case Refused refused -> {
-        writer.writeVarint(1);
-        writer.writeString(refused.code().name());
-        writer.writeString(refused.message());
-      }
+      case Refused refused ->
+          reply.setRefused(ErrorCodec.encodeError(refused.code(), refused.message()));
       case Retry retry -> {
-        writer.writeVarint(2);
-        StateCodec.writeNullable(writer, retry.leader(), leader -> leader.writeTo(writer));
-        writer.writeBoolean(retry.mayBeSaved());
-        writer.writeString(retry.reason());
+        var encoded =
+            reply.getRetryBuilder().setMayBeSaved(retry.mayBeSaved()).setReason(retry.reason());
+        Optional.ofNullable(retry.leader()).map(Member::toProto).ifPresent(encoded::setLeader);
       }
     }
-    return writer.toByteArray();
+    return reply.build().toByteArray();
   }
 }

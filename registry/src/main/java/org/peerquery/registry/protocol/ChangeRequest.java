@@ -1,41 +1,31 @@
 package org.peerquery.registry.protocol;
 
+import static org.peerquery.wire.Messages.parseMessage;
+
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
-import org.peerquery.registry.state.StateCodec;
-import org.peerquery.transport.Role;
-import org.peerquery.wire.ByteReader;
-import org.peerquery.wire.ByteWriter;
+import org.peerquery.proto.RegistryProto;
+import org.peerquery.transport.Member;
+import org.peerquery.wire.LayoutCodec;
+import org.peerquery.wire.Messages;
 
 /** A command with the random id that all its retries share. */
 public record ChangeRequest(long requestId, ChangeCommand command) {
   /** The limit on an encoded request, which bounds a log entry. */
   public static final int MAX_BYTES = 2 << 20;
 
-  private static final int PUT_MAPPINGS = 0;
-  private static final int DELETE_MAPPING = 1;
-  private static final int PUBLISH_LAYOUT = 2;
-  private static final int PUBLISH_ADDRESS = 3;
-  private static final int INVITE = 4;
-  private static final int JOIN = 5;
-  private static final int REMOVE_MEMBER = 6;
-  private static final int SET_ROLE = 7;
-
   public static ChangeRequest decodeRequest(byte[] payload) {
     checkSize(payload);
-    ByteReader reader = Protocol.openRequest(payload);
-    return new ChangeRequest(reader.readLong(), readCommand(reader));
+    RegistryProto.ChangeRequest request =
+        parseMessage(RegistryProto.ChangeRequest.parser(), payload);
+    return new ChangeRequest(request.getRequestId(), decodeCommand(request));
   }
 
   public byte[] encodeRequest() {
-    byte[] payload =
-        Protocol.encodeRequest(
-            writer -> {
-              writer.writeLong(requestId);
-              writeCommand(writer);
-            });
+    byte[] payload = encodeCommand().setRequestId(requestId).build().toByteArray();
     checkSize(payload);
     return payload;
   }
@@ -52,84 +42,87 @@ public record ChangeRequest(long requestId, ChangeCommand command) {
     }
   }
 
-  private void writeCommand(ByteWriter writer) {
+  private RegistryProto.ChangeRequest.Builder encodeCommand() {
+    RegistryProto.ChangeRequest.Builder request = RegistryProto.ChangeRequest.newBuilder();
     switch (command) {
       case ChangeCommand.PutMappings put -> {
-        writer.writeByte(PUT_MAPPINGS);
-        writer.writeList(
-            put.sqlByName().entrySet(),
-            entry -> {
-              writer.writeString(entry.getKey());
-              writer.writeString(entry.getValue());
-            });
-        StateCodec.writeOptionalVersion(writer, put.ifMatch());
-        writer.writeBoolean(put.reportsWarnings());
+        var encoded = request.getPutMappingsBuilder().setReportsWarnings(put.reportsWarnings());
+        put.sqlByName()
+            .forEach((name, sql) -> encoded.addMappingsBuilder().setName(name).setSql(sql));
+        put.ifMatch().ifPresent(encoded::setIfMatch);
       }
       case ChangeCommand.DeleteMapping delete -> {
-        writer.writeByte(DELETE_MAPPING);
-        writer.writeString(delete.name());
-        StateCodec.writeOptionalVersion(writer, delete.ifMatch());
+        var encoded = request.getDeleteMappingBuilder().setName(delete.name());
+        delete.ifMatch().ifPresent(encoded::setIfMatch);
       }
-      case ChangeCommand.PublishLayout publish -> {
-        writer.writeByte(PUBLISH_LAYOUT);
-        StateCodec.writeLayout(writer, publish.layout());
-      }
-      case ChangeCommand.PublishAddress publish -> {
-        writer.writeByte(PUBLISH_ADDRESS);
-        writer.writeString(publish.host());
-        writer.writeLong(publish.port());
-      }
-      case ChangeCommand.Invite invite -> {
-        writer.writeByte(INVITE);
-        writer.writeString(invite.peer());
-        writer.writeString(invite.secretDigest());
-        writer.writeBoolean(invite.replacesKey());
-      }
-      case ChangeCommand.Join join -> {
-        writer.writeByte(JOIN);
-        writer.writeString(join.secret());
-        writer.writeString(join.host());
-        writer.writeLong(join.port());
-      }
-      case ChangeCommand.RemoveMember remove -> {
-        writer.writeByte(REMOVE_MEMBER);
-        writer.writeString(remove.peer());
-      }
-      case ChangeCommand.SetRole set -> {
-        writer.writeByte(SET_ROLE);
-        writer.writeString(set.peer());
-        writer.writeEnum(set.role());
-        writer.writeBoolean(set.granted());
-      }
+      case ChangeCommand.PublishLayout publish ->
+          request.getPublishLayoutBuilder().setLayout(LayoutCodec.encodeLayout(publish.layout()));
+      case ChangeCommand.PublishAddress publish ->
+          request.getPublishAddressBuilder().setHost(publish.host()).setPort(publish.port());
+      case ChangeCommand.Invite invite ->
+          request
+              .getInviteBuilder()
+              .setPeer(invite.peer())
+              .setSecretDigest(invite.secretDigest())
+              .setReplacesKey(invite.replacesKey());
+      case ChangeCommand.Join join ->
+          request
+              .getJoinBuilder()
+              .setSecret(join.secret())
+              .setHost(join.host())
+              .setPort(join.port());
+      case ChangeCommand.RemoveMember remove ->
+          request.getRemoveMemberBuilder().setPeer(remove.peer());
+      case ChangeCommand.SetRole set ->
+          request
+              .getSetRoleBuilder()
+              .setPeer(set.peer())
+              .setRole(Member.ROLES.encodeConstant(set.role()))
+              .setGranted(set.granted());
     }
+    return request;
   }
 
-  private static ChangeCommand readCommand(ByteReader reader) {
-    int tag = reader.readByte();
-    return switch (tag) {
+  private static ChangeCommand decodeCommand(RegistryProto.ChangeRequest request) {
+    return switch (request.getCommandCase()) {
       case PUT_MAPPINGS -> {
+        var put = request.getPutMappings();
         Map<String, String> sqlByName = new HashMap<>();
-        for (int remaining = reader.readCount(); remaining > 0; remaining--) {
-          sqlByName.put(reader.readString(), reader.readString());
-        }
+        put.getMappingsList()
+            .forEach(mapping -> sqlByName.put(mapping.getName(), mapping.getSql()));
         yield new ChangeCommand.PutMappings(
-            sqlByName, StateCodec.readOptionalVersion(reader), reader.readBoolean());
+            sqlByName,
+            put.hasIfMatch() ? OptionalLong.of(put.getIfMatch()) : OptionalLong.empty(),
+            put.getReportsWarnings());
       }
-      case DELETE_MAPPING ->
-          new ChangeCommand.DeleteMapping(
-              reader.readString(), StateCodec.readOptionalVersion(reader));
-      case PUBLISH_LAYOUT -> new ChangeCommand.PublishLayout(StateCodec.readLayout(reader));
+      case DELETE_MAPPING -> {
+        var delete = request.getDeleteMapping();
+        yield new ChangeCommand.DeleteMapping(
+            delete.getName(),
+            delete.hasIfMatch() ? OptionalLong.of(delete.getIfMatch()) : OptionalLong.empty());
+      }
+      case PUBLISH_LAYOUT ->
+          new ChangeCommand.PublishLayout(
+              LayoutCodec.decodeLayout(request.getPublishLayout().getLayout()));
       case PUBLISH_ADDRESS ->
-          new ChangeCommand.PublishAddress(reader.readString(), (int) reader.readLong());
-      case INVITE ->
-          new ChangeCommand.Invite(reader.readString(), reader.readString(), reader.readBoolean());
-      case JOIN ->
-          new ChangeCommand.Join(reader.readString(), reader.readString(), (int) reader.readLong());
-      case REMOVE_MEMBER -> new ChangeCommand.RemoveMember(reader.readString());
-      case SET_ROLE ->
-          new ChangeCommand.SetRole(
-              reader.readString(), reader.readEnum(Role.values()), reader.readBoolean());
-      default -> throw reader.createError("unknown command tag " + tag);
+          new ChangeCommand.PublishAddress(
+              request.getPublishAddress().getHost(), request.getPublishAddress().getPort());
+      case INVITE -> {
+        var invite = request.getInvite();
+        yield new ChangeCommand.Invite(
+            invite.getPeer(), invite.getSecretDigest(), invite.getReplacesKey());
+      }
+      case JOIN -> {
+        var join = request.getJoin();
+        yield new ChangeCommand.Join(join.getSecret(), join.getHost(), join.getPort());
+      }
+      case REMOVE_MEMBER -> new ChangeCommand.RemoveMember(request.getRemoveMember().getPeer());
+      case SET_ROLE -> {
+        var set = request.getSetRole();
+        yield new ChangeCommand.SetRole(
+            set.getPeer(), Member.ROLES.decodeConstant(set.getRole()), set.getGranted());
+      }
+      case COMMAND_NOT_SET -> throw Messages.createUnknownError("registry command");
     };
   }
 }

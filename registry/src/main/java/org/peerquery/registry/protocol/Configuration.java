@@ -2,8 +2,7 @@ package org.peerquery.registry.protocol;
 
 import java.util.Collection;
 import java.util.List;
-import org.peerquery.wire.ByteReader;
-import org.peerquery.wire.ByteWriter;
+import org.peerquery.proto.RegistryProto;
 
 /** The voting members of the Raft group, as set by the log entry at {@code logIndex}. */
 public record Configuration(long logIndex, List<String> voters) {
@@ -19,13 +18,15 @@ public record Configuration(long logIndex, List<String> voters) {
     voters = List.copyOf(voters);
   }
 
-  public static Configuration readFrom(ByteReader reader) {
-    return new Configuration(reader.readLong(), reader.readList(reader::readString));
+  public static Configuration fromProto(RegistryProto.Configuration configuration) {
+    return new Configuration(configuration.getLogIndex(), configuration.getVotersList());
   }
 
-  public void writeTo(ByteWriter writer) {
-    writer.writeLong(logIndex);
-    writer.writeList(voters, writer::writeString);
+  public RegistryProto.Configuration toProto() {
+    return RegistryProto.Configuration.newBuilder()
+        .setLogIndex(logIndex)
+        .addAllVoters(voters)
+        .build();
   }
 
   public int getMajority() {

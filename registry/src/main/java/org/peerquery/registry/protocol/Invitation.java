@@ -1,14 +1,18 @@
 package org.peerquery.registry.protocol;
 
+import static org.peerquery.wire.Messages.convertAll;
+import static org.peerquery.wire.Messages.parseMessage;
+
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.List;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.proto.RegistryProto;
 import org.peerquery.registry.state.RecordFile;
+import org.peerquery.registry.upgrade.Version1Files;
 import org.peerquery.security.Secrets;
 import org.peerquery.transport.Member;
-import org.peerquery.wire.ByteReader;
 
 /**
  * All that a process needs to join as {@code peer}. The voters' fingerprints in it authenticate the
@@ -38,9 +42,13 @@ public record Invitation(String peer, String secret, List<Member> voters) {
       if (file.records().size() != 1) {
         throw new IllegalArgumentException("it is incomplete or altered");
       }
-      ByteReader reader = new ByteReader(file.records().getFirst());
+      RegistryProto.Invitation invitation =
+          parseMessage(
+              RegistryProto.Invitation.parser(), Version1Files.upgradeInvitation(file).getFirst());
       return new Invitation(
-          reader.readString(), reader.readString(), reader.readList(() -> Member.readFrom(reader)));
+          invitation.getPeer(),
+          invitation.getSecret(),
+          convertAll(invitation.getVotersList(), Member::fromProto));
     } catch (IllegalArgumentException e) {
       throw new PeerQueryException(
           ErrorCode.INVALID_REQUEST,
@@ -53,12 +61,12 @@ public record Invitation(String peer, String secret, List<Member> voters) {
 
   public String formatInvitation() {
     byte[] payload =
-        Protocol.encodeBytes(
-            writer -> {
-              writer.writeString(peer);
-              writer.writeString(secret);
-              writer.writeList(voters, voter -> voter.writeTo(writer));
-            });
+        RegistryProto.Invitation.newBuilder()
+            .setPeer(peer)
+            .setSecret(secret)
+            .addAllVoters(convertAll(voters, Member::toProto))
+            .build()
+            .toByteArray();
     return PREFIX
         + Base64.getUrlEncoder()
             .withoutPadding()

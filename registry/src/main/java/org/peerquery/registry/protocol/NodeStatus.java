@@ -1,6 +1,9 @@
 package org.peerquery.registry.protocol;
 
-import org.peerquery.wire.ByteReader;
+import static org.peerquery.wire.Messages.checkUnsigned;
+import static org.peerquery.wire.Messages.parseMessage;
+
+import org.peerquery.proto.RegistryProto;
 
 /**
  * How far one member is. A member without a replica reports only its {@code directoryVersion}.
@@ -22,14 +25,14 @@ public record NodeStatus(
   }
 
   public static NodeStatus decodeStatus(byte[] payload) {
-    ByteReader reader = new ByteReader(payload);
+    RegistryProto.NodeStatus status = parseMessage(RegistryProto.NodeStatus.parser(), payload);
     return new NodeStatus(
-        reader.readVarint(),
-        reader.readVarint(),
-        reader.readBoolean(),
-        reader.readBoolean(),
-        reader.readIndex(Integer.MAX_VALUE),
-        Configuration.readFrom(reader));
+        status.getDirectoryVersion(),
+        status.getVersion(),
+        status.getCanConfirm(),
+        status.getHasLeader(),
+        checkUnsigned(status.getTerm()),
+        Configuration.fromProto(status.getConfiguration()));
   }
 
   public NodeStatus replaceDirectoryVersion(long otherVersion) {
@@ -37,14 +40,14 @@ public record NodeStatus(
   }
 
   public byte[] encodeStatus() {
-    return Protocol.encodeBytes(
-        writer -> {
-          writer.writeVarint(directoryVersion);
-          writer.writeVarint(version);
-          writer.writeBoolean(canConfirm);
-          writer.writeBoolean(hasLeader);
-          writer.writeVarint(term);
-          configuration.writeTo(writer);
-        });
+    return RegistryProto.NodeStatus.newBuilder()
+        .setDirectoryVersion(directoryVersion)
+        .setVersion(version)
+        .setCanConfirm(canConfirm)
+        .setHasLeader(hasLeader)
+        .setTerm(term)
+        .setConfiguration(configuration.toProto())
+        .build()
+        .toByteArray();
   }
 }

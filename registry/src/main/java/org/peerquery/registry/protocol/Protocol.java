@@ -1,11 +1,8 @@
 package org.peerquery.registry.protocol;
 
-import java.util.function.Consumer;
 import org.peerquery.transport.MessageType;
-import org.peerquery.wire.ByteReader;
-import org.peerquery.wire.ByteWriter;
 
-/** The registry's message types. Every request starts with the format version. */
+/** The registry's message types. registry.proto and raft.proto define their payloads. */
 public final class Protocol {
   /** Any member answers with its {@link NodeStatus}. */
   public static final MessageType STATUS = new MessageType(16, "registry_status", true);
@@ -29,40 +26,9 @@ public final class Protocol {
   /** The size at which a reply with revisions or log bytes is cut. */
   public static final int PAGE_BYTES = 1 << 20;
 
-  private static final int FORMAT_VERSION = 1;
-
   private Protocol() {}
 
-  public static byte[] encodeRequest(Consumer<ByteWriter> bodyWriter) {
-    return encodeBytes(
-        writer -> {
-          writer.writeByte(FORMAT_VERSION);
-          bodyWriter.accept(writer);
-        });
-  }
-
   public static byte[] encodeEmptyRequest() {
-    return new byte[] {FORMAT_VERSION};
-  }
-
-  /** Returns a reader at the start of the body of {@code payload}. */
-  public static ByteReader openRequest(byte[] payload) {
-    ByteReader reader = new ByteReader(payload);
-    int formatVersion = reader.readByte();
-    if (formatVersion != FORMAT_VERSION) {
-      throw reader.createError(
-          "registry format version "
-              + formatVersion
-              + " is not "
-              + FORMAT_VERSION
-              + "; upgrade the older peer");
-    }
-    return reader;
-  }
-
-  public static byte[] encodeBytes(Consumer<ByteWriter> bodyWriter) {
-    ByteWriter writer = new ByteWriter();
-    bodyWriter.accept(writer);
-    return writer.toByteArray();
+    return new byte[0];
   }
 }

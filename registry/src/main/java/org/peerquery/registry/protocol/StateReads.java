@@ -1,20 +1,29 @@
 package org.peerquery.registry.protocol;
 
+import static org.peerquery.wire.Messages.checkUnsigned;
+import static org.peerquery.wire.Messages.convertAll;
+import static org.peerquery.wire.Messages.parseMessage;
+
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.peerquery.proto.RegistryProto;
+import org.peerquery.proto.StateProto;
 import org.peerquery.registry.NetworkListing;
 import org.peerquery.registry.state.Change;
 import org.peerquery.registry.state.Delta;
 import org.peerquery.registry.state.RegistryState;
 import org.peerquery.registry.state.Revision;
 import org.peerquery.registry.state.StateCodec;
-import org.peerquery.wire.ByteReader;
+import org.peerquery.wire.EnumCodec;
 
 /** The reads that a voter answers from its applied state: request, answer and reply of each. */
 public final class StateReads {
+  private static final EnumCodec<Change.Kind, StateProto.KeyKind> KINDS =
+      new EnumCodec<>(Change.Kind.class, StateProto.KeyKind.class);
+
   private StateReads() {}
 
   /**
@@ -24,62 +33,68 @@ public final class StateReads {
   public record DeltaPage(Delta delta, boolean isLast) {}
 
   public static byte[] encodeDeltaRequest(long baseVersion, int offset) {
-    return Protocol.encodeRequest(
-        writer -> {
-          writer.writeVarint(baseVersion);
-          writer.writeVarint(offset);
-        });
+    return RegistryProto.DeltaRequest.newBuilder()
+        .setBaseVersion(baseVersion)
+        .setOffset(offset)
+        .build()
+        .toByteArray();
   }
 
-  public static byte[] answerDelta(RegistryState state, byte[] request) {
-    ByteReader reader = Protocol.openRequest(request);
-    Delta delta = state.createDelta(reader.readVarint());
+  public static byte[] answerDelta(RegistryState state, byte[] payload) {
+    var request = parseMessage(RegistryProto.DeltaRequest.parser(), payload);
+    Delta delta = state.createDelta(request.getBaseVersion());
     List<Revision> revisions = delta.revisions();
     List<Revision> remaining =
         revisions.subList(
-            Math.min(reader.readIndex(Integer.MAX_VALUE), revisions.size()), revisions.size());
+            Math.min(checkUnsigned(request.getOffset()), revisions.size()), revisions.size());
     List<Revision> page = takePage(remaining);
-    return Protocol.encodeBytes(
-        writer -> {
-          StateCodec.writeDelta(writer, delta.replaceRevisions(page));
-          writer.writeBoolean(page.size() == remaining.size());
-        });
+    return RegistryProto.DeltaPage.newBuilder()
+        .setDelta(StateCodec.encodeDelta(delta.replaceRevisions(page)))
+        .setIsLast(page.size() == remaining.size())
+        .build()
+        .toByteArray();
   }
 
   public static DeltaPage decodeDeltaPage(byte[] reply) {
-    ByteReader reader = new ByteReader(reply);
-    return new DeltaPage(StateCodec.readDelta(reader), reader.readBoolean());
+    var page = parseMessage(RegistryProto.DeltaPage.parser(), reply);
+    return new DeltaPage(StateCodec.decodeDelta(page.getDelta()), page.getIsLast());
   }
 
   public static byte[] encodeHistoryRequest(Change.Key key, long version, int maxRevisionCount) {
-    return Protocol.encodeRequest(
-        writer -> {
-          StateCodec.writeKey(writer, key);
-          writer.writeVarint(version);
-          writer.writeVarint(maxRevisionCount);
-        });
+    return RegistryProto.HistoryRequest.newBuilder()
+        .setKind(KINDS.encodeConstant(key.kind()))
+        .setName(key.name())
+        .setVersion(version)
+        .setMaxRevisionCount(maxRevisionCount)
+        .build()
+        .toByteArray();
   }
 
   /** Answers with the newest revisions of a key that fit one page, oldest first. */
-  public static byte[] answerHistory(RegistryState state, byte[] request) {
-    ByteReader reader = Protocol.openRequest(request);
-    List<Revision> newestFirst =
-        state.listHistory(StateCodec.readKey(reader), reader.readVarint()).reversed();
+  public static byte[] answerHistory(RegistryState state, byte[] payload) {
+    var request = parseMessage(RegistryProto.HistoryRequest.parser(), payload);
+    Change.Key key = new Change.Key(KINDS.decodeConstant(request.getKind()), request.getName());
+    List<Revision> newestFirst = state.listHistory(key, request.getVersion()).reversed();
     List<Revision> page =
-        takePage(newestFirst.stream().limit(reader.readIndex(Integer.MAX_VALUE)).toList());
-    return Protocol.encodeBytes(writer -> StateCodec.writeRevisions(writer, page.reversed()));
+        takePage(newestFirst.stream().limit(checkUnsigned(request.getMaxRevisionCount())).toList());
+    return RegistryProto.History.newBuilder()
+        .addAllRevisions(convertAll(page.reversed(), StateCodec::encodeRevision))
+        .build()
+        .toByteArray();
   }
 
   public static List<Revision> decodeHistory(byte[] reply) {
-    return StateCodec.readRevisions(new ByteReader(reply));
+    return convertAll(
+        parseMessage(RegistryProto.History.parser(), reply).getRevisionsList(),
+        StateCodec::decodeRevision);
   }
 
   public static byte[] encodeListingRequest(long version) {
-    return Protocol.encodeRequest(writer -> writer.writeVarint(version));
+    return RegistryProto.ListingRequest.newBuilder().setVersion(version).build().toByteArray();
   }
 
   public static byte[] answerListing(RegistryState state, byte[] request) {
-    long version = Protocol.openRequest(request).readVarint();
+    long version = parseMessage(RegistryProto.ListingRequest.parser(), request).getVersion();
     Set<String> peers = new TreeSet<>();
     SortedMap<String, Change.MappingChange> mappings = new TreeMap<>();
     for (Revision revision : state.listRevisionsInForce(version)) {
@@ -89,27 +104,27 @@ public final class StateReads {
         mappings.put(mapping.name(), mapping);
       }
     }
-    return Protocol.encodeBytes(
-        writer -> {
-          writer.writeVarint(version);
-          writer.writeList(peers, writer::writeString);
-          writer.writeList(
-              mappings.values(),
-              mapping ->
-                  List.of(mapping.name(), mapping.source(), mapping.target())
-                      .forEach(writer::writeString));
-        });
+    var listing = RegistryProto.Listing.newBuilder().setVersion(version).addAllPeers(peers);
+    for (Change.MappingChange mapping : mappings.values()) {
+      listing
+          .addMappingsBuilder()
+          .setName(mapping.name())
+          .setSource(mapping.source())
+          .setTarget(mapping.target());
+    }
+    return listing.build().toByteArray();
   }
 
   public static NetworkListing decodeListing(byte[] reply) {
-    ByteReader reader = new ByteReader(reply);
+    var listing = parseMessage(RegistryProto.Listing.parser(), reply);
     return new NetworkListing(
-        reader.readVarint(),
-        reader.readList(reader::readString),
-        reader.readList(
-            () ->
+        listing.getVersion(),
+        List.copyOf(listing.getPeersList()),
+        convertAll(
+            listing.getMappingsList(),
+            link ->
                 new NetworkListing.MappingLink(
-                    reader.readString(), reader.readString(), reader.readString())));
+                    link.getName(), link.getSource(), link.getTarget())));
   }
 
   private static List<Revision> takePage(List<Revision> revisions) {

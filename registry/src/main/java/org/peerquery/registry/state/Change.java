@@ -12,7 +12,7 @@ public sealed interface Change {
 
   boolean isDeletion();
 
-  /** The kinds of keys. The ordinal is part of the stored format. */
+  /** The kinds of keys. */
   enum Kind {
     MEMBER,
     LAYOUT,

@@ -9,14 +9,15 @@ import org.peerquery.wire.Checksums;
 
 /**
  * The framing of the registry's files: a magic number and a format version, then records. A record
- * is its length, the CRC-32C of that length, the CRC-32C of its payload, and the payload.
+ * is its length, the CRC-32C of that length, the CRC-32C of its payload, and the payload, which is
+ * a Protocol Buffers message from format version 2 on.
  *
  * @param records the payloads before the first record that is incomplete or fails a checksum
  * @param damaged whether data follows that record, which an interrupted append does not explain
  */
-public record RecordFile(List<byte[]> records, boolean damaged) {
+public record RecordFile(List<byte[]> records, boolean damaged, int formatVersion) {
   private static final int MAGIC = 0x50515247;
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int FILE_HEADER_BYTES = 2 * Integer.BYTES;
   private static final int RECORD_HEADER_BYTES = 3 * Integer.BYTES;
 
@@ -43,16 +44,16 @@ public record RecordFile(List<byte[]> records, boolean damaged) {
   public static RecordFile decodeFile(byte[] content, String origin) {
     ByteBuffer file = ByteBuffer.wrap(content);
     if (content.length < FILE_HEADER_BYTES || file.getInt() != MAGIC) {
-      return new RecordFile(List.of(), true);
+      return new RecordFile(List.of(), true, FORMAT_VERSION);
     }
     int formatVersion = file.getInt();
-    if (formatVersion != FORMAT_VERSION) {
+    if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
       throw new PeerQueryException(
           ErrorCode.INVALID_CONFIGURATION,
           origin
               + " has format version "
               + formatVersion
-              + ", but this program reads "
+              + ", but this program reads 1 to "
               + FORMAT_VERSION
               + "; run the release that wrote it");
     }
@@ -62,7 +63,7 @@ public record RecordFile(List<byte[]> records, boolean damaged) {
       int lengthChecksum = file.getInt();
       int payloadChecksum = file.getInt();
       if (length < 0 || lengthChecksum != computeLengthChecksum(length)) {
-        return new RecordFile(payloads, hasNonZeroByte(file));
+        return new RecordFile(payloads, hasNonZeroByte(file), formatVersion);
       }
       if (length > file.remaining()) {
         break;
@@ -70,11 +71,16 @@ public record RecordFile(List<byte[]> records, boolean damaged) {
       byte[] payload = new byte[length];
       file.get(payload);
       if (payloadChecksum != Checksums.computeChecksum(payload)) {
-        return new RecordFile(payloads, hasNonZeroByte(file));
+        return new RecordFile(payloads, hasNonZeroByte(file), formatVersion);
       }
       payloads.add(payload);
     }
-    return new RecordFile(payloads, false);
+    return new RecordFile(payloads, false, formatVersion);
+  }
+
+  /** Returns whether records of this release may be appended to the file. */
+  public boolean hasCurrentFormat() {
+    return formatVersion == FORMAT_VERSION;
   }
 
   private static void putRecord(ByteBuffer buffer, byte[] payload) {

@@ -1,7 +1,7 @@
 package org.peerquery.registry.state;
 
 import java.nio.charset.StandardCharsets;
-import org.peerquery.wire.ByteWriter;
+import org.peerquery.wire.LayoutCodec;
 
 /**
  * A saved change. One request makes one version, which can hold several revisions.
@@ -18,9 +18,7 @@ public record Revision(
     if (change instanceof Change.MappingChange mapping && mapping.sql() != null) {
       byteCount += mapping.sql().getBytes(StandardCharsets.UTF_8).length;
     } else if (change instanceof Change.LayoutChange layout && layout.layout() != null) {
-      ByteWriter writer = new ByteWriter();
-      StateCodec.writeLayout(writer, layout.layout());
-      byteCount += writer.size();
+      byteCount += LayoutCodec.encodeLayout(layout.layout()).getSerializedSize();
     }
     return byteCount;
   }

@@ -4,16 +4,15 @@ import io.microraft.RaftEndpoint;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.peerquery.wire.ByteReader;
-import org.peerquery.wire.ByteWriter;
+import org.peerquery.proto.RaftProto;
 
 /**
  * One term of service of a voter in the Raft group. A member that is removed and added again gets a
  * higher {@code incarnation}, so that replaying its removal does not stop its new replica.
  */
 record Endpoint(String name, long incarnation) implements RaftEndpoint {
-  static Endpoint readFrom(ByteReader reader) {
-    return new Endpoint(reader.readString(), reader.readVarint());
+  static Endpoint fromProto(RaftProto.Endpoint endpoint) {
+    return new Endpoint(endpoint.getName(), endpoint.getIncarnation());
   }
 
   static List<String> listNames(Collection<RaftEndpoint> endpoints) {
@@ -28,9 +27,8 @@ record Endpoint(String name, long incarnation) implements RaftEndpoint {
         .orElse(null);
   }
 
-  void writeTo(ByteWriter writer) {
-    writer.writeString(name);
-    writer.writeVarint(incarnation);
+  RaftProto.Endpoint toProto() {
+    return RaftProto.Endpoint.newBuilder().setName(name).setIncarnation(incarnation).build();
   }
 
   @Override

@@ -1,5 +1,8 @@
 package org.peerquery.registry.voter;
 
+import static org.peerquery.wire.Messages.checkUnsigned;
+import static org.peerquery.wire.Messages.convertAll;
+
 import io.microraft.MembershipChangeMode;
 import io.microraft.RaftEndpoint;
 import io.microraft.model.RaftModelFactory;
@@ -10,67 +13,76 @@ import io.microraft.model.log.RaftGroupMembersView;
 import io.microraft.model.log.SnapshotChunk;
 import java.util.Collection;
 import java.util.List;
+import org.peerquery.proto.RaftProto;
 import org.peerquery.registry.state.Delta;
 import org.peerquery.registry.state.RegistryState;
 import org.peerquery.registry.state.StateCodec;
-import org.peerquery.wire.ByteReader;
-import org.peerquery.wire.ByteWriter;
+import org.peerquery.wire.EnumCodec;
+import org.peerquery.wire.Messages;
 
 /**
- * The binary form of Raft's log entries and snapshots. The operation of an entry is a {@link Delta}
- * or a change of the group, and that of a snapshot's only chunk is a {@link RegistryState}.
+ * Converts Raft's log entries and snapshots to and from raft.proto. The operation of an entry is a
+ * {@link Delta} or a change of the group, and that of a snapshot's only chunk is a {@link
+ * RegistryState}.
  */
 final class LogCodec {
   static final RaftModelFactory MODELS = new DefaultRaftModelFactory();
 
-  // The position is part of the stored format, so it must not follow the library's ordinals.
-  private static final List<MembershipChangeMode> MODES =
-      List.of(
-          MembershipChangeMode.ADD_LEARNER,
-          MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER,
-          MembershipChangeMode.REMOVE_MEMBER);
+  private static final EnumCodec<MembershipChangeMode, RaftProto.GroupUpdate.Mode> MODES =
+      new EnumCodec<>(MembershipChangeMode.class, RaftProto.GroupUpdate.Mode.class);
 
   private LogCodec() {}
 
-  static void writeEntry(ByteWriter writer, LogEntry entry) {
-    writer.writeVarint(entry.getIndex());
-    writer.writeVarint(entry.getTerm());
-    writer.writeBoolean(entry.getOperation() instanceof UpdateRaftGroupMembersOp);
+  static RaftProto.LogEntry encodeEntry(LogEntry entry) {
+    RaftProto.LogEntry.Builder encoded =
+        RaftProto.LogEntry.newBuilder().setIndex(entry.getIndex()).setTerm(entry.getTerm());
     if (entry.getOperation() instanceof UpdateRaftGroupMembersOp update) {
-      writeEndpoints(writer, update.getMembers());
-      writeEndpoints(writer, update.getVotingMembers());
-      writeEndpoint(writer, update.getEndpoint());
-      writer.writeVarint(MODES.indexOf(update.getMode()));
+      encoded
+          .getGroupUpdateBuilder()
+          .addAllMembers(encodeEndpoints(update.getMembers()))
+          .addAllVotingMembers(encodeEndpoints(update.getVotingMembers()))
+          .setEndpoint(((Endpoint) update.getEndpoint()).toProto())
+          .setMode(MODES.encodeConstant(update.getMode()));
     } else {
-      StateCodec.writeDelta(writer, (Delta) entry.getOperation());
+      encoded.setDelta(StateCodec.encodeDelta((Delta) entry.getOperation()));
     }
+    return encoded.build();
   }
 
-  static LogEntry readEntry(ByteReader reader) {
+  static LogEntry decodeEntry(RaftProto.LogEntry entry) {
+    Object operation =
+        switch (entry.getOperationCase()) {
+          case DELTA -> StateCodec.decodeDelta(entry.getDelta());
+          case GROUP_UPDATE -> decodeGroupUpdate(entry.getGroupUpdate());
+          case OPERATION_NOT_SET -> throw Messages.createUnknownError("log operation");
+        };
     return MODELS
         .createLogEntryBuilder()
-        .setIndex(reader.readVarint())
-        .setTerm(readTerm(reader))
-        .setOperation(reader.readBoolean() ? readGroupUpdate(reader) : StateCodec.readDelta(reader))
+        .setIndex(entry.getIndex())
+        .setTerm(checkUnsigned(entry.getTerm()))
+        .setOperation(operation)
         .build();
   }
 
-  static void writeSnapshot(ByteWriter writer, SnapshotChunk snapshot) {
-    writer.writeVarint(snapshot.getIndex());
-    writer.writeVarint(snapshot.getTerm());
-    writeMembers(writer, snapshot.getGroupMembersView());
-    StateCodec.writeDelta(writer, ((RegistryState) snapshot.getOperation()).createDelta(0));
+  static RaftProto.Snapshot encodeSnapshot(SnapshotChunk snapshot) {
+    return RaftProto.Snapshot.newBuilder()
+        .setIndex(snapshot.getIndex())
+        .setTerm(snapshot.getTerm())
+        .setMembers(encodeMembers(snapshot.getGroupMembersView()))
+        .setState(StateCodec.encodeDelta(((RegistryState) snapshot.getOperation()).createDelta(0)))
+        .build();
   }
 
-  static SnapshotChunk readSnapshot(ByteReader reader) {
-    long index = reader.readVarint();
-    int term = readTerm(reader);
-    RaftGroupMembersView members = readMembers(reader);
-    Delta delta = StateCodec.readDelta(reader);
+  static SnapshotChunk decodeSnapshot(RaftProto.Snapshot snapshot) {
+    Delta delta = StateCodec.decodeDelta(snapshot.getState());
     if (delta.baseVersion() != 0) {
-      throw reader.createError("snapshot has base version " + delta.baseVersion());
+      throw Messages.createError("snapshot has base version " + delta.baseVersion());
     }
-    return createSnapshot(index, term, members, RegistryState.EMPTY.applyDelta(delta));
+    return createSnapshot(
+        snapshot.getIndex(),
+        checkUnsigned(snapshot.getTerm()),
+        decodeMembers(snapshot.getMembers()),
+        RegistryState.EMPTY.applyDelta(delta));
   }
 
   static SnapshotChunk createSnapshot(
@@ -86,14 +98,19 @@ final class LogCodec {
         .build();
   }
 
-  static void writeMembers(ByteWriter writer, RaftGroupMembersView members) {
-    writer.writeVarint(members.getLogIndex());
-    writeEndpoints(writer, members.getMembers());
-    writeEndpoints(writer, members.getVotingMembers());
+  static RaftProto.GroupMembers encodeMembers(RaftGroupMembersView members) {
+    return RaftProto.GroupMembers.newBuilder()
+        .setLogIndex(members.getLogIndex())
+        .addAllMembers(encodeEndpoints(members.getMembers()))
+        .addAllVotingMembers(encodeEndpoints(members.getVotingMembers()))
+        .build();
   }
 
-  static RaftGroupMembersView readMembers(ByteReader reader) {
-    return createMembers(reader.readVarint(), readEndpoints(reader), readEndpoints(reader));
+  static RaftGroupMembersView decodeMembers(RaftProto.GroupMembers members) {
+    return createMembers(
+        members.getLogIndex(),
+        decodeEndpoints(members.getMembersList()),
+        decodeEndpoints(members.getVotingMembersList()));
   }
 
   static RaftGroupMembersView createMembers(
@@ -106,29 +123,21 @@ final class LogCodec {
         .build();
   }
 
-  static void writeEndpoint(ByteWriter writer, RaftEndpoint endpoint) {
-    ((Endpoint) endpoint).writeTo(writer);
+  static List<RaftProto.Endpoint> encodeEndpoints(Collection<RaftEndpoint> endpoints) {
+    return convertAll(endpoints, endpoint -> ((Endpoint) endpoint).toProto());
   }
 
-  static void writeEndpoints(ByteWriter writer, Collection<RaftEndpoint> endpoints) {
-    writer.writeList(endpoints, endpoint -> writeEndpoint(writer, endpoint));
+  static List<RaftEndpoint> decodeEndpoints(List<RaftProto.Endpoint> endpoints) {
+    return convertAll(endpoints, Endpoint::fromProto);
   }
 
-  static List<RaftEndpoint> readEndpoints(ByteReader reader) {
-    return reader.readList(() -> Endpoint.readFrom(reader));
-  }
-
-  static int readTerm(ByteReader reader) {
-    return reader.readIndex(Integer.MAX_VALUE);
-  }
-
-  private static UpdateRaftGroupMembersOp readGroupUpdate(ByteReader reader) {
+  private static UpdateRaftGroupMembersOp decodeGroupUpdate(RaftProto.GroupUpdate update) {
     return MODELS
         .createUpdateRaftGroupMembersOpBuilder()
-        .setMembers(readEndpoints(reader))
-        .setVotingMembers(readEndpoints(reader))
-        .setEndpoint(Endpoint.readFrom(reader))
-        .setMode(MODES.get(reader.readIndex(MODES.size())))
+        .setMembers(decodeEndpoints(update.getMembersList()))
+        .setVotingMembers(decodeEndpoints(update.getVotingMembersList()))
+        .setEndpoint(Endpoint.fromProto(update.getEndpoint()))
+        .setMode(MODES.decodeConstant(update.getMode()))
         .build();
   }
 }

@@ -14,6 +14,7 @@ import org.peerquery.model.PeerQueryException;
 import org.peerquery.registry.state.Delta;
 import org.peerquery.registry.state.RecordFile;
 import org.peerquery.registry.state.RegistryState;
+import org.peerquery.registry.upgrade.Version1Files;
 
 /** The content of a log file: a snapshot, the consecutive entries after it, and the last vote. */
 record LogImage(
@@ -30,7 +31,7 @@ record LogImage(
   /** Returns null if {@code file} does not start with an intact snapshot. */
   static @Nullable LogImage replayFile(RecordFile file) {
     LogImage image = null;
-    for (byte[] payload : file.records()) {
+    for (byte[] payload : Version1Files.upgradeLog(file)) {
       LogRecord record = LogRecord.decodeRecord(payload);
       if (image != null) {
         image = image.applyRecord(record);

@@ -1,12 +1,14 @@
 package org.peerquery.registry.voter;
 
+import static org.peerquery.wire.Messages.checkUnsigned;
+import static org.peerquery.wire.Messages.parseMessage;
+
 import io.microraft.RaftEndpoint;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.SnapshotChunk;
 import org.jspecify.annotations.Nullable;
-import org.peerquery.registry.state.StateCodec;
-import org.peerquery.wire.ByteReader;
-import org.peerquery.wire.ByteWriter;
+import org.peerquery.proto.RaftProto;
+import org.peerquery.wire.Messages;
 
 /** One record of a voter's log file. The first record of a file is a {@link Snapshot}. */
 sealed interface LogRecord {
@@ -23,43 +25,36 @@ sealed interface LogRecord {
   record Commit(long index) implements LogRecord {}
 
   static LogRecord decodeRecord(byte[] payload) {
-    ByteReader reader = new ByteReader(payload);
-    return switch (reader.readIndex(5)) {
-      case 0 -> new Snapshot(LogCodec.readSnapshot(reader));
-      case 1 -> new Entry(LogCodec.readEntry(reader));
-      case 2 ->
-          new Vote(LogCodec.readTerm(reader), StateCodec.readNullable(reader, Endpoint::readFrom));
-      case 3 -> new Truncation(reader.readVarint());
-      default -> new Commit(reader.readVarint());
+    RaftProto.LogRecord record = parseMessage(RaftProto.LogRecord.parser(), payload);
+    return switch (record.getRecordCase()) {
+      case SNAPSHOT -> new Snapshot(LogCodec.decodeSnapshot(record.getSnapshot()));
+      case ENTRY -> new Entry(LogCodec.decodeEntry(record.getEntry()));
+      case VOTE ->
+          new Vote(
+              checkUnsigned(record.getVote().getTerm()),
+              record.getVote().hasCandidate()
+                  ? Endpoint.fromProto(record.getVote().getCandidate())
+                  : null);
+      case TRUNCATION_INDEX -> new Truncation(record.getTruncationIndex());
+      case COMMIT_INDEX -> new Commit(record.getCommitIndex());
+      case RECORD_NOT_SET -> throw Messages.createUnknownError("log record");
     };
   }
 
   default byte[] encodeRecord() {
-    ByteWriter writer = new ByteWriter();
+    RaftProto.LogRecord.Builder record = RaftProto.LogRecord.newBuilder();
     switch (this) {
-      case Snapshot snapshot -> {
-        writer.writeVarint(0);
-        LogCodec.writeSnapshot(writer, snapshot.chunk());
-      }
-      case Entry entry -> {
-        writer.writeVarint(1);
-        LogCodec.writeEntry(writer, entry.entry());
-      }
+      case Snapshot snapshot -> record.setSnapshot(LogCodec.encodeSnapshot(snapshot.chunk()));
+      case Entry entry -> record.setEntry(LogCodec.encodeEntry(entry.entry()));
       case Vote vote -> {
-        writer.writeVarint(2);
-        writer.writeVarint(vote.term());
-        StateCodec.writeNullable(
-            writer, vote.candidate(), candidate -> LogCodec.writeEndpoint(writer, candidate));
+        var encoded = record.getVoteBuilder().setTerm(vote.term());
+        if (vote.candidate() instanceof Endpoint candidate) {
+          encoded.setCandidate(candidate.toProto());
+        }
       }
-      case Truncation truncation -> {
-        writer.writeVarint(3);
-        writer.writeVarint(truncation.firstIndex());
-      }
-      case Commit commit -> {
-        writer.writeVarint(4);
-        writer.writeVarint(commit.index());
-      }
+      case Truncation truncation -> record.setTruncationIndex(truncation.firstIndex());
+      case Commit commit -> record.setCommitIndex(commit.index());
     }
-    return writer.toByteArray();
+    return record.build().toByteArray();
   }
 }

@@ -40,7 +40,9 @@ final class LogStore implements RaftStore, AutoCloseable {
   private volatile boolean damaged;
   private @Nullable FileChannel channel;
 
-  /** Whether the file is as this process found it, and ends with a complete record. */
+  /**
+   * Whether the file is as this process found it, in the current format and without a torn record.
+   */
   private boolean isResumable;
 
   private long fileId = ThreadLocalRandom.current().nextLong();
@@ -60,7 +62,10 @@ final class LogStore implements RaftStore, AutoCloseable {
       RecordFile content = RecordFile.decodeFile(Files.readAllBytes(file), file.toString());
       image = LogImage.replayFile(content);
       damaged = content.damaged() || image == null;
-      isResumable = !damaged && RecordFile.countBytes(content.records()) == Files.size(file);
+      isResumable =
+          !damaged
+              && content.hasCurrentFormat()
+              && RecordFile.countBytes(content.records()) == Files.size(file);
       if (damaged) {
         LOGGER.error(
             "{} fails its checksum after {} records; the rest must come from other voters",

@@ -1,5 +1,8 @@
 package org.peerquery.registry.voter;
 
+import static org.peerquery.wire.Messages.checkUnsigned;
+import static org.peerquery.wire.Messages.convertAll;
+
 import io.microraft.model.RaftModelFactory;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
@@ -12,143 +15,132 @@ import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.TriggerLeaderElectionRequest;
 import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
-import org.peerquery.registry.protocol.Protocol;
-import org.peerquery.registry.state.StateCodec;
-import org.peerquery.wire.ByteReader;
-import org.peerquery.wire.ByteWriter;
+import java.util.Optional;
+import org.peerquery.proto.RaftProto;
+import org.peerquery.proto.RaftProto.RaftMessage.Append;
+import org.peerquery.proto.RaftProto.RaftMessage.Candidacy;
+import org.peerquery.proto.RaftProto.RaftMessage.IndexResponse;
+import org.peerquery.proto.RaftProto.RaftMessage.InstallSnapshot;
+import org.peerquery.wire.Messages;
 
 /**
- * The binary form of Raft's messages. The sender's name is not part of it, since the transport
- * authenticates that. Query sequence numbers are left out, since nothing uses MicroRaft's reads.
+ * Converts Raft's messages to and from raft.proto. Query sequence numbers are left out, since
+ * nothing uses MicroRaft's reads.
  */
 final class RaftMessageCodec {
   static final String GROUP_ID = "registry";
 
   private static final RaftModelFactory MODELS = LogCodec.MODELS;
 
-  /** The ordinal is the tag on the wire. */
-  private enum Kind {
-    APPEND,
-    APPEND_SUCCESS,
-    APPEND_FAILURE,
-    SNAPSHOT,
-    SNAPSHOT_RESPONSE,
-    PRE_VOTE,
-    PRE_VOTE_RESPONSE,
-    VOTE,
-    VOTE_RESPONSE,
-    TRIGGER_ELECTION
-  }
-
   private RaftMessageCodec() {}
 
   record Envelope(long targetIncarnation, RaftMessage message) {}
 
   static byte[] encodeMessage(Endpoint target, RaftMessage message) {
-    return Protocol.encodeRequest(
-        writer -> {
-          writeNumbers(
-              writer,
-              target.incarnation(),
-              ((Endpoint) message.getSender()).incarnation(),
-              message.getTerm());
-          writeBody(writer, message);
-        });
+    RaftProto.RaftMessage.Builder encoded =
+        RaftProto.RaftMessage.newBuilder()
+            .setTargetIncarnation(target.incarnation())
+            .setSenderIncarnation(((Endpoint) message.getSender()).incarnation())
+            .setTerm(message.getTerm());
+    switch (message) {
+      case AppendEntriesRequest append -> encoded.setAppend(encodeAppend(append));
+      case AppendEntriesSuccessResponse success ->
+          encoded.setAppendSuccess(
+              encodeIndex(success.getLastLogIndex(), success.getFlowControlSequenceNumber()));
+      case AppendEntriesFailureResponse failure ->
+          encoded.setAppendFailure(
+              encodeIndex(failure.getExpectedNextIndex(), failure.getFlowControlSequenceNumber()));
+      case InstallSnapshotRequest install -> encoded.setInstallSnapshot(encodeInstall(install));
+      case InstallSnapshotResponse response ->
+          encoded.setSnapshotResponse(
+              encodeIndex(response.getSnapshotIndex(), response.getFlowControlSequenceNumber()));
+      case PreVoteRequest preVote ->
+          encoded.setPreVote(encodeCandidacy(preVote.getLastLogTerm(), preVote.getLastLogIndex()));
+      case PreVoteResponse response ->
+          encoded.setPreVoteResponse(encodeVoteResponse(response.isGranted()));
+      case VoteRequest vote ->
+          encoded.setVote(
+              encodeCandidacy(vote.getLastLogTerm(), vote.getLastLogIndex())
+                  .setSticky(vote.isSticky()));
+      case VoteResponse response ->
+          encoded.setVoteResponse(encodeVoteResponse(response.isGranted()));
+      case TriggerLeaderElectionRequest trigger ->
+          encoded.setTriggerElection(
+              encodeCandidacy(trigger.getLastLogTerm(), trigger.getLastLogIndex()));
+      default -> throw new IllegalArgumentException("unknown Raft message " + message.getClass());
+    }
+    return encoded.build().toByteArray();
   }
 
   static Envelope decodeMessage(String senderName, byte[] payload) {
-    ByteReader reader = Protocol.openRequest(payload);
+    RaftProto.RaftMessage message = Messages.parseMessage(RaftProto.RaftMessage.parser(), payload);
+    Endpoint sender = new Endpoint(senderName, message.getSenderIncarnation());
     return new Envelope(
-        reader.readVarint(),
-        readBody(new Endpoint(senderName, reader.readVarint()), LogCodec.readTerm(reader), reader));
+        message.getTargetIncarnation(),
+        decodeBody(sender, checkUnsigned(message.getTerm()), message));
   }
 
-  private static void writeBody(ByteWriter writer, RaftMessage message) {
-    switch (message) {
-      case AppendEntriesRequest append -> {
-        writeFields(
-            writer,
-            Kind.APPEND,
-            append.getPreviousLogTerm(),
-            append.getPreviousLogIndex(),
-            append.getCommitIndex(),
-            append.getFlowControlSequenceNumber());
-        writer.writeList(append.getLogEntries(), entry -> LogCodec.writeEntry(writer, entry));
-      }
-      case AppendEntriesSuccessResponse success ->
-          writeFields(
-              writer,
-              Kind.APPEND_SUCCESS,
-              success.getLastLogIndex(),
-              success.getFlowControlSequenceNumber());
-      case AppendEntriesFailureResponse failure ->
-          writeFields(
-              writer,
-              Kind.APPEND_FAILURE,
-              failure.getExpectedNextIndex(),
-              failure.getFlowControlSequenceNumber());
-      case InstallSnapshotRequest install -> {
-        writeFields(
-            writer,
-            Kind.SNAPSHOT,
-            install.getSnapshotTerm(),
-            install.getSnapshotIndex(),
-            install.getFlowControlSequenceNumber());
-        writer.writeBoolean(install.isSenderLeader());
-        LogCodec.writeEndpoints(writer, install.getSnapshottedMembers());
-        LogCodec.writeMembers(writer, install.getGroupMembersView());
-        StateCodec.writeNullable(
-            writer, install.getSnapshotChunk(), chunk -> LogCodec.writeSnapshot(writer, chunk));
-      }
-      case InstallSnapshotResponse response ->
-          writeFields(
-              writer,
-              Kind.SNAPSHOT_RESPONSE,
-              response.getSnapshotIndex(),
-              response.getFlowControlSequenceNumber());
-      case PreVoteRequest preVote ->
-          writeFields(writer, Kind.PRE_VOTE, preVote.getLastLogTerm(), preVote.getLastLogIndex());
-      case PreVoteResponse response -> {
-        writeFields(writer, Kind.PRE_VOTE_RESPONSE);
-        writer.writeBoolean(response.isGranted());
-      }
-      case VoteRequest vote -> {
-        writeFields(writer, Kind.VOTE, vote.getLastLogTerm(), vote.getLastLogIndex());
-        writer.writeBoolean(vote.isSticky());
-      }
-      case VoteResponse response -> {
-        writeFields(writer, Kind.VOTE_RESPONSE);
-        writer.writeBoolean(response.isGranted());
-      }
-      case TriggerLeaderElectionRequest trigger ->
-          writeFields(
-              writer, Kind.TRIGGER_ELECTION, trigger.getLastLogTerm(), trigger.getLastLogIndex());
-      default -> throw new IllegalArgumentException("unknown Raft message " + message.getClass());
-    }
+  private static Append.Builder encodeAppend(AppendEntriesRequest append) {
+    return Append.newBuilder()
+        .setPreviousPosition(
+            new LogPosition(append.getPreviousLogTerm(), append.getPreviousLogIndex()).toProto())
+        .setCommitIndex(append.getCommitIndex())
+        .setSequenceNumber(append.getFlowControlSequenceNumber())
+        .addAllEntries(convertAll(append.getLogEntries(), LogCodec::encodeEntry));
   }
 
-  private static RaftMessage readBody(Endpoint sender, int term, ByteReader reader) {
-    return switch (reader.readEnum(Kind.values())) {
-      case APPEND ->
-          MODELS
-              .createAppendEntriesRequestBuilder()
-              .setGroupId(GROUP_ID)
-              .setSender(sender)
-              .setTerm(term)
-              .setPreviousLogTerm(LogCodec.readTerm(reader))
-              .setPreviousLogIndex(reader.readVarint())
-              .setCommitIndex(reader.readVarint())
-              .setFlowControlSequenceNumber(reader.readVarint())
-              .setLogEntries(reader.readList(() -> LogCodec.readEntry(reader)))
-              .build();
+  private static InstallSnapshot.Builder encodeInstall(InstallSnapshotRequest install) {
+    InstallSnapshot.Builder encoded =
+        InstallSnapshot.newBuilder()
+            .setPosition(
+                new LogPosition(install.getSnapshotTerm(), install.getSnapshotIndex()).toProto())
+            .setSequenceNumber(install.getFlowControlSequenceNumber())
+            .setSenderIsLeader(install.isSenderLeader())
+            .addAllSnapshottedMembers(LogCodec.encodeEndpoints(install.getSnapshottedMembers()))
+            .setMembers(LogCodec.encodeMembers(install.getGroupMembersView()));
+    Optional.ofNullable(install.getSnapshotChunk())
+        .map(LogCodec::encodeSnapshot)
+        .ifPresent(encoded::setSnapshot);
+    return encoded;
+  }
+
+  private static IndexResponse.Builder encodeIndex(long index, long sequenceNumber) {
+    return IndexResponse.newBuilder().setIndex(index).setSequenceNumber(sequenceNumber);
+  }
+
+  private static Candidacy.Builder encodeCandidacy(int lastTerm, long lastIndex) {
+    return Candidacy.newBuilder().setLastPosition(new LogPosition(lastTerm, lastIndex).toProto());
+  }
+
+  private static RaftProto.RaftMessage.VoteResponse.Builder encodeVoteResponse(boolean granted) {
+    return RaftProto.RaftMessage.VoteResponse.newBuilder().setGranted(granted);
+  }
+
+  private static RaftMessage decodeBody(Endpoint sender, int term, RaftProto.RaftMessage message) {
+    return switch (message.getBodyCase()) {
+      case APPEND -> {
+        Append append = message.getAppend();
+        LogPosition previous = LogPosition.fromProto(append.getPreviousPosition());
+        yield MODELS
+            .createAppendEntriesRequestBuilder()
+            .setGroupId(GROUP_ID)
+            .setSender(sender)
+            .setTerm(term)
+            .setPreviousLogTerm(previous.term())
+            .setPreviousLogIndex(previous.index())
+            .setCommitIndex(append.getCommitIndex())
+            .setFlowControlSequenceNumber(append.getSequenceNumber())
+            .setLogEntries(convertAll(append.getEntriesList(), LogCodec::decodeEntry))
+            .build();
+      }
       case APPEND_SUCCESS ->
           MODELS
               .createAppendEntriesSuccessResponseBuilder()
               .setGroupId(GROUP_ID)
               .setSender(sender)
               .setTerm(term)
-              .setLastLogIndex(reader.readVarint())
-              .setFlowControlSequenceNumber(reader.readVarint())
+              .setLastLogIndex(message.getAppendSuccess().getIndex())
+              .setFlowControlSequenceNumber(message.getAppendSuccess().getSequenceNumber())
               .build();
       case APPEND_FAILURE ->
           MODELS
@@ -156,88 +148,88 @@ final class RaftMessageCodec {
               .setGroupId(GROUP_ID)
               .setSender(sender)
               .setTerm(term)
-              .setExpectedNextIndex(reader.readVarint())
-              .setFlowControlSequenceNumber(reader.readVarint())
+              .setExpectedNextIndex(message.getAppendFailure().getIndex())
+              .setFlowControlSequenceNumber(message.getAppendFailure().getSequenceNumber())
               .build();
-      case SNAPSHOT ->
-          MODELS
-              .createInstallSnapshotRequestBuilder()
-              .setGroupId(GROUP_ID)
-              .setSender(sender)
-              .setTerm(term)
-              .setSnapshotTerm(LogCodec.readTerm(reader))
-              .setSnapshotIndex(reader.readVarint())
-              .setFlowControlSequenceNumber(reader.readVarint())
-              .setSenderLeader(reader.readBoolean())
-              .setSnapshottedMembers(LogCodec.readEndpoints(reader))
-              .setGroupMembersView(LogCodec.readMembers(reader))
-              .setSnapshotChunk(StateCodec.readNullable(reader, LogCodec::readSnapshot))
-              .setTotalSnapshotChunkCount(1)
-              .build();
+      case INSTALL_SNAPSHOT -> {
+        InstallSnapshot install = message.getInstallSnapshot();
+        LogPosition position = LogPosition.fromProto(install.getPosition());
+        yield MODELS
+            .createInstallSnapshotRequestBuilder()
+            .setGroupId(GROUP_ID)
+            .setSender(sender)
+            .setTerm(term)
+            .setSnapshotTerm(position.term())
+            .setSnapshotIndex(position.index())
+            .setFlowControlSequenceNumber(install.getSequenceNumber())
+            .setSenderLeader(install.getSenderIsLeader())
+            .setSnapshottedMembers(LogCodec.decodeEndpoints(install.getSnapshottedMembersList()))
+            .setGroupMembersView(LogCodec.decodeMembers(install.getMembers()))
+            .setSnapshotChunk(
+                install.hasSnapshot() ? LogCodec.decodeSnapshot(install.getSnapshot()) : null)
+            .setTotalSnapshotChunkCount(1)
+            .build();
+      }
       case SNAPSHOT_RESPONSE ->
           MODELS
               .createInstallSnapshotResponseBuilder()
               .setGroupId(GROUP_ID)
               .setSender(sender)
               .setTerm(term)
-              .setSnapshotIndex(reader.readVarint())
-              .setFlowControlSequenceNumber(reader.readVarint())
+              .setSnapshotIndex(message.getSnapshotResponse().getIndex())
+              .setFlowControlSequenceNumber(message.getSnapshotResponse().getSequenceNumber())
               .build();
-      case PRE_VOTE ->
-          MODELS
-              .createPreVoteRequestBuilder()
-              .setGroupId(GROUP_ID)
-              .setSender(sender)
-              .setTerm(term)
-              .setLastLogTerm(LogCodec.readTerm(reader))
-              .setLastLogIndex(reader.readVarint())
-              .build();
+      case PRE_VOTE -> {
+        LogPosition last = LogPosition.fromProto(message.getPreVote().getLastPosition());
+        yield MODELS
+            .createPreVoteRequestBuilder()
+            .setGroupId(GROUP_ID)
+            .setSender(sender)
+            .setTerm(term)
+            .setLastLogTerm(last.term())
+            .setLastLogIndex(last.index())
+            .build();
+      }
       case PRE_VOTE_RESPONSE ->
           MODELS
               .createPreVoteResponseBuilder()
               .setGroupId(GROUP_ID)
               .setSender(sender)
               .setTerm(term)
-              .setGranted(reader.readBoolean())
+              .setGranted(message.getPreVoteResponse().getGranted())
               .build();
-      case VOTE ->
-          MODELS
-              .createVoteRequestBuilder()
-              .setGroupId(GROUP_ID)
-              .setSender(sender)
-              .setTerm(term)
-              .setLastLogTerm(LogCodec.readTerm(reader))
-              .setLastLogIndex(reader.readVarint())
-              .setSticky(reader.readBoolean())
-              .build();
+      case VOTE -> {
+        LogPosition last = LogPosition.fromProto(message.getVote().getLastPosition());
+        yield MODELS
+            .createVoteRequestBuilder()
+            .setGroupId(GROUP_ID)
+            .setSender(sender)
+            .setTerm(term)
+            .setLastLogTerm(last.term())
+            .setLastLogIndex(last.index())
+            .setSticky(message.getVote().getSticky())
+            .build();
+      }
       case VOTE_RESPONSE ->
           MODELS
               .createVoteResponseBuilder()
               .setGroupId(GROUP_ID)
               .setSender(sender)
               .setTerm(term)
-              .setGranted(reader.readBoolean())
+              .setGranted(message.getVoteResponse().getGranted())
               .build();
-      case TRIGGER_ELECTION ->
-          MODELS
-              .createTriggerLeaderElectionRequestBuilder()
-              .setGroupId(GROUP_ID)
-              .setSender(sender)
-              .setTerm(term)
-              .setLastLogTerm(LogCodec.readTerm(reader))
-              .setLastLogIndex(reader.readVarint())
-              .build();
+      case TRIGGER_ELECTION -> {
+        LogPosition last = LogPosition.fromProto(message.getTriggerElection().getLastPosition());
+        yield MODELS
+            .createTriggerLeaderElectionRequestBuilder()
+            .setGroupId(GROUP_ID)
+            .setSender(sender)
+            .setTerm(term)
+            .setLastLogTerm(last.term())
+            .setLastLogIndex(last.index())
+            .build();
+      }
+      case BODY_NOT_SET -> throw Messages.createUnknownError("Raft message");
     };
-  }
-
-  private static void writeFields(ByteWriter writer, Kind kind, long... numbers) {
-    writer.writeEnum(kind);
-    writeNumbers(writer, numbers);
-  }
-
-  private static void writeNumbers(ByteWriter writer, long... numbers) {
-    for (long number : numbers) {
-      writer.writeVarint(number);
-    }
   }
 }

@@ -1,5 +1,9 @@
 package org.peerquery.registry.voter;
 
+import static org.peerquery.wire.Messages.checkUnsigned;
+import static org.peerquery.wire.Messages.parseMessage;
+
+import com.google.protobuf.UnsafeByteOperations;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -16,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.proto.RaftProto;
 import org.peerquery.registry.protocol.Configuration;
 import org.peerquery.registry.protocol.Protocol;
 import org.peerquery.registry.protocol.QuorumReader;
@@ -24,7 +29,6 @@ import org.peerquery.registry.state.Directory;
 import org.peerquery.registry.state.RecordFile;
 import org.peerquery.transport.Member;
 import org.peerquery.transport.Transport;
-import org.peerquery.wire.ByteReader;
 
 /**
  * Brings a voter's log up to date before its Raft node starts. A voter cannot tell a plain restart
@@ -129,15 +133,16 @@ final class Recovery {
   }
 
   static byte[] answerRange(LogStore store, byte[] request) {
-    long offset = Protocol.openRequest(request).readIndex(Integer.MAX_VALUE);
+    long offset =
+        checkUnsigned(parseMessage(RaftProto.LogRangeRequest.parser(), request).getOffset());
     try {
       LogStore.Range range = store.readRange(offset);
-      return Protocol.encodeBytes(
-          writer -> {
-            writer.writeLong(range.fileId());
-            writer.writeVarint(range.fileLength());
-            writer.writeBytes(range.bytes());
-          });
+      return RaftProto.LogRange.newBuilder()
+          .setFileId(range.fileId())
+          .setFileLength(range.fileLength())
+          .setContent(UnsafeByteOperations.unsafeWrap(range.bytes()))
+          .build()
+          .toByteArray();
     } catch (IOException e) {
       throw new PeerQueryException(
           ErrorCode.UNAVAILABLE, "cannot read the registry's log: " + e, e);
@@ -217,16 +222,15 @@ final class Recovery {
     return image;
   }
 
-  private LogStore.Range fetchRange(String source, long offset) {
-    ByteReader reader =
-        new ByteReader(
-            Tasks.awaitResult(
-                transport.sendRequest(
-                    source,
-                    Protocol.LOG_RANGE,
-                    Protocol.encodeRequest(writer -> writer.writeVarint(offset)),
-                    Deadline.afterMillis(RANGE_TIMEOUT_MILLIS))));
-    return new LogStore.Range(reader.readLong(), reader.readVarint(), reader.readBytes());
+  private LogStore.Range fetchRange(String source, int offset) {
+    byte[] request = RaftProto.LogRangeRequest.newBuilder().setOffset(offset).build().toByteArray();
+    byte[] reply =
+        Tasks.awaitResult(
+            transport.sendRequest(
+                source, Protocol.LOG_RANGE, request, Deadline.afterMillis(RANGE_TIMEOUT_MILLIS)));
+    RaftProto.LogRange range = parseMessage(RaftProto.LogRange.parser(), reply);
+    return new LogStore.Range(
+        range.getFileId(), range.getFileLength(), range.getContent().toByteArray());
   }
 
   private static List<String> selectVoters(

@@ -1,15 +1,16 @@
 package org.peerquery.registry.voter;
 
+import static org.peerquery.wire.Messages.checkUnsigned;
+import static org.peerquery.wire.Messages.parseMessage;
+
 import io.microraft.model.log.RaftGroupMembersView;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
+import org.peerquery.proto.RaftProto;
 import org.peerquery.registry.protocol.Configuration;
 import org.peerquery.registry.protocol.Protocol;
 import org.peerquery.transport.Transport;
-import org.peerquery.wire.ByteReader;
 
 /**
  * What a voter tells a recovering one about its log.
@@ -17,8 +18,7 @@ import org.peerquery.wire.ByteReader;
  * @param running whether the voter has finished its own recovery
  * @param configuration the last configuration in its log
  * @param members the voters and the learners of that configuration
- * @param candidate whom it voted for in {@code term}; empty for nobody, and null if its release
- *     does not report that
+ * @param candidate whom it voted for in {@code term}; empty for nobody
  * @param spareByteCount the free space on its disk, less its reserve
  */
 record ReplicaStatus(
@@ -29,7 +29,7 @@ record ReplicaStatus(
     LogPosition lastPosition,
     Configuration configuration,
     List<String> members,
-    @Nullable String candidate,
+    String candidate,
     long spareByteCount) {
   private static final long TIMEOUT_MILLIS = 2_000;
 
@@ -71,36 +71,35 @@ record ReplicaStatus(
   }
 
   static ReplicaStatus decodeStatus(byte[] payload) {
-    ByteReader reader = new ByteReader(payload);
+    RaftProto.ReplicaStatus status = parseMessage(RaftProto.ReplicaStatus.parser(), payload);
     return new ReplicaStatus(
-        reader.readBoolean(),
-        reader.readBoolean(),
-        reader.readBoolean(),
-        LogCodec.readTerm(reader),
-        new LogPosition(LogCodec.readTerm(reader), reader.readVarint()),
-        Configuration.readFrom(reader),
-        reader.readList(reader::readString),
-        reader.hasRemaining() ? reader.readString() : null,
-        reader.hasRemaining() ? reader.readLong() : Long.MAX_VALUE);
+        status.getRunning(),
+        status.getLeading(),
+        status.getIntact(),
+        checkUnsigned(status.getTerm()),
+        LogPosition.fromProto(status.getLastPosition()),
+        Configuration.fromProto(status.getConfiguration()),
+        List.copyOf(status.getMembersList()),
+        status.getCandidate(),
+        status.getSpareByteCount());
   }
 
   boolean holdsVote(int votedTerm, String votedCandidate) {
-    return running && term == votedTerm && (candidate == null || candidate.equals(votedCandidate));
+    return running && term == votedTerm && candidate.equals(votedCandidate);
   }
 
   byte[] encodeStatus() {
-    return Protocol.encodeBytes(
-        writer -> {
-          writer.writeBoolean(running);
-          writer.writeBoolean(leading);
-          writer.writeBoolean(intact);
-          writer.writeVarint(term);
-          writer.writeVarint(lastPosition.term());
-          writer.writeVarint(lastPosition.index());
-          configuration.writeTo(writer);
-          writer.writeList(members, writer::writeString);
-          writer.writeString(Objects.requireNonNull(candidate));
-          writer.writeLong(spareByteCount);
-        });
+    return RaftProto.ReplicaStatus.newBuilder()
+        .setRunning(running)
+        .setLeading(leading)
+        .setIntact(intact)
+        .setTerm(term)
+        .setLastPosition(lastPosition.toProto())
+        .setConfiguration(configuration.toProto())
+        .addAllMembers(members)
+        .setCandidate(candidate)
+        .setSpareByteCount(spareByteCount)
+        .build()
+        .toByteArray();
   }
 }

@@ -16,7 +16,6 @@ import org.peerquery.model.Deadline;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.registry.protocol.ChangeReply;
 import org.peerquery.registry.protocol.NodeStatus;
-import org.peerquery.registry.protocol.Protocol;
 import org.peerquery.registry.protocol.QuorumReader;
 import org.peerquery.registry.protocol.StateReads;
 import org.peerquery.registry.protocol.Tasks;
@@ -129,7 +128,7 @@ public final class Voter implements AutoCloseable {
   }
 
   public CompletableFuture<byte[]> handleReplicaStatus(Message request) {
-    Protocol.openRequest(request.payload());
+
     return CompletableFuture.completedFuture(
         ReplicaStatus.describeStore(
                 store, replica != null, transport.getLocalName().equals(findLeader()))

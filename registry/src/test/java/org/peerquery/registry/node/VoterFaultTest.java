@@ -5,6 +5,7 @@ import static org.peerquery.Polling.waitUntil;
 import static org.peerquery.registry.node.RegistryNetwork.NO_VERSION;
 import static org.peerquery.registry.node.RegistryNetwork.assertFails;
 import static org.peerquery.registry.node.RegistryNetwork.createDeadline;
+import static org.peerquery.wire.Messages.parseMessage;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,12 +13,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
+import org.peerquery.proto.RaftProto;
 import org.peerquery.registry.Registry;
 import org.peerquery.registry.protocol.NodeStatus;
 import org.peerquery.registry.protocol.Protocol;
@@ -26,7 +27,6 @@ import org.peerquery.registry.state.RecordFile;
 import org.peerquery.transport.Role;
 
 class VoterFaultTest {
-  private static final int COMMIT_RECORD_TAG = 4;
   private static final long REFUSAL_TIMEOUT_MILLIS = 700;
 
   @TempDir Path directory;
@@ -83,7 +83,11 @@ class VoterFaultTest {
         Files.write(
             network.resolveLog(voter),
             RecordFile.encodeFile(
-                records.stream().filter(record -> record[0] != COMMIT_RECORD_TAG).toList()));
+                records.stream()
+                    .filter(
+                        record ->
+                            !parseMessage(RaftProto.LogRecord.parser(), record).hasCommitIndex())
+                    .toList()));
       }
 
       network.startNodes("a b c");
@@ -224,14 +228,17 @@ class VoterFaultTest {
       network.putEdit("voter", "jena", 0);
       Supplier<Integer> readTerm = () -> network.readStatus("jena", "voter").join().term();
       int term = readTerm.get();
-      // Incarnations 0 and 0, term 99, and an AppendEntries request without entries.
+
       network
           .getTransport("jena")
           .sendMessage(
               "voter",
               Protocol.RAFT,
-              Protocol.encodeRequest(
-                  writer -> IntStream.of(0, 0, 99, 0, 0, 0, 0, 0, 0).forEach(writer::writeByte)));
+              RaftProto.RaftMessage.newBuilder()
+                  .setTerm(99)
+                  .setAppend(RaftProto.RaftMessage.Append.getDefaultInstance())
+                  .build()
+                  .toByteArray());
 
       network.putEdit("voter", "jena", 1);
       assertThat(readTerm.get()).isEqualTo(term);

@@ -174,8 +174,8 @@ class LogStoreTest {
   @Test
   void refusesUnknownFormatVersion() throws IOException {
     byte[] content = createFileContent();
-    content[7] = 2;
-    assertThatThrownBy(() -> reopenWith(content)).hasMessageContaining("format version 2");
+    content[7] = 3;
+    assertThatThrownBy(() -> reopenWith(content)).hasMessageContaining("format version 3");
   }
 
   @Test
@@ -210,7 +210,7 @@ class LogStoreTest {
                     "bonn",
                     1)
                 .encodeStatus(),
-            StateReads.encodeDeltaRequest(0, 0),
+            StateReads.encodeDeltaRequest(1, 1),
             StateReads.encodeHistoryRequest(new Change.Key(Change.Kind.MEMBER, "bonn"), 1, 1));
     List<Consumer<byte[]>> decoders =
         List.of(

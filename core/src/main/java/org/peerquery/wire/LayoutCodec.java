@@ -1,0 +1,90 @@
+package org.peerquery.wire;
+
+import static org.peerquery.wire.Messages.convertAll;
+
+import java.util.List;
+import java.util.Optional;
+import org.peerquery.model.Column;
+import org.peerquery.model.Layout;
+import org.peerquery.model.Row;
+import org.peerquery.model.Table;
+import org.peerquery.model.ValueType;
+import org.peerquery.proto.LayoutProto;
+
+/** Converts layouts to and from layout.proto. Decoding interns names, which repeat among peers. */
+public final class LayoutCodec {
+  public static final EnumCodec<ValueType, LayoutProto.ValueType> VALUE_TYPES =
+      new EnumCodec<>(ValueType.class, LayoutProto.ValueType.class);
+
+  private LayoutCodec() {}
+
+  public static LayoutProto.Layout encodeLayout(Layout layout) {
+    return LayoutProto.Layout.newBuilder()
+        .addAllTables(convertAll(layout.tables(), LayoutCodec::encodeTable))
+        .build();
+  }
+
+  public static Layout decodeLayout(LayoutProto.Layout layout) {
+    return new Layout(convertAll(layout.getTablesList(), LayoutCodec::decodeTable));
+  }
+
+  private static LayoutProto.Table encodeTable(Table table) {
+    LayoutProto.Table.Builder encoded =
+        LayoutProto.Table.newBuilder()
+            .setName(table.name())
+            .addAllColumns(convertAll(table.columns(), LayoutCodec::encodeColumn))
+            .addAllPrimaryKey(table.primaryKey())
+            .addAllRecordColumns(table.recordColumns());
+    Optional.ofNullable(table.codeRows())
+        .map(PackedValues::packRows)
+        .ifPresent(encoded::setCodeRows);
+    Optional.ofNullable(table.linkTemplate()).ifPresent(encoded::setLinkTemplate);
+    return encoded.build();
+  }
+
+  private static Table decodeTable(LayoutProto.Table table) {
+    int columnCount = table.getColumnsCount();
+    List<Row> codeRows = table.hasCodeRows() ? PackedValues.unpackRows(table.getCodeRows()) : null;
+    if (codeRows != null && codeRows.stream().anyMatch(row -> row.size() != columnCount)) {
+      throw Messages.createError(
+          "a code row of " + table.getName() + " does not have " + columnCount + " columns");
+    }
+    return new Table(
+        table.getName().intern(),
+        convertAll(table.getColumnsList(), LayoutCodec::decodeColumn),
+        convertAll(table.getPrimaryKeyList(), index -> Messages.checkIndex(index, columnCount)),
+        convertAll(table.getRecordColumnsList(), index -> Messages.checkIndex(index, columnCount)),
+        codeRows,
+        table.hasLinkTemplate() ? table.getLinkTemplate() : null);
+  }
+
+  private static LayoutProto.Column encodeColumn(Column column) {
+    LayoutProto.Column.Builder encoded =
+        LayoutProto.Column.newBuilder()
+            .setName(column.name())
+            .setType(VALUE_TYPES.encodeConstant(column.type()))
+            .setLocal(column.local())
+            .setUnique(column.unique())
+            .setIndexed(column.indexed())
+            .setPeerScoped(column.peerScoped());
+    Optional.ofNullable(column.referencedTable()).ifPresent(encoded::setReferencedTable);
+    Optional.ofNullable(column.referencedColumn()).ifPresent(encoded::setReferencedColumn);
+    Optional.ofNullable(column.defaultValue())
+        .map(PackedValues::packValue)
+        .ifPresent(encoded::setDefaultValue);
+    return encoded.build();
+  }
+
+  private static Column decodeColumn(LayoutProto.Column column) {
+    return new Column(
+        column.getName().intern(),
+        VALUE_TYPES.decodeConstant(column.getType()),
+        column.getLocal(),
+        column.getUnique(),
+        column.getIndexed(),
+        column.hasReferencedTable() ? column.getReferencedTable().intern() : null,
+        column.hasReferencedColumn() ? column.getReferencedColumn().intern() : null,
+        column.getPeerScoped(),
+        column.hasDefaultValue() ? PackedValues.unpackValue(column.getDefaultValue()) : null);
+  }
+}
