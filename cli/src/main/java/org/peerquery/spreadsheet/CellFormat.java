@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
@@ -23,12 +24,21 @@ import org.peerquery.model.Values;
  *
  * @param option the command line option that selects this format among those of its type
  * @param parser returns null for a cell in another format
+ * @param mayBeIdentifier whether a cell in this format is also a usual spelling of a shelfmark or
+ *     an accession number, which the conversion would change
  */
-record CellFormat(ValueType type, String option, Function<String, @Nullable Object> parser) {
-  static final CellFormat TEXT = new CellFormat(ValueType.TEXT, "", cell -> cell);
+record CellFormat(
+    ValueType type,
+    String option,
+    Function<String, @Nullable Object> parser,
+    Predicate<String> mayBeIdentifier) {
+  static final CellFormat TEXT = new CellFormat(ValueType.TEXT, "", cell -> cell, _ -> false);
 
   /** A double keeps this many digits, so a plain number of this length needs no further check. */
   private static final int MAX_PLAIN_NUMBER_LENGTH = 15;
+
+  /** Any other date that starts with its year may be an accession number, such as 1985-1-2. */
+  private static final Pattern ISO_DATE_PREFIX = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
 
   private static final String ISO_DATE_PATTERN = "yyyy-M-d";
   private static final List<String> DATE_PATTERNS =
@@ -60,24 +70,29 @@ record CellFormat(ValueType type, String option, Function<String, @Nullable Obje
     for (ValueType type : List.of(ValueType.INTEGER, ValueType.DECIMAL)) {
       separators
           .chars()
-          .forEach(separator -> formats.add(createNumberFormat(type, (char) separator)));
+          .forEach(
+              separator ->
+                  formats.add(
+                      createNumberFormat(
+                          type, (char) separator, options.decimalSeparator() != null)));
     }
     for (String pattern :
         options.datePattern() != null
             ? List.of(options.datePattern(), ISO_DATE_PATTERN)
             : DATE_PATTERNS) {
-      formats.add(createDateFormat(pattern));
+      formats.add(createDateFormat(pattern, pattern.equals(options.datePattern())));
     }
     formats.add(
         new CellFormat(
             ValueType.BOOLEAN,
             "",
-            cell -> Values.parseCanonical(ValueType.BOOLEAN, cell.toLowerCase(Locale.ROOT))));
+            cell -> Values.parseCanonical(ValueType.BOOLEAN, cell.toLowerCase(Locale.ROOT)),
+            _ -> false));
     return formats;
   }
 
   /** Refuses leading zeros, which mark an identifier, and decimals that SQLite would round. */
-  private static CellFormat createNumberFormat(ValueType type, char separator) {
+  private static CellFormat createNumberFormat(ValueType type, char separator, boolean isDeclared) {
     String grouping = "[" + (separator == '.' ? ',' : '.') + "'\u00A0\u202F]";
     Pattern numeral =
         Pattern.compile(
@@ -85,6 +100,13 @@ record CellFormat(ValueType type, String option, Function<String, @Nullable Obje
                 .formatted(
                     grouping, type == ValueType.DECIMAL ? "([" + separator + "]\\d{1,30})?" : ""));
     Pattern groupSeparator = Pattern.compile(grouping);
+    // 1962.010 loses a zero. Without a fraction, 1,234 and 1.234.567 need not be grouped digits.
+    Pattern identifier =
+        Pattern.compile(
+            ".*[%s]0*[1-9]\\d*0".formatted(separator)
+                + (isDeclared
+                    ? ""
+                    : "|-?\\d+([%s]\\d{3})+".formatted(separator == '.' ? ',' : '.')));
     return new CellFormat(
         type,
         "--decimal-separator " + separator,
@@ -111,7 +133,8 @@ record CellFormat(ValueType type, String option, Function<String, @Nullable Obje
                       || BigDecimal.valueOf(decimal.doubleValue()).compareTo(decimal) != 0)
               ? null
               : number;
-        });
+        },
+        cell -> findDigitsEnd(cell, 0) < cell.length() && identifier.matcher(cell).matches());
   }
 
   private static boolean isFraction(String cell, int startIndex, char separator) {
@@ -128,7 +151,7 @@ record CellFormat(ValueType type, String option, Function<String, @Nullable Obje
     return index;
   }
 
-  private static CellFormat createDateFormat(String pattern) {
+  private static CellFormat createDateFormat(String pattern, boolean isDeclared) {
     if (!pattern.contains("yyyy")) {
       throw new PeerQueryException(
           ErrorCode.INVALID_REQUEST,
@@ -167,6 +190,10 @@ record CellFormat(ValueType type, String option, Function<String, @Nullable Obje
           } catch (DateTimeException e) {
             return null;
           }
-        });
+        },
+        cell ->
+            !isDeclared
+                && pattern.startsWith("yyyy")
+                && !ISO_DATE_PREFIX.matcher(cell).lookingAt());
   }
 }

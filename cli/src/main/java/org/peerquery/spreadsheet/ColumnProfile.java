@@ -3,12 +3,11 @@ package org.peerquery.spreadsheet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ValueType;
@@ -35,8 +34,7 @@ final class ColumnProfile {
   private final List<CellFormat> formats;
   private final List<Cell> sample = new ArrayList<>();
   private final Map<List<CellFormat>, Cell> disagreements = new HashMap<>();
-  private final Set<Integer> fractionLengths = new HashSet<>();
-  private boolean hasTrailingZero;
+  private final Map<CellFormat, Cell> possibleIdentifiers = new IdentityHashMap<>();
   private int maxLength;
   private @Nullable Cell firstRejected;
   private @Nullable Cell firstWithNoBreakSpace;
@@ -72,11 +70,15 @@ final class ColumnProfile {
     }
     List<Object> values = new ArrayList<>();
     for (Iterator<CellFormat> iterator = formats.iterator(); iterator.hasNext(); ) {
-      Object value = iterator.next().parser().apply(text);
+      CellFormat format = iterator.next();
+      Object value = format.parser().apply(text);
       if (value == null) {
         iterator.remove();
       } else {
         values.add(value);
+        if (declaredType == null && format.mayBeIdentifier().test(text)) {
+          possibleIdentifiers.putIfAbsent(format, cell);
+        }
       }
     }
     for (int first = 0; first < values.size(); first++) {
@@ -89,11 +91,6 @@ final class ColumnProfile {
     if (formats.isEmpty()) {
       firstRejected = cell;
     }
-    int separatorIndex = Math.max(text.lastIndexOf('.'), text.lastIndexOf(','));
-    if (separatorIndex >= 0) {
-      fractionLengths.add(text.length() - separatorIndex);
-      hasTrailingZero |= text.endsWith("0") && text.length() - separatorIndex > 2;
-    }
   }
 
   /** Throws if the cells contradict the declared type, or can be read in two ways. */
@@ -104,8 +101,7 @@ final class ColumnProfile {
           "`%s` in %s is not a valid %s. Correct it, or remove --type."
               .formatted(firstRejected.text(), name, declaredType.getWireName()));
     }
-    if (formats.isEmpty()
-        || (declaredType == null && (sample.isEmpty() || hasSignificantZeros()))) {
+    if (formats.isEmpty() || (declaredType == null && sample.isEmpty())) {
       return CellFormat.TEXT;
     }
     for (CellFormat other : formats) {
@@ -117,6 +113,13 @@ final class ColumnProfile {
                 .formatted(cell.text(), name, formats.getFirst().option(), other.option(), name));
       }
     }
+    Cell identifier = possibleIdentifiers.get(formats.getFirst());
+    if (identifier != null) {
+      throw file.createError(
+          identifier.line(),
+          "`%s` in %s may be an identifier, whose spelling the type %s would change. Choose --type %2$s=text or --type %2$s=%3$s."
+              .formatted(identifier.text(), name, formats.getFirst().type().getWireName()));
+    }
     return formats.getFirst();
   }
 
@@ -126,10 +129,7 @@ final class ColumnProfile {
     if (firstRejected != null) {
       explainRejection(firstRejected).ifPresent(notes::add);
     } else if (!formats.isEmpty()) {
-      notes.add(
-          sample.isEmpty()
-              ? "it is empty"
-              : "its trailing zeros may matter; otherwise use --type " + name + "=decimal");
+      notes.add("it is empty");
     }
     if (firstWithNoBreakSpace != null) {
       notes.add(
@@ -159,14 +159,11 @@ final class ColumnProfile {
     return sample.stream().filter(cell -> format.parser().apply(cell.text()) == null).toList();
   }
 
-  boolean needsIndex() {
-    return !sample.isEmpty() && maxLength <= MAX_INDEXED_LENGTH;
+  boolean isEmpty() {
+    return sample.isEmpty();
   }
 
-  /** The shelfmarks 1.1 and 1.10 differ, while the prices 1.10 and 2.25 are numbers. */
-  private boolean hasSignificantZeros() {
-    return formats.getFirst().type() == ValueType.DECIMAL
-        && hasTrailingZero
-        && fractionLengths.size() > 1;
+  boolean needsIndex() {
+    return !sample.isEmpty() && maxLength <= MAX_INDEXED_LENGTH;
   }
 }

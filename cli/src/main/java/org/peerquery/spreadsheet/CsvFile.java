@@ -1,66 +1,65 @@
 package org.peerquery.spreadsheet;
 
-import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.CsvRecord;
-import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
-import java.nio.charset.CharacterCodingException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.LongConsumer;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import org.peerquery.model.ErrorCode;
+import java.util.stream.Collectors;
 import org.peerquery.model.PeerQueryException;
-import org.peerquery.model.Values;
 
 /**
- * A CSV file as spreadsheets save it: with any usual delimiter, title rows, blank rows and padding.
+ * A CSV file's header, delimiter and rows. The header is the first row, and the delimiter is the
+ * one that splits it. A row that fits another reading of the file is an error that names the option
+ * to choose with.
  */
 final class CsvFile {
-  private static final String DELIMITERS = ",;\t|";
-  private static final int SAMPLE_ROW_COUNT = 50;
-  private static final int BYTE_ORDER_MARK = 0xFEFF;
+  private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
   private static final int MAX_COLUMNS = 1000;
-  private static final Pattern LINE_IN_PARSER_ERROR = Pattern.compile("line (\\d+)");
 
-  /** Returns whether to continue reading. */
-  interface RowVisitor {
-    boolean visitRow(CsvRow row) throws SQLException;
-  }
+  /** Starts the line with which a file declares its delimiter to a spreadsheet. */
+  private static final String DELIMITER_DECLARATION = "sep=";
 
   private final Path path;
   private final ImportOptions options;
+  private final CsvParser parser;
   private final char delimiter;
+
+  /** Whether the header has no delimiter, and neither an option nor the file names one. */
+  private final boolean isDelimiterUnknown;
+
   private final CsvRow header;
 
   CsvFile(Path path, ImportOptions options) throws IOException, SQLException {
     this.path = path;
     this.options = options;
-    if (Files.isDirectory(path)) {
-      throw createError("this is a directory. Name the CSV files in it.");
+    this.parser = new CsvParser(path, options);
+    Optional<Character> declaredDelimiter = findDeclaredDelimiter();
+    long firstLine =
+        Objects.requireNonNullElse(options.headerLine(), declaredDelimiter.isPresent() ? 2 : 1);
+    Optional<Character> knownDelimiter =
+        Optional.ofNullable(options.delimiter()).or(() -> declaredDelimiter);
+    if (knownDelimiter.isEmpty()) {
+      knownDelimiter = findHeaderDelimiter(firstLine);
     }
-    if (!Files.isRegularFile(path)) {
-      throw createError(
-          "this is a pipe or a device, which cannot be read twice. Save it as a file.");
-    }
-    if (path.toString().matches("(?i).*\\.(xlsx?|ods|numbers)")) {
-      throw createError("this is a workbook. Save each sheet as CSV in UTF-8.");
-    }
-    this.delimiter = options.delimiter() != null ? options.delimiter() : inferDelimiter();
-    this.header = findHeader(readSample(delimiter));
+    this.isDelimiterUnknown = knownDelimiter.isEmpty();
+    this.delimiter = knownDelimiter.orElse(',');
+    this.header =
+        findFirstRow(delimiter, firstLine)
+            .filter(row -> options.headerLine() == null || row.line() == firstLine)
+            .orElseThrow(
+                () ->
+                    parser.createError(
+                        options.headerLine() != null
+                            ? "no row starts on --header-line " + firstLine + "."
+                            : "the file has no header row."));
     if (header.cells().size() > MAX_COLUMNS) {
       throw createError(header.line(), "the header has more than " + MAX_COLUMNS + " columns.");
     }
+    checkQuotes(header);
   }
 
   Path getPath() {
@@ -75,172 +74,161 @@ final class CsvFile {
     return header;
   }
 
+  /** With --header-line, this includes the unnamed last columns. */
+  int getMaxColumnCount() {
+    return options.headerLine() == null
+        ? header.cells().size()
+        : Math.min(header.fieldCount(), MAX_COLUMNS);
+  }
+
   /** Visits the rows below the header, and reports the bytes read so far. */
-  void readRows(RowVisitor visitor, LongConsumer progress) throws IOException, SQLException {
-    parseRows(
+  void readRows(CsvParser.RowVisitor visitor, LongConsumer progress)
+      throws IOException, SQLException {
+    parser.parseRows(
         delimiter,
+        header.line(),
         row -> {
-          if (row.line() > header.line() && row.cells().size() > header.cells().size()) {
-            throw createError(
-                row.line(),
-                "the row has %d cells, and the header on line %d has %d. Quote cells that contain `%s`, name the last column, or set --header-line or --delimiter."
-                    .formatted(
-                        row.cells().size(), header.line(), header.cells().size(), delimiter));
+          if (row.line() == header.line()) {
+            return true;
           }
-          return row.line() <= header.line() || visitor.visitRow(row);
+          checkQuotes(row);
+          checkDelimiter(row);
+          checkColumns(row);
+          return visitor.visitRow(row);
         },
         progress);
   }
 
   PeerQueryException createError(long line, String message) {
-    return new PeerQueryException(
-        ErrorCode.INVALID_REQUEST, path + ", line " + line + ": " + message);
+    return parser.createError(line, message);
   }
 
-  private PeerQueryException createError(String message) {
-    return new PeerQueryException(ErrorCode.INVALID_REQUEST, path + ": " + message);
-  }
-
-  /** Prefers the delimiter that splits the most rows, among those that split the header. */
-  private char inferDelimiter() throws IOException, SQLException {
-    char best = DELIMITERS.charAt(0);
-    long bestScore = 0;
-    for (int index = 0; index < DELIMITERS.length(); index++) {
-      char candidate = DELIMITERS.charAt(index);
-      List<CsvRow> rows = new ArrayList<>();
-      try {
-        readSample(candidate, rows);
-      } catch (PeerQueryException e) {
-        // Quotes are misplaced under a wrong delimiter. A real error is reported when the file is
-        // read with the right one.
-      }
-      int width =
-          rows.stream()
-              .mapToInt(row -> row.cells().size())
-              .filter(size -> size > 1)
-              .findFirst()
-              .orElse(0);
-      boolean splitsEarly =
-          rows.stream()
-              .limit(Math.max(1, rows.size() / 2 + 1))
-              .anyMatch(row -> row.cells().size() > 1);
-      long score =
-          splitsEarly
-              ? rows.stream().filter(row -> row.cells().size() > 1).count() * MAX_COLUMNS + width
-              : 0;
-      if (score > bestScore) {
-        best = candidate;
-        bestScore = score;
+  private Optional<Character> findDeclaredDelimiter() throws IOException, SQLException {
+    for (char candidate : DELIMITERS) {
+      if (findSplitRow(candidate, 1)
+          .filter(row -> row.line() == 1 && row.fieldCount() == 2 && row.cells().size() == 1)
+          .filter(row -> row.getCell(0).equalsIgnoreCase(DELIMITER_DECLARATION))
+          .isPresent()) {
+        return Optional.of(candidate);
       }
     }
-    return best;
+    return Optional.empty();
   }
 
-  /**
-   * The header is the first row that fills more than half as many cells as the fullest row. Titles
-   * above it fill fewer.
-   */
-  private CsvRow findHeader(List<CsvRow> sample) {
-    Integer line = options.headerLine();
-    long maxValueCount = sample.stream().mapToLong(CsvRow::countValues).max().orElse(0);
-    return sample.stream()
-        .filter(
-            row ->
-                line != null
-                    ? row.line() == line
-                    : row.countValues() > maxValueCount / 2
-                        && !row.getCell(0).matches("(?i)sep=.?|#\\s.*"))
-        .findFirst()
-        .orElseThrow(
-            () ->
-                createError(
-                    line != null
-                        ? "no row starts on --header-line " + line + "."
-                        : "the file has no header row."));
+  private Optional<Character> findHeaderDelimiter(long firstLine) throws IOException, SQLException {
+    List<Character> candidates = new ArrayList<>();
+    for (char candidate : DELIMITERS) {
+      if (findSplitRow(candidate, firstLine).isPresent()) {
+        candidates.add(candidate);
+      }
+    }
+    if (candidates.size() > 1) {
+      throw parser.createError(
+          "the header contains the delimiters %s. Choose one with --delimiter. If the first row is a title, pass the header's line in --header-line."
+              .formatted(
+                  candidates.stream()
+                      .map(CsvFile::formatDelimiter)
+                      .collect(Collectors.joining(" and "))));
+    }
+    return candidates.stream().findFirst();
   }
 
-  private List<CsvRow> readSample(char candidate) throws IOException, SQLException {
-    List<CsvRow> rows = new ArrayList<>();
-    readSample(candidate, rows);
-    return rows;
-  }
-
-  private void readSample(char candidate, List<CsvRow> rows) throws IOException, SQLException {
-    int rowCount = SAMPLE_ROW_COUNT + Objects.requireNonNullElse(options.headerLine(), 0);
-    parseRows(candidate, row -> rows.add(row) && rows.size() < rowCount, _ -> {});
-  }
-
-  private void parseRows(char separator, RowVisitor visitor, LongConsumer progress)
+  /** Returns the first row if {@code candidate} splits it outside of quotes. */
+  private Optional<CsvRow> findSplitRow(char candidate, long firstLine)
       throws IOException, SQLException {
-    CsvReader.CsvReaderBuilder format =
-        CsvReader.builder()
-            .fieldSeparator(separator)
-            .trimWhitespacesAroundQuotes(true)
-            .allowUnclosedQuote(false)
-            .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
-            .missingFieldStrategy(FieldMismatchStrategy.IGNORE);
-    try (FileChannel channel = FileChannel.open(path);
-        BufferedReader reader =
-            new BufferedReader(Channels.newReader(channel, options.encoding()))) {
-      reader.mark(1);
-      if (reader.read() != BYTE_ORDER_MARK) {
-        reader.reset();
+    try {
+      return findFirstRow(candidate, firstLine)
+          .filter(row -> row.fieldCount() > 1)
+          .filter(
+              row ->
+                  row.hasQuotedCell()
+                      || Boolean.FALSE.equals(options.quoting())
+                      || row.cells().stream().noneMatch(cell -> cell.contains("\"")));
+    } catch (PeerQueryException e) {
+      // Quotes are misplaced under a wrong delimiter. Reading the header repeats any other error.
+      return Optional.empty();
+    }
+  }
+
+  private Optional<CsvRow> findFirstRow(char candidate, long firstLine)
+      throws IOException, SQLException {
+    List<CsvRow> rows = new ArrayList<>();
+    parser.parseRows(candidate, firstLine, row -> !rows.add(row), _ -> {});
+    return rows.stream().findFirst();
+  }
+
+  /** Many programs write tab-separated files without quoting, and some write CSV so. */
+  private void checkQuotes(CsvRow row) {
+    if (!row.hasQuotedCell() || options.quoting() != null) {
+      return;
+    }
+    boolean mayHoldRows = mayHoldSeveralRows(row);
+    if (mayHoldRows || (delimiter == '\t' && !header.hasQuotedCell())) {
+      throw createError(
+          row.line(),
+          (mayHoldRows
+                  ? "a quoted cell spans lines that could each be a row."
+                  : "a cell of this tab-separated file is in quotes.")
+              + " Pass --quoting if quotes enclose cells, or --no-quoting if they are part of the text.");
+    }
+  }
+
+  /** Returns whether {@code row} spans lines that each have as many cells as the header. */
+  private boolean mayHoldSeveralRows(CsvRow row) {
+    if (row.cells().stream().noneMatch(cell -> cell.indexOf('\n') >= 0)) {
+      return false;
+    }
+    String separator = String.valueOf(delimiter);
+    return (String.join(separator, row.cells())
+            + separator.repeat(row.fieldCount() - row.cells().size()))
+        .lines()
+        .filter(line -> !line.isBlank())
+        .allMatch(
+            line -> line.chars().filter(c -> c == delimiter).count() == header.fieldCount() - 1);
+  }
+
+  /** One cell above a row with a delimiter is either the header of a list or a title. */
+  private void checkDelimiter(CsvRow row) {
+    if (!isDelimiterUnknown) {
+      return;
+    }
+    for (char candidate : DELIMITERS) {
+      if (candidate == delimiter
+          ? row.cells().size() > 1
+          : !row.hasQuotedCell() && row.getCell(0).indexOf(candidate) >= 0) {
+        throw createError(
+            row.line(),
+            "the row contains the delimiter %s, and the header on line %d does not. If that line is a title, pass the header's line in --header-line. If the file has one column, pass a --delimiter that it does not contain."
+                .formatted(formatDelimiter(candidate), header.line()));
       }
-      try {
-        long recordCount = 0;
-        for (CsvRecord record : format.ofCsvRecord(reader)) {
-          CsvRow row = cleanRow(record);
-          if (!row.cells().isEmpty() && !visitor.visitRow(row)) {
-            return;
-          }
-          if (++recordCount % 1024 == 0) {
-            progress.accept(channel.position());
-          }
-        }
-      } catch (UncheckedIOException e) {
-        throw e.getCause();
+    }
+  }
+
+  /** The first column needs no name, because pandas and R give their row labels none. */
+  private void checkColumns(CsvRow row) {
+    if (row.cells().size() > header.fieldCount()) {
+      throw createError(
+          row.line(),
+          "the row has %d cells, and the header on line %d has %d. Quote cells that contain %s, name the last column, or set --header-line or --delimiter."
+              .formatted(
+                  row.cells().size(),
+                  header.line(),
+                  header.fieldCount(),
+                  formatDelimiter(delimiter)));
+    }
+    for (int column = 1; column < row.cells().size(); column++) {
+      if (header.getCell(column).isEmpty()
+          && !row.getCell(column).isEmpty()
+          && (options.headerLine() == null || column >= getMaxColumnCount())) {
+        throw createError(
+            row.line(),
+            "cell %d has a value, but the header on line %d has no name for it. If that line is a title, pass the header's line in --header-line. Otherwise name the column, or pass --header-line %2$d."
+                .formatted(column + 1, header.line()));
       }
-      progress.accept(channel.size());
-    } catch (CharacterCodingException e) {
-      throw createEncodingError();
-    } catch (CsvParseException e) {
-      throw createSyntaxError(e);
     }
   }
 
-  private CsvRow cleanRow(CsvRecord record) {
-    List<String> cells = new ArrayList<>(record.getFieldCount());
-    for (int column = 0; column < record.getFieldCount(); column++) {
-      cells.add(cleanCell(record.getField(column)));
-    }
-    while (!cells.isEmpty() && cells.getLast().isEmpty()) {
-      cells.removeLast();
-    }
-    return new CsvRow(record.getStartingLineNumber(), cells);
-  }
-
-  private String cleanCell(String cell) {
-    if (cell.indexOf('\0') >= 0) {
-      throw createEncodingError();
-    }
-    String text = cell.indexOf('\r') < 0 ? cell : cell.replace("\r\n", "\n").replace('\r', '\n');
-    return Values.normalizeText(text.strip());
-  }
-
-  private PeerQueryException createSyntaxError(CsvParseException exception) {
-    String message = String.valueOf(exception.getMessage());
-    Matcher line = LINE_IN_PARSER_ERROR.matcher(message);
-    return createError(
-        line.find() ? Long.parseLong(line.group(1)) : 1,
-        message.contains("quote")
-            ? "a quoted cell is not closed, or text follows its closing quote. Write a quote inside a cell twice, or set --delimiter."
-            : "the row has more than 16,384 cells, or a cell has more than 16 million characters. Check for an unclosed quote.");
-  }
-
-  private PeerQueryException createEncodingError() {
-    return createError(
-        "the file is not "
-            + options.encoding()
-            + " text. Save it as CSV in UTF-8, or name its encoding, as in --encoding windows-1252 or --encoding UTF-16.");
+  private static String formatDelimiter(char delimiter) {
+    return delimiter == '\t' ? "tab" : "`" + delimiter + "`";
   }
 }

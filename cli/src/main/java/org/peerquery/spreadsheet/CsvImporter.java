@@ -119,26 +119,10 @@ public final class CsvImporter {
 
   private ImportedTable importTable(Connection connection, String table, CsvFile file)
       throws IOException, SQLException {
-    List<String> names = nameColumns(file.getHeader().cells());
-    List<CellFormat> allFormats = CellFormat.listFormats(options, file.getDelimiter());
-    List<ColumnProfile> profiles =
-        names.stream()
-            .map(
-                name ->
-                    new ColumnProfile(
-                        table + "." + name, unusedTypes.remove(table + "." + name), allFormats))
-            .toList();
-    readRows(
-        file,
-        rows -> {
-          for (int column = 0; column < names.size(); column++) {
-            for (CsvRow row : rows) {
-              profiles.get(column).addCell(row.line(), row.getCell(column));
-            }
-          }
-        });
-    List<CellFormat> formats =
-        profiles.stream().map(profile -> profile.chooseFormat(file)).toList();
+    List<String> allNames = nameColumns(file);
+    List<ColumnProfile> profiles = profileColumns(table, allNames, file);
+    List<String> names = allNames.subList(0, profiles.size());
+    List<CellFormat> formats = chooseFormats(profiles, file);
     List<ImportedColumn> columns =
         IntStream.range(0, names.size())
             .mapToObj(
@@ -165,9 +149,65 @@ public final class CsvImporter {
         table, file.getPath(), file.getHeader().line(), loader.getRowCount(), columns);
   }
 
+  /** Omits the last columns that have neither a name nor a value. */
+  private List<ColumnProfile> profileColumns(String table, List<String> names, CsvFile file)
+      throws IOException, SQLException {
+    List<CellFormat> allFormats = CellFormat.listFormats(options, file.getDelimiter());
+    List<ColumnProfile> profiles = new ArrayList<>();
+    for (String name : names) {
+      String qualifiedName = table + "." + name;
+      profiles.add(new ColumnProfile(qualifiedName, unusedTypes.remove(qualifiedName), allFormats));
+    }
+    readRows(
+        file,
+        rows -> {
+          for (int column = 0; column < names.size(); column++) {
+            for (CsvRow row : rows) {
+              profiles.get(column).addCell(row.line(), row.getCell(column));
+            }
+          }
+        });
+    while (profiles.size() > file.getHeader().cells().size() && profiles.getLast().isEmpty()) {
+      profiles.removeLast();
+    }
+    return profiles;
+  }
+
+  /** Throws one error with a line for each column that needs an option. */
+  private List<CellFormat> chooseFormats(List<ColumnProfile> profiles, CsvFile file) {
+    List<CellFormat> formats = new ArrayList<>();
+    List<String> errors = new ArrayList<>();
+    for (int column = 0; column < profiles.size(); column++) {
+      try {
+        formats.add(profiles.get(column).chooseFormat(file));
+        checkColumnName(file, column, formats.getLast());
+      } catch (PeerQueryException e) {
+        errors.add(e.getMessage());
+      }
+    }
+    if (!errors.isEmpty()) {
+      throw new PeerQueryException(ErrorCode.INVALID_REQUEST, String.join("\n", errors));
+    }
+    return formats;
+  }
+
+  /** A file without a header would lose its first record. */
+  private void checkColumnName(CsvFile file, int column, CellFormat format) {
+    CsvRow header = file.getHeader();
+    String name = header.getCell(column);
+    if (options.headerLine() == null
+        && format.type() != ValueType.TEXT
+        && format.parser().apply(name) != null) {
+      throw file.createError(
+          header.line(),
+          "`%s` has the type of the cells below it, so this row may be a record. Add a header, or pass --header-line %d."
+              .formatted(name, header.line()));
+    }
+  }
+
   private void readRows(CsvFile file, RowPipeline.BatchConsumer consumer)
       throws IOException, SQLException {
-    try (RowPipeline pipeline = new RowPipeline(file.getHeader().cells().size(), consumer)) {
+    try (RowPipeline pipeline = new RowPipeline(file.getMaxColumnCount(), consumer)) {
       file.readRows(
           row -> {
             pipeline.addRow(row);
@@ -183,10 +223,10 @@ public final class CsvImporter {
     progress.accept((finishedBytes + passBytes) / totalBytes);
   }
 
-  private static List<String> nameColumns(List<String> headers) {
+  private static List<String> nameColumns(CsvFile file) {
     Set<String> names = new LinkedHashSet<>();
-    for (String header : headers) {
-      String base = toIdentifier(header, "column_" + (names.size() + 1));
+    for (int column = 0; column < file.getMaxColumnCount(); column++) {
+      String base = toIdentifier(file.getHeader().getCell(column), "column_" + (column + 1));
       String name = base;
       for (int suffix = 2; !names.add(name); suffix++) {
         name = base + "_" + suffix;

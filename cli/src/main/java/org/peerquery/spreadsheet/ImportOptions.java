@@ -7,17 +7,19 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ValueType;
 
 /**
- * How to read CSV files. A null setting is inferred from each file.
+ * How to read CSV files. A null setting is taken from each file, if that is unambiguous.
  *
+ * @param quoting whether quotes enclose cells
  * @param types overrides by {@code table.column}
  */
 public record ImportOptions(
     Charset encoding,
     @Nullable Character delimiter,
+    @Nullable Boolean quoting,
     @Nullable Integer headerLine,
     @Nullable Character decimalSeparator,
     @Nullable String datePattern,
     Map<String, ValueType> types) {
   public static final ImportOptions DEFAULT =
-      new ImportOptions(StandardCharsets.UTF_8, null, null, null, null, Map.of());
+      new ImportOptions(StandardCharsets.UTF_8, null, null, null, null, null, Map.of());
 }

@@ -50,13 +50,19 @@ final class PeerImportCommand extends ReportingCommand {
   @Option(
       names = "--delimiter",
       paramLabel = "CHARACTER",
-      description = "The cell delimiter (default: inferred).")
+      description = "The cell delimiter (default: the one in the header).")
   private @Nullable Character delimiter;
+
+  @Option(
+      names = "--quoting",
+      negatable = true,
+      description = "Whether quotes enclose cells, or are part of the text.")
+  private @Nullable Boolean quoting;
 
   @Option(
       names = "--header-line",
       paramLabel = "N",
-      description = "The line of the header (default: inferred).")
+      description = "The line of the header (default: the first row).")
   private @Nullable Integer headerLine;
 
   @Option(
@@ -92,6 +98,9 @@ final class PeerImportCommand extends ReportingCommand {
     if (delimiter != null && "\"\r\n".indexOf(delimiter) >= 0) {
       throw createUsageError("--delimiter cannot be a quote or a line break.");
     }
+    if (headerLine != null && headerLine < 1) {
+      throw createUsageError("--header-line must be at least 1, but is " + headerLine + ".");
+    }
     if (Files.isRegularFile(directory)) {
       throw createUsageError(
           directory + " is a file. Name the peer's directory first, then the CSV files.");
@@ -102,7 +111,7 @@ final class PeerImportCommand extends ReportingCommand {
     CsvImporter importer =
         new CsvImporter(
             new ImportOptions(
-                encoding, delimiter, headerLine, decimalSeparator, datePattern, types),
+                encoding, delimiter, quoting, headerLine, decimalSeparator, datePattern, types),
             drawsProgress ? progressBar::drawProgress : _ -> {});
     List<CsvImporter.ImportedTable> tables;
     try (progressBar) {

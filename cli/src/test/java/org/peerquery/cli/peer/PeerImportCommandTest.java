@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerquery.cli.Main;
 import org.peerquery.storage.catalog.Catalog;
@@ -60,8 +62,8 @@ class PeerImportCommandTest {
   @ValueSource(
       strings = {
         "sender name,written,price,box\n\"Müller, J.\",1793-07-23,1200.5,007\nKant,,2,12\n",
-        "\uFEFFSender Name;Written;Price;Box;;\r\nMu\u0308ller, J.;23.07.1793;1.200,50;007;;\r\n;;;;;\r\n Kant ;;2,00;12\r\n",
-        "sep=;\nLetters, 1793;;;\n\nsender name;written;price;box\nMüller, J.;7/23/1793;1200.5;007\nKant;;2;12",
+        "\uFEFFSender Name;Written;Price;Box;;\r\nMu\u0308ller, J.;23.07.1793;1.200,5;007;;\r\n;;;;;\r\n Kant ;;2,00;12\r\n",
+        "sep=;\n;;;\n\nsender name;written;price;box\nMüller, J.;7/23/1793;1200.5;007\nKant;;2;12",
         "sender name\twritten\tprice\tbox\rMüller, J.\t23 July 1793\t1,200.5\t007\rKant\t\t2\t12\r"
       })
   void readsFilesAsSpreadsheetsSaveThem(String text) throws IOException {
@@ -91,13 +93,13 @@ class PeerImportCommandTest {
   void keepsAsTextWhatATypeWouldChange() throws IOException {
     assertThat(
             importText(
-                "year,mark,long,a,a,,flag\n1790,1.1,0.12345678901234567891,x,y,z,TRUE\nc. 1790,1.10,1,,,,false\n"))
+                ",year,long,a,a,,flag\nr1,1790,0.12345678901234567891,x,y,,TRUE\nr2,c. 1790,1,,,,false\n"))
         .isZero();
     assertThat(readRows())
         .containsExactly(
-            "[year TEXT, mark TEXT, long TEXT, a TEXT, a_2 TEXT, column_6 TEXT, flag BOOLEAN]",
-            "[1790, 1.1, 0.12345678901234567891, x, y, z, true]",
-            "[c. 1790, 1.10, 1, null, null, null, false]");
+            "[column_1 TEXT, year TEXT, long TEXT, a TEXT, a_2 TEXT, column_6 TEXT, flag BOOLEAN]",
+            "[r1, 1790, 0.12345678901234567891, x, y, null, true]",
+            "[r2, c. 1790, 1, null, null, null, false]");
     assertThat(output.toString()).contains("`c. 1790` on line 3 is not a valid integer");
   }
 
@@ -134,6 +136,141 @@ class PeerImportCommandTest {
     assertThat(importText(text, "--date-format", "d/M/yyyy", "--decimal-separator", ",")).isZero();
     assertThat(importText("a\n1\n")).isEqualTo(1);
     assertThat(readRows()).containsExactly("[written DATE, count INTEGER]", "[1793-02-01, 1234]");
+  }
+
+  /** {@code options} settle the ambiguity of {@code text}, and the error must name the first. */
+  record AmbiguousFile(String text, String cause, String options, String expectedRows) {}
+
+  static final List<AmbiguousFile> AMBIGUOUS_FILES =
+      List.of(
+          new AmbiguousFile(
+              "a,b,,,,\n1,x,,,,\n2,y,p,q,r,\n",
+              "line 3: cell 3 has a value",
+              "--header-line 1",
+              "[1, x, null, null, null] [2, y, p, q, r]"),
+          new AmbiguousFile(
+              "Letters;;\n\na;b;c\n1;x;y\n",
+              "line 3: cell 2 has a value",
+              "--header-line 3",
+              "[1, x, y]"),
+          new AmbiguousFile(
+              "\"Letters\" of 1793\na;b\n1;x\n",
+              "line 1: a quoted cell",
+              "--header-line 2",
+              "[1, x]"),
+          new AmbiguousFile(
+              "Letters\na;b\n1;x\n",
+              "line 2: the row contains the delimiter `;`",
+              "--header-line 2",
+              "[1, x]"),
+          new AmbiguousFile(
+              "a\nTravel\nMusic; theatre\n",
+              "line 3: the row contains the delimiter `;`",
+              "--delimiter ,",
+              "[Travel] [Music; theatre]"),
+          new AmbiguousFile(
+              "a\nForster, Georg\n",
+              "line 2: the row contains the delimiter `,`",
+              "--delimiter |",
+              "[Forster, Georg]"),
+          new AmbiguousFile(
+              "last, first;b\nForster, Georg;1\n",
+              "the delimiters `,` and `;`",
+              "--delimiter ;",
+              "[Forster, Georg, 1]"),
+          new AmbiguousFile(
+              "Kant,1724\nForster,1754\n",
+              "line 1: `1724` has the type",
+              "--header-line 1",
+              "[Forster, 1754]"),
+          new AmbiguousFile(
+              "a\tb\tc\n1\t\"Dear\tx\n2\tMap\ty\n3\tDisc 12\"\tz\n",
+              "line 2: a quoted cell spans",
+              "--no-quoting",
+              "[1, \"Dear, x] [2, Map, y] [3, Disc 12\", z]"),
+          new AmbiguousFile(
+              "a,b,c\n1,\"Dear,x\n2,Disc 12\",\n",
+              "line 2: a quoted cell spans",
+              "--no-quoting",
+              "[1, \"Dear, x] [2, Disc 12\", null]"),
+          new AmbiguousFile(
+              "a\tb\n1\t\"Faust\"\n",
+              "line 2: a cell of this tab-separated",
+              "--no-quoting",
+              "[1, \"Faust\"]"),
+          new AmbiguousFile(
+              "a\tb\n1\t\"Faust\"\n",
+              "line 2: a cell of this tab-separated",
+              "--quoting",
+              "[1, Faust]"),
+          new AmbiguousFile(
+              "a\n1974.025\n1962.010\n",
+              "line 3: `1962.010`",
+              "--type my_letters.a=text",
+              "[1974.025] [1962.010]"),
+          new AmbiguousFile(
+              "a;b\n1,25;x\n12,50;y\n",
+              "line 3: `12,50`",
+              "--type my_letters.a=decimal",
+              "[1.25, x] [12.5, y]"),
+          new AmbiguousFile(
+              "a;b\n1.234.567;x\n",
+              "line 2: `1.234.567`",
+              "--type my_letters.a=text",
+              "[1.234.567, x]"),
+          new AmbiguousFile(
+              "a,b\n\"1,234\",x\n", "line 2: `1,234`", "--type my_letters.a=integer", "[1234, x]"),
+          new AmbiguousFile(
+              "a\n1991-12-11\n1985-1-2\n",
+              "line 3: `1985-1-2`",
+              "--type my_letters.a=text",
+              "[1991-12-11] [1985-1-2]"),
+          new AmbiguousFile(
+              "a\n1985/1/2\n", "line 2: `1985/1/2`", "--type my_letters.a=date", "[1985-01-02]"));
+
+  @ParameterizedTest
+  @FieldSource("AMBIGUOUS_FILES")
+  void ambiguousFileIsRefusedWithTheOptionThatSettlesIt(AmbiguousFile file) throws IOException {
+    String[] options = file.options().split(" ", -1);
+    assertThat(importText(file.text())).isEqualTo(1);
+    assertThat(output.toString()).contains(file.cause(), options[0]);
+    assertThat(directory.resolve("peer")).isEmptyDirectory();
+    assertThat(importText(file.text(), options)).as(output::toString).isZero();
+    assertThat(String.join(" ", readRows().stream().skip(1).toList()))
+        .isEqualTo(file.expectedRows());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "n,\"a;b\"\n1.0,\"x\ny\"\n",
+        "\"n\"\t\"a\nb\"\n1\t\"x\ny\"\n",
+        "sep=|\nn|a;b\n1|\"x\ny\"\n"
+      })
+  void unambiguousQuotesNeedNoOption(String text) throws IOException {
+    assertThat(importText(text)).as(output::toString).isZero();
+    assertThat(readRows()).endsWith("[1, x\ny]").hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\uFEFFname\nKant\n", "name\nJäger\n"})
+  void encodingOfAnotherFileDoesNotCorruptUtf8(String text) throws IOException {
+    assertThat(importText(text, "--encoding", "windows-1252")).isEqualTo(1);
+    assertThat(output.toString()).contains("the file is UTF-8 text");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"windows-1252", "UTF-16", "UTF-16LE"})
+  void readsTheNamedEncoding(String encoding) throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("my_letters.csv"), "name\nJäger\n", Charset.forName(encoding));
+    String peer = directory.resolve("peer").toString();
+    assertThat(runCommand("peer", "import", peer, file.toString())).isEqualTo(1);
+    assertThat(output.toString()).contains("is not UTF-8 text");
+    assertThat(runCommand("peer", "import", peer, file.toString(), "--encoding", encoding))
+        .isZero();
+    assertThat(readRows()).endsWith("[Jäger]");
   }
 
   @Test

@@ -1,0 +1,187 @@
+package org.peerquery.spreadsheet;
+
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecord;
+import de.siegmar.fastcsv.reader.CsvRecordHandler;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import de.siegmar.fastcsv.reader.FieldModifier;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.Values;
+
+/** Turns the bytes of a file into rows, and names the file and the line in errors. */
+final class CsvParser {
+  private static final int BYTE_ORDER_MARK = 0xFEFF;
+
+  /** A Unicode noncharacter. Making it the quote character turns quoting off. */
+  private static final char UNUSED_QUOTE = '\uFFFF';
+
+  private static final Pattern LINE_IN_PARSER_ERROR = Pattern.compile("line (\\d+)");
+
+  /** Returns whether to continue reading. */
+  interface RowVisitor {
+    boolean visitRow(CsvRow row) throws SQLException;
+  }
+
+  /** Records which row has a quoted cell, since a parsed record no longer shows that. */
+  private static final class QuoteObserver implements FieldModifier {
+    private long lastQuotedRowLine;
+
+    @Override
+    public String modify(long rowLine, int column, boolean isQuoted, String cell) {
+      if (isQuoted) {
+        lastQuotedRowLine = rowLine;
+      }
+      return cell;
+    }
+  }
+
+  private final Path path;
+  private final ImportOptions options;
+
+  CsvParser(Path path, ImportOptions options) throws IOException {
+    this.path = path;
+    this.options = options;
+    if (Files.isDirectory(path)) {
+      throw createError("this is a directory. Name the CSV files in it.");
+    }
+    if (!Files.isRegularFile(path)) {
+      throw createError(
+          "this is a pipe or a device, which cannot be read twice. Save it as a file.");
+    }
+    if (path.toString().matches("(?i).*\\.(xlsx?|ods|numbers)")) {
+      throw createError("this is a workbook. Save each sheet as CSV in UTF-8.");
+    }
+    if (!options.encoding().equals(StandardCharsets.UTF_8) && isMisreadUtf8()) {
+      throw createError(
+          "the file is UTF-8 text, which --encoding %s would corrupt. Save all files in UTF-8, and omit --encoding."
+              .formatted(options.encoding()));
+    }
+  }
+
+  /** Visits the rows from line {@code firstLine} on, and reports the bytes read so far. */
+  void parseRows(char delimiter, long firstLine, RowVisitor visitor, LongConsumer progress)
+      throws IOException, SQLException {
+    CsvReader.CsvReaderBuilder format =
+        CsvReader.builder()
+            .fieldSeparator(delimiter)
+            .quoteCharacter(Boolean.FALSE.equals(options.quoting()) ? UNUSED_QUOTE : '"')
+            .trimWhitespacesAroundQuotes(true)
+            .allowUnclosedQuote(false)
+            .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+            .missingFieldStrategy(FieldMismatchStrategy.IGNORE);
+    QuoteObserver quotes = new QuoteObserver();
+    CsvRecordHandler handler = CsvRecordHandler.builder().fieldModifier(quotes).build();
+    long skippedLineCount = 0;
+    try (FileChannel channel = FileChannel.open(path);
+        BufferedReader reader =
+            new BufferedReader(Channels.newReader(channel, options.encoding()))) {
+      reader.mark(1);
+      if (reader.read() != BYTE_ORDER_MARK) {
+        reader.reset();
+      }
+      while (skippedLineCount < firstLine - 1 && reader.readLine() != null) {
+        skippedLineCount++;
+      }
+      long recordCount = 0;
+      for (CsvRecord record : format.build(handler, reader)) {
+        CsvRow row = createRow(record, skippedLineCount, quotes);
+        if (!row.cells().isEmpty() && !visitor.visitRow(row)) {
+          return;
+        }
+        if (++recordCount % 1024 == 0) {
+          progress.accept(channel.position());
+        }
+      }
+      progress.accept(channel.size());
+    } catch (CharacterCodingException e) {
+      throw createEncodingError();
+    } catch (UncheckedIOException e) {
+      if (e.getCause() instanceof CharacterCodingException) {
+        throw createEncodingError();
+      }
+      throw e.getCause();
+    } catch (CsvParseException e) {
+      throw createSyntaxError(e, skippedLineCount);
+    }
+  }
+
+  PeerQueryException createError(long line, String message) {
+    return new PeerQueryException(
+        ErrorCode.INVALID_REQUEST, path + ", line " + line + ": " + message);
+  }
+
+  PeerQueryException createError(String message) {
+    return new PeerQueryException(ErrorCode.INVALID_REQUEST, path + ": " + message);
+  }
+
+  /** Returns whether the file is valid UTF-8 text that the chosen encoding reads differently. */
+  private boolean isMisreadUtf8() throws IOException {
+    boolean isMisread = "a".getBytes(options.encoding()).length > 1;
+    try (BufferedReader reader = Files.newBufferedReader(path)) {
+      for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+        if (line.indexOf('\0') >= 0) {
+          return false;
+        }
+        isMisread = isMisread || line.chars().anyMatch(character -> character > 0x7F);
+      }
+      return isMisread;
+    } catch (CharacterCodingException e) {
+      return false;
+    }
+  }
+
+  private CsvRow createRow(CsvRecord record, long skippedLineCount, QuoteObserver quotes) {
+    List<String> cells = new ArrayList<>(record.getFieldCount());
+    for (int column = 0; column < record.getFieldCount(); column++) {
+      cells.add(cleanCell(record.getField(column)));
+    }
+    while (!cells.isEmpty() && cells.getLast().isEmpty()) {
+      cells.removeLast();
+    }
+    long line = record.getStartingLineNumber();
+    return new CsvRow(
+        skippedLineCount + line, cells, record.getFieldCount(), line == quotes.lastQuotedRowLine);
+  }
+
+  private String cleanCell(String cell) {
+    if (cell.indexOf('\0') >= 0) {
+      throw createEncodingError();
+    }
+    String text = cell.indexOf('\r') < 0 ? cell : cell.replace("\r\n", "\n").replace('\r', '\n');
+    return Values.normalizeText(text.strip());
+  }
+
+  private PeerQueryException createSyntaxError(CsvParseException exception, long skippedLineCount) {
+    String message = String.valueOf(exception.getMessage());
+    Matcher line = LINE_IN_PARSER_ERROR.matcher(message);
+    return createError(
+        skippedLineCount + (line.find() ? Long.parseLong(line.group(1)) : 1),
+        message.contains("quote")
+            ? "a quoted cell is not closed, or text follows its closing quote. Write a quote inside a cell twice, set --delimiter or --header-line, or pass --no-quoting if quotes are part of the text."
+            : "the row has more than 16,384 cells, or a cell has more than 16 million characters. Check for an unclosed quote.");
+  }
+
+  private PeerQueryException createEncodingError() {
+    return createError(
+        "the file is not "
+            + options.encoding()
+            + " text. Save it as CSV in UTF-8, or name its encoding, as in --encoding windows-1252 or --encoding UTF-16.");
+  }
+}
