@@ -1,5 +1,6 @@
 package org.peerquery.transport;
 
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -79,13 +80,20 @@ final class Acceptor {
   }
 
   /**
-   * Sets the bytes that a non-member buffers, and returns whether all non-members are within their
-   * bound.
+   * Sets the bytes that a non-member buffers, and returns whether it may. Past the bound on all
+   * non-members, the largest upload is closed, so stalled uploads cannot block a small join
+   * request.
    */
   boolean reserveNonMemberBytes(InboundConnection connection, int byteCount) {
     nonMemberBytes +=
         byteCount - Objects.requireNonNullElse(nonMembers.put(connection, byteCount), 0);
-    return nonMemberBytes <= MAX_NON_MEMBER_BYTES;
+    while (nonMemberBytes > MAX_NON_MEMBER_BYTES) {
+      InboundConnection largest =
+          Collections.max(nonMembers.entrySet(), Map.Entry.comparingByValue()).getKey();
+      removeNonMember(largest);
+      largest.closeChannel();
+    }
+    return nonMembers.containsKey(connection);
   }
 
   List<InboundConnection> listConnections() {

@@ -4,8 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.peerquery.Polling.waitUntil;
 
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.epoll.Epoll;
 import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.SslContext;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
@@ -16,6 +21,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -24,6 +30,7 @@ import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.security.Identity;
+import org.peerquery.security.TlsContexts;
 
 @Timeout(60)
 class NettyTransportTest {
@@ -235,6 +242,38 @@ class NettyTransportTest {
           .isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
     }
     assertThat(received).isEmpty();
+  }
+
+  @Test
+  void stalledUploadsOfNonMembersDoNotBlockAJoin() throws Exception {
+    SslContext tlsContext = TlsContexts.createPeerClientContext(Identity.generateIdentity("ulm"));
+    byte[] header =
+        new Frame(
+                Frame.Kind.REQUEST,
+                JOIN.code(),
+                1,
+                60_000,
+                new byte[Transport.MAX_JOIN_PAYLOAD_BYTES])
+            .encodeHeader();
+    CountDownLatch firstClose = new CountDownLatch(1);
+    // Sixteen fill the buffer, so the first close shows that it is full.
+    for (int index = 0; index < 17; index++) {
+      Channel channel =
+          new Bootstrap()
+              .group(bonn.getTransport().getEventLoop())
+              .channel(EventLoops.getChannelClass())
+              .handler(tlsContext.newHandler(ByteBufAllocator.DEFAULT))
+              .connect(InetAddress.getLoopbackAddress(), jena.getPort())
+              .sync()
+              .channel();
+      var _ = channel.closeFuture().addListener(_ -> firstClose.countDown());
+      channel.writeAndFlush(Unpooled.wrappedBuffer(header)).await();
+    }
+    firstClose.await();
+    TestPeer joiner = createPeer(Identity.generateIdentity("halle"));
+    assertThat(sendRequest(joiner, "jena", JOIN).join())
+        .asString(StandardCharsets.UTF_8)
+        .isEqualTo(joiner.getIdentity().getFingerprint());
   }
 
   @Test

@@ -47,7 +47,7 @@ final class Coordinator implements AutoCloseable {
   Coordinator(String name, GraphSource graphs, Dispatcher dispatcher, QueryCounters counters) {
     this.name = name;
     this.graphs = graphs;
-    this.dispatcher = dispatcher;
+    this.dispatcher = new CurrentMemberDispatcher(dispatcher, graphs);
     this.counters = counters;
     this.firstConfirmations =
         new ConfirmationBatcher(
@@ -89,7 +89,7 @@ final class Coordinator implements AutoCloseable {
     OptionalLong version = call.body().version();
     CompletableFuture<byte[]> response =
         version.isPresent()
-            ? runOnVersion(call, version.getAsLong(), deadline)
+            ? runOnNamedVersion(call, version.getAsLong(), mayDecline, deadline)
             : runOnCurrentVersion(call, mayDecline, deadline);
     activeCount.incrementAndGet();
     return response.whenComplete((_, _) -> activeCount.decrementAndGet());
@@ -141,6 +141,14 @@ final class Coordinator implements AutoCloseable {
               counters.addCount(Counter.VERSION_RETRIES, 1);
               return runOnVersion(call, version, deadline);
             });
+  }
+
+  /** Loads the current graph first, since that says which members have left. */
+  private CompletableFuture<byte[]> runOnNamedVersion(
+      QueryCall call, long version, boolean mayDecline, Deadline deadline) {
+    return confirmVersion(mayDecline, deadline)
+        .thenCompose(currentVersion -> graphs.getGraph(currentVersion, deadline))
+        .thenCompose(_ -> runOnVersion(call, version, deadline));
   }
 
   private CompletableFuture<Long> confirmVersion(boolean mayDecline, Deadline deadline) {

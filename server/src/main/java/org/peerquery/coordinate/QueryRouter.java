@@ -217,7 +217,7 @@ public final class QueryRouter implements QueryService, AutoCloseable {
     }
     ErrorCode code = getErrorCode(failure);
     if (code == ErrorCode.VERSION_UNCONFIRMED) {
-      // Queries that wait for a quorum must leave room for those that name their version.
+      // An outage of the voters must not lower the limit, or it would be reported as overload.
       return LoadSignal.STALLED_PEERS;
     }
     return code == ErrorCode.OVERLOADED

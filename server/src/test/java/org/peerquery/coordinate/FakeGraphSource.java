@@ -55,7 +55,13 @@ final class FakeGraphSource implements GraphSource {
 
   @Override
   public CompletableFuture<MappingGraph> getGraph(long version, Deadline deadline) {
-    return CompletableFuture.completedFuture(GRAPHS.get((int) version - 1));
+    MappingGraph latest = latestGraph;
+    if (latest == null || latest.version() < version) {
+      latest = GRAPHS.get((int) version - 1);
+      latestGraph = latest;
+    }
+    return CompletableFuture.completedFuture(
+        latest.version() == version ? latest : GRAPHS.get((int) version - 1));
   }
 
   @Override

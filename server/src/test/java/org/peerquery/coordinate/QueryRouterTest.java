@@ -94,14 +94,30 @@ final class QueryRouterTest {
   }
 
   @Test
-  void onlyAQueryThatNamesItsVersionIsAnsweredWithoutAQuorum() throws Exception {
+  void noQueryIsAnsweredWithoutAQuorum() {
     asker.graphs.confirmation =
         CompletableFuture.failedFuture(
             new PeerQueryException(ErrorCode.VERSION_UNCONFIRMED, "no quorum"));
     assertFailure(submitBody(BODY), ErrorCode.VERSION_UNCONFIRMED);
-    JsonNode answer = requestAnswer(BODY.replace("}", ", \"version\": 1}"));
-    assertThat(answer.path("version").asLong()).isEqualTo(1);
-    assertThat(answer.path("rows")).hasSize(1);
+    assertFailure(
+        submitBody(BODY.replace("}", ", \"version\": 1}")), ErrorCode.VERSION_UNCONFIRMED);
+  }
+
+  @Test
+  void earlierVersionReturnsNoRowOfDepartedMember() throws Exception {
+    String body = BODY.replace("}", ", \"version\": 2}");
+    assertThat(requestAnswer(body).path("rows")).hasSize(2);
+    asker.graphs.latestGraph =
+        new MappingGraph(
+            3,
+            new TreeMap<>(FakeGraphSource.GRAPHS.getLast().layouts().headMap("weimar")),
+            new TreeMap<>(),
+            new TreeMap<>());
+    asker.graphs.confirmation = CompletableFuture.completedFuture(3L);
+    JsonNode answer = requestAnswer(body);
+    assertThat(answer.path("version").asLong()).isEqualTo(2);
+    assertThat(answer.path("rows").toString()).isEqualTo("[[\"bonn\"]]");
+    assertThat(answer.path("unreached").findValuesAsText("peer")).containsExactly("weimar");
   }
 
   @Test

@@ -20,7 +20,7 @@ final class PeerInviteCommand extends ClientCommand {
   @Option(
       names = "--replace-key",
       description =
-          "Invites an existing member that lost its key. Needs a voter's URL and admin token.")
+          "Invites an existing member whose key is lost or has leaked. Needs a voter's URL and admin token.")
   boolean replacesKey;
 
   @Override

@@ -37,9 +37,10 @@ final class PeerJoinCommand extends ReportingCommand {
     StateDirectory state = address.getState();
     PeerSettings settings = address.createSettings(name);
     NetworkJoiner.checkSameNetwork(text, state.path());
+    state.initializeFiles(settings);
     long version =
-        NetworkJoiner.joinNetwork(
-            text, state.initializeFiles(settings), settings.host(), settings.port(), state.path());
+        NetworkJoiner.joinWithKeyFile(
+            text, state.getIdentityFile(), settings.host(), settings.port(), state.path());
     getOut()
         .println(
             "joined as "

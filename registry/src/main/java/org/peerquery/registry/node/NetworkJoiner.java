@@ -2,6 +2,7 @@ package org.peerquery.registry.node;
 
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Set;
@@ -51,6 +52,30 @@ public final class NetworkJoiner {
     } finally {
       var _ = eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
     }
+  }
+
+  /**
+   * Joins with the key in {@code keyFile}, or replaces that key if the invitation requires it. The
+   * new key is durable before the voters pin it, so repeating an interrupted call completes it.
+   */
+  public static long joinWithKeyFile(
+      String invitationText, Path keyFile, String host, int port, Path stateDirectory)
+      throws IOException {
+    Identity identity = Identity.loadFile(keyFile);
+    Path newKeyFile = keyFile.resolveSibling(keyFile.getFileName() + ".new");
+    try {
+      return joinNetwork(invitationText, identity, host, port, stateDirectory);
+    } catch (PeerQueryException e) {
+      boolean mayBeReplaced = e.getCode() == ErrorCode.FORBIDDEN && Files.exists(newKeyFile);
+      if (e.getCode() != ErrorCode.PRECONDITION_FAILED && !mayBeReplaced) {
+        throw e;
+      }
+    }
+    Identity newIdentity = Identity.loadOrGenerate(newKeyFile, identity.getName());
+    long version = joinNetwork(invitationText, newIdentity, host, port, stateDirectory);
+    newIdentity.saveFile(keyFile);
+    Files.delete(newKeyFile);
+    return version;
   }
 
   /**

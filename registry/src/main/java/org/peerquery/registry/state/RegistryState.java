@@ -73,6 +73,14 @@ public final class RegistryState {
     return currentByteCount;
   }
 
+  /** Returns the size of the revisions in force that {@code author} saved. */
+  public long countAuthorBytes(String author) {
+    return lastRevisions.values().stream()
+        .filter(revision -> revision.author().equals(author))
+        .mapToLong(RegistryState::countReplacedBytes)
+        .sum();
+  }
+
   public long getTotalByteCount() {
     return totalByteCount;
   }

@@ -18,6 +18,9 @@ final class ChangeValidator {
   /** The limit on the revisions in force. With the history, a snapshot still fits one message. */
   static final long MAX_CURRENT_BYTES = 40L << 20;
 
+  /** The limit on the revisions in force of one member, which leaves room for the others. */
+  static final long MAX_MEMBER_BYTES = 4L << 20;
+
   /** Past this size, history is dropped down to {@link #RETAINED_HISTORY_BYTES}. */
   static final long MAX_HISTORY_BYTES = 16L << 20;
 
@@ -55,6 +58,7 @@ final class ChangeValidator {
               : state.appendVersion(
                   change.getSender(), nowMillis, change.request().requestId(), proposal.changes());
       checkSize(state, draft);
+      checkQuota(state, draft, change);
       return createSavedOutcome(
           draft, change, new SavedChange(draft.getVersion(), proposal.warnings()));
     } catch (PeerQueryException e) {
@@ -76,6 +80,25 @@ final class ChangeValidator {
           ErrorCode.TOO_LARGE,
           "the network's mappings and layouts would exceed "
               + MAX_CURRENT_BYTES
+              + " bytes; delete unused mappings");
+    }
+  }
+
+  /**
+   * Exempts changes of the members, so that a member past its quota can still publish its address.
+   */
+  private static void checkQuota(RegistryState state, RegistryState draft, PendingChange change) {
+    String author = change.getSender();
+    long byteCount = draft.countAuthorBytes(author);
+    if (byteCount > MAX_MEMBER_BYTES
+        && byteCount > state.countAuthorBytes(author)
+        && draft.getDirectory().version() == state.getDirectory().version()) {
+      throw new PeerQueryException(
+          ErrorCode.TOO_LARGE,
+          "the mappings, layout and invitations of peer '"
+              + author
+              + "' would exceed its quota of "
+              + MAX_MEMBER_BYTES
               + " bytes; delete unused mappings");
     }
   }

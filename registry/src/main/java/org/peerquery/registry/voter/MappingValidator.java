@@ -70,7 +70,7 @@ final class MappingValidator {
                 + saved.target()
                 + "'; choose another name");
       }
-      checkPrecondition(last, change);
+      checkPrecondition(state, last, change);
       if (last == null
           || !Objects.equals(((Change.MappingChange) last.change()).sql(), change.sql())) {
         changes.add(change);
@@ -99,6 +99,7 @@ final class MappingValidator {
   Proposal validateDelete(RegistryState state, String author, ChangeCommand.DeleteMapping delete) {
     Revision last = findLastRevision(state, delete.name());
     if (last == null) {
+      checkHistoryRetained(state, delete.name(), delete.ifMatch());
       return Proposal.NO_CHANGE;
     }
     Change.MappingChange deletion =
@@ -106,7 +107,7 @@ final class MappingValidator {
     if (!last.change().isDeletion()) {
       checkTarget(author, deletion);
     }
-    checkPrecondition(last, deletion);
+    checkPrecondition(state, last, deletion);
     if (last.change().isDeletion()) {
       return Proposal.NO_CHANGE;
     }
@@ -230,9 +231,11 @@ final class MappingValidator {
   }
 
   /** Lets a request pass that repeats the last one, with the same text and the same If-Match. */
-  private static void checkPrecondition(@Nullable Revision last, Change.MappingChange change) {
-    if (last != null
-        && change.ifMatch().isPresent()
+  private static void checkPrecondition(
+      RegistryState state, @Nullable Revision last, Change.MappingChange change) {
+    if (last == null) {
+      checkHistoryRetained(state, change.name(), change.ifMatch());
+    } else if (change.ifMatch().isPresent()
         && last.version() > change.ifMatch().getAsLong()
         && !last.change().equals(change)) {
       throw new PeerQueryException(
@@ -244,6 +247,21 @@ final class MappingValidator {
               + ", after If-Match "
               + change.ifMatch().getAsLong()
               + "; read it again and repeat the edit");
+    }
+  }
+
+  /** Compaction drops deletions, so an absent mapping may have changed up to the oldest version. */
+  private static void checkHistoryRetained(RegistryState state, String name, OptionalLong ifMatch) {
+    if (ifMatch.isPresent() && Math.max(1, ifMatch.getAsLong()) < state.getOldestVersion()) {
+      throw new PeerQueryException(
+          ErrorCode.PRECONDITION_FAILED,
+          "mapping '"
+              + name
+              + "' may have been deleted after If-Match "
+              + ifMatch.getAsLong()
+              + ", which is before the oldest retained version "
+              + state.getOldestVersion()
+              + "; repeat the edit with the current version");
     }
   }
 }

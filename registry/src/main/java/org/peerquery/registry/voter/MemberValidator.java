@@ -92,17 +92,20 @@ final class MemberValidator {
       ChangeCommand.Join join,
       long nowMillis) {
     Member existing = state.findMember(sender);
-    if (existing != null && existing.fingerprint().equals(fingerprint)) {
-      // A repeated join, or one that restores the directory of a member that kept its key.
-      Proposal address =
-          validateAddress(existing, new ChangeCommand.PublishAddress(join.host(), join.port()));
-      List<Change> changes = deleteInvitationsFor(state, sender);
-      changes.addAll(address.changes());
-      return Proposal.createWithoutWarnings(changes);
-    }
     Revision revision =
         state.findLastRevision(
             new Change.Key(Change.Kind.INVITATION, Invitation.computeDigest(join.secret())));
+    if (existing != null && existing.fingerprint().equals(fingerprint)) {
+      if (revision != null && isInvitationFor(revision, sender)) {
+        throw new PeerQueryException(
+            ErrorCode.PRECONDITION_FAILED,
+            "the invitation replaces the key of peer '"
+                + sender
+                + "', so the join needs a new key");
+      }
+      // A repeated join, or one that restores the directory of a member that kept its key.
+      return validateAddress(existing, new ChangeCommand.PublishAddress(join.host(), join.port()));
+    }
     if (revision == null
         || isExpired(revision, nowMillis)
         || !(revision.change() instanceof Change.InvitationChange invitation)
@@ -118,7 +121,7 @@ final class MemberValidator {
     } else {
       checkNameFree(state, sender);
     }
-    List<Change> changes = deleteInvitationsFor(state, sender);
+    List<Change> changes = deleteInvitationsOf(state, sender);
     changes.add(
         new Change.MemberChange(
             sender,
@@ -140,9 +143,7 @@ final class MemberValidator {
       return Proposal.NO_CHANGE;
     }
     checkNotLastVoter(state, getMember(state, peer));
-    List<Change> changes =
-        deleteInvitations(
-            state, revision -> revision.author().equals(peer) || isInvitationFor(revision, peer));
+    List<Change> changes = deleteInvitationsOf(state, peer);
     for (Revision revision : state.listRevisionsInForce(state.getVersion())) {
       if (revision.change() instanceof Change.MappingChange mapping
           && (mapping.source().equals(peer) || mapping.target().equals(peer))) {
@@ -255,8 +256,10 @@ final class MemberValidator {
         && peer.equals(invitation.peer());
   }
 
-  private static List<Change> deleteInvitationsFor(RegistryState state, String peer) {
-    return deleteInvitations(state, revision -> isInvitationFor(revision, peer));
+  /** Deletes the invitations by and for {@code peer}, whose key is no longer valid. */
+  private static List<Change> deleteInvitationsOf(RegistryState state, String peer) {
+    return deleteInvitations(
+        state, revision -> revision.author().equals(peer) || isInvitationFor(revision, peer));
   }
 
   private static List<Change> deleteInvitations(

@@ -4,6 +4,7 @@ import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
+import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteResponse;
 import io.microraft.report.RaftGroupMembers;
@@ -66,6 +67,7 @@ final class Replica implements StateMachine {
   private final RaftExecutor executor = new RaftExecutor();
   private final RaftNode node;
   private final VoteVerifier voteVerifier;
+  private final MajorityCommitFilter commitFilter;
   private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
   private volatile int appliedTerm;
   private long appliedIndex;
@@ -77,6 +79,7 @@ final class Replica implements StateMachine {
     this.endpoint = endpoint;
     this.store = store;
     this.applied = applied;
+    commitFilter = new MajorityCommitFilter(endpoint.name());
     LogImage image = store.getImage();
     recoveredPosition = image.getLastPosition();
     node =
@@ -150,6 +153,15 @@ final class Replica implements StateMachine {
                   && vote.isGranted()
                   && vote.getTerm() == getTerm()) {
                 voteVerifier.addVote(message.sender(), vote);
+              } else if (envelope.message() instanceof AppendEntriesSuccessResponse response
+                  && response.getTerm() == getTerm()) {
+                commitFilter
+                    .addResponse(
+                        message.sender(),
+                        response,
+                        convertMembers(node.getEffectiveMembers()),
+                        store.getImage().commitIndex())
+                    .forEach(node::handle);
               } else {
                 node.handle(envelope.message());
               }

@@ -266,6 +266,10 @@ class MappingChangeTest {
   void dropsOldestVersionsOnceHistoryIsFull() {
     String comment = "\n-- " + "x".repeat(1_000);
     bonn.getCurrentGraph(createDeadline()).join();
+    OptionalLong beforeDeletion =
+        OptionalLong.of(
+            jena.putMapping("deleted", COPY_SQL, NO_VERSION, createDeadline()).join().version());
+    jena.deleteMapping("deleted", NO_VERSION, createDeadline()).join();
     long version = 0;
     for (int editIndex = 0; editIndex < 90; editIndex++) {
       version = putAtJena(COPY_SQL + comment.repeat(200) + editIndex, NO_VERSION).join().version();
@@ -280,5 +284,28 @@ class MappingChangeTest {
           registry.getMapping("link", OptionalLong.of(2), createDeadline()), ErrorCode.NOT_FOUND);
     }
     assertFails(jena.getGraph(2, createDeadline()), ErrorCode.NOT_FOUND);
+    assertFails(
+        jena.putMapping("deleted", COPY_SQL, beforeDeletion, createDeadline()),
+        ErrorCode.PRECONDITION_FAILED);
+    assertThat(
+            jena.putMapping("deleted", COPY_SQL, OptionalLong.of(version), createDeadline())
+                .join()
+                .version())
+        .isEqualTo(version + 1);
+  }
+
+  @Test
+  void limitsOnlyTheMemberThatFillsItsQuota() {
+    String largeSql = COPY_SQL + ("\n-- " + "x".repeat(1_000)).repeat(200);
+    for (int index = 0; index < 20; index++) {
+      jena.putMappings(Map.of("large_" + index, largeSql), createDeadline()).join();
+    }
+    assertFails(
+        jena.putMappings(Map.of("excess", largeSql), createDeadline()), ErrorCode.TOO_LARGE);
+
+    long version = network.putEdit("jena", "bonn", 0);
+    jena.deleteMapping("large_0", NO_VERSION, createDeadline()).join();
+    assertThat(jena.putMappings(Map.of("excess", largeSql), createDeadline()).join().version())
+        .isEqualTo(version + 2);
   }
 }

@@ -115,6 +115,37 @@ class MembershipTest {
   }
 
   @Test
+  void replacesExistingKeyAndVoidsItsInvitations() throws IOException {
+    try (RegistryNetwork network =
+        new RegistryNetwork(directory, "voter", "jena").startNodes("voter jena")) {
+      String guestInvitation =
+          network.getNode("jena").invitePeer("halle", false, createDeadline()).join();
+      network.stopNodes("jena");
+      Registry voter = network.getNode("voter");
+      String invitation = voter.invitePeer("jena", true, createDeadline()).join();
+      Path keyFile = network.resolveKeyFile("jena");
+      Identity oldIdentity = Identity.loadFile(keyFile);
+      // A join with the old key and another secret must not cancel the replacement.
+      network.joinPeer(guestInvitation, oldIdentity);
+
+      int port = RegistryNetwork.findFreePort();
+      for (int attempt = 0; attempt < 2; attempt++) {
+        NetworkJoiner.joinWithKeyFile(
+            invitation, keyFile, RegistryNetwork.HOST, port, network.resolveState("jena"));
+        assertThat(voter.getAddressBook().findMember("jena").fingerprint())
+            .isEqualTo(Identity.loadFile(keyFile).getFingerprint())
+            .isNotEqualTo(oldIdentity.getFingerprint());
+        // The next attempt sees a crash between the saved join and the replacement of the file.
+        Files.move(keyFile, keyFile.resolveSibling("jena.pem.new"));
+        oldIdentity.saveFile(keyFile);
+      }
+      assertThatThrownBy(
+              () -> network.joinPeer(guestInvitation, Identity.generateIdentity("halle")))
+          .hasMessageContaining("ask a member");
+    }
+  }
+
+  @Test
   void refusesKeyReplacementInvitedByFormerVoter() throws IOException {
     try (RegistryNetwork network =
         new RegistryNetwork(directory, "a b c", "jena").startNodes("a b c")) {

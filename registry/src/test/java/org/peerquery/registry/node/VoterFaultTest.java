@@ -169,6 +169,28 @@ class VoterFaultTest {
   }
 
   @Test
+  void appliesNothingWithHalfOfTheVoters() throws IOException {
+    try (RegistryNetwork network =
+        new RegistryNetwork(directory, "a b c d", "jena").startNodes("a b c d jena")) {
+      long version = network.putEdit("a", "jena", 0);
+      String leader = network.awaitLeader();
+      Stream.of("a", "b", "c", "d")
+          .filter(voter -> !voter.equals(leader))
+          .limit(2)
+          .forEach(voter -> network.getCutLinks().add(List.of(leader, voter)));
+      assertFails(
+          network
+              .getNode("jena")
+              .deleteMapping("a_to_jena", NO_VERSION, Deadline.afterMillis(REFUSAL_TIMEOUT_MILLIS)),
+          ErrorCode.OUTCOME_UNKNOWN);
+      assertThat(network.readStatus("jena", leader).join().version()).isEqualTo(version);
+
+      network.getCutLinks().clear();
+      network.awaitVersion(leader, version + 1);
+    }
+  }
+
+  @Test
   void waitsForOperatorAfterMajorityLostItsDisks() throws IOException {
     try (RegistryNetwork network =
         new RegistryNetwork(directory, "a b c", "jena").startNodes("a b c jena")) {
