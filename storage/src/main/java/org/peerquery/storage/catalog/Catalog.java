@@ -18,6 +18,7 @@ import org.peerquery.storage.config.PeerConfig;
 import org.peerquery.storage.connector.Session;
 import org.peerquery.storage.connector.server.ServerSession;
 import org.peerquery.storage.connector.sqlite.SqliteSession;
+import org.peerquery.storage.summary.LookupCache;
 import org.slf4j.LoggerFactory;
 
 /** The published part of a member's database. Thread-safe. It holds no connection between calls. */
@@ -30,9 +31,13 @@ public final class Catalog {
     T readSnapshot(Session session, long schemaDigest) throws SQLException;
   }
 
+  /** The code rows of {@code schema} are those of the data that {@code dataVersion} caches. */
+  private record CodeRowCheck(Schema schema, LookupCache dataVersion) {}
+
   private final PeerConfig config;
   private final List<Consumer<Layout>> listeners = new CopyOnWriteArrayList<>();
   private volatile Schema schema;
+  private volatile @Nullable CodeRowCheck lastCheck;
 
   private Catalog(PeerConfig config, Schema schema) {
     this.config = config;
@@ -125,7 +130,7 @@ public final class Catalog {
         (table, cells) -> {
           for (int column = 0; column < cells.length; column++) {
             Object cell = cells[column];
-            if (cell != null && table.columns().get(column).convertOrReject(cell) == null) {
+            if (cell != null && table.columns().get(column).losesValue(cell)) {
               counts[column]++;
             }
           }
@@ -149,15 +154,39 @@ public final class Catalog {
         });
   }
 
-  /** Returns the schema of the snapshot that {@code session} holds. */
+  /**
+   * Returns the schema of the snapshot that {@code session} holds, code rows included. A plan for
+   * other code rows has another fingerprint, and so is never run on that snapshot.
+   */
   public Schema resolveSchema(Session session, long digest) throws SQLException {
     Schema current = schema;
-    return current.digest() == digest ? current : rebuildSchema(session, digest);
+    return matchesSnapshot(current, session, digest) ? current : rebuildSchema(session, digest);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private boolean matchesSnapshot(Schema candidate, Session session, long digest)
+      throws SQLException {
+    if (candidate.digest() != digest || candidate.codeTables().isEmpty()) {
+      return candidate.digest() == digest;
+    }
+    LookupCache dataVersion = session.findLookupCache();
+    CodeRowCheck last = lastCheck;
+    if (last != null && last.schema() == candidate && last.dataVersion() == dataVersion) {
+      return true;
+    }
+    if (!CodeRows.matchSchema(session, candidate)) {
+      return false;
+    }
+    // A view can change without a commit, as one that reads the clock does.
+    if (dataVersion != null && candidate.codeTables().stream().noneMatch(PublishedTable::view)) {
+      lastCheck = new CodeRowCheck(candidate, dataVersion);
+    }
+    return true;
   }
 
   private synchronized Schema rebuildSchema(Session session, long digest) throws SQLException {
     Schema previous = schema;
-    if (previous.digest() == digest) {
+    if (matchesSnapshot(previous, session, digest)) {
       return previous;
     }
     Schema rebuilt =

@@ -37,6 +37,17 @@ public final class CodeRows {
         : rows.stream().distinct().sorted(CodeRows::compareRows).toList();
   }
 
+  /** Returns whether the snapshot of {@code session} holds the code rows of {@code schema}. */
+  static boolean matchSchema(Session session, Schema schema) throws SQLException {
+    for (PublishedTable table : schema.codeTables()) {
+      if (!Objects.equals(
+          readRows(session, table), schema.layout().tables().get(table.index()).codeRows())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private static int compareRows(Row left, Row right) {
     for (int column = 0; column < left.size(); column++) {
       int order = CELL_ORDER.compare(left.get(column), right.get(column));

@@ -21,6 +21,9 @@ public record PublishedColumn(
         // SQLite has stored every numeral as a number, and a numeric probe finds no text.
         return null;
       }
+      if (stored.storage() == Storage.UNSIGNED_KEY && isNumeric()) {
+        return StoredValues.convertValue(text, ValueType.DECIMAL);
+      }
       if (stored.storage() == Storage.FLOAT) {
         Object number =
             StoredValues.convertValue(
@@ -39,6 +42,17 @@ public record PublishedColumn(
     return StoredValues.convertValue(storedValue, type);
   }
 
+  /**
+   * Returns whether {@code storedValue} reads as NULL although it holds information: it is invalid
+   * for the type, and neither blank, a zero date nor listed in {@code null_values}.
+   */
+  public boolean losesValue(Object storedValue) {
+    return convertOrReject(storedValue) == null
+        && !(storedValue instanceof String text
+            && (text.isBlank() || text.startsWith("0000-00-00")))
+        && !nullValues.contains(storedValue.toString());
+  }
+
   /** Returns whether an index finds the rows with one value. */
   public boolean supportsLookups() {
     return stored.indexed() && probeMethod != ProbeMethod.NONE;
@@ -52,7 +66,7 @@ public record PublishedColumn(
   public boolean isUnique() {
     return stored.unique()
         && switch (stored.storage()) {
-          case SQLITE_NUMBER, INTEGER, DECIMAL -> isNumeric();
+          case SQLITE_NUMBER, INTEGER, UNSIGNED_KEY, DECIMAL -> isNumeric();
           case DATE -> type == ValueType.DATE;
           case SQLITE_TEXT,
               SQLITE_NOCASE_TEXT,
@@ -62,6 +76,7 @@ public record PublishedColumn(
               FLOAT,
               TIMESTAMP,
               UUID,
+              BINARY_KEY,
               OTHER ->
               false;
         };

@@ -19,7 +19,8 @@ public record PublishedTable(
     for (int column = selectedColumns.nextSetBit(0);
         column >= 0;
         column = selectedColumns.nextSetBit(column + 1)) {
-      expressions.add(columns.get(column).stored().readSql());
+      // Without an alias, PostgreSQL's ORDER BY would take the column's name to mean its text.
+      expressions.add(columns.get(column).stored().readSql() + " AS peerquery_cell");
     }
     return "SELECT " + expressions + " FROM " + fromSql;
   }

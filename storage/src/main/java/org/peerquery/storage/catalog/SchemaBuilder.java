@@ -55,10 +55,12 @@ final class SchemaBuilder {
     while (true) {
       published.keySet().removeAll(withheldNames);
       withheldNames.clear();
+      ColumnPublisher publisher = new ColumnPublisher(reader, settings, published.values());
       List<Table> tables = new ArrayList<>();
       List<PublishedTable> publishedTables = new ArrayList<>();
       for (StoredTable table : published.values()) {
-        PublishedTable publishedTable = settings.publishTable(tables.size(), table);
+        PublishedTable publishedTable =
+            publisher.publishTable(tables.size(), table, table.listColumns());
         publishedTables.add(publishedTable);
         tables.add(createTable(settings, table, publishedTable));
       }
@@ -66,7 +68,13 @@ final class SchemaBuilder {
       checkPeerScoped(settings, layout);
       if (withheldNames.isEmpty()) {
         return new Schema(
-            digest, layout, layout.computeFingerprint(), List.copyOf(publishedTables));
+            digest,
+            layout,
+            layout.computeFingerprint(),
+            List.copyOf(publishedTables),
+            publishedTables.stream()
+                .filter(table -> tables.get(table.index()).isCodeTable())
+                .toList());
       }
     }
   }
@@ -86,7 +94,7 @@ final class SchemaBuilder {
               publishedColumn.type(),
               new ColumnClassifier(settings).classifyColumn(column).local(),
               publishedColumn.isUnique(),
-              column.column().indexed(),
+              publishedColumn.stored().indexed(),
               parent == null ? null : parent.table().name(),
               parent == null ? null : parent.column().name(),
               settings.peerScoped.containsKey(column),
@@ -126,6 +134,13 @@ final class SchemaBuilder {
     for (Name name :
         listed != null ? listed : storedNames.stream().map(text -> new Name(text, 1)).toList()) {
       String storedName = StoredTables.findName(storedNames, name.text());
+      if (storedName == null && reader.lacksPrivilege(name.text())) {
+        reportError(
+            name,
+            "the database user lacks the privilege to read all columns of `%s`. Grant it SELECT on the table and access to its schema, or select the columns that it may read under `views`."
+                .formatted(name.text()));
+        continue;
+      }
       if (storedName == null) {
         reportError(
             name,
@@ -139,7 +154,8 @@ final class SchemaBuilder {
       try {
         published.put(storedName, storedTables.getTable(storedName));
       } catch (SQLException e) {
-        reportInvalidSql(name, e, "Repair it, or leave it out of `tables`.");
+        reportInvalidSql(
+            name, e, "Repair it, grant the SELECT privilege on it, or leave it out of `tables`.");
       }
     }
     for (Map.Entry<Name, String> view : config.views().entrySet()) {

@@ -1,23 +1,23 @@
 package org.peerquery.storage.catalog;
 
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ValueType;
 import org.peerquery.storage.config.PeerConfig.Name;
-import org.peerquery.storage.connector.ProbeMethod;
 
 /**
  * The declarations of {@code peer.yaml}, resolved against a database. Each getter falls back to
  * what the database declares. {@link SettingsResolver} fills the fields.
  */
 public final class Settings {
+  /** A column of a foreign key, and the column that it references. */
+  record KeyPart(TableColumn child, TableColumn parent) {}
+
   final Map<TableColumn, Boolean> localOverrides = new HashMap<>();
   final Map<TableColumn, Name> peerScoped = new HashMap<>();
   final Map<TableColumn, ValueType> types = new HashMap<>();
@@ -46,48 +46,45 @@ public final class Settings {
 
   /** Returns the column that a foreign key on {@code column} references, if that can be read. */
   public @Nullable TableColumn findReference(TableColumn column) throws SQLException {
-    TableColumn declared = references.get(column);
-    StoredTable.Reference reference = column.table().foreignKeys().get(column.column().name());
-    if (declared != null || reference == null) {
-      return declared;
-    }
-    // A view that replaces a table under its name inherits the foreign keys that point to it.
-    StoredTable stored = tables.findStoredTable(reference.table());
-    StoredTable visible = tables.findTable(reference.table());
-    List<String> key = stored == null ? List.of() : stored.primaryKey();
-    String name =
-        reference.column() != null || reference.keyIndex() >= key.size()
-            ? reference.column()
-            : key.get(reference.keyIndex());
-    if (name == null || stored == null || visible == null) {
-      return null;
-    }
-    TableColumn parent = StoredTables.findColumn(visible, name);
-    return parent != null ? parent : StoredTables.findColumn(stored, name);
-  }
-
-  public PublishedTable publishTable(int tableIndex, StoredTable table) {
-    return new PublishedTable(
-        tableIndex,
-        table.view(),
-        table.fromSql(),
-        table.columns().stream()
-            .map(column -> publishColumn(new TableColumn(table, column)))
-            .toList(),
-        table.signature());
-  }
-
-  private PublishedColumn publishColumn(TableColumn column) {
-    ValueType type = Objects.requireNonNull(findType(column));
-    Set<Object> values = new HashSet<>();
-    for (String text : nullValues.getOrDefault(column, List.of())) {
-      Object value = StoredValues.convertValue(text, type);
-      if (value != null) {
-        values.add(value);
+    for (KeyPart part : listKeyParts(column)) {
+      if (part.child().equals(column)) {
+        // A view that replaces a table under its name inherits the foreign keys that point to it.
+        StoredTable visible = tables.findTable(part.parent().table().name());
+        TableColumn replacement =
+            visible == null
+                ? null
+                : StoredTables.findColumn(visible, part.parent().column().name());
+        return replacement != null ? replacement : part.parent();
       }
     }
-    StoredColumn stored = column.column();
-    return new PublishedColumn(
-        stored, type, Set.copyOf(values), ProbeMethod.findMethod(stored.storage(), type));
+    return null;
+  }
+
+  /** Returns all parts of the foreign key on {@code column}, or none if one cannot be read. */
+  List<KeyPart> listKeyParts(TableColumn column) throws SQLException {
+    TableColumn declared = references.get(column);
+    if (declared != null) {
+      return List.of(new KeyPart(column, declared));
+    }
+    StoredTable.ForeignKey key = column.table().findForeignKey(column.column().name());
+    StoredTable parentTable = key == null ? null : tables.findStoredTable(key.table());
+    if (key == null || parentTable == null) {
+      return List.of();
+    }
+    List<String> parentNames =
+        key.parentColumns().isEmpty() ? parentTable.primaryKey() : key.parentColumns();
+    List<KeyPart> parts = new ArrayList<>();
+    for (int index = 0; index < key.columns().size(); index++) {
+      TableColumn child = StoredTables.findColumn(column.table(), key.columns().get(index));
+      TableColumn parent =
+          index < parentNames.size()
+              ? StoredTables.findColumn(parentTable, parentNames.get(index))
+              : null;
+      if (child == null || parent == null) {
+        return List.of();
+      }
+      parts.add(new KeyPart(child, parent));
+    }
+    return parts;
   }
 }

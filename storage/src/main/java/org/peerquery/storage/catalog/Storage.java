@@ -23,6 +23,10 @@ public enum Storage {
   DATE,
   TIMESTAMP,
   UUID,
+  /** A server's binary key, which is read as lower-case hexadecimal text. */
+  BINARY_KEY,
+  /** An unsigned 64-bit key, whose values above the range of an integer are kept. */
+  UNSIGNED_KEY,
   /** A column that is read and never probed. */
   OTHER;
 

@@ -20,6 +20,12 @@ public record StoredColumn(
     String parameterSql,
     boolean indexed,
     boolean unique) {
+  /** Returns this column as {@code sql} reads it, without its index unless {@code keepsIndex}. */
+  public StoredColumn withReadSql(Storage readStorage, String sql, boolean keepsIndex) {
+    return new StoredColumn(
+        name, type, readStorage, sql, probeSql, parameterSql, indexed && keepsIndex, unique);
+  }
+
   public StoredColumn withIndex(boolean uniqueIndex) {
     return new StoredColumn(
         name, type, storage, readSql, probeSql, parameterSql, true, uniqueIndex);

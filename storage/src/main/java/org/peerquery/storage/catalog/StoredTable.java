@@ -1,14 +1,15 @@
 package org.peerquery.storage.catalog;
 
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A table or view as the database describes it.
  *
  * @param fromSql its text in a {@code FROM} clause
- * @param foreignKeys the referenced column by referencing column name
  * @param signature on a server, the result of {@code ServerSchemaReader.readSignature}
  */
 public record StoredTable(
@@ -17,13 +18,42 @@ public record StoredTable(
     String fromSql,
     List<StoredColumn> columns,
     List<String> primaryKey,
-    Map<String, Reference> foreignKeys,
+    List<ForeignKey> foreignKeys,
     List<String> signature) {
   /**
-   * A referenced column. If {@code column} is null, it is the primary key's column at {@code
-   * keyIndex}.
+   * A foreign key. Without {@code parentColumns} it references the primary key of {@code table}.
    */
-  public record Reference(String table, @Nullable String column, int keyIndex) {}
+  public record ForeignKey(List<String> columns, String table, List<String> parentColumns) {}
+
+  /**
+   * Groups the rows (constraint, column, parent table, parent column or empty), which are in the
+   * order of each key's columns.
+   */
+  public static List<ForeignKey> groupForeignKeys(List<String[]> rows) {
+    return rows.stream()
+        .collect(Collectors.groupingBy(row -> row[0], LinkedHashMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .map(
+            parts ->
+                new ForeignKey(
+                    parts.stream().map(row -> row[1]).toList(),
+                    parts.getFirst()[2],
+                    parts.stream().map(row -> row[3]).filter(name -> !name.isEmpty()).toList()))
+        .toList();
+  }
+
+  /** Returns the foreign key with the fewest columns that includes {@code column}, or null. */
+  public @Nullable ForeignKey findForeignKey(String column) {
+    return foreignKeys.stream()
+        .filter(key -> key.columns().contains(column))
+        .min(Comparator.comparingInt(key -> key.columns().size()))
+        .orElse(null);
+  }
+
+  public List<TableColumn> listColumns() {
+    return columns.stream().map(column -> new TableColumn(this, column)).toList();
+  }
 
   /** Wraps the SQL of a view as a derived table. The line break ends a trailing comment. */
   public static String wrapView(String sql) {

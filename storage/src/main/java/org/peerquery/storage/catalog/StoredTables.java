@@ -34,9 +34,17 @@ public final class StoredTables {
     return viewName != null ? views.get(viewName) : findStoredTable(name);
   }
 
+  /** Returns null also for a table whose definition or privileges keep it from being read. */
   @Nullable StoredTable findStoredTable(String name) throws SQLException {
     String storedName = findName(storedNames, name);
-    return storedName == null ? null : getTable(storedName);
+    try {
+      return storedName == null ? null : getTable(storedName);
+    } catch (SQLException e) {
+      if (!reader.isInvalidSql(e)) {
+        throw e;
+      }
+      return null;
+    }
   }
 
   public StoredTable getTable(String storedName) throws SQLException {

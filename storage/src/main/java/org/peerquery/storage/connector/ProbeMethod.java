@@ -9,6 +9,7 @@ public enum ProbeMethod {
   TEXT_KEYS,
   TEXT_OR_NUMBER_KEYS,
   UUID,
+  BINARY_KEYS,
   TEXT_LIKE,
   NOCASE_PREFIX,
   TEXT_RANGE,
@@ -30,10 +31,11 @@ public enum ProbeMethod {
       case SQLITE_ANY -> text ? TEXT_OR_NUMBER_KEYS : date ? DATE_TEXT : NONE;
       case TEXT -> text ? TEXT_LIKE : NONE;
       case TEXT_WITHOUT_LIKE -> text ? TEXT_KEYS : NONE;
-      case INTEGER, DECIMAL -> numeric ? NUMBER : NONE;
+      case INTEGER, UNSIGNED_KEY, DECIMAL -> numeric ? NUMBER : NONE;
       case DATE -> date ? DATE : NONE;
       case TIMESTAMP -> date ? TIMESTAMP : NONE;
       case UUID -> text ? UUID : NONE;
+      case BINARY_KEY -> text ? BINARY_KEYS : NONE;
       case FLOAT, OTHER -> NONE;
     };
   }
@@ -45,7 +47,8 @@ public enum ProbeMethod {
   public boolean supportsRanges() {
     return switch (this) {
       case TEXT_RANGE, SQLITE_NUMBER, NUMBER, DATE_TEXT, DATE, TIMESTAMP -> true;
-      case NONE, TEXT_KEYS, TEXT_OR_NUMBER_KEYS, UUID, TEXT_LIKE, NOCASE_PREFIX -> false;
+      case NONE, TEXT_KEYS, TEXT_OR_NUMBER_KEYS, UUID, BINARY_KEYS, TEXT_LIKE, NOCASE_PREFIX ->
+          false;
     };
   }
 }

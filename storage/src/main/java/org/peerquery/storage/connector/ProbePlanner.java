@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import org.peerquery.logic.Prefixes;
 import org.peerquery.model.ValueType;
 import org.peerquery.model.Values;
 import org.peerquery.storage.catalog.PublishedColumn;
+import org.peerquery.storage.catalog.Storage;
 
 /** Chooses the probes that together return every row whose value in one column is in a domain. */
 public final class ProbePlanner {
@@ -114,7 +116,9 @@ public final class ProbePlanner {
     }
     if (column.type() == ValueType.DATE ? value instanceof LocalDate : value instanceof Long) {
       keys.add(value);
-    } else if (value instanceof BigDecimal decimal && column.type() == ValueType.DECIMAL) {
+    } else if (value instanceof BigDecimal decimal
+        && (column.type() == ValueType.DECIMAL
+            || column.stored().storage() == Storage.UNSIGNED_KEY)) {
       keys.add(
           column.probeMethod() == ProbeMethod.SQLITE_NUMBER
               ? (Object) decimal.doubleValue()
@@ -124,6 +128,17 @@ public final class ProbePlanner {
   }
 
   private boolean addText(String text) {
+    ProbeMethod method = column.probeMethod();
+    // A binary key reads as hexadecimal text. SQLite can hold one beside text and numbers.
+    if ((method == ProbeMethod.BINARY_KEYS || method == ProbeMethod.TEXT_OR_NUMBER_KEYS)
+        && text.length() % 2 == 0
+        && text.chars()
+            .allMatch(digit -> HexFormat.isHexDigit(digit) && !Character.isUpperCase(digit))) {
+      keys.add(HexFormat.of().parseHex(text));
+    }
+    if (method == ProbeMethod.BINARY_KEYS) {
+      return true;
+    }
     if (column.probeMethod() == ProbeMethod.UUID) {
       if (UUID.matcher(text).matches()) {
         keys.add(text);

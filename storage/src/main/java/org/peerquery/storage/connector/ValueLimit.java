@@ -4,6 +4,7 @@ import java.sql.SQLException;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.storage.catalog.Storage;
 import org.peerquery.storage.catalog.StoredColumn;
+import org.peerquery.storage.catalog.StoredValues;
 
 /**
  * The limit on the size of one value that is read from a database.
@@ -19,6 +20,7 @@ public final class ValueLimit {
 
   private static final char NULL_TAG = '-';
   private static final char VALUE_TAG = '=';
+  private static final char INVALID_TAG = '!';
 
   private ValueLimit() {}
 
@@ -33,14 +35,27 @@ public final class ValueLimit {
         : textSql;
   }
 
+  /**
+   * Returns the tagged {@code readSql}, except that a value is invalid under {@code conditionSql}.
+   */
+  public static String formatInvalidSql(String conditionSql, String readSql) {
+    return "CASE WHEN %s THEN '%s' ELSE %s END".formatted(conditionSql, INVALID_TAG, readSql);
+  }
+
+  /** Returns the tagged expression for binary data, which is invalid for every type. */
+  public static String formatBinarySql(String valueSql) {
+    return formatInvalidSql(valueSql + " IS NOT NULL", "'" + NULL_TAG + "'");
+  }
+
   /** Numbers, dates and UUIDs cannot reach the limit. */
   public static boolean isTagged(Storage storage) {
     return storage == Storage.TEXT
         || storage == Storage.TEXT_WITHOUT_LIKE
+        || storage == Storage.BINARY_KEY
         || storage == Storage.OTHER;
   }
 
-  public static @Nullable String decodeValue(StoredColumn column, @Nullable String taggedValue)
+  public static @Nullable Object decodeValue(StoredColumn column, @Nullable String taggedValue)
       throws SQLException {
     if (taggedValue == null) {
       throw new SQLException(
@@ -50,6 +65,10 @@ public final class ValueLimit {
               + MAX_BYTES
               + " bytes or the server's packet limit; publish a view without it");
     }
-    return taggedValue.charAt(0) == NULL_TAG ? null : taggedValue.substring(1);
+    return switch (taggedValue.charAt(0)) {
+      case NULL_TAG -> null;
+      case INVALID_TAG -> StoredValues.INVALID;
+      default -> taggedValue.substring(1);
+    };
   }
 }

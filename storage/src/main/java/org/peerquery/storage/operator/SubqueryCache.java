@@ -25,8 +25,9 @@ public final class SubqueryCache {
     this.schema = schema;
   }
 
-  public long getSchemaDigest() {
-    return schema.digest();
+  @SuppressWarnings("ReferenceEquality") // A catalog replaces its schema only after a change.
+  public boolean belongsTo(Schema current) {
+    return schema == current;
   }
 
   public @Nullable CompiledSubquery findSubquery(EncodedSubquery encoded) {

@@ -18,6 +18,7 @@ import org.peerquery.storage.operator.SubqueryCache;
 import org.peerquery.storage.operator.SubqueryExecution;
 import org.peerquery.storage.scheduler.EvaluatorCounters.Counter;
 import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
+import org.peerquery.storage.summary.LookupCache;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -211,8 +212,12 @@ public final class Worker implements AutoCloseable {
   private void beginSnapshot() throws SQLException {
     long digest = session.beginSnapshot(interruption);
     Schema schema = catalog.resolveSchema(session, digest);
-    if (cache == null || cache.getSchemaDigest() != digest) {
+    if (cache == null || !cache.belongsTo(schema)) {
       cache = new SubqueryCache(schema);
+      LookupCache lookups = session.findLookupCache();
+      if (lookups != null) {
+        lookups.clearEntries();
+      }
     }
     inSnapshot = true;
     lockDeadline = null;

@@ -41,10 +41,14 @@ public final class LookupCache {
         bytes += entryBytes;
       }
     } else if (++rejectionCount == MAX_REJECTION_COUNT) {
-      Arrays.fill(entries, null);
-      bytes = 0;
-      rejectionCount = 0;
+      clearEntries();
     }
+  }
+
+  public void clearEntries() {
+    Arrays.fill(entries, null);
+    bytes = 0;
+    rejectionCount = 0;
   }
 
   /** Returns the slot that holds {@code request} or could, or -1. */

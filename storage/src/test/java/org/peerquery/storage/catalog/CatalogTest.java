@@ -89,7 +89,7 @@ class CatalogTest {
             "[, null, 3, 1790-05-02, false, null]",
             "[null, null, null, null, null, 7]",
             "[null, 0, 0, null, false, null]");
-    assertThat(catalog.countInvalidValues(0, Long.MAX_VALUE)).containsExactly(2, 2, 2, 3, 1, 2);
+    assertThat(catalog.countInvalidValues(0, Long.MAX_VALUE)).containsExactly(2, 2, 2, 3, 1, 1);
   }
 
   @ParameterizedTest

@@ -5,7 +5,10 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.storage.catalog.SchemaReader;
 import org.peerquery.storage.catalog.StoredColumn;
+import org.peerquery.storage.catalog.StoredTable;
+import org.peerquery.storage.catalog.TableColumn;
 
 /**
  * What differs between database servers. Each reads every value as text, which no driver then
@@ -14,6 +17,9 @@ import org.peerquery.storage.catalog.StoredColumn;
 sealed interface Dialect permits PostgresDialect, MariaDbDialect {
   int CONNECT_TIMEOUT_SECONDS = 3;
   int LOCK_TIMEOUT_SECONDS = 2;
+
+  /** Matches the hosts for which TLS is not required by default. */
+  String LOOPBACK_HOST = "(localhost|127\\.0\\.0\\.1|\\[::1])";
 
   /** Returns null if the driver does not accept {@code url}. */
   @Nullable Connection openConnection(String url, Properties properties) throws SQLException;
@@ -51,6 +57,32 @@ sealed interface Dialect permits PostgresDialect, MariaDbDialect {
    * each index.
    */
   String getIndexesSql();
+
+  /** Returns a query, with a table name as parameter, for its primary key's columns in order. */
+  String getPrimaryKeySql();
+
+  /**
+   * Returns a query, with a table name as parameter, for the rows that {@link
+   * StoredTable#groupForeignKeys} takes. The parent's name is empty if it means another table here.
+   */
+  String getForeignKeysSql();
+
+  /** See {@link SchemaReader#describeKey}. */
+  StoredColumn describeKey(StoredColumn column, String typeName);
+
+  /**
+   * See {@link SchemaReader#findCollation}. Both columns hold text, and {@code parent} is stored.
+   */
+  SchemaReader.@Nullable Collation findCollation(
+      Connection connection, TableColumn child, TableColumn parent) throws SQLException;
+
+  /** See {@link SchemaReader#lacksPrivilege}. */
+  boolean lacksPrivilege(Connection connection, String name) throws SQLException;
+
+  /** See {@link SchemaReader#hasRowSecurity}. */
+  default boolean hasRowSecurity(Connection connection, String name) throws SQLException {
+    return false;
+  }
 
   StoredColumn describeColumn(Connection connection, String fromSql, String name, String typeName)
       throws SQLException;

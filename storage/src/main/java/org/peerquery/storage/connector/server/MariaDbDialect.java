@@ -9,14 +9,17 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.mariadb.jdbc.Driver;
 import org.peerquery.model.ValueType;
+import org.peerquery.storage.catalog.SchemaReader;
 import org.peerquery.storage.catalog.Storage;
 import org.peerquery.storage.catalog.StoredColumn;
+import org.peerquery.storage.catalog.TableColumn;
 import org.peerquery.storage.connector.Jdbc;
 import org.peerquery.storage.connector.ValueLimit;
 
 /** MariaDB and MySQL. */
 final class MariaDbDialect implements Dialect {
   private static final int LOCK_WAIT_TIMEOUT_ERROR = 1205;
+  private static final int TABLE_ACCESS_DENIED_ERROR = 1142;
   private static final int MAX_KEY_CHARACTERS = 768;
 
   @Override
@@ -25,8 +28,7 @@ final class MariaDbDialect implements Dialect {
     properties.setProperty("allowLocalInfile", "false");
     properties.setProperty(
         "connectTimeout", String.valueOf(TimeUnit.SECONDS.toMillis(CONNECT_TIMEOUT_SECONDS)));
-    if (url.matches("jdbc:\\w+://(localhost|127\\.0\\.0\\.1|\\[::1])(:\\d+)?/.*")
-        && !url.contains("sslMode")) {
+    if (url.matches("jdbc:\\w+://" + LOOPBACK_HOST + "(:\\d+)?/.*") && !url.contains("sslMode")) {
       // The driver requires verified TLS by default, which a server on the same machine seldom
       // offers.
       properties.setProperty("sslMode", "disable");
@@ -107,6 +109,71 @@ final class MariaDbDialect implements Dialect {
   }
 
   @Override
+  public String getPrimaryKeySql() {
+    return "SELECT column_name FROM information_schema.statistics WHERE table_schema = database() AND table_name = ? AND index_name = 'PRIMARY' ORDER BY seq_in_index";
+  }
+
+  @Override
+  public String getForeignKeysSql() {
+    return """
+        SELECT constraint_name, column_name, CASE WHEN referenced_table_schema = database() THEN referenced_table_name END, referenced_column_name
+        FROM information_schema.key_column_usage WHERE table_schema = database() AND table_name = ? AND referenced_table_name IS NOT NULL
+        ORDER BY constraint_name, ordinal_position
+        """;
+  }
+
+  @Override
+  public StoredColumn describeKey(StoredColumn column, String typeName) {
+    String quoted = quoteIdentifier(column.name());
+    if (typeName.equalsIgnoreCase("BIGINT UNSIGNED")) {
+      return column.withReadSql(Storage.UNSIGNED_KEY, column.readSql(), true);
+    }
+    return isBinary(typeName)
+        ? column.withReadSql(
+            Storage.BINARY_KEY,
+            ValueLimit.formatReadSql(Storage.BINARY_KEY, quoted, "lower(hex(" + quoted + "))"),
+            true)
+        : column;
+  }
+
+  /** Even most binary collations ignore trailing spaces. A foreign key needs equal collations. */
+  @Override
+  public SchemaReader.@Nullable Collation findCollation(
+      Connection connection, TableColumn child, TableColumn parent) throws SQLException {
+    String collation =
+        readCollation(connection, parent.table().fromSql(), parent.column().name())[1];
+    return !collation.equals("binary")
+            && collation.equals(
+                readCollation(connection, child.table().fromSql(), child.column().name())[1])
+        ? new SchemaReader.Collation(quoteIdentifier(child.column().name()), true)
+        : null;
+  }
+
+  @Override
+  public boolean lacksPrivilege(Connection connection, String name) {
+    try {
+      Jdbc.executeSql(connection, "SELECT 1 FROM " + quoteIdentifier(name) + " LIMIT 0");
+      return false;
+    } catch (SQLException e) {
+      return e.getErrorCode() == TABLE_ACCESS_DENIED_ERROR;
+    }
+  }
+
+  private static boolean isBinary(String typeName) {
+    return typeName.matches("(?i).*(BLOB|BINARY)|GEOMETRY");
+  }
+
+  /** Returns the names of a column's character set and collation. */
+  private String[] readCollation(Connection connection, String fromSql, String name)
+      throws SQLException {
+    return Jdbc.queryRows(
+            connection,
+            "SELECT charset(max(%1$s)), collation(max(%1$s)) FROM (SELECT %1$s FROM %2$s LIMIT 0) AS no_rows"
+                .formatted(quoteIdentifier(name), fromSql))
+        .getFirst();
+  }
+
+  @Override
   public StoredColumn describeColumn(
       Connection connection, String fromSql, String name, String typeName) throws SQLException {
     String baseName = typeName.toUpperCase(Locale.ROOT).replace(" UNSIGNED", "");
@@ -130,8 +197,6 @@ final class MariaDbDialect implements Dialect {
           default -> storage.getDefaultType();
         };
     String quoted = quoteIdentifier(name);
-    boolean binary =
-        baseName.endsWith("BLOB") || baseName.endsWith("BINARY") || baseName.equals("GEOMETRY");
     String conversion =
         switch (baseName) {
           case "BIT", "BOOLEAN" -> " + 0";
@@ -139,18 +204,16 @@ final class MariaDbDialect implements Dialect {
           case "FLOAT" -> " + 0e0";
           default -> "";
         };
-    String textSql = binary ? "NULL" : "CAST(" + quoted + conversion + " AS CHAR)";
-    String readSql = ValueLimit.formatReadSql(storage, binary ? "NULL" : quoted, textSql);
+    String readSql =
+        isBinary(baseName)
+            ? ValueLimit.formatBinarySql(quoted)
+            : ValueLimit.formatReadSql(
+                storage, quoted, "CAST(" + quoted + conversion + " AS CHAR)");
     String parameterSql = "?";
     if (storage == Storage.TEXT) {
       // A parameter outside the column's character set is an error unless it is converted, and the
       // index needs its collation.
-      String[] names =
-          Jdbc.queryRows(
-                  connection,
-                  "SELECT charset(max(%1$s)), collation(max(%1$s)) FROM (SELECT %1$s FROM %2$s LIMIT 0) AS no_rows"
-                      .formatted(quoted, fromSql))
-              .getFirst();
+      String[] names = readCollation(connection, fromSql, name);
       parameterSql =
           "CONVERT(? USING %s) COLLATE %s"
               .formatted(quoteIdentifier(names[0]), quoteIdentifier(names[1]));

@@ -1,18 +1,24 @@
 package org.peerquery.storage.connector.server;
 
 import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ValueType;
+import org.peerquery.storage.catalog.SchemaReader;
 import org.peerquery.storage.catalog.Storage;
 import org.peerquery.storage.catalog.StoredColumn;
+import org.peerquery.storage.catalog.TableColumn;
 import org.peerquery.storage.connector.Jdbc;
 import org.peerquery.storage.connector.ValueLimit;
 import org.postgresql.Driver;
 import org.postgresql.PGConnection;
+import org.postgresql.ssl.DefaultJavaSSLFactory;
 
 /** PostgreSQL. An instance belongs to one session. */
 final class PostgresDialect implements Dialect {
@@ -33,6 +39,30 @@ final class PostgresDialect implements Dialect {
     properties.setProperty("maxResultBuffer", "25percent");
     for (String timeout : List.of("connectTimeout", "socketTimeout", "cancelSignalTimeout")) {
       properties.setProperty(timeout, String.valueOf(CONNECT_TIMEOUT_SECONDS));
+    }
+    Properties parsed = Driver.parseURL(url, null);
+    if (parsed != null
+        && parsed.getProperty("sslmode") == null
+        && !Arrays.stream(parsed.getProperty("PGHOST", "").split(",", -1))
+            .allMatch(host -> host.matches(LOOPBACK_HOST))) {
+      // The driver's default accepts any certificate, and a server without TLS.
+      properties.setProperty("sslmode", "verify-full");
+      if (parsed.getProperty("sslrootcert") == null
+          && parsed.getProperty("sslfactory") == null
+          && !Files.exists(Path.of(System.getProperty("user.home"), ".postgresql", "root.crt"))) {
+        properties.setProperty("sslfactory", DefaultJavaSSLFactory.class.getName());
+      }
+      try {
+        return new Driver().connect(url, properties);
+      } catch (SQLException e) {
+        throw String.valueOf(e.getMessage()).contains("SSL")
+            ? new SQLException(
+                e.getMessage()
+                    + " A server on another host needs verified TLS: add `sslrootcert=FILE` to the URL, or choose another `sslmode`",
+                e.getSQLState(),
+                e)
+            : e;
+      }
     }
     return new Driver().connect(url, properties);
   }
@@ -123,8 +153,90 @@ final class PostgresDialect implements Dialect {
   }
 
   @Override
+  public String getPrimaryKeySql() {
+    return """
+        SELECT a.attname FROM pg_constraint k, unnest(k.conkey) WITH ORDINALITY AS part (attnum, ordinal), pg_attribute a
+        WHERE k.conrelid = quote_ident(?)::regclass AND k.contype = 'p' AND a.attrelid = k.conrelid AND a.attnum = part.attnum ORDER BY part.ordinal
+        """;
+  }
+
+  /** A foreign key to a partitioned table has a further constraint for each partition. */
+  @Override
+  public String getForeignKeysSql() {
+    return """
+        SELECT k.oid, a.attname, CASE WHEN pg_table_is_visible(p.oid) THEN p.relname END, b.attname
+        FROM pg_constraint k, unnest(k.conkey, k.confkey) WITH ORDINALITY AS part (attnum, parent_attnum, ordinal), pg_class p, pg_attribute a, pg_attribute b
+        WHERE k.conrelid = quote_ident(?)::regclass AND k.contype = 'f' AND k.conparentid = 0 AND p.oid = k.confrelid
+          AND a.attrelid = k.conrelid AND a.attnum = part.attnum AND b.attrelid = p.oid AND b.attnum = part.parent_attnum
+        ORDER BY k.conname, part.ordinal
+        """;
+  }
+
+  @Override
+  public StoredColumn describeKey(StoredColumn column, String typeName) {
+    String quoted = quoteIdentifier(column.name());
+    return typeName.equals("bytea")
+        ? column.withReadSql(
+            Storage.BINARY_KEY,
+            ValueLimit.formatReadSql(Storage.BINARY_KEY, quoted, "encode(" + quoted + ", 'hex')"),
+            true)
+        : column;
+  }
+
+  /** Two {@code char(n)} columns need no conversion, since both are read without their padding. */
+  @Override
+  public SchemaReader.@Nullable Collation findCollation(
+      Connection connection, TableColumn child, TableColumn parent) throws SQLException {
+    String[] parentKind = readCollation(connection, parent);
+    String[] childKind = readCollation(connection, child);
+    boolean isSameKind = Arrays.equals(parentKind, childKind);
+    boolean isExact =
+        parentKind[1].isEmpty()
+            && !parentKind[0].endsWith("citext")
+            && (isSameKind || !parentKind[0].equals("bpchar"));
+    return isExact
+        ? null
+        : new SchemaReader.Collation(
+            quoteIdentifier(child.column().name())
+                + "::"
+                + parentKind[0]
+                + (parentKind[1].isEmpty() ? "" : " COLLATE " + parentKind[1]),
+            isSameKind);
+  }
+
+  /** Returns a column's type, and its collation if that is nondeterministic or else empty. */
+  private String[] readCollation(Connection connection, TableColumn column) throws SQLException {
+    return Jdbc.queryRows(
+            connection,
+            """
+            SELECT format_type(pg_typeof(v), -1), (SELECT k.oid::regcollation FROM pg_collation k
+              WHERE NOT k.collisdeterministic AND k.oid = to_regcollation(pg_collation_for(v::text)))
+            FROM (SELECT (SELECT %s FROM %s LIMIT 0) AS v) AS no_row
+            """
+                .formatted(quoteIdentifier(column.column().name()), column.table().fromSql()))
+        .getFirst();
+  }
+
+  @Override
+  public boolean lacksPrivilege(Connection connection, String name) throws SQLException {
+    return !Jdbc.queryRows(
+            connection,
+            "SELECT 1 FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE "
+                + USER_RELATION
+                + " AND lower(c.relname) = lower(?::text) AND NOT (has_table_privilege(c.oid, 'SELECT') AND has_schema_privilege(n.oid, 'USAGE'))",
+            name)
+        .isEmpty();
+  }
+
+  @Override
+  public boolean hasRowSecurity(Connection connection, String name) throws SQLException {
+    return Jdbc.queryColumn(connection, "SELECT row_security_active(quote_ident(?))::int", name)
+        .contains("1");
+  }
+
+  @Override
   public StoredColumn describeColumn(
-      Connection connection, String fromSql, String name, String typeName) {
+      Connection connection, String fromSql, String name, String typeName) throws SQLException {
     Storage storage =
         switch (typeName) {
           case "int2", "int4", "int8", "smallserial", "serial", "bigserial" -> Storage.INTEGER;
@@ -145,12 +257,20 @@ final class PostgresDialect implements Dialect {
     String value =
         switch (typeName) {
           case "timestamptz" -> "(" + quoted + " AT TIME ZONE 'UTC')";
-          case "bytea" -> "NULL";
           default -> quoted;
         };
-    String readSql = ValueLimit.formatReadSql(storage, value + "::text", value + "::text");
-    // Without an alias, ORDER BY would take the column's name to mean this text.
-    return new StoredColumn(
-        name, type, storage, readSql + " AS peerquery_text", quoted, "?", false, false);
+    String textSql = value + "::text";
+    String readSql = ValueLimit.formatReadSql(storage, textSql, textSql);
+    String validTextPattern = PostgresEncodings.findValidTextPattern(connection);
+    if (typeName.equals("bytea")) {
+      readSql = ValueLimit.formatBinarySql(quoted);
+    } else if (validTextPattern != null && ValueLimit.isTagged(storage)) {
+      readSql =
+          ValueLimit.formatInvalidSql(
+              "%s COLLATE \"C\" !~ E'%s'"
+                  .formatted(textSql, validTextPattern.replace("\\", "\\\\")),
+              readSql);
+    }
+    return new StoredColumn(name, type, storage, readSql, quoted, "?", false, false);
   }
 }

@@ -18,12 +18,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.StoredColumn;
+import org.peerquery.storage.catalog.StoredValues;
 import org.peerquery.storage.connector.Cursor;
 import org.peerquery.storage.connector.ValueLimit;
 
 /** A streamed result of text values. */
 final class ServerCursor implements Cursor {
   private static final int NULL_LENGTH = -1;
+  private static final int INVALID_LENGTH = -2;
 
   /** The widest row so far determines the size of later fetches. */
   private static final int FIRST_FETCH_SIZE = 16;
@@ -33,7 +35,7 @@ final class ServerCursor implements Cursor {
   private final List<StoredColumn> resultColumns;
   private final int maxFetchSize;
   private final int[] resultIndexes;
-  private final @Nullable String[] values;
+  private final @Nullable Object[] values;
   private @Nullable FileChannel spoolFile;
   private @Nullable DataInputStream spoolInput;
   private boolean streaming = true;
@@ -48,7 +50,7 @@ final class ServerCursor implements Cursor {
     this.resultColumns =
         columns.stream().mapToObj(column -> table.columns().get(column).stored()).toList();
     this.resultIndexes = PublishedTable.mapResultIndexes(columns);
-    this.values = new String[columns.cardinality()];
+    this.values = new Object[columns.cardinality()];
   }
 
   @Override
@@ -59,9 +61,9 @@ final class ServerCursor implements Cursor {
     streaming = streaming && results.next();
     long rowLength = 1;
     for (int index = 0; streaming && index < values.length; index++) {
-      String value = readText(index);
+      Object value = readText(index);
       values[index] = value;
-      rowLength += value == null ? 0 : value.length();
+      rowLength += value instanceof String text ? text.length() : 0;
     }
     if (streaming && rowLength > maxRowLength) {
       maxRowLength = rowLength;
@@ -97,9 +99,13 @@ final class ServerCursor implements Cursor {
       while (results.next()) {
         output.writeBoolean(true);
         for (int index = 0; index < values.length; index++) {
-          String value = readText(index);
-          byte[] bytes = value == null ? new byte[0] : value.getBytes(StandardCharsets.UTF_8);
-          output.writeInt(value == null ? NULL_LENGTH : bytes.length);
+          Object value = readText(index);
+          byte[] bytes =
+              value instanceof String text ? text.getBytes(StandardCharsets.UTF_8) : new byte[0];
+          output.writeInt(
+              value == null
+                  ? NULL_LENGTH
+                  : value instanceof String ? bytes.length : INVALID_LENGTH);
           output.write(bytes);
         }
       }
@@ -124,7 +130,7 @@ final class ServerCursor implements Cursor {
     }
   }
 
-  private @Nullable String readText(int index) throws SQLException {
+  private @Nullable Object readText(int index) throws SQLException {
     StoredColumn column = resultColumns.get(index);
     String text = results.getString(index + 1);
     return ValueLimit.isTagged(column.storage()) ? ValueLimit.decodeValue(column, text) : text;
@@ -138,7 +144,9 @@ final class ServerCursor implements Cursor {
         values[index] =
             length == NULL_LENGTH
                 ? null
-                : new String(input.readNBytes(length), StandardCharsets.UTF_8);
+                : length == INVALID_LENGTH
+                    ? StoredValues.INVALID
+                    : new String(input.readNBytes(length), StandardCharsets.UTF_8);
       }
       return hasRow;
     } catch (IOException e) {

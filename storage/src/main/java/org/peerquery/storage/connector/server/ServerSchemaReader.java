@@ -1,7 +1,6 @@
 package org.peerquery.storage.connector.server;
 
 import java.sql.Connection;
-import java.sql.DatabaseMetaData;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
@@ -12,10 +11,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.storage.catalog.SchemaReader;
 import org.peerquery.storage.catalog.StoredColumn;
 import org.peerquery.storage.catalog.StoredTable;
+import org.peerquery.storage.catalog.TableColumn;
 import org.peerquery.storage.connector.Jdbc;
+import org.peerquery.storage.connector.ValueLimit;
 
 /** Describes the tables of a database server. */
 final class ServerSchemaReader implements SchemaReader {
@@ -68,24 +70,45 @@ final class ServerSchemaReader implements SchemaReader {
     if (entry.view()) {
       return table;
     }
-    DatabaseMetaData metadata = connection.getMetaData();
-    List<String> primaryKey = new ArrayList<>();
-    try (ResultSet keys = metadata.getPrimaryKeys(connection.getCatalog(), entry.schema(), name)) {
-      while (keys.next()) {
-        primaryKey.add(keys.getString("COLUMN_NAME"));
-      }
-    }
-    Map<String, StoredTable.Reference> foreignKeys = new HashMap<>();
-    try (ResultSet keys = metadata.getImportedKeys(connection.getCatalog(), entry.schema(), name)) {
-      while (keys.next()) {
-        foreignKeys.put(
-            keys.getString("FKCOLUMN_NAME"),
-            new StoredTable.Reference(
-                keys.getString("PKTABLE_NAME"), keys.getString("PKCOLUMN_NAME"), 0));
-      }
-    }
     return new StoredTable(
-        name, false, table.fromSql(), table.columns(), primaryKey, foreignKeys, table.signature());
+        name,
+        false,
+        table.fromSql(),
+        table.columns(),
+        Jdbc.queryColumn(connection, dialect.getPrimaryKeySql(), name),
+        StoredTable.groupForeignKeys(Jdbc.queryRows(connection, dialect.getForeignKeysSql(), name)),
+        table.signature());
+  }
+
+  @Override
+  public StoredColumn describeKey(TableColumn column) {
+    int columnIndex = column.table().columns().indexOf(column.column());
+    return dialect.describeKey(
+        column.column(), column.table().signature().get(2 * columnIndex + 1));
+  }
+
+  @Override
+  public @Nullable Collation findCollation(TableColumn child, TableColumn parent)
+      throws SQLException {
+    return ValueLimit.isTagged(child.column().storage())
+            && ValueLimit.isTagged(parent.column().storage())
+        ? dialect.findCollation(connection, child, parent)
+        : null;
+  }
+
+  @Override
+  public String quoteIdentifier(String name) {
+    return dialect.quoteIdentifier(name);
+  }
+
+  @Override
+  public boolean lacksPrivilege(String name) throws SQLException {
+    return dialect.lacksPrivilege(connection, name);
+  }
+
+  @Override
+  public boolean hasRowSecurity(String name) throws SQLException {
+    return dialect.hasRowSecurity(connection, name);
   }
 
   @Override
@@ -122,6 +145,6 @@ final class ServerSchemaReader implements SchemaReader {
       }
     }
     return new StoredTable(
-        name, true, fromSql, List.copyOf(columns.values()), List.of(), Map.of(), signature);
+        name, true, fromSql, List.copyOf(columns.values()), List.of(), List.of(), signature);
   }
 }

@@ -147,7 +147,7 @@ public final class ServerSession implements Session {
                     + (ordered ? " LIMIT " + ORDERED_ROW_LIMIT : ""));
     int index = 1;
     for (Object parameter : parameters) {
-      if (parameter instanceof Number) {
+      if (parameter instanceof Number || parameter instanceof byte[]) {
         statement.setObject(index++, parameter);
       } else if (parameter != null) {
         statement.setString(

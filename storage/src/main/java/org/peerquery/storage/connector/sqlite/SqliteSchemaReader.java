@@ -16,6 +16,7 @@ import org.peerquery.storage.catalog.SchemaReader;
 import org.peerquery.storage.catalog.Storage;
 import org.peerquery.storage.catalog.StoredColumn;
 import org.peerquery.storage.catalog.StoredTable;
+import org.peerquery.storage.catalog.TableColumn;
 import org.peerquery.storage.connector.Jdbc;
 import org.sqlite.core.Codes;
 
@@ -115,18 +116,65 @@ final class SqliteSchemaReader implements SchemaReader {
               indexed,
               soleKey || uniqueColumns.contains(row[0])));
     }
-    Map<String, StoredTable.Reference> foreignKeys = new HashMap<>();
-    for (String[] row :
-        Jdbc.queryRows(
-            connection,
-            "SELECT \"from\", \"table\", \"to\", seq FROM pragma_foreign_key_list(?)",
-            storedName)) {
-      foreignKeys.put(
-          row[0],
-          new StoredTable.Reference(
-              row[1], row[2].isEmpty() ? null : row[2], Integer.parseInt(row[3])));
-    }
+    List<StoredTable.ForeignKey> foreignKeys =
+        StoredTable.groupForeignKeys(
+            Jdbc.queryRows(
+                connection,
+                "SELECT id, \"from\", \"table\", \"to\" FROM pragma_foreign_key_list(?) ORDER BY id DESC, seq",
+                storedName));
     return new StoredTable(name, view, fromSql, columns, primaryKey, foreignKeys, List.of());
+  }
+
+  /** A column with text affinity is probed by ranges of text, which hold no blob. */
+  @Override
+  public StoredColumn describeKey(TableColumn key) {
+    StoredColumn column = key.column();
+    boolean mayBeBinary =
+        (column.type() == null || column.type() == ValueType.TEXT)
+            && (column.storage() == Storage.SQLITE_ANY
+                || column.storage() == Storage.SQLITE_NUMBER);
+    return mayBeBinary
+        ? column.withReadSql(
+            column.storage(),
+            "CASE typeof(%1$s) WHEN 'blob' THEN lower(hex(%1$s)) ELSE %1$s END"
+                .formatted(column.readSql()),
+            true)
+        : column;
+  }
+
+  @Override
+  public @Nullable Collation findCollation(TableColumn child, TableColumn parent)
+      throws SQLException {
+    boolean ignoresCase = equalsLetter(parent, "A");
+    return ignoresCase || equalsLetter(parent, "a ")
+        ? new Collation(
+            quoteIdentifier(child.column().name()),
+            ignoresCase && child.column().storage() == Storage.SQLITE_NOCASE_TEXT)
+        : null;
+  }
+
+  /**
+   * Returns whether {@code text} equals "a" under the collation of {@code column}. No pragma
+   * reports that collation, but UNION applies it.
+   */
+  private boolean equalsLetter(TableColumn column, String text) throws SQLException {
+    String sql =
+        "SELECT %s FROM %s WHERE 0 UNION SELECT 'a' UNION SELECT ?"
+            .formatted(quoteIdentifier(column.column().name()), column.table().fromSql());
+    try {
+      return Jdbc.queryRows(connection, sql, text).size() == 1;
+    } catch (SQLException e) {
+      if (!isInvalidSql(e)) {
+        throw e;
+      }
+      // Only the member's application defines the collation.
+      return false;
+    }
+  }
+
+  @Override
+  public String quoteIdentifier(String name) {
+    return Jdbc.quoteIdentifier(name);
   }
 
   /** Returns the collation under which an equality on a view's column needs no scan, if any. */

@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -50,6 +51,7 @@ public final class SqliteSession implements Session {
   private final FileReplacements replacements;
   private final boolean immutable;
   private final Map<Long, SqliteStatement> statements = new LinkedHashMap<>();
+  private final Map<Integer, PublishedTable> tablesByIndex = new HashMap<>();
   private @Nullable SQLiteConnection connection;
   private @Nullable SqliteStatement versionStatement;
   private @Nullable BasicFileAttributes openedAttributes;
@@ -114,8 +116,13 @@ public final class SqliteSession implements Session {
    * column.
    */
   @Override
-  @SuppressWarnings("EnumOrdinal") // The key never leaves this session.
+  @SuppressWarnings({"EnumOrdinal", "ReferenceEquality"}) // The key never leaves this session.
   public Cursor openCursor(PublishedTable table, BitSet columns, Probe probe) throws SQLException {
+    // The layout can change while the database's schema does not.
+    if (tablesByIndex.get(table.index()) != table
+        && tablesByIndex.put(table.index(), table) != null) {
+      closeStatements();
+    }
     int parameterCount = padParameterCount(probe);
     long fields =
         (((long) table.index() << 16 | probe.column()) << 16 | parameterCount) << 8

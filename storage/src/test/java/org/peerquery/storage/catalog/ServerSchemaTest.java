@@ -1,0 +1,196 @@
+package org.peerquery.storage.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.peerquery.storage.SqliteFixture.listColumns;
+import static org.peerquery.storage.SqliteFixture.openCatalog;
+import static org.peerquery.storage.SqliteFixture.scanRows;
+import static org.peerquery.storage.catalog.ForeignKeyJoins.assertJoinedRows;
+import static org.peerquery.storage.catalog.ForeignKeyJoins.formatTables;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.peerquery.storage.DatabaseServer;
+import org.peerquery.storage.DatabaseServer.Engine;
+
+/** Keys, privileges and encodings as the database servers report them. */
+class ServerSchemaTest {
+  @TestInstance(TestInstance.Lifecycle.PER_CLASS)
+  abstract static class EngineCases {
+    DatabaseServer server;
+    @TempDir Path directory;
+    private final Engine engine;
+    private int databaseCount;
+
+    EngineCases(Engine engine) {
+      this.engine = engine;
+    }
+
+    @BeforeAll
+    void startServer() throws Exception {
+      server = DatabaseServer.startServer(engine);
+    }
+
+    @AfterAll
+    void stopServer() throws IOException {
+      if (server != null) {
+        server.close();
+      }
+    }
+
+    String createDatabase(String sql) throws Exception {
+      return server.createDatabase("catalog" + databaseCount++, sql);
+    }
+
+    /** {@code fields} are the types of both keys, their literals, and the key that is read. */
+    void assertKeysJoin(String setupSql, String... fields) throws Exception {
+      String sql =
+          setupSql
+              + formatTables(fields[0], fields[1])
+              + "INSERT INTO parent VALUES ('p', %s); INSERT INTO child VALUES ('a', %s), ('b', %1$s), ('c', NULL)"
+                  .formatted(fields[3], fields[2]);
+      assertJoinedRows(
+          openCatalog(directory, createDatabase(sql) + "tables: all"),
+          "[a, p, " + fields[4] + "]",
+          "[b, p, " + fields[4] + "]");
+    }
+
+    @Test
+    void readsKeysInTheOrderOfTheirColumns() throws Exception {
+      Catalog catalog =
+          openCatalog(
+              directory,
+              createDatabase(
+                      """
+                      CREATE TABLE resource (a INTEGER, b INTEGER, PRIMARY KEY (b, a));
+                      CREATE TABLE property (id INTEGER PRIMARY KEY);
+                      CREATE TABLE value (x INTEGER, y INTEGER, property_id INTEGER, value TEXT,
+                        FOREIGN KEY (x, y) REFERENCES resource (b, a), FOREIGN KEY (property_id) REFERENCES property (id))
+                      """)
+                  + "tables: all");
+      assertThat(catalog.getLayout().tables().get(1).primaryKey()).containsExactly(1, 0);
+      assertThat(catalog.getLayout().tables().get(2).columns())
+          .extracting(column -> column.referencedTable() + "." + column.referencedColumn())
+          .containsExactly("resource.b", "resource.a", "property.id", "null.null");
+    }
+
+    @Test
+    void namesAMissingPrivilege() throws Exception {
+      String user = engine == Engine.POSTGRESQL ? "limited" : "limited@'127.0.0.1'";
+      String settings =
+          createDatabase(
+                  """
+                  CREATE TABLE denied (id INTEGER PRIMARY KEY);
+                  CREATE TABLE accession (title TEXT, donor TEXT, denied_id INTEGER REFERENCES denied (id));
+                  CREATE TABLE note (accession INTEGER REFERENCES denied (id));
+                  CREATE USER %1$s %2$s 'test password';
+                  GRANT SELECT (title) ON accession TO %1$s;
+                  GRANT SELECT ON note TO %1$s
+                  """
+                      .formatted(user, engine == Engine.POSTGRESQL ? "PASSWORD" : "IDENTIFIED BY"))
+              .replace("user: reader", "user: limited");
+      for (String table : List.of("denied", "accession")) {
+        assertThatThrownBy(() -> openCatalog(directory, settings + "tables: [" + table + "]"))
+            .hasMessageContainingAll("privilege", table);
+      }
+      Catalog catalog =
+          openCatalog(directory, settings + "tables: [note]\nviews: {v: SELECT title FROM accession}");
+      assertThat(listColumns(catalog, _ -> true)).containsExactly("note.accession", "v.title");
+    }
+  }
+
+  @Nested
+  class MariaDb extends EngineCases {
+    MariaDb() {
+      super(Engine.MARIADB);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+        delimiter = '|',
+        quoteCharacter = '"',
+        textBlock =
+            """
+        BINARY(3) | x'f1e200' | x'f1e2' | f1e200
+        BIGINT UNSIGNED | 18446744073709551000 | 18446744073709551000 | 18446744073709551000
+        VARCHAR(9) | 'STA' | 'StA' | StA
+        VARCHAR(9) CHARSET utf8mb4 COLLATE utf8mb4_unicode_ci | 'strasse' | 'Straße' | Straße
+        VARCHAR(9) CHARSET utf8mb4 COLLATE utf8mb4_bin | 'StA ' | 'StA' | StA
+        ENUM('x', 'y') | 'y' | 'y' | y
+        UUID | '123e4567-e89b-12d3-a456-426614174000' | '123e4567-e89b-12d3-a456-426614174000' | 123e4567-e89b-12d3-a456-426614174000
+        """)
+    void joinsRowsThatAForeignKeyLinks(
+        String type, String childKey, String parentKey, String expectedKey) throws Exception {
+      assertKeysJoin("", type, type, childKey, parentKey, expectedKey);
+    }
+  }
+
+  @Nested
+  class Postgres extends EngineCases {
+    Postgres() {
+      super(Engine.POSTGRESQL);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+        delimiter = '|',
+        quoteCharacter = '"',
+        textBlock =
+            """
+        BYTEA | BYTEA | '\\xf1e200' | '\\xf1e200' | f1e200
+        CITEXT | CITEXT | 'STA' | 'StA' | StA
+        TEXT COLLATE caseless | TEXT COLLATE caseless | 'STA' | 'StA' | StA
+        TEXT | TEXT COLLATE caseless | 'STA' | 'StA' | StA
+        VARCHAR(9) | CHAR(5) | 'StA ' | 'StA' | StA
+        CHAR(9) | CHAR(5) | 'StA' | 'StA' | StA
+        """)
+    void joinsRowsThatAForeignKeyLinks(
+        String childType, String parentType, String childKey, String parentKey, String expectedKey)
+        throws Exception {
+      assertKeysJoin(
+          "CREATE EXTENSION citext; CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false);",
+          childType,
+          parentType,
+          childKey,
+          parentKey,
+          expectedKey);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SQL_ASCII, c3a4f09f9880, ä😀, e4", "SQL_ASCII, 3f, ?, eda080", "WIN1252, e480, ä€, 81"})
+    void readsTextThatTheServerCannotConvertAsNull(
+        String encoding, String validBytes, String expectedText, String invalidBytes)
+        throws Exception {
+      String database = "text_" + invalidBytes;
+      server.executeSql(
+          "postgres", "CREATE DATABASE %s ENCODING '%s' TEMPLATE template0".formatted(database, encoding));
+      server.executeSql(
+          database,
+          "CREATE TABLE t (a TEXT); INSERT INTO t VALUES (convert_from('\\x%2$s', '%1$s')), (convert_from('\\x4a%3$s', '%1$s')), (NULL), ('')"
+              .formatted(encoding, validBytes, invalidBytes));
+      Catalog catalog = openCatalog(directory, server.formatSettings(database) + "tables: all");
+      assertThat(scanRows(catalog, 0))
+          .containsExactly("[" + expectedText + "]", "[null]", "[null]", "[]");
+      assertThat(catalog.countInvalidValues(0, Long.MAX_VALUE)).containsExactly(1);
+    }
+
+    /** The server listens on 127.0.0.1 alone, which {@code 127.1} names without being listed. */
+    @Test
+    void requiresVerifiedTlsForAnotherHostName() throws Exception {
+      String settings = createDatabase("SELECT 1").replace("//127.0.0.1", "//127.1") + "tables: []";
+      assertThatThrownBy(() -> openCatalog(directory, settings))
+          .hasMessageContaining("needs verified TLS");
+      String withoutTls = settings.replaceFirst("\n", "?sslmode=disable\n");
+      assertThat(openCatalog(directory, withoutTls).getLayout().tables()).isEmpty();
+    }
+  }
+}
