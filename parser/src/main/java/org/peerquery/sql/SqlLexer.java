@@ -24,6 +24,12 @@ final class SqlLexer {
    */
   static final char BACKSLASH_MASK = '\0';
 
+  /**
+   * Stands in for a dot in a quoted name, at which JSqlParser would split the name. SQL text cannot
+   * contain this unpaired surrogate.
+   */
+  static final String DOT_MASK = "\uDBFF_";
+
   private final String text;
   private final CCJSqlParserTokenManager tokenManager;
   private final SimpleCharStream characters;

@@ -37,6 +37,7 @@ final class SqlStatement {
         image
             .substring(1, image.length() - 1)
             .replace(quote + quote, quote)
+            .replace(SqlLexer.DOT_MASK, ".")
             .replace(SqlLexer.BACKSLASH_MASK, '\\'));
   }
 

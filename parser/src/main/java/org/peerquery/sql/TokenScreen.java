@@ -53,6 +53,9 @@ final class TokenScreen {
         checkSupported(token, image, index);
         checkClauseOrder(token, image);
         countToken(token, image, index);
+        if (token.kind == CCJSqlParserConstants.S_QUOTED_IDENTIFIER) {
+          token.image = token.image.replace(".", SqlLexer.DOT_MASK);
+        }
         screenedTokens.add(token);
       }
     }

@@ -56,6 +56,23 @@ class QueryParserTest {
   }
 
   @Test
+  void readsAQuotedNameWithADotAsOneName() {
+    Layout layout = TestLayouts.parseLayout("dc.item: title, dc.title");
+    for (String sql :
+        List.of(
+            "SELECT \"dc.title\" FROM \"dc.item\"",
+            "SELECT \"dc.title\" FROM \"dc.item\" dc",
+            "SELECT \"dc.item\".\"dc.title\" FROM bonn.\"dc.item\"",
+            "SELECT \"a.b\".\"dc.title\" FROM \"dc.item\" \"a.b\" ORDER BY \"dc.title\"")) {
+      Query query = parser.parseQuery(sql, List.of(), "bonn", layout);
+      assertThat(query.branches().getFirst().outputs()).containsExactly(new ColumnRef(0, 1));
+      assertThat(query.columnNames()).containsExactly("dc.title");
+    }
+    assertThatThrownBy(() -> parseQuery("SELECT \"letter.title\" FROM letter"))
+        .hasMessageContaining("letter.title");
+  }
+
+  @Test
   void compilesEveryClause() {
     assertThat(
             parseQuery(

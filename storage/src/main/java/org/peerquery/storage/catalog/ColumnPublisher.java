@@ -100,7 +100,9 @@ final class ColumnPublisher {
     if (parent == null
         || !publishedNames.contains(parent.table().name())
         || settings.findType(parent) != ValueType.TEXT
-        || parts.stream().noneMatch(part -> part.parent().column().indexed())) {
+        || parts.stream()
+            .noneMatch(
+                part -> part.parent().column().indexed() || part.parent().column().unique())) {
       return null;
     }
     SchemaReader.Collation collation = reader.findCollation(child, parent);

@@ -57,8 +57,7 @@ class CodeRowsTest {
       waitUntil("the file is cached", () -> evaluator.findCurrentSummary() != null);
       assertThat(formatRows(readParties(evaluator, oldLayout))).containsExactly("[Heyne, 1]");
       assertThat(layouts).isEmpty();
-      executeSql(
-          directory, "BEGIN; UPDATE kind SET id = 2; UPDATE party SET kind_id = 2; COMMIT");
+      executeSql(directory, "BEGIN; UPDATE kind SET id = 2; UPDATE party SET kind_id = 2; COMMIT");
       assertThat(readParties(evaluator, oldLayout).failure())
           .isEqualTo(UnreachedReason.LAYOUT_CHANGED);
       assertThat(layouts).hasSize(1);

@@ -32,7 +32,8 @@ final class ForeignKeyJoins {
       for (Row row : result.rows()) {
         for (int column = 0; column < row.size(); column++) {
           Selection selection = selectValue(column, row.get(column));
-          assertThat(formatRows(runTask(evaluator, createTask(catalog.getLayout(), selection, goal))))
+          assertThat(
+                  formatRows(runTask(evaluator, createTask(catalog.getLayout(), selection, goal))))
               .contains(row.toString());
         }
       }

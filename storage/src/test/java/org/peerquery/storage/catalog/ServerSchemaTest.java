@@ -11,9 +11,9 @@ import static org.peerquery.storage.catalog.ForeignKeyJoins.formatTables;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
@@ -103,7 +103,8 @@ class ServerSchemaTest {
             .hasMessageContainingAll("privilege", table);
       }
       Catalog catalog =
-          openCatalog(directory, settings + "tables: [note]\nviews: {v: SELECT title FROM accession}");
+          openCatalog(
+              directory, settings + "tables: [note]\nviews: {v: SELECT title FROM accession}");
       assertThat(listColumns(catalog, _ -> true)).containsExactly("note.accession", "v.title");
     }
   }
@@ -121,7 +122,7 @@ class ServerSchemaTest {
         textBlock =
             """
         BINARY(3) | x'f1e200' | x'f1e2' | f1e200
-        BIGINT UNSIGNED | 18446744073709551000 | 18446744073709551000 | 18446744073709551000
+        BIGINT UNSIGNED | 18446744073709551615 | 18446744073709551615 | 18446744073709551615
         VARCHAR(9) | 'STA' | 'StA' | StA
         VARCHAR(9) CHARSET utf8mb4 COLLATE utf8mb4_unicode_ci | 'strasse' | 'Straße' | Straße
         VARCHAR(9) CHARSET utf8mb4 COLLATE utf8mb4_bin | 'StA ' | 'StA' | StA
@@ -166,13 +167,18 @@ class ServerSchemaTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"SQL_ASCII, c3a4f09f9880, ä😀, e4", "SQL_ASCII, 3f, ?, eda080", "WIN1252, e480, ä€, 81"})
+    @CsvSource({
+      "SQL_ASCII, c3a4f09f9880, ä😀, e4",
+      "SQL_ASCII, 3f, ?, eda080",
+      "WIN1252, e480, ä€, 81"
+    })
     void readsTextThatTheServerCannotConvertAsNull(
         String encoding, String validBytes, String expectedText, String invalidBytes)
         throws Exception {
       String database = "text_" + invalidBytes;
       server.executeSql(
-          "postgres", "CREATE DATABASE %s ENCODING '%s' TEMPLATE template0".formatted(database, encoding));
+          "postgres",
+          "CREATE DATABASE %s ENCODING '%s' TEMPLATE template0".formatted(database, encoding));
       server.executeSql(
           database,
           "CREATE TABLE t (a TEXT); INSERT INTO t VALUES (convert_from('\\x%2$s', '%1$s')), (convert_from('\\x4a%3$s', '%1$s')), (NULL), ('')"
