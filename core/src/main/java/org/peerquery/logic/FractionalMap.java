@@ -1,6 +1,8 @@
 package org.peerquery.logic;
 
 import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Fraction;
 import org.peerquery.model.ValueFunction.Arithmetic;
 import org.peerquery.model.Values;
 
@@ -12,20 +14,32 @@ public record FractionalMap(BigDecimal a, BigDecimal b, BigDecimal c, BigDecimal
   public static final FractionalMap IDENTITY = new FractionalMap(ONE, ZERO, ZERO, ONE);
 
   public static FractionalMap ofArithmetic(Arithmetic arithmetic) {
-    BigDecimal operand = Values.toDecimal(arithmetic.operand());
+    BigDecimal numerator = Fraction.getNumerator(arithmetic.operand());
+    BigDecimal denominator = Fraction.getDenominator(arithmetic.operand());
     boolean first = arithmetic.operandFirst();
     return switch (arithmetic.operator()) {
-      case ADD -> new FractionalMap(ONE, operand, ZERO, ONE);
+      case ADD -> new FractionalMap(denominator, numerator, ZERO, denominator);
       case SUBTRACT ->
           first
-              ? new FractionalMap(ONE.negate(), operand, ZERO, ONE)
-              : new FractionalMap(ONE, operand.negate(), ZERO, ONE);
-      case MULTIPLY -> new FractionalMap(operand, ZERO, ZERO, ONE);
+              ? new FractionalMap(denominator.negate(), numerator, ZERO, denominator)
+              : new FractionalMap(denominator, numerator.negate(), ZERO, denominator);
+      case MULTIPLY -> new FractionalMap(numerator, ZERO, ZERO, denominator);
       case DIVIDE ->
           first
-              ? new FractionalMap(ZERO, operand, ONE, ZERO)
-              : new FractionalMap(ONE, ZERO, ZERO, operand);
+              ? new FractionalMap(ZERO, numerator, denominator, ZERO)
+              : new FractionalMap(denominator, ZERO, ZERO, numerator);
     };
+  }
+
+  /** Returns the exact image of {@code number}, or null on overflow or division by zero. */
+  public @Nullable Object mapNumber(Object number) {
+    BigDecimal numerator = Fraction.getNumerator(number);
+    BigDecimal denominator = Fraction.getDenominator(number);
+    BigDecimal dividend = a.multiply(numerator).add(b.multiply(denominator));
+    BigDecimal divisor = c.multiply(numerator).add(d.multiply(denominator));
+    return divisor.compareTo(ONE) == 0
+        ? Values.normalizeNumber(dividend)
+        : Fraction.divideExactly(dividend, divisor);
   }
 
   /** Returns the map that applies {@code inner} and then this one. */

@@ -1,9 +1,9 @@
 package org.peerquery.logic;
 
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Fraction;
 import org.peerquery.model.ValueFunction;
 import org.peerquery.model.ValueFunction.Arithmetic;
 import org.peerquery.model.ValueFunction.ArithmeticOperator;
@@ -32,7 +32,10 @@ public final class Functions {
         List<String> parts = Templates.parseText(parse.segments(), Values.formatValue(first));
         yield parts == null ? null : parts.get(parse.placeholderIndex());
       }
-      case Cast cast -> Values.parseCanonical(cast.to(), Values.formatValue(first));
+      case Cast cast ->
+          first instanceof Fraction
+              ? null
+              : Values.parseCanonical(cast.to(), Values.formatValue(first));
       case Arithmetic arithmetic ->
           first instanceof Number ? evaluateArithmetic(arithmetic, first) : null;
       case OneWay oneWay -> OneWayFunctions.applyFunction(oneWay, arguments);
@@ -81,11 +84,14 @@ public final class Functions {
     };
   }
 
-  /** Returns whether the unary {@code function} has a result for every value. */
+  /**
+   * Returns whether the unary {@code function} has a result for every value. A {@link Fraction} has
+   * no text.
+   */
   public static boolean isTotal(ValueFunction function) {
     return (function instanceof FormatText format && format.segments().size() == 2)
         || (function instanceof Cast cast
-            && (cast.to() == ValueType.TEXT
+            && ((cast.to() == ValueType.TEXT && cast.from() != ValueType.DECIMAL)
                 || (cast.from() == ValueType.INTEGER && cast.to() == ValueType.DECIMAL)));
   }
 
@@ -134,21 +140,7 @@ public final class Functions {
   }
 
   private static @Nullable Object evaluateArithmetic(Arithmetic arithmetic, Object argument) {
-    BigDecimal left = Values.toDecimal(arithmetic.operandFirst() ? arithmetic.operand() : argument);
-    BigDecimal right =
-        Values.toDecimal(arithmetic.operandFirst() ? argument : arithmetic.operand());
-    try {
-      Object result =
-          Values.normalizeNumber(
-              switch (arithmetic.operator()) {
-                case ADD -> left.add(right);
-                case SUBTRACT -> left.subtract(right);
-                case MULTIPLY -> left.multiply(right);
-                case DIVIDE -> left.divide(right);
-              });
-      return arithmetic.resultType() == ValueType.DECIMAL || result instanceof Long ? result : null;
-    } catch (ArithmeticException inexactOrUndefined) {
-      return null;
-    }
+    Object result = FractionalMap.ofArithmetic(arithmetic).mapNumber(argument);
+    return arithmetic.resultType() == ValueType.DECIMAL || result instanceof Long ? result : null;
   }
 }

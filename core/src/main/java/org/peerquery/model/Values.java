@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * The canonical Java representation of values, in which {@code equals} is SQL equality.
  *
  * <p>Text is a {@link String}, a date a {@link LocalDate} in the years 1 to 9999, and a boolean a
- * {@link Boolean}. A number of either type is a {@link Long} if it is integral and fits, and
- * otherwise a {@link BigDecimal} without trailing zeros.
+ * {@link Boolean}. A number of either type is a {@link Long} if it is integral and fits, a {@link
+ * Fraction} if its digits repeat, and otherwise a {@link BigDecimal} without trailing zeros.
  */
 public final class Values {
   /** The most digits that a decimal can have on either side of its point. */
@@ -52,6 +52,7 @@ public final class Values {
     return fitsLong ? (Object) stripped.longValue() : stripped;
   }
 
+  /** Converts a number that is not a {@link Fraction}. */
   public static BigDecimal toDecimal(Object number) {
     return number instanceof Long integer ? BigDecimal.valueOf(integer) : (BigDecimal) number;
   }
@@ -118,7 +119,11 @@ public final class Values {
       return a.compareTo(b);
     }
     if (left instanceof Number && right instanceof Number) {
-      return toDecimal(left).compareTo(toDecimal(right));
+      return left instanceof Fraction || right instanceof Fraction
+          ? Fraction.getNumerator(left)
+              .multiply(Fraction.getDenominator(right))
+              .compareTo(Fraction.getNumerator(right).multiply(Fraction.getDenominator(left)))
+          : toDecimal(left).compareTo(toDecimal(right));
     }
     return getType(left).compareTo(getType(right));
   }
@@ -128,7 +133,7 @@ public final class Values {
     return switch (value) {
       case String _ -> ValueType.TEXT;
       case Long _ -> ValueType.INTEGER;
-      case BigDecimal _ -> ValueType.DECIMAL;
+      case BigDecimal _, Fraction _ -> ValueType.DECIMAL;
       case LocalDate _ -> ValueType.DATE;
       case Boolean _ -> ValueType.BOOLEAN;
       default -> throw new IllegalArgumentException("not a value: " + value.getClass());

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
+import org.peerquery.model.Fraction;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Row;
 import org.peerquery.model.ValueType;
@@ -139,7 +140,11 @@ public final class ByteReader {
   }
 
   private Object readDecimal() {
-    Object value = Values.parseCanonical(ValueType.DECIMAL, readString());
+    String text = readString();
+    Object value =
+        text.contains("/")
+            ? Fraction.parseFraction(text)
+            : Values.parseCanonical(ValueType.DECIMAL, text);
     if (value == null) {
       throw createError("invalid decimal");
     }

@@ -149,8 +149,16 @@ record Operand(
 
   /** Returns {@code CAST(this AS targetType)}. */
   Operand castTo(ValueType targetType) {
+    // A value function turns a key into NULL, and does so even when the type stays the same.
+    if (type == targetType && type == ValueType.DECIMAL) {
+      return createCall(
+          "CAST(...)",
+          new ValueFunction.Arithmetic(ValueFunction.ArithmeticOperator.MULTIPLY, 1L, false, type),
+          List.of(expression),
+          type,
+          line);
+    }
     if (type == targetType) {
-      // A value function turns a key into NULL, and does so even when the type stays the same.
       return type == ValueType.TEXT
           ? createCall(
               "CAST(...)",

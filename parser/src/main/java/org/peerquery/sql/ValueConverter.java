@@ -5,6 +5,7 @@ import java.time.LocalDate;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Fraction;
 import org.peerquery.model.ValueType;
 import org.peerquery.model.Values;
 
@@ -28,7 +29,7 @@ final class ValueConverter {
   /** Returns the canonical {@code value} as a value of {@code type}, or null if that is inexact. */
   static @Nullable Object convertValue(Object value, ValueType type) {
     return switch (type) {
-      case TEXT -> Values.formatValue(value);
+      case TEXT -> value instanceof Fraction ? null : Values.formatValue(value);
       case DECIMAL ->
           value instanceof String text ? parseNumber(text) : value instanceof Number ? value : null;
       case INTEGER ->

@@ -1,16 +1,15 @@
 package org.peerquery.rewrite;
 
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Domain;
+import org.peerquery.logic.Functions;
 import org.peerquery.logic.Interval;
 import org.peerquery.model.ValueFunction;
 import org.peerquery.model.ValueFunction.Arithmetic;
 import org.peerquery.model.ValueFunction.ArithmeticOperator;
 import org.peerquery.model.ValueType;
-import org.peerquery.model.Values;
 
 /**
  * The function {@code x + offset} on 64-bit integers, which is NULL on overflow. The binder gives
@@ -76,7 +75,9 @@ record IntegerShift(long offset) {
   private @Nullable Object subtractOffset(@Nullable Object bound) {
     return bound == null
         ? null
-        : Values.normalizeNumber(Values.toDecimal(bound).subtract(BigDecimal.valueOf(offset)));
+        : Functions.applyFunction(
+            new Arithmetic(ArithmeticOperator.SUBTRACT, offset, false, ValueType.DECIMAL),
+            List.of(bound));
   }
 
   /** A range with two bounds would look selective to the evaluator's join planner. */

@@ -11,6 +11,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Fraction;
 import org.peerquery.model.ValueFunction;
 import org.peerquery.model.ValueFunction.Arithmetic;
 import org.peerquery.model.ValueFunction.OneWay;
@@ -33,7 +34,7 @@ final class Scalars {
       case String text -> Arrays.compare(toCodePoints(text), toCodePoints((String) right));
       case LocalDate date -> date.compareTo((LocalDate) right);
       case Boolean flag -> flag.compareTo((Boolean) right);
-      default -> Values.toDecimal(left).compareTo(Values.toDecimal(right));
+      default -> scaleNumerator(left, right).compareTo(scaleNumerator(right, left));
     };
   }
 
@@ -49,7 +50,10 @@ final class Scalars {
         yield parts == null ? null : parts.get(parse.placeholderIndex());
       }
       // Every cast goes through the canonical spelling, so 2.5 is no integer and '02' no number.
-      case ValueFunction.Cast cast -> Values.parseCanonical(cast.to(), Values.formatValue(first));
+      case ValueFunction.Cast cast ->
+          first instanceof Fraction
+              ? null
+              : Values.parseCanonical(cast.to(), Values.formatValue(first));
       case Arithmetic arithmetic -> calculateNumber(arithmetic, first);
       case OneWay oneWay -> transformText(oneWay, (String) first, arguments);
     };
@@ -102,21 +106,26 @@ final class Scalars {
   }
 
   private static @Nullable Object calculateNumber(Arithmetic arithmetic, Object value) {
-    BigDecimal left = Values.toDecimal(arithmetic.operandFirst() ? arithmetic.operand() : value);
-    BigDecimal right = Values.toDecimal(arithmetic.operandFirst() ? value : arithmetic.operand());
-    try {
-      Object result =
-          Values.normalizeNumber(
-              switch (arithmetic.operator()) {
-                case ADD -> left.add(right);
-                case SUBTRACT -> left.subtract(right);
-                case MULTIPLY -> left.multiply(right);
-                case DIVIDE -> left.divide(right);
-              });
-      return arithmetic.resultType() == ValueType.DECIMAL || result instanceof Long ? result : null;
-    } catch (ArithmeticException divisionIsUndefinedOrInexact) {
-      return null;
-    }
+    Object left = arithmetic.operandFirst() ? arithmetic.operand() : value;
+    Object right = arithmetic.operandFirst() ? value : arithmetic.operand();
+    BigDecimal denominator = Fraction.getDenominator(left).multiply(Fraction.getDenominator(right));
+    BigDecimal leftNumerator = scaleNumerator(left, right);
+    BigDecimal rightNumerator = scaleNumerator(right, left);
+    Object result =
+        switch (arithmetic.operator()) {
+          case ADD -> Fraction.divideExactly(leftNumerator.add(rightNumerator), denominator);
+          case SUBTRACT ->
+              Fraction.divideExactly(leftNumerator.subtract(rightNumerator), denominator);
+          case MULTIPLY ->
+              Fraction.divideExactly(leftNumerator.multiply(rightNumerator), denominator.pow(2));
+          case DIVIDE -> Fraction.divideExactly(leftNumerator, rightNumerator);
+        };
+    return arithmetic.resultType() == ValueType.DECIMAL || result instanceof Long ? result : null;
+  }
+
+  /** Returns the numerator of {@code number} over the product of both denominators. */
+  private static BigDecimal scaleNumerator(Object number, Object other) {
+    return Fraction.getNumerator(number).multiply(Fraction.getDenominator(other));
   }
 
   private static @Nullable String transformText(

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.peerquery.logic.Functions;
 import org.peerquery.logic.LikePattern;
+import org.peerquery.model.Fraction;
 import org.peerquery.model.ValueFunction;
 import org.peerquery.model.ValueFunction.ArithmeticOperator;
 import org.peerquery.model.ValueFunction.OneWay;
@@ -32,6 +34,8 @@ final class ScalarsTest {
           100L,
           Long.MAX_VALUE,
           Long.MIN_VALUE,
+          Objects.requireNonNull(Fraction.parseFraction("-10/3")),
+          Objects.requireNonNull(Fraction.parseFraction("5/127")),
           new BigDecimal("0.5"),
           new BigDecimal("-1E+30"));
   private static final int TRIAL_COUNT = 5_000;

@@ -19,6 +19,7 @@ import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Expression;
 import org.peerquery.model.Expression.ColumnRef;
+import org.peerquery.model.Fraction;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Mapping;
 import org.peerquery.model.MappingGraph;
@@ -187,7 +188,7 @@ final class DryRun {
 
   private List<@Nullable Object> formatRow(Row row) {
     List<@Nullable Object> cells = new ArrayList<>();
-    for (Object cell : row.toList()) {
+    for (Object cell : Fraction.roundFractions(row).toList()) {
       cells.add(
           cell instanceof Key key
               ? keyNames.computeIfAbsent(key, _ -> "key " + (keyNames.size() + 1))

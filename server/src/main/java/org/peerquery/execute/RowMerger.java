@@ -29,7 +29,7 @@ final class RowMerger {
   private final JoinEvaluator evaluator;
   private final RowOrder order;
   private final long neededRowCount;
-  private final SourcedRows rows = new SourcedRows();
+  private final SourcedRows rows = SourcedRows.createAnswerRows();
   private final List<PagedJoin> pagedJoins = new ArrayList<>();
 
   /** {@code neededRowCount} is the sum of {@code OFFSET} and {@code LIMIT}. */

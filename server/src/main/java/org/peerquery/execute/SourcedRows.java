@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.peerquery.model.Fraction;
 import org.peerquery.model.IndexedSet;
 import org.peerquery.model.Row;
 
@@ -16,6 +17,14 @@ import org.peerquery.model.Row;
 final class SourcedRows {
   private final IndexedSet<Row> rows = new IndexedSet<>();
   private final List<BitSet> sourcesByIndex = new ArrayList<>();
+  private boolean roundsFractions;
+
+  /** Creates the set for the rows of an answer, the only place where fractions are rounded. */
+  static SourcedRows createAnswerRows() {
+    SourcedRows answerRows = new SourcedRows();
+    answerRows.roundsFractions = true;
+    return answerRows;
+  }
 
   static BitSet uniteSources(BitSet left, BitSet right) {
     if (left.isEmpty() || left.equals(right)) {
@@ -28,7 +37,7 @@ final class SourcedRows {
 
   /** Returns whether the row or one of its sources is new. */
   boolean addRow(Row row, BitSet sources) {
-    int index = rows.addElement(row);
+    int index = rows.addElement(roundsFractions ? Fraction.roundFractions(row) : row);
     if (index == sourcesByIndex.size()) {
       return sourcesByIndex.add(sources);
     }

@@ -1,6 +1,7 @@
 package org.peerquery.lint;
 
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.time.LocalDate;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,6 +16,7 @@ import org.peerquery.logic.Templates;
 import org.peerquery.model.Condition;
 import org.peerquery.model.Expression;
 import org.peerquery.model.Expression.ColumnRef;
+import org.peerquery.model.Fraction;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Row;
 import org.peerquery.model.Select;
@@ -118,6 +120,7 @@ final class ProbeRows {
   private static @Nullable Object shiftValue(Object value, int direction) {
     return switch (value) {
       case LocalDate date -> date.plusDays(direction);
+      case Fraction fraction -> shiftValue(fraction.roundDigits(RoundingMode.HALF_EVEN), direction);
       case Number _ ->
           Values.normalizeNumber(Values.toDecimal(value).add(BigDecimal.valueOf(direction)));
       default -> null;

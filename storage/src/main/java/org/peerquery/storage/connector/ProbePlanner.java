@@ -1,6 +1,7 @@
 package org.peerquery.storage.connector;
 
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Interval;
 import org.peerquery.logic.Prefixes;
+import org.peerquery.model.Fraction;
 import org.peerquery.model.ValueType;
 import org.peerquery.model.Values;
 import org.peerquery.storage.catalog.PublishedColumn;
@@ -180,8 +182,12 @@ public final class ProbePlanner {
 
   /** Converts the bounds of a range of numbers or dates. A bound of another type is ignored. */
   private List<@Nullable Object> convertBounds(Interval range) {
-    Object low = range.low();
-    Object high = range.high();
+    Object low =
+        range.low() instanceof Fraction bound ? bound.roundDigits(RoundingMode.FLOOR) : range.low();
+    Object high =
+        range.high() instanceof Fraction bound
+            ? bound.roundDigits(RoundingMode.CEILING)
+            : range.high();
     if (column.probeMethod() == ProbeMethod.SQLITE_NUMBER) {
       return Arrays.<@Nullable Object>asList(
           low instanceof Long
