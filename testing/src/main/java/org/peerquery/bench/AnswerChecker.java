@@ -1,6 +1,7 @@
 package org.peerquery.bench;
 
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,7 @@ import java.util.function.IntPredicate;
 import org.peerquery.generate.ExpectedAnswer;
 import org.peerquery.generate.ExpectedAnswer.Derivation;
 import org.peerquery.generate.LetterQuery;
+import org.peerquery.generate.RowIndex;
 import org.peerquery.model.Row;
 
 /** Compares one answer with the expected answer for the version that it names. */
@@ -28,11 +30,12 @@ record AnswerChecker(ReceivedAnswer answer, ExpectedAnswer expected, List<String
     if (!answer.status().equals(complete ? "complete" : "partial")) {
       return Verdict.createWrong("status contradicts coverage", answer.status());
     }
+    RowIndex<Derivation> derivations = new RowIndex<>(expected.derivations(), Derivation::row);
     return checkColumns()
         .or(this::checkCoverage)
         .or(this::checkOrder)
-        .or(complete ? this::checkCompleteRows : this::checkPartialRows)
-        .or(this::checkSources)
+        .or(() -> complete ? checkCompleteRows() : checkPartialRows(derivations))
+        .or(() -> checkSources(derivations))
         .orElseGet(() -> complete ? Verdict.COMPLETE : classifyPartial(wasDown));
   }
 
@@ -48,26 +51,30 @@ record AnswerChecker(ReceivedAnswer answer, ExpectedAnswer expected, List<String
         : reportWrong("wrong columns or array lengths", answer.columns());
   }
 
+  /** Every member is covered, unreached or excluded, and only one of these. */
   private Optional<Verdict> checkCoverage() {
-    BitSet unlisted = (BitSet) expected.requiredPeers().clone();
-    unlisted.andNot(answer.covered());
-    for (int peer : answer.unreached().keySet()) {
-      if (answer.covered().get(peer)) {
-        return reportWrong("peer both covered and unreached", peerNames.get(peer));
+    for (int peer = 0; peer < peerNames.size(); peer++) {
+      int listingCount = answer.listingCounts().get(peer);
+      if (listingCount != 1) {
+        return reportWrong(
+            listingCount == 0 ? "peer missing from coverage" : "peer listed more than once",
+            peerNames.get(peer));
       }
-      unlisted.clear(peer);
+      if (expected.requiredPeers().get(peer)
+          && !answer.covered().get(peer)
+          && !answer.unreached().containsKey(peer)) {
+        return reportWrong("excluded peer can contribute a row", peerNames.get(peer));
+      }
     }
-    return unlisted.isEmpty()
-        ? Optional.empty()
-        : reportWrong("peer missing from coverage", peerNames.get(unlisted.nextSetBit(0)));
+    return Optional.empty();
   }
 
   private Optional<Verdict> checkOrder() {
     List<Row> rows = answer.rows();
-    if (rows.size() > expected.query().limit()) {
+    if (rows.size() > expected.query().getLimit()) {
       return reportWrong("more rows than the limit", rows.size());
     }
-    for (int index = 1; expected.query().orderBy() != null && index < rows.size(); index++) {
+    for (int index = 1; expected.query().page() != null && index < rows.size(); index++) {
       if (expected.compareRows(rows.get(index - 1), rows.get(index)) > 0) {
         return reportWrong("rows out of order", rows.get(index));
       }
@@ -87,37 +94,40 @@ record AnswerChecker(ReceivedAnswer answer, ExpectedAnswer expected, List<String
         : reportWrong("missing row", missingRows.iterator().next());
   }
 
-  private Optional<Verdict> checkPartialRows() {
-    List<Row> rows = answer.rows().stream().sorted(expected::compareRows).toList();
-    List<Row> derivableRows = expected.derivations().stream().map(Derivation::row).toList();
-    for (int index = 0; index < rows.size(); index++) {
-      Row row = rows.get(index);
-      if (!ExpectedAnswer.isSubsumedByAny(row, derivableRows)
-          || ExpectedAnswer.isSubsumedByAny(row, rows.subList(0, index))) {
+  private Optional<Verdict> checkPartialRows(RowIndex<Derivation> derivations) {
+    List<Row> rows = answer.rows();
+    Set<Row> distinctRows = new HashSet<>();
+    RowIndex<Row> index = new RowIndex<>(rows, row -> row);
+    for (Row row : rows) {
+      if (!distinctRows.add(row)
+          || index.hasSubsuming(row, other -> !other.equals(row))
+          || !derivations.hasSubsuming(row, _ -> true)) {
         return reportWrong("unexpected row", row);
       }
     }
-    boolean truncated = rows.size() == expected.query().limit();
+    boolean truncated = rows.size() == expected.query().getLimit();
     for (Row row : expected.listRows(answer.covered()::get)) {
       boolean pastLimit = truncated && expected.compareRows(row, rows.getLast()) > 0;
-      if (!pastLimit && !ExpectedAnswer.isSubsumedByAny(row, rows)) {
+      if (!pastLimit && !index.hasSubsuming(row, _ -> true)) {
         return reportWrong("missing row of a covered peer", row);
       }
     }
     return Optional.empty();
   }
 
-  /** The sources of a row must suffice to derive it. */
-  private Optional<Verdict> checkSources() {
+  /** The sources of a row must suffice to derive it, and must not be excluded. */
+  private Optional<Verdict> checkSources(RowIndex<Derivation> derivations) {
+    BitSet listedPeers = (BitSet) answer.covered().clone();
+    answer.unreached().keySet().forEach(listedPeers::set);
     for (int index = 0; index < answer.rows().size(); index++) {
       Row row = answer.rows().get(index);
       BitSet sources = answer.sources().get(index);
-      if (expected.derivations().stream()
-          .noneMatch(
+      if (!sources.stream().allMatch(listedPeers::get)
+          || !derivations.hasSubsuming(
+              row,
               derivation ->
                   sources.get(derivation.letterPeer())
-                      && sources.get(derivation.biographyPeer())
-                      && ExpectedAnswer.isSubsumed(row, derivation.row()))) {
+                      && sources.get(derivation.biographyPeer()))) {
         return reportWrong(
             "wrong sources", row + " from " + sources.stream().mapToObj(peerNames::get).toList());
       }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -46,6 +47,7 @@ final class AnswerReader {
     List<BitSet> sources = new ArrayList<>();
     BitSet covered = new BitSet();
     Map<Integer, String> unreached = new TreeMap<>();
+    int[] listingCounts = new int[peerIndexes.size()];
     try (JsonParser parser = jsonFactory.createParser(body)) {
       parser.nextToken();
       for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
@@ -68,13 +70,23 @@ final class AnswerReader {
               sources.add(readPeers(parser));
             }
           }
-          case "covered" -> readCoverage(parser, asker, (peer, _) -> covered.set(peer));
-          case "unreached" -> readCoverage(parser, asker, unreached::put);
+          case "covered" ->
+              readCoverage(parser, asker, listingCounts, (peer, _) -> covered.set(peer));
+          case "unreached" -> readCoverage(parser, asker, listingCounts, unreached::put);
+          case "excluded" -> readExclusions(parser, listingCounts);
           default -> parser.skipChildren();
         }
       }
     }
-    return new ReceivedAnswer(status, version, columns, rows, sources, covered, unreached);
+    return new ReceivedAnswer(
+        status,
+        version,
+        columns,
+        rows,
+        sources,
+        covered,
+        unreached,
+        Arrays.stream(listingCounts).boxed().toList());
   }
 
   private static Row readRow(JsonParser parser) throws IOException {
@@ -107,7 +119,8 @@ final class AnswerReader {
     return peer;
   }
 
-  private void readCoverage(JsonParser parser, int asker, BiConsumer<Integer, String> addPeer)
+  private void readCoverage(
+      JsonParser parser, int asker, int[] listingCounts, BiConsumer<Integer, String> addPeer)
       throws IOException {
     while (hasNextElement(parser)) {
       int peer = NO_PEER;
@@ -125,7 +138,23 @@ final class AnswerReader {
       if (peer == NO_PEER || origin != peer) {
         throw new JsonParseException(parser, "a coverage entry has no path that ends at its peer");
       }
+      listingCounts[peer]++;
       addPeer.accept(peer, reason);
+    }
+  }
+
+  private void readExclusions(JsonParser parser, int[] listingCounts) throws IOException {
+    while (hasNextElement(parser)) {
+      for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
+        parser.nextToken();
+        if (field.equals("peers")) {
+          while (hasNextElement(parser)) {
+            listingCounts[readPeer(parser)]++;
+          }
+        } else {
+          parser.skipChildren();
+        }
+      }
     }
   }
 

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -52,7 +53,8 @@ public final class Benchmark {
       @Nullable Writer sampleOutput)
       throws IOException {
     try (ClusterUnderTest cluster = new ClusterUnderTest(network, stateDirectory)) {
-      if (!cluster.isLocal() && (scenario.roleFault() != null || scenario.writesPerSecond() > 0)) {
+      if (!cluster.isLocal()
+          && (scenario.roleFault() != null || computeWriteRate(cluster, scenario) > 0)) {
         throw new PeerQueryException(
             ErrorCode.INVALID_CONFIGURATION,
             "--role-fault and --writes need a cluster whose peers all run on this machine");
@@ -60,6 +62,12 @@ public final class Benchmark {
       scenario.externalOutages().forEach(outage -> cluster.findPeers(outage.peerOrHost()));
       return new Benchmark(cluster, profile, scenario).runLoad(sampleOutput);
     }
+  }
+
+  /** By default, each local member commits once a minute. */
+  private static double computeWriteRate(ClusterUnderTest cluster, Scenario scenario) {
+    return Objects.requireNonNullElse(
+        scenario.writesPerSecond(), cluster.isLocal() ? cluster.getPeers().size() / 60.0 : 0);
   }
 
   private Report runLoad(@Nullable Writer sampleOutput) throws IOException {
@@ -84,7 +92,8 @@ public final class Benchmark {
           scheduleOutages(loop, faults);
         }
         scenario.externalOutages().forEach(outage -> scheduleExternalOutage(loop, outage, runner));
-        WriteLoad writes = new WriteLoad(cluster, scenario.writesPerSecond(), profile.seed() + 2);
+        WriteLoad writes =
+            new WriteLoad(cluster, computeWriteRate(cluster, scenario), profile.seed() + 2);
         CompletableFuture<LatencySummary> commitLatency =
             CompletableFuture.supplyAsync(() -> writes.runWrites(loop), Thread.ofVirtual()::start);
         OpenLoop.Result result =

@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.bench.Report.QueryGroup;
 import org.peerquery.generate.GeneratedNetwork;
 import org.peerquery.generate.LetterQuery;
-import org.peerquery.generate.QueryKind;
 import org.peerquery.generate.Workload;
 import org.peerquery.model.Row;
 
@@ -50,7 +49,7 @@ public final class FdwBenchmark {
         Connection connection = federation.openHubConnection();
         idleConnections.add(connection);
         // The first query opens this session's connections to all members.
-        fetchRows(connection, workload.createQuery(QueryKind.BY_PERSON, 0, 0));
+        fetchRows(connection, workload.createFullQuery(0, 0));
       }
       ProcessHandle server = FdwFederation.findServerProcess(idleConnections.element());
       OpenLoop loop = new OpenLoop(profile);
@@ -61,8 +60,7 @@ public final class FdwBenchmark {
       OpenLoop.Result result =
           loop.runQueries(
               scheduledNanos -> {
-                LetterQuery query =
-                    workload.createQuery(QueryKind.BY_PERSON, 0, workload.drawPerson());
+                LetterQuery query = workload.createFullQuery(0, workload.drawPerson());
                 return CompletableFuture.supplyAsync(
                     () -> runQuery(query, loop, scheduledNanos), executor);
               });
@@ -107,8 +105,7 @@ public final class FdwBenchmark {
       idleConnections.add(connection);
     }
     long finishedNanos = System.nanoTime();
-    List<Row> expectedRows =
-        network.listLettersBySender(query.senders().getFirst(), query.outputs());
+    List<Row> expectedRows = network.listMatchingLetters(query, FdwFederation.FIELDS);
     Verdict verdict =
         refusal != null
             ? new Verdict(Outcome.REFUSED, refusal, "")
@@ -117,6 +114,7 @@ public final class FdwBenchmark {
                 : Verdict.createWrong("wrong rows", query);
     return new Sample(
         query.kind(),
+        false,
         scheduledNanos - loop.getMeasurementStartNanos(),
         loop.computeLatencyNanos(scheduledNanos, finishedNanos, verdict),
         verdict,
@@ -128,7 +126,7 @@ public final class FdwBenchmark {
   /** The driver keeps each connection's server-side prepared statement across calls. */
   private List<Row> fetchRows(Connection connection, LetterQuery query) throws SQLException {
     String sql =
-        query.outputs().stream()
+        FdwFederation.FIELDS.stream()
             .map(LetterQuery::getColumnName)
             .collect(Collectors.joining(", ", "SELECT ", " FROM letter WHERE sender = ?"));
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
@@ -136,7 +134,7 @@ public final class FdwBenchmark {
       List<Row> rows = new ArrayList<>();
       try (ResultSet result = statement.executeQuery()) {
         while (result.next()) {
-          @Nullable Object[] cells = new Object[query.outputs().size()];
+          @Nullable Object[] cells = new Object[FdwFederation.FIELDS.size()];
           for (int column = 0; column < cells.length; column++) {
             cells[column] = result.getString(column + 1);
           }

@@ -23,7 +23,7 @@ import org.peerquery.model.Row;
  * TLS.
  */
 final class FdwFederation {
-  private static final List<Field> FIELDS =
+  static final List<Field> FIELDS =
       List.of(
           Field.SENDER,
           Field.SHELFMARK,
@@ -54,7 +54,9 @@ final class FdwFederation {
             + "_"
             + spec.peerCount()
             + "_"
-            + spec.sharedLetterCount();
+            + spec.sharedLetterCount()
+            + "_"
+            + Report.formatName(spec.profile());
   }
 
   /** Creates and fills the databases, unless an earlier run has. It changes no other database. */

@@ -11,8 +11,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -38,6 +40,11 @@ final class QueryRunner implements AutoCloseable {
   private final Scenario scenario;
   private final long timeoutMs;
   private final Workload workload;
+
+  /** Separate, so that outages do not change the seeded stream of {@code workload}. */
+  private final Workload redirectWorkload;
+
+  private final Set<String> sentTexts = ConcurrentHashMap.newKeySet();
   private final Random random;
   private final int largestHub;
   private final AnswerReader reader;
@@ -54,7 +61,12 @@ final class QueryRunner implements AutoCloseable {
 
   /** One query as last sent, without its response. */
   private record Attempt(
-      LetterQuery query, boolean redirected, long minVersion, long scheduledNanos, OpenLoop loop) {}
+      LetterQuery query,
+      boolean neverSent,
+      boolean redirected,
+      long minVersion,
+      long scheduledNanos,
+      OpenLoop loop) {}
 
   QueryRunner(
       ClusterUnderTest cluster, VersionHistory history, LoadProfile profile, Scenario scenario)
@@ -65,6 +77,7 @@ final class QueryRunner implements AutoCloseable {
     outages = cluster.getOutages();
     timeoutMs = profile.timeout().toMillis();
     workload = new Workload(network, profile.seed());
+    redirectWorkload = new Workload(network, profile.seed() + 3);
     random = new Random(~profile.seed());
     largestHub = network.listPeersByLinkCount().getFirst();
     reader = new AnswerReader(network);
@@ -92,7 +105,7 @@ final class QueryRunner implements AutoCloseable {
     if (query == null || (scenario.onlyKind() != null && query.kind() != scenario.onlyKind())) {
       boolean hot = random.nextDouble() < scenario.hotShare();
       query =
-          workload.createQuery(
+          workload.drawQuery(
               Objects.requireNonNullElseGet(scenario.onlyKind(), workload::drawKind),
               hot ? largestHub : workload.drawAsker(),
               hot ? 0 : workload.drawPerson());
@@ -108,14 +121,21 @@ final class QueryRunner implements AutoCloseable {
         skipped++) {
       asker = (asker + 1) % network.getSpec().peerCount();
     }
+    LetterQuery sentQuery = query;
+    if (asker != query.asker()) {
+      synchronized (redirectWorkload) {
+        sentQuery = redirectWorkload.redirectQuery(query, asker);
+      }
+    }
+    LetterQuery.Statement statement = sentQuery.formatStatement(network);
     Attempt attempt =
         new Attempt(
-            query.withAsker(asker),
+            sentQuery,
+            sentTexts.add(asker + " " + statement.sql()),
             redirected || asker != query.asker(),
             history.getAcknowledgedVersion(),
             scheduledNanos,
             loop);
-    LetterQuery.Statement statement = attempt.query().formatStatement(network);
     byte[] body;
     try {
       body =
@@ -200,6 +220,7 @@ final class QueryRunner implements AutoCloseable {
                     + query.formatStatement(network).toString().replace('\n', ' '));
     return new Sample(
         query.kind(),
+        attempt.neverSent(),
         attempt.scheduledNanos() - loop.getMeasurementStartNanos(),
         loop.computeLatencyNanos(attempt.scheduledNanos(), finishedNanos, verdict),
         described,

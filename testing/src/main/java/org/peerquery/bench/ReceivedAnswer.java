@@ -9,6 +9,7 @@ import org.peerquery.model.Row;
  * An answer as the checker needs it. Peers are indexes into the generated network.
  *
  * @param unreached the reason for each unreached peer
+ * @param listingCounts for each peer, how often covered, unreached and excluded name it
  */
 record ReceivedAnswer(
     String status,
@@ -17,4 +18,5 @@ record ReceivedAnswer(
     List<Row> rows,
     List<BitSet> sources,
     BitSet covered,
-    Map<Integer, String> unreached) {}
+    Map<Integer, String> unreached,
+    List<Integer> listingCounts) {}

@@ -17,6 +17,7 @@ import org.peerquery.generate.QueryKind;
  * The figures of one run, in the form of its JSON output. All but {@code failures}, {@code
  * wrongCount} and {@code sqlExecutionsPerPeerAndQuery} leave out the warm-up.
  *
+ * @param neverSent the queries whose SQL text their peer had not sent before in this run
  * @param roleFaultMinute the 60 s from the failure of a hub, a relay and the registry leader
  * @param measuredPeerCount the peers whose CPU time or memory could be read
  * @param commitLatency that of the writes to the members' databases
@@ -27,6 +28,7 @@ public record Report(
     long seed,
     QueryGroup total,
     Map<String, QueryGroup> byKind,
+    QueryGroup neverSent,
     Map<Long, QueryGroup> timeline,
     @Nullable QueryGroup roleFaultMinute,
     List<Event> events,
@@ -122,6 +124,7 @@ public record Report(
         profile.seed(),
         QueryGroup.summarizeSamples(measured),
         byKind,
+        QueryGroup.summarizeSamples(measured.stream().filter(Sample::neverSent).toList()),
         timeline,
         scenario.roleFault() == null
             ? null

@@ -29,6 +29,7 @@ public final class ReportPrinter {
     }
     printFailures(report.failures(), out);
     Map<String, QueryGroup> groups = new LinkedHashMap<>(report.byKind());
+    groups.put("never-sent SQL", report.neverSent());
     if (report.roleFaultMinute() != null) {
       groups.put("role fault minute", report.roleFaultMinute());
     }

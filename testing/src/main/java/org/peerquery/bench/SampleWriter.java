@@ -10,6 +10,7 @@ final class SampleWriter {
   private record Line(
       long startUnixMs,
       String kind,
+      boolean neverSent,
       double latencyMs,
       String outcome,
       String reason,
@@ -28,6 +29,7 @@ final class SampleWriter {
               new Line(
                   measurementStartMillis + sample.offsetNanos() / 1_000_000,
                   Report.formatName(sample.kind()),
+                  sample.neverSent(),
                   sample.latencyNanos() / 1e6,
                   Report.formatName(verdict.outcome()),
                   verdict.reason(),

@@ -14,7 +14,7 @@ import org.peerquery.model.PeerQueryException;
  * @param onlyKind the one kind of query to send, or null for the full mix
  * @param hotShare the share of queries asked at the largest hub for the most frequent person
  * @param gzip whether the client asks for compressed answers
- * @param writesPerSecond the commits to all members' databases together
+ * @param writesPerSecond the commits to all members' databases together, or null for the default
  * @param restartsPerHour the share of the peers that restarts each hour
  * @param editInterval zero for no edits
  * @param roleFault what happens to a hub, a relay and the registry leader at once, or null
@@ -23,7 +23,7 @@ public record Scenario(
     @Nullable QueryKind onlyKind,
     double hotShare,
     boolean gzip,
-    double writesPerSecond,
+    @Nullable Double writesPerSecond,
     double restartsPerHour,
     Duration downtime,
     Duration editInterval,
@@ -41,7 +41,8 @@ public record Scenario(
   public record ExternalOutage(String peerOrHost, Instant start, Instant end) {}
 
   public Scenario {
-    if (!(writesPerSecond >= 0 && writesPerSecond <= MAX_WRITES_PER_SECOND)) {
+    if (writesPerSecond != null
+        && !(writesPerSecond >= 0 && writesPerSecond <= MAX_WRITES_PER_SECOND)) {
       throw new PeerQueryException(
           ErrorCode.INVALID_CONFIGURATION,
           "--writes must be from 0 to " + MAX_WRITES_PER_SECOND + ", but is " + writesPerSecond);

@@ -2,12 +2,16 @@ package org.peerquery.generate;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Scheduler;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.generate.ExpectedAnswer.Derivation;
+import org.peerquery.generate.PathEffects.Edge;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Row;
@@ -17,11 +21,19 @@ import org.peerquery.model.Row;
  * seed, without SQL, databases or the planner. Thread-safe.
  */
 public final class AnswerOracle {
+  private static final int MAX_EDIT_ATTEMPTS = 100_000;
+
   private final GeneratedNetwork network;
+  private final Corpus corpus;
   private final List<MappingSpec> mappings;
-  private final List<List<MappingSpec>> mappingsByTarget = new ArrayList<>();
+  private final List<List<Edge>> edgesByTarget = new ArrayList<>();
+
+  /** Expires, so that the oracles of past versions hold little memory. */
   private final Cache<Integer, PathEffects> effectsByAsker =
-      Caffeine.newBuilder().softValues().build();
+      Caffeine.newBuilder()
+          .expireAfterAccess(Duration.ofMinutes(1))
+          .scheduler(Scheduler.systemScheduler())
+          .build();
 
   /** A change of one mapping, with a query whose answer it changes. */
   public record Edit(MappingSpec mapping, LetterQuery affectedQuery) {}
@@ -33,11 +45,14 @@ public final class AnswerOracle {
   private AnswerOracle(GeneratedNetwork network, List<MappingSpec> mappings) {
     this.network = network;
     this.mappings = mappings;
+    corpus = network.getCorpus();
     for (int peer = 0; peer < network.getSpec().peerCount(); peer++) {
-      mappingsByTarget.add(new ArrayList<>());
+      edgesByTarget.add(new ArrayList<>());
     }
     for (MappingSpec mapping : mappings) {
-      mappingsByTarget.get(mapping.target()).add(mapping);
+      edgesByTarget
+          .get(mapping.target())
+          .add(PathEffects.createEdge(mapping, network.getSchema(mapping.source())));
     }
   }
 
@@ -52,52 +67,54 @@ public final class AnswerOracle {
 
   public ExpectedAnswer computeAnswer(LetterQuery query) {
     PathEffects effects =
-        effectsByAsker.get(query.asker(), asker -> new PathEffects(asker, mappingsByTarget));
+        effectsByAsker.get(query.asker(), asker -> new PathEffects(asker, edgesByTarget));
     int requiredFields = query.getRequiredFields();
-    boolean joinsBiography = query.joinsBiography();
-    BitSet requiredPeers = new BitSet();
-    for (int peer = 0; peer < mappingsByTarget.size(); peer++) {
-      requiredPeers.set(peer, effects.hasUnfilteredPath(peer, requiredFields));
-    }
+    boolean requiresBiography = query.requiresBiography();
+    boolean joinsBiography = requiresBiography || query.selectsBiography();
     List<Derivation> derivations = new ArrayList<>();
-    for (int sender : query.senders()) {
-      for (Letter letter : network.getCorpus().listLettersBySender(sender)) {
-        if ((joinsBiography && letter.getValue(Field.SENDER_IDENTIFIER) == null)
-            || !query.conditions().stream().allMatch(condition -> condition.testLetter(letter))) {
+    for (Letter letter : query.findLetters(corpus, network.getPersons())) {
+      int biographyPeer = corpus.getBiographyPeer(letter.getSender());
+      for (int fields : effects.listArrivingFields(letter)) {
+        if ((requiredFields & ~fields) != 0) {
           continue;
         }
-        int biographyPeer =
-            joinsBiography ? network.getCorpus().getBiographyPeer(sender) : letter.getPeer();
-        for (int lostFields : effects.listLostFields(letter)) {
-          Row row =
-              (lostFields & requiredFields) == 0 ? projectLetter(letter, lostFields, query) : null;
-          if (row != null) {
-            derivations.add(new Derivation(row, letter.getPeer(), biographyPeer));
-            requiredPeers.set(letter.getPeer());
-            requiredPeers.set(biographyPeer);
-          }
+        if (!requiresBiography) {
+          addDerivation(derivations, query, letter, fields, letter.getPeer());
+        }
+        if (joinsBiography
+            && Field.SENDER_IDENTIFIER.isIn(fields)
+            && effects.deliversBiographies(biographyPeer)) {
+          int withBiography = fields | Field.createMask(Field.BIOGRAPHICAL_FIELDS);
+          addDerivation(derivations, query, letter, withBiography, biographyPeer);
         }
       }
+    }
+    BitSet requiredPeers = new BitSet();
+    // A row needs a known cell, and these are the outputs that every path delivers.
+    int shownFields = Field.createMask(query.outputs()) & (requiredFields | Field.SENDER.getBit());
+    for (int peer = 0; shownFields != 0 && peer < edgesByTarget.size(); peer++) {
+      requiredPeers.set(
+          peer,
+          effects.hasUnfilteredPath(peer, network.getSchema(peer).fieldMask(), requiredFields));
+    }
+    for (Derivation derivation : derivations) {
+      requiredPeers.set(derivation.letterPeer());
+      requiredPeers.set(derivation.biographyPeer());
     }
     return new ExpectedAnswer(query, derivations, requiredPeers);
   }
 
   /**
-   * Draws a mapping and its new filter and lost field with the generator's probabilities, until the
-   * change alters the by-person answer at the mapping's target for a frequently requested sender.
+   * Draws edits until one alters the by-person answer at the mapping's target for a frequently
+   * requested sender.
    */
   public Edit drawEdit(Random random) {
     Workload workload = new Workload(network, random.nextLong());
-    for (int attempt = 0; attempt < 100_000; attempt++) {
-      MappingSpec current = SeededHash.chooseElement(random, mappings);
-      MappingSpec edited =
-          MappingSpec.drawMapping(current.name(), current.source(), current.target(), random);
-      if (edited.equals(current)) {
-        continue;
-      }
+    for (int attempt = 0; attempt < MAX_EDIT_ATTEMPTS; attempt++) {
+      MappingSpec edited = network.drawEdit(random);
       AnswerOracle editedOracle = applyEdit(edited);
-      for (int person = 0; person < Math.min(20, network.getCorpus().getPersonCount()); person++) {
-        LetterQuery query = workload.createQuery(QueryKind.BY_PERSON, current.target(), person);
+      for (int person = 0; person < Math.min(5, network.getPersons().getCount()); person++) {
+        LetterQuery query = workload.createFullQuery(edited.target(), person);
         if (!computeAnswer(query).listRows().equals(editedOracle.computeAnswer(query).listRows())) {
           return new Edit(edited, query);
         }
@@ -108,19 +125,24 @@ public final class AnswerOracle {
         "no edit of a single mapping changes an answer; generate more peers or more data");
   }
 
-  /** Returns null for a row with no known cell. */
-  private @Nullable Row projectLetter(Letter letter, int lostFields, LetterQuery query) {
-    Conventions conventions = network.getSchema(query.asker()).conventions();
+  /** Adds the row that shows {@code fields} of {@code letter}, unless it has no known cell. */
+  private void addDerivation(
+      List<Derivation> derivations, LetterQuery query, Letter letter, int fields, int secondPeer) {
+    PeerSchema schema = network.getSchema(query.asker());
     @Nullable Object[] cells = new Object[query.outputs().size()];
     boolean hasKnownCell = false;
     for (int column = 0; column < cells.length; column++) {
       Field field = query.outputs().get(column);
-      cells[column] =
-          (lostFields & field.getBit()) == 0
-              ? conventions.encodeValue(field, letter.getValue(field))
-              : null;
-      hasKnownCell |= cells[column] != null;
+      if (field.isIn(fields)) {
+        cells[column] =
+            field.isBiographical()
+                ? network.getPersons().getBiographyValue(letter.getSender(), field)
+                : schema.encodeOutput(field, Objects.requireNonNull(letter.getValue(field)));
+        hasKnownCell = true;
+      }
     }
-    return hasKnownCell ? new Row(cells) : null;
+    if (hasKnownCell) {
+      derivations.add(new Derivation(new Row(cells), letter.getPeer(), secondPeer));
+    }
   }
 }

@@ -1,82 +1,82 @@
 package org.peerquery.generate;
 
 import java.util.List;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.Objects;
 
 /**
- * How one peer spells values. The canonical forms are {@code Surname, Given}, a bare identifier and
- * {@link Vocabulary#KINDS}.
+ * How one peer represents values.
  *
- * @param kindCodes this peer's code for each canonical kind
- * @param parenthesizedNames whether names read {@code Surname (Given)}
- * @param identifierUris whether identifiers are URIs
+ * @param codes this peer's code for each of {@link Vocabulary#listTerms}, by field
+ * @param textDates whether dates are stored as ISO text
  * @param decomposedText whether the database stores text in Unicode NFD
  */
 record Conventions(
-    List<Object> kindCodes,
-    boolean parenthesizedNames,
-    boolean identifierUris,
-    boolean decomposedText) {
-  private static final String URI_PREFIX = "https://example.org/person/";
-
-  /** Converts a canonical value, or a {@code LIKE} pattern of the form {@code Surname, %}. */
-  @Nullable Object encodeValue(Field field, @Nullable Object value) {
-    if (value == null) {
-      return null;
+    Spelling spelling, Map<Field, List<Object>> codes, boolean textDates, boolean decomposedText) {
+  /** Converts a canonical value. A split name stays one text. */
+  Object encodeValue(Field field, Object value) {
+    if (field.isName()) {
+      return spelling.nameForm().formatName((String) value);
     }
-    if (field == Field.KIND) {
-      return kindCodes.get(Vocabulary.KINDS.indexOf((String) value));
+    if (field.isIdentifier()) {
+      return spelling.identifierForm().formatIdentifier((String) value);
     }
-    if (isName(field) && parenthesizedNames) {
-      String name = ((String) value).replace(", ", " (");
-      return name.endsWith("%") ? name : name + ")";
-    }
-    return field == Field.SENDER_IDENTIFIER && identifierUris ? URI_PREFIX + value : value;
+    List<Object> fieldCodes = codes.get(field);
+    return fieldCodes == null ? value : fieldCodes.get(Vocabulary.listTerms(field).indexOf(value));
   }
 
-  /** Returns SQL that converts {@code column} from these conventions to those of {@code target}. */
-  String formatConversion(Field field, String column, Conventions target) {
-    if (field == Field.KIND && !kindCodes.equals(target.kindCodes)) {
-      return IntStream.range(0, kindCodes.size())
-          .mapToObj(
-              index ->
-                  " WHEN "
-                      + formatLiteral(kindCodes.get(index))
-                      + " THEN "
-                      + formatLiteral(target.kindCodes.get(index)))
-          .collect(Collectors.joining("", "CASE " + column, " END"));
-    }
-    if (isName(field) && parenthesizedNames != target.parenthesizedNames) {
-      String parseCall = "PARSE_TEXT(" + getNameTemplate() + ", " + column;
-      return "FORMAT_TEXT("
-          + target.getNameTemplate()
-          + ", "
-          + parseCall
-          + ", 1), "
-          + parseCall
-          + ", 2))";
-    }
-    if (field == Field.SENDER_IDENTIFIER && identifierUris != target.identifierUris) {
-      return identifierUris
-          ? "PARSE_TEXT('" + URI_PREFIX + "{}', " + column + ", 1)"
-          : "'" + URI_PREFIX + "' || " + column;
-    }
-    return column;
+  /** Returns a cell for each column of {@code field}. */
+  List<Object> encodeCells(Field field, Object value) {
+    return field.isName() && hasSplitNames()
+        ? List.copyOf(List.of(((String) value).split(", ", -1)))
+        : List.of(encodeValue(field, value));
   }
 
-  static String formatLiteral(@Nullable Object value) {
-    return value instanceof String text
-        ? "'" + text.replace("'", "''") + "'"
-        : String.valueOf(value);
+  boolean hasSplitNames() {
+    return spelling.nameForm() == Spelling.NameForm.SPLIT;
   }
 
-  private String getNameTemplate() {
-    return parenthesizedNames ? "'{} ({})'" : "'{}, {}'";
+  List<Object> getCodes(Field field) {
+    return Objects.requireNonNull(codes.get(field));
   }
 
-  private static boolean isName(Field field) {
-    return field == Field.SENDER || field == Field.RECIPIENT;
+  /**
+   * Returns SQL for each of the columns in which {@code target} stores {@code field}, which has no
+   * codes.
+   */
+  List<String> formatConversion(
+      Field field, List<String> columns, Conventions target, boolean concatenates) {
+    Spelling.NameForm targetForm = target.spelling.nameForm();
+    if (field.isName() && spelling.nameForm() != targetForm) {
+      List<String> parts = spelling.nameForm().formatParts(columns);
+      return target.hasSplitNames() ? parts : List.of(targetForm.formatText(parts));
+    }
+    if (field.isIdentifier()) {
+      return List.of(
+          spelling
+              .identifierForm()
+              .formatConversion(
+                  columns.getFirst(), target.spelling.identifierForm(), concatenates));
+    }
+    if (field == Field.DATE && textDates != target.textDates) {
+      return List.of("CAST(" + columns.getFirst() + (textDates ? " AS date)" : " AS text)"));
+    }
+    return columns;
+  }
+
+  /** Returns SQL that translates {@code sourceCodes}, and gives NULL for any other code. */
+  static String formatCase(String column, List<?> sourceCodes, List<?> targetCodes) {
+    StringBuilder sql = new StringBuilder("CASE " + column);
+    for (int index = 0; index < sourceCodes.size(); index++) {
+      sql.append(" WHEN ")
+          .append(formatLiteral(sourceCodes.get(index)))
+          .append(" THEN ")
+          .append(formatLiteral(targetCodes.get(index)));
+    }
+    return sql + " END";
+  }
+
+  static String formatLiteral(Object value) {
+    return value instanceof String text ? "'" + text.replace("'", "''") + "'" : value.toString();
   }
 }

@@ -6,177 +6,210 @@ import static org.peerquery.generate.SeededHash.computeIndex;
 
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All letters and biographies of a network, as pure functions of the seed.
+ * The letters of a network. Immutable once built.
  *
- * <p>A permutation maps each shared letter to a slot, and each person owns a range of slots. The
- * generator goes from a peer's letters to their senders, and the oracle from a person to the
- * letters, both without reading any other data. Persons {@code 2k} and {@code 2k + 1} share a
- * surname.
+ * <p>Shared letters are those that queries can match, and are held in memory. Filler letters bring
+ * a database to its size. They are computed on demand, and no query matches them: their senders are
+ * private persons, and their dates lie before day {@link #FIRST_RESERVED_DAY} of a month.
  */
 final class Corpus {
-  /** Where the slots of ten consecutive persons start, for a mean of 60 letters each. */
-  private static final int[] SLOT_OFFSETS = {0, 60, 135, 180, 270, 300, 365, 420, 520, 540};
+  static final int FIRST_RESERVED_DAY = 21;
 
-  private static final int PRIVATE_LETTERS_PER_PERSON = 20;
-  private static final int PLACE_COUNT = 300;
+  private static final int FILLER_LETTERS_PER_PERSON = 20;
+  private static final int LETTERS_PER_BOX = 20;
 
   /**
-   * Later letters, which no database of 10 MB has, go to persons whom no query asks for. Otherwise
-   * every large archive would hold hundreds of letters to each queried person
+   * Later filler letters, which no database of 10 MB has, go to private persons. Otherwise every
+   * large archive would hold hundreds of letters to each queried person
    * (journal/large-databases.md).
    */
   private static final int LETTERS_TO_SHARED_PERSONS = 64_000;
 
-  private final NetworkSpec spec;
+  private static final Map<Field, Integer> NULL_PERCENTAGES =
+      Map.of(
+          Field.SHELFMARK, 2,
+          Field.TITLE, 5,
+          Field.DATE, 5,
+          Field.RECIPIENT, 20,
+          Field.PLACE, 20,
+          Field.KIND, 5,
+          Field.LANGUAGE, 5);
+
   private final long seed;
-  private final List<String> peerNames;
-  private final Permutation slots;
-  private final Permutation surnames;
-  private final int personCount;
+  private final Persons persons;
+  private final List<PeerSchema> schemas;
+  private final List<Integer> biographyPeers;
+  private final List<List<Letter>> lettersByPeer = new ArrayList<>();
+  private final List<List<Letter>> lettersBySender = new ArrayList<>();
+  private final Map<String, List<Letter>> lettersByMonth = new HashMap<>();
 
-  Corpus(NetworkSpec spec, List<String> peerNames) {
-    this.spec = spec;
-    this.peerNames = peerNames;
-    seed = computeHash(spec.seed(), -1);
-    slots = new Permutation(seed, (long) spec.peerCount() * spec.sharedLetterCount());
-    surnames = new Permutation(seed + 10, Vocabulary.SURNAME_COUNT);
-    personCount = findSlotOwner(slots.size() - 1) + 1;
+  Corpus(long networkSeed, Persons persons, List<PeerSchema> schemas) {
+    seed = computeHash(networkSeed, -1);
+    this.persons = persons;
+    this.schemas = schemas;
+    biographyPeers =
+        IntStream.range(0, schemas.size())
+            .filter(peer -> schemas.get(peer).biography() != null)
+            .boxed()
+            .toList();
+    schemas.forEach(_ -> lettersByPeer.add(new ArrayList<>()));
+    IntStream.range(0, persons.getCount()).forEach(_ -> lettersBySender.add(new ArrayList<>()));
+    Map<Object, Object> internedValues = new HashMap<>();
+    for (int person = 0; person < persons.getCount(); person++) {
+      for (int index = 0; index < persons.getLetterCount(person); index++) {
+        addSharedLetter(person, choosePeer(person, index), internedValues);
+      }
+    }
   }
 
-  /** Returns the number of persons who sent the shared letters. */
-  int getPersonCount() {
-    return personCount;
+  /** Returns the shared letters of {@code peer}, each once. */
+  List<Letter> listLettersAtPeer(int peer) {
+    return lettersByPeer.get(peer);
   }
 
-  String getSurname(int person) {
-    return Vocabulary.formatSurname((int) surnames.mapForward(person / 2));
+  List<Letter> listLettersBySender(int person) {
+    return lettersBySender.get(person);
   }
 
-  String getName(int person) {
-    int nameCount = Vocabulary.GIVEN_NAMES.size();
-    return getSurname(person)
-        + ", "
-        + Vocabulary.GIVEN_NAMES.get(
-            (computeIndex(seed + 20, person / 2, nameCount) + person % 2) % nameCount);
+  /** Returns the shared letters of {@code month}, written {@code 1793-07}, once for each sender. */
+  List<Letter> listLettersOfMonth(String month) {
+    return lettersByMonth.getOrDefault(month, List.of());
   }
 
-  String getIdentifier(int person) {
-    return Integer.toString(118_000_000 + person * 7);
+  /** Returns the one peer that stores the biography of {@code person}, or -1 if none can. */
+  int getBiographyPeer(int person) {
+    return biographyPeers.isEmpty() ? -1 : chooseElement(seed + 24, person, biographyPeers);
   }
 
   /** Returns NULL for the tenth of persons whom {@code peer} has not identified. */
   @Nullable String findStoredIdentifier(int peer, int person) {
-    return computeIndex(seed + 1000 + peer, person, 10) == 0 ? null : getIdentifier(person);
+    return computeIndex(seed + 1000 + peer, person, 10) == 0
+            && !schemas.get(peer).isKeyedByAuthority()
+        ? null
+        : persons.getIdentifier(person);
   }
 
-  long getBirthYear(int person) {
-    return 1670L + computeIndex(seed + 21, person, 190);
+  Letter createFillerLetter(int peer, long index) {
+    int sender =
+        persons.choosePrivatePerson(
+            computeHash(seed + 3000 + peer, index / FILLER_LETTERS_PER_PERSON));
+    return createLetter(peer, lettersByPeer.get(peer).size() + index, sender, value -> value);
   }
 
-  String getBiography(int person) {
-    return chooseElement(seed + 22, person, Vocabulary.OCCUPATIONS)
-        + " in "
-        + formatPlace(computeHash(seed + 23, person));
+  /** Returns a letter that queries would match, if the peer did not suppress it. */
+  Letter createSuppressedLetter(int peer, int index) {
+    return createLetter(peer, -1 - index, index % persons.getCount(), value -> value);
   }
 
-  /** Returns the one peer that stores the biography of {@code person}. */
-  int getBiographyPeer(int person) {
-    int peerCount = spec.peerCount();
-    return (person + computeIndex(seed + 24, person / peerCount, peerCount)) % peerCount;
+  /** A third of a person's letters lie at one archive. Some archives hold far more than others. */
+  private int choosePeer(int person, int index) {
+    long hash = computeHash(seed + 7000 + person, index);
+    boolean atHome = hash % 3 == 0 && index < 200;
+    double fraction = computeIndex(atHome ? seed + 26 : hash, person, 1 << 20) / (double) (1 << 20);
+    return (int)
+        new Permutation(seed + 27, schemas.size())
+            .mapForward((long) (Math.pow(fraction, 1.5) * schemas.size()));
   }
 
-  List<Letter> listLettersBySender(int person) {
-    List<Letter> letters = new ArrayList<>();
-    long endSlot = Math.min(getFirstSlot(person + 1), slots.size());
-    String biography = getBiography(person);
-    for (long slot = getFirstSlot(person); slot < endSlot; slot++) {
-      long position = slots.mapBackward(slot);
-      Letter letter =
-          createLetter(
-              (int) (position / spec.sharedLetterCount()),
-              position % spec.sharedLetterCount(),
-              person);
-      letter.setValue(Field.BIOGRAPHY, biography);
-      letter.setValue(Field.BIRTH_YEAR, getBirthYear(person));
-      letters.add(letter);
+  private void addSharedLetter(int sender, int peer, Map<Object, Object> internedValues) {
+    Letter letter =
+        createLetter(
+            peer,
+            lettersByPeer.get(peer).size(),
+            sender,
+            value -> internedValues.computeIfAbsent(value, _ -> value));
+    long hash = computeHash(seed + 9000 + peer, lettersByPeer.get(peer).size());
+    int secondSender = computeIndex(hash, 1, persons.getCount());
+    if (hash % 20 == 0
+        && secondSender / 2 != sender / 2
+        && secondSender / 2 != letter.getPerson(Field.RECIPIENT) / 2) {
+      letter.addSecondSender(
+          secondSender,
+          persons.getName(secondSender),
+          schemas.get(peer).hasField(Field.SENDER_IDENTIFIER)
+              ? findStoredIdentifier(peer, secondSender)
+              : null);
     }
-    return letters;
-  }
-
-  /** From {@code number = sharedLetterCount} on, senders have surnames that no query asks for. */
-  Letter getLetter(int peer, long number) {
-    if (number < spec.sharedLetterCount()) {
-      return createLetter(
-          peer,
-          number,
-          findSlotOwner(slots.mapForward((long) peer * spec.sharedLetterCount() + number)));
-    }
-    return createLetter(
-        peer, number, choosePrivatePerson(seed + 3000 + peer, number / PRIVATE_LETTERS_PER_PERSON));
-  }
-
-  private int choosePrivatePerson(long hashSeed, long value) {
-    int firstPrivatePerson = (personCount + 1) / 2 * 2;
-    return firstPrivatePerson
-        + computeIndex(hashSeed, value, 2 * Vocabulary.SURNAME_COUNT - firstPrivatePerson);
-  }
-
-  private Letter createLetter(int peer, long number, int sender) {
-    long hash = computeHash(seed + 5000 + peer, number);
-    long recipientSeed = seed + 25 + computeIndex(hash, 0, 6);
-    int recipient =
-        number < LETTERS_TO_SHARED_PERSONS
-            ? computeIndex(recipientSeed, sender, personCount)
-            : choosePrivatePerson(recipientSeed, sender);
-    String town = Vocabulary.capitalizeWord(peerNames.get(peer));
-    Letter letter = new Letter(peer, sender, recipient);
-    letter.setValue(Field.SHELFMARK, town + " " + (number / 100 + 1) + "/" + (number % 100 + 1));
-    letter.setValue(
-        Field.INSTITUTION,
-        Vocabulary.INSTITUTION_TYPES.get(computeIndex(hash, 1, 1 + peer % 3)) + " " + town);
-    letter.setValue(Field.SENDER, getName(sender));
-    letter.setValue(Field.SENDER_IDENTIFIER, findStoredIdentifier(peer, sender));
-    letter.setValue(
-        Field.TITLE,
-        "On "
-            + chooseElement(hash, 2, Vocabulary.TOPICS)
-            + " and "
-            + chooseElement(hash, 3, Vocabulary.TOPICS));
-    letter.setValue(
-        Field.DATE,
-        LocalDate.of((int) getBirthYear(sender) + 20, 1, 1)
-            .plusDays(computeIndex(hash, 4, 40 * 365))
-            .toString());
-    letter.setValue(Field.RECIPIENT, getName(recipient));
-    letter.setValue(Field.PLACE, formatPlace(computeHash(hash, 5)));
-    letter.setValue(Field.KIND, Vocabulary.KINDS.get(Math.max(0, computeIndex(hash, 6, 12) - 8)));
-    letter.setValue(Field.LANGUAGE, chooseElement(hash, 7, Vocabulary.LANGUAGES));
-    for (Field field : Field.OPTIONAL_FIELDS) {
-      int nullPercent = field == Field.RECIPIENT || field == Field.PLACE ? 20 : 5;
-      if (computeIndex(hash, 10L + field.getBit(), 100) < nullPercent) {
-        letter.setValue(field, null);
+    lettersByPeer.get(peer).add(letter);
+    for (Letter signed : letter.listBySender()) {
+      lettersBySender.get(signed.getSender()).add(signed);
+      if (signed.getValue(Field.DATE) instanceof String date) {
+        lettersByMonth.computeIfAbsent(date.substring(0, 7), _ -> new ArrayList<>()).add(signed);
       }
     }
-    return letter;
   }
 
-  private static String formatPlace(long hash) {
-    return Vocabulary.capitalizeWord(Vocabulary.formatTown((int) (hash % PLACE_COUNT) * 4 + 1));
-  }
-
-  private long getFirstSlot(int person) {
-    return (person / 10 * 600L + SLOT_OFFSETS[person % 10]) * spec.lettersPerPerson() / 60;
-  }
-
-  private int findSlotOwner(long slot) {
-    int person = (int) (slot / (10L * spec.lettersPerPerson())) * 10;
-    while (getFirstSlot(person + 1) <= slot) {
-      person++;
+  private Letter createLetter(int peer, long number, int sender, UnaryOperator<Object> intern) {
+    PeerSchema schema = schemas.get(peer);
+    long hash = computeHash(seed + 5000 + peer, number);
+    long recipientHash = computeHash(seed + 30 + computeIndex(hash, 0, 6), sender);
+    int recipient =
+        number < LETTERS_TO_SHARED_PERSONS
+            ? (int) (recipientHash % persons.getCount())
+            : persons.choosePrivatePerson(recipientHash);
+    int knownFields = schema.fieldMask() | Field.INSTITUTION.getBit();
+    if (recipient / 2 == sender / 2) {
+      knownFields &= ~Field.RECIPIENT.getGroupMask();
     }
-    return person;
+    @Nullable Object[] values = new Object[Field.LETTER_FIELDS.size()];
+    for (Field field : Field.LETTER_FIELDS) {
+      long fieldHash = computeHash(hash, field.getBit());
+      if (fieldHash % 100 < NULL_PERCENTAGES.getOrDefault(field, 0)
+          && !(field == Field.SHELFMARK && schema.isKeyedByShelfmark())) {
+        knownFields &= ~field.getGroupMask();
+      }
+      if (field.isIn(knownFields)) {
+        int person = field.getJoinField() == Field.RECIPIENT ? recipient : sender;
+        Object value = createValue(field, peer, number, person, fieldHash / 100);
+        values[field.getIndex()] = value == null ? null : intern.apply(value);
+      }
+    }
+    return new Letter(peer, sender, recipient, values);
+  }
+
+  private @Nullable Object createValue(Field field, int peer, long number, int person, long hash) {
+    PeerSchema schema = schemas.get(peer);
+    return switch (field) {
+      case SHELFMARK ->
+          "Box "
+              + Math.floorDiv(number, LETTERS_PER_BOX)
+              + (hash % 5 == 0 && !schema.isKeyedByShelfmark()
+                  ? ""
+                  : "/" + (Math.floorMod(number, LETTERS_PER_BOX) + 1));
+      case INSTITUTION ->
+          schema.hasField(field)
+              ? Vocabulary.INSTITUTION_TYPES.get((int) (hash % (1 + peer % 3)))
+                  + " "
+                  + Vocabulary.capitalizeWord(schema.peer())
+              : schema.getHolder();
+      case SENDER, RECIPIENT -> persons.getName(person);
+      case SENDER_IDENTIFIER, RECIPIENT_IDENTIFIER -> findStoredIdentifier(peer, person);
+      case TITLE ->
+          chooseElement(hash, 1, Vocabulary.TITLE_OPENINGS)
+              + chooseElement(hash, 2, Vocabulary.TOPICS)
+              + " and "
+              + chooseElement(hash, 3, Vocabulary.TOPICS);
+      case DATE ->
+          LocalDate.of(
+                  (int) persons.getBirthYear(person) + 20 + computeIndex(hash, 1, 40),
+                  1 + computeIndex(hash, 2, 12),
+                  1
+                      + computeIndex(
+                          hash, 3, person < persons.getCount() ? 28 : FIRST_RESERVED_DAY - 1))
+              .toString();
+      case PLACE -> Vocabulary.formatPlace(hash);
+      case KIND -> Vocabulary.listTerms(field).get(Math.max(0, (int) (hash % 12) - 8));
+      case LANGUAGE -> Vocabulary.listTerms(field).get(Math.max(0, (int) (hash % 9) - 4));
+      case BIOGRAPHY, BIRTH_YEAR, BIRTHPLACE ->
+          throw new IllegalArgumentException(field + " is not a field of a letter");
+    };
   }
 }

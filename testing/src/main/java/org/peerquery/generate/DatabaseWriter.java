@@ -9,15 +9,19 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.generate.FieldStorage.ChildTable;
 import org.peerquery.generate.FieldStorage.LookupTable;
+import org.peerquery.generate.FieldStorage.Role;
+import org.peerquery.model.Row;
 import org.peerquery.model.Table;
 
 /** Writes one peer's SQLite catalog from the seed alone, in bounded memory. */
@@ -25,16 +29,16 @@ final class DatabaseWriter {
   private static final int SAMPLE_LETTER_COUNT = 1000;
   private static final int EXTRA_TABLE_ROW_COUNT = 5;
 
-  /**
-   * Past this size the cache is cleared, and a name may get a second lookup row. No answer changes.
-   */
+  /** Past this size the cache is cleared, so a person may get a second row. No answer changes. */
   private static final int MAX_CACHED_LOOKUP_KEYS = 100_000;
 
   private final Connection connection;
   private final Corpus corpus;
   private final int peer;
-  private final int sharedLetterCount;
+  private final Persons persons;
   private final PeerSchema schema;
+  private final List<Field> inlineFields = new ArrayList<>();
+  private final List<Field> childFields = new ArrayList<>();
   private final Map<String, TableWriter> tables = new LinkedHashMap<>();
   private final Map<String, Object> lookupKeys = new HashMap<>();
 
@@ -43,8 +47,13 @@ final class DatabaseWriter {
     this.connection = connection;
     this.peer = peer;
     corpus = network.getCorpus();
-    sharedLetterCount = network.getSpec().sharedLetterCount();
+    persons = network.getPersons();
     schema = network.getSchema(peer);
+    for (Field field : Field.LETTER_FIELDS) {
+      if (schema.hasField(field) && field.getJoinField() == field) {
+        (schema.getStorage(field).child() == null ? inlineFields : childFields).add(field);
+      }
+    }
     try (Statement statement = connection.createStatement()) {
       statement.execute("PRAGMA journal_mode = OFF");
       statement.execute("PRAGMA synchronous = OFF");
@@ -78,7 +87,7 @@ final class DatabaseWriter {
       DatabaseWriter writer = new DatabaseWriter(connection, network, peer);
       long emptyBytes = writer.flushAndMeasureBytes();
       for (int number = 0; number < SAMPLE_LETTER_COUNT; number++) {
-        writer.insertLetter(number);
+        writer.insertLetter(writer.corpus.createFillerLetter(peer, number), false);
       }
       return (writer.flushAndMeasureBytes() - emptyBytes) / SAMPLE_LETTER_COUNT;
     }
@@ -87,114 +96,147 @@ final class DatabaseWriter {
   private void writeRows(long minBytes, long bytesPerLetter) throws SQLException {
     insertBiographies();
     insertExtraRows();
-    long rowCount = Math.max(sharedLetterCount, minBytes / bytesPerLetter);
+    List<Letter> sharedLetters = corpus.listLettersAtPeer(peer);
+    for (int index = 0;
+        schema.suppressedColumn() != null && index <= sharedLetters.size() / 10;
+        index++) {
+      insertLetter(corpus.createSuppressedLetter(peer, index), true);
+    }
     // Shared letters are spread over the table, so that lookups in a large file touch all of it.
-    long stride = rowCount / sharedLetterCount;
-    for (long row = 0; row < rowCount; row++) {
-      insertLetter(
-          row % stride == 0 && row / stride < sharedLetterCount
-              ? row / stride
-              : sharedLetterCount + row);
+    long stride = minBytes / bytesPerLetter / (sharedLetters.size() + 1);
+    long fillerCount = 0;
+    for (Letter letter : sharedLetters) {
+      insertLetter(letter, false);
+      for (long remaining = stride - 1; remaining > 0; remaining--) {
+        insertLetter(corpus.createFillerLetter(peer, fillerCount++), false);
+      }
     }
     for (long bytes = flushAndMeasureBytes(); bytes < minBytes; bytes = flushAndMeasureBytes()) {
-      for (long remaining = 100 + (minBytes - bytes) / bytesPerLetter; remaining > 0; remaining--) {
-        insertLetter(sharedLetterCount + rowCount++);
+      for (long remaining = 20 + (minBytes - bytes) / bytesPerLetter; remaining > 0; remaining--) {
+        insertLetter(corpus.createFillerLetter(peer, fillerCount++), false);
       }
     }
     try (Statement statement = connection.createStatement()) {
       statement.execute("ANALYZE");
+      connection.setAutoCommit(true);
+      statement.execute("PRAGMA journal_mode = WAL");
     }
-    connection.commit();
   }
 
-  private void insertLetter(long number) throws SQLException {
-    Letter letter = corpus.getLetter(peer, number);
-    Map<String, @Nullable Object> letterRow = new HashMap<>();
-    Map<ChildTable, Map<String, @Nullable Object>> childRows = new LinkedHashMap<>();
-    for (Field field : Field.LETTER_FIELDS) {
-      FieldStorage storage = schema.getStorage(field);
-      ChildTable child = storage.child();
-      LookupTable lookup = storage.lookup();
-      Object value = schema.conventions().encodeValue(field, letter.getValue(field));
-      if ((child != null && value == null)
-          || (lookup != null && field == Field.SENDER_IDENTIFIER)) {
+  /** A layout without child rows for senders stores a letter once for each sender. */
+  private void insertLetter(Letter letter, boolean suppressed) throws SQLException {
+    Object key = null;
+    for (Letter signed : letter.listBySender()) {
+      if (key != null && schema.getStorage(Field.SENDER).child() != null) {
+        insertChildRow(signed, Field.SENDER, key);
         continue;
       }
-      Map<String, @Nullable Object> row =
-          child == null ? letterRow : childRows.computeIfAbsent(child, _ -> new HashMap<>());
-      if (lookup == null) {
-        row.put(storage.column(), value);
-      } else {
-        row.put(
-            lookup.referenceColumn(),
-            value == null ? null : findOrInsertLookupRow(letter, field, lookup, value));
+      Map<String, @Nullable Object> row = new HashMap<>();
+      if (schema.suppressedColumn() != null) {
+        row.put(schema.suppressedColumn(), suppressed ? 1 : 0);
       }
-    }
-    Object key = getTable(schema.letterTable()).insertRow(letterRow);
-    for (var entry : childRows.entrySet()) {
-      ChildTable child = entry.getKey();
-      entry.getValue().put(child.letterColumn(), key);
-      entry.getValue().put(child.roleColumn(), child.role());
-      getTable(child.table()).insertRow(entry.getValue());
+      for (Field field : inlineFields) {
+        putField(row, signed, field);
+      }
+      key = getTable(schema.letterTable()).insertRow(row);
+      for (Field field : childFields) {
+        insertChildRow(signed, field, key);
+      }
     }
   }
 
-  private Object findOrInsertLookupRow(Letter letter, Field field, LookupTable lookup, Object value)
-      throws SQLException {
-    String cacheKey = lookup.table() + " " + value;
-    Object key = lookupKeys.get(cacheKey);
-    if (key != null) {
-      return key;
+  private void insertChildRow(Letter letter, Field field, Object letterKey) throws SQLException {
+    if (letter.getValue(field) == null) {
+      return;
     }
+    ChildTable child = Objects.requireNonNull(schema.getStorage(field).child());
     Map<String, @Nullable Object> row = new HashMap<>();
-    row.put(schema.getStorage(field).column(), value);
-    if (field == Field.SENDER || field == Field.RECIPIENT) {
-      String identifier =
-          corpus.findStoredIdentifier(
-              peer, field == Field.SENDER ? letter.getSender() : letter.getRecipient());
-      row.put(
-          schema.getStorage(Field.SENDER_IDENTIFIER).column(),
-          schema.conventions().encodeValue(Field.SENDER_IDENTIFIER, identifier));
+    row.put(child.letterColumn(), letterKey);
+    Role role = child.role();
+    if (role != null) {
+      row.put(role.column(), role.code());
     }
-    if (lookupKeys.size() >= MAX_CACHED_LOOKUP_KEYS) {
-      lookupKeys.clear();
+    putField(row, letter, field);
+    getTable(child.table()).insertRow(row);
+  }
+
+  /** Sets the cells of {@code field} in {@code row}, or the reference to its lookup row. */
+  private void putField(Map<String, @Nullable Object> row, Letter letter, Field field)
+      throws SQLException {
+    LookupTable lookup = schema.getStorage(field).lookup();
+    Object value = letter.getValue(field);
+    if (lookup == null) {
+      putCells(row, letter, field);
+    } else if (value == null) {
+      row.put(lookup.referenceColumn(), null);
+    } else {
+      String cacheKey = lookup.table() + " " + (field.isName() ? letter.getPerson(field) : value);
+      Object key = lookupKeys.get(cacheKey);
+      if (key == null) {
+        Map<String, @Nullable Object> lookupRow = new HashMap<>();
+        putCells(lookupRow, letter, field);
+        // A second row would violate a natural key.
+        if (lookupKeys.size() >= MAX_CACHED_LOOKUP_KEYS && !schema.isKeyedByAuthority()) {
+          lookupKeys.clear();
+        }
+        key = getTable(lookup.table()).insertRow(lookupRow);
+        lookupKeys.put(cacheKey, key);
+      }
+      row.put(lookup.referenceColumn(), key);
     }
-    key = getTable(lookup.table()).insertRow(row);
-    lookupKeys.put(cacheKey, key);
-    return key;
+  }
+
+  private void putCells(Map<String, @Nullable Object> row, Letter letter, Field field) {
+    Object value = letter.getValue(field);
+    List<String> columns = schema.getStorage(field).columns();
+    List<Object> cells = value == null ? null : schema.conventions().encodeCells(field, value);
+    for (int index = 0; index < columns.size(); index++) {
+      row.put(columns.get(index), cells == null ? null : cells.get(index));
+    }
+    if (field.isName() && schema.hasField(field.getIdentifierField())) {
+      putCells(row, letter, field.getIdentifierField());
+    }
   }
 
   private void insertBiographies() throws SQLException {
-    for (int person = 0; person < corpus.getPersonCount(); person++) {
+    for (int person = 0; person < persons.getCount(); person++) {
       if (corpus.getBiographyPeer(person) == peer) {
         Map<String, @Nullable Object> row = new HashMap<>();
         row.put(
-            schema.biographyIdentifier(),
+            schema.getBiography().identifierColumn(),
             schema
                 .conventions()
-                .encodeValue(Field.SENDER_IDENTIFIER, corpus.getIdentifier(person)));
-        row.put(schema.getStorage(Field.BIOGRAPHY).column(), corpus.getBiography(person));
-        row.put(schema.getStorage(Field.BIRTH_YEAR).column(), corpus.getBirthYear(person));
-        getTable(schema.biographyTable()).insertRow(row);
+                .encodeValue(Field.SENDER_IDENTIFIER, persons.getIdentifier(person)));
+        for (Field field : Field.BIOGRAPHICAL_FIELDS) {
+          row.put(
+              schema.getStorage(field).columns().getFirst(),
+              persons.getBiographyValue(person, field));
+        }
+        getTable(schema.getBiography().table()).insertRow(row);
       }
     }
   }
 
+  /** Fills the code tables, and the tables that have nothing to do with letters. */
   private void insertExtraRows() throws SQLException {
-    Set<String> extraTables = new LinkedHashSet<>(tables.keySet());
-    extraTables.remove(schema.letterTable());
-    extraTables.remove(schema.biographyTable());
-    for (FieldStorage storage : schema.storages().values()) {
-      if (storage.child() != null) {
-        extraTables.remove(storage.child().table());
-      }
-      if (storage.lookup() != null) {
-        extraTables.remove(storage.lookup().table());
-      }
+    Set<String> usedTables = new HashSet<>(Set.of(schema.letterTable()));
+    schema.storages().values().forEach(storage -> usedTables.addAll(storage.listTables()));
+    if (schema.biography() != null) {
+      usedTables.add(schema.getBiography().table());
     }
-    for (String table : extraTables) {
-      for (int row = 0; row < EXTRA_TABLE_ROW_COUNT; row++) {
-        getTable(table).insertRow(new HashMap<>());
+    for (Table table : schema.layout().tables()) {
+      List<Row> codeRows = table.codeRows();
+      if (codeRows != null) {
+        for (Row codeRow : codeRows) {
+          Map<String, @Nullable Object> row = new HashMap<>();
+          row.put(FieldStorage.CODE_KEY_COLUMN, codeRow.get(0));
+          row.put(FieldStorage.CODE_TERM_COLUMN, codeRow.get(1));
+          getTable(table.name()).insertRow(row);
+        }
+      } else if (!usedTables.contains(table.name())) {
+        for (int row = 0; row < EXTRA_TABLE_ROW_COUNT; row++) {
+          getTable(table.name()).insertRow(new HashMap<>());
+        }
       }
     }
   }

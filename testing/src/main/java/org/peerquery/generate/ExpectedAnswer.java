@@ -1,10 +1,12 @@
 package org.peerquery.generate;
 
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.generate.LetterQuery.Page;
 import org.peerquery.model.Row;
 
 /**
@@ -31,58 +33,33 @@ public record ExpectedAnswer(
    * rows.
    */
   public List<Row> listRows(IntPredicate hasData) {
-    List<Row> sorted =
+    Set<Row> rows =
         derivations.stream()
             .filter(
                 derivation ->
                     hasData.test(derivation.letterPeer())
                         && hasData.test(derivation.biographyPeer()))
             .map(Derivation::row)
-            .sorted(this::compareRows)
-            .toList();
-    // NULL sorts last, so a row comes after each row that subsumes it.
-    List<Row> rows = new ArrayList<>();
-    for (Row row : sorted) {
-      if (rows.size() < query.limit() && !isSubsumedByAny(row, rows)) {
-        rows.add(row);
-      }
-    }
-    return rows;
+            .collect(Collectors.toSet());
+    RowIndex<Row> index = new RowIndex<>(rows, row -> row);
+    return rows.stream()
+        .filter(row -> !index.hasSubsuming(row, other -> !other.equals(row)))
+        .sorted(this::compareRows)
+        .limit(query.getLimit())
+        .toList();
   }
 
   public int compareRows(Row left, Row right) {
     int order = 0;
-    if (query.orderBy() != null) {
-      int column = query.outputs().indexOf(query.orderBy());
-      order = compareCells(left.get(column), right.get(column), query.descending());
+    Page page = query.page();
+    if (page != null) {
+      int column = query.outputs().indexOf(page.orderBy());
+      order = compareCells(left.get(column), right.get(column), page.descending());
     }
     for (int column = 0; order == 0 && column < left.size(); column++) {
       order = compareCells(left.get(column), right.get(column), false);
     }
     return order;
-  }
-
-  /**
-   * Tests whether one of {@code others} agrees with {@code row} on all cells that {@code row}
-   * knows.
-   */
-  public static boolean isSubsumedByAny(Row row, List<Row> others) {
-    for (Row other : others) {
-      if (isSubsumed(row, other)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  public static boolean isSubsumed(Row row, Row other) {
-    for (int column = 0; column < row.size(); column++) {
-      Object cell = row.get(column);
-      if (cell != null && !cell.equals(other.get(column))) {
-        return false;
-      }
-    }
-    return true;
   }
 
   /**

@@ -6,38 +6,95 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.generate.FieldCondition.Operator;
 
 /**
- * What a mapping does to letters, apart from translating the layout. Biographies always pass.
+ * What a mapping does to letters, apart from translating the layout. Sets of fields are bit sets.
  *
+ * @param styleSeed decides how the SQL is written, which changes no answer
  * @param filter one of {@link #FILTERS}, which a letter must satisfy at the source
- * @param lostField the field that the target does not receive
+ * @param carriedFields the fields that the target receives. If they include an institution that the
+ *     source lacks, {@code ONLY} rules name the source as the holder.
+ * @param requiredFields a letter that lacks one of them does not pass
+ * @param fallbackFields a letter that lacks one of them loses them all, because only the fallback
+ *     rule applies to it
+ * @param losesDraftCode whether the code list omits the last kind
+ * @param storedRowsOnly whether every rule says {@code ONLY}
  */
 public record MappingSpec(
     String name,
     int source,
     int target,
+    long styleSeed,
     @Nullable FieldCondition filter,
-    @Nullable Field lostField) {
-  /** Every layout stores these fields in its letter table. */
+    int carriedFields,
+    int requiredFields,
+    int fallbackFields,
+    boolean losesDraftCode,
+    boolean storedRowsOnly) {
+  static final FieldCondition NO_DRAFTS =
+      FieldCondition.createCondition(Field.KIND, Operator.NOT_EQUAL, "draft");
   static final List<FieldCondition> FILTERS =
       List.of(
           FieldCondition.createCondition(Field.DATE, Operator.AT_LEAST, "1700-01-01"),
           FieldCondition.createCondition(Field.DATE, Operator.AT_LEAST, "1750-01-01"),
           FieldCondition.createCondition(Field.DATE, Operator.BELOW, "1900-01-01"),
+          FieldCondition.createCondition(Field.DATE, Operator.OUTSIDE, "1806-01-01", "1813-12-31"),
           FieldCondition.createCondition(Field.KIND, Operator.IN, "letter", "postcard"),
-          FieldCondition.createCondition(Field.KIND, Operator.NOT_EQUAL, "draft"),
+          NO_DRAFTS,
           FieldCondition.createCondition(Field.LANGUAGE, Operator.IN, "de", "fr", "la"));
 
-  /**
-   * Returns a mapping that filters with probability 0.15, and loses a field with probability 0.1.
-   */
-  static MappingSpec drawMapping(String name, int source, int target, Random random) {
+  private static final double FILTER_SHARE = 0.12;
+  private static final double LOST_FIELD_SHARE = 0.025;
+
+  /** Draws the losses of the mapping from {@code source} to {@code target}. */
+  static MappingSpec drawMapping(GeneratedNetwork network, int source, int target, Random random) {
+    PeerSchema from = network.getSchema(source);
+    PeerSchema to = network.getSchema(target);
+    Profile profile = network.getSpec().profile();
+    FieldCondition filter = SeededHash.chooseElement(random, FILTERS);
+    boolean filters = random.nextDouble() < FILTER_SHARE && from.hasField(filter.field());
+    int required = to.isKeyedByShelfmark() ? Field.SHELFMARK.getBit() : 0;
+    Field joinedField =
+        SeededHash.chooseElement(
+            random, List.of(Field.SHELFMARK, Field.SHELFMARK, Field.RECIPIENT, Field.DATE));
+    if (profile.drawFeature(random, 0.12) && from.hasField(joinedField)) {
+      required |= joinedField.getBit();
+    }
+    int carried = (from.fieldMask() | Field.INSTITUTION.getBit()) & to.fieldMask();
+    for (Field field : Field.LETTER_FIELDS) {
+      if (random.nextDouble() < LOST_FIELD_SHARE
+          && field != Field.SENDER
+          && !field.isIn(required)) {
+        carried &= ~field.getGroupMask();
+      }
+    }
+    if (profile.drawFeature(random, 0.05)) {
+      carried &= ~Field.createMask(Field.BIOGRAPHICAL_FIELDS);
+    }
+    int fallback = 0;
+    if (profile.drawFeature(random, 0.25)) {
+      for (Field field : List.of(Field.RECIPIENT, Field.PLACE, Field.INSTITUTION, Field.DATE)) {
+        if (field.isIn(carried & from.fieldMask() & ~required)
+            && !from.getStorage(field).isInline()
+            && to.getStorage(field).child() == null) {
+          fallback |= field.getBit();
+        }
+      }
+    }
     return new MappingSpec(
-        name,
+        from.peer() + "_to_" + to.peer(),
         source,
         target,
-        random.nextDouble() < 0.15 ? SeededHash.chooseElement(random, FILTERS) : null,
-        random.nextDouble() < 0.10
-            ? SeededHash.chooseElement(random, Field.OPTIONAL_FIELDS)
-            : null);
+        SeededHash.computeHash(network.getSpec().seed() + source, target),
+        filters ? filter : null,
+        carried,
+        required,
+        fallback,
+        profile.drawFeature(random, 0.05) && Field.KIND.isIn(carried),
+        profile.drawFeature(random, 0.01));
+  }
+
+  /** Returns the fields that the fallback rule omits, with their identifiers. */
+  int getFallbackLoss() {
+    return fallbackFields
+        | (Field.RECIPIENT.isIn(fallbackFields) ? Field.RECIPIENT.getGroupMask() : 0);
   }
 }

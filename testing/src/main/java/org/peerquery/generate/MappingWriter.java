@@ -1,228 +1,237 @@
 package org.peerquery.generate;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.StringJoiner;
+import java.util.stream.Collectors;
 import org.peerquery.generate.FieldStorage.ChildTable;
 import org.peerquery.generate.FieldStorage.LookupTable;
+import org.peerquery.generate.FieldStorage.Role;
+import org.peerquery.generate.RuleWriter.RuleText;
 
 /**
- * Writes the SQL of one mapping: keys from the source's primary keys, {@code LEFT JOIN} for
- * optional fields and {@code CASE} for codes.
+ * Chooses the rules of one mapping, and writes its SQL.
  *
- * <p>No key is made from a name, which would be a second identifier on a cycle. The filter is only
- * on the rule for the letter table, because every query and every other layout joins that table.
+ * <p>The oracle relies on two invariants. Every letter that passes keeps its sender's name, so a
+ * target that is keyed by authority number also gets a {@code MAKE_KEY} row for each person. And
+ * among the rows that one source letter yields, one subsumes all others.
  */
 final class MappingWriter {
   private final MappingSpec mapping;
+  private final MappingStyle style;
   private final PeerSchema source;
   private final PeerSchema target;
 
-  /** A set, because senders and recipients share the rule that copies a person table. */
-  private final Set<String> rules = new LinkedHashSet<>();
+  /** A set, because senders and recipients may share a rule. */
+  private final Set<RuleText> rules = new LinkedHashSet<>();
 
-  MappingWriter(MappingSpec mapping, PeerSchema source, PeerSchema target) {
+  MappingWriter(MappingSpec mapping, Profile profile, PeerSchema source, PeerSchema target) {
     this.mapping = mapping;
     this.source = source;
     this.target = target;
+    style = MappingStyle.drawStyle(mapping.styleSeed(), profile);
   }
 
   String formatMapping() {
     List<Field> fields =
-        Field.LETTER_FIELDS.stream()
-            .filter(field -> field != mapping.lostField() && field.getJoinField() == field)
+        Field.listFields(mapping.carriedFields()).stream()
+            .filter(field -> field.getJoinField() == field && !field.isBiographical())
             .toList();
-    addLetterRule(fields);
+    addLetterRules(
+        fields.stream().filter(field -> target.getStorage(field).child() == null).toList());
     for (Field field : fields) {
       FieldStorage storage = target.getStorage(field);
-      if (storage.child() != null) {
-        addChildRule(field, storage.child());
-      }
-      if (storage.lookup() != null) {
-        addLookupRule(field, storage.lookup());
+      for (boolean byIdentifier : listKeyChoices(field)) {
+        if (storage.child() != null) {
+          addChildRule(field, storage.child(), byIdentifier);
+        }
+        if (storage.lookup() != null) {
+          addLookupRule(field, storage.lookup(), byIdentifier);
+        }
       }
     }
-    addBiographyRule();
-    return String.join("\n", rules);
+    if (Field.BIOGRAPHY.isIn(mapping.carriedFields())) {
+      addBiographyRule();
+    }
+    return formatRules();
   }
 
-  private void addLetterRule(List<Field> fields) {
-    FromClause from = new FromClause(source, source.peer() + ".", Field::isOptional);
-    Map<String, String> outputs = new LinkedHashMap<>();
-    String letterArgument = getLetterArgument();
-    if (target.letterKey() != null) {
-      outputs.put(target.letterKey(), formatKey("letter", letterArgument));
+  private String formatRules() {
+    Map<Object, List<RuleText>> statements = new LinkedHashMap<>();
+    for (RuleText rule : rules) {
+      statements
+          .computeIfAbsent(
+              style.usesUnion() && !rule.storedRowsOnly() ? rule.insert() : rule,
+              _ -> new ArrayList<>())
+          .add(rule);
+    }
+    StringJoiner sql = new StringJoiner("\n");
+    if (rules.stream().anyMatch(RuleText::needsKeysByRow)) {
+      sql.add("SET KEYS BY ROW;\n");
+    }
+    for (List<RuleText> branches : statements.values()) {
+      sql.add(
+          branches.stream()
+              .map(RuleText::select)
+              .collect(
+                  Collectors.joining("\nUNION\n", branches.getFirst().insert() + "\n", ";\n")));
+    }
+    return sql.toString();
+  }
+
+  /** Adds the full rule, and each combination without the holder or the fallback fields. */
+  private void addLetterRules(List<Field> fields) {
+    int holder = source.hasField(Field.INSTITUTION) ? 0 : Field.INSTITUTION.getBit();
+    int fallback = mapping.fallbackFields();
+    for (int omitted : new int[] {0, fallback, holder, holder | fallback}) {
+      List<Field> written = fields.stream().filter(field -> !field.isIn(omitted)).toList();
+      for (boolean byIdentifier : listKeyChoices(Field.SENDER)) {
+        addLetterRule(written, byIdentifier);
+      }
+    }
+  }
+
+  private void addLetterRule(List<Field> fields, boolean senderByIdentifier) {
+    RuleWriter rule = createRule();
+    rule.startAtLetter(true);
+    Field.listFields(
+            mapping.requiredFields() | (mapping.fallbackFields() & Field.createMask(fields)))
+        .forEach(rule::requireValue);
+    if (target.letterKey() != null && (target.hasChildTables() || !style.omitsOptionalColumns())) {
+      rule.putLetterKey(target.letterKey(), Field.SHELFMARK);
     }
     for (Field field : fields) {
-      FieldStorage storage = target.getStorage(field);
-      if (storage.child() != null) {
-        continue;
-      }
-      if (storage.lookup() == null) {
-        putValues(outputs, field, from::joinColumn);
+      LookupTable lookup = target.getStorage(field).lookup();
+      boolean optional = field != Field.SENDER;
+      if (lookup == null) {
+        rule.putValues(field, optional, true);
       } else {
-        String owner = source.getStorage(field).lookup() == null ? "l" : from.joinChild(field);
-        outputs.put(
-            storage.lookup().referenceColumn(), formatLookupKey(field, owner, letterArgument));
+        rule.putLookupKey(
+            lookup.referenceColumn(), field, optional, senderByIdentifier && field == Field.SENDER);
       }
     }
-    FieldCondition filter = mapping.filter();
-    String where =
-        filter == null
-            ? ""
-            : "\nWHERE "
-                + filter.formatSql(
-                    from.joinColumn(filter.field()),
-                    source.conventions(),
-                    Conventions::formatLiteral);
-    addRule(target.letterTable(), outputs, from.formatSql() + where);
+    if (target.suppressedColumn() != null && !style.omitsOptionalColumns()) {
+      rule.putOutput(target.suppressedColumn(), "0");
+    }
+    rules.add(rule.finishRule(target.letterTable()));
   }
 
-  private void addChildRule(Field field, ChildTable child) {
-    LookupTable targetLookup = target.getStorage(field).lookup();
-    FieldSource rows = selectFieldSource(field, targetLookup == null);
-    Map<String, String> outputs = new LinkedHashMap<>();
-    outputs.put(child.letterColumn(), formatKey("letter", rows.letterArgument()));
-    outputs.put(child.roleColumn(), Conventions.formatLiteral(child.role()));
-    if (targetLookup == null) {
-      putColumns(outputs, field, rows.valueAlias());
-    } else {
-      outputs.put(
-          targetLookup.referenceColumn(),
-          formatLookupKey(field, rows.ownerAlias(), rows.letterArgument()));
+  private void addChildRule(Field field, ChildTable child, boolean byIdentifier) {
+    RuleWriter rule = createRule();
+    boolean combinesRoles =
+        style.combinesRoles()
+            && field.isName()
+            && rule.treatsRolesAlike()
+            && source.getStorage(field).child() != null;
+    if (combinesRoles && field == Field.RECIPIENT) {
+      return;
     }
-    addRule(child.table(), outputs, rows.sql());
+    if (combinesRoles) {
+      rule.getFromClause().readBothRoles();
+    }
+    rule.startAtField(field, style.childRulesJoinParent() || rule.needsShelfmarkJoin());
+    rule.putLetterKey(child.letterColumn(), field);
+    Role role = child.role();
+    if (role != null) {
+      rule.putOutput(
+          role.column(),
+          combinesRoles ? formatRoleCase(rule) : Conventions.formatLiteral(role.code()));
+    }
+    LookupTable lookup = target.getStorage(field).lookup();
+    if (lookup == null) {
+      rule.putValues(field, false, true);
+    } else {
+      rule.putLookupKey(lookup.referenceColumn(), field, false, byIdentifier);
+    }
+    if (style.testsForNull() && source.hasField(field) && source.getStorage(field).isInline()) {
+      rule.requireValue(byIdentifier ? field.getIdentifierField() : field);
+    }
+    rules.add(rule.finishRule(child.table()));
   }
 
-  private void addLookupRule(Field field, LookupTable lookup) {
-    LookupTable sourceLookup = source.getStorage(field).lookup();
-    Map<String, String> outputs = new LinkedHashMap<>();
-    if (sourceLookup == null) {
-      FieldSource rows = selectFieldSource(field, true);
-      outputs.put(lookup.keyColumn(), formatKey(field.getLabel(), rows.letterArgument()));
-      putColumns(outputs, field, rows.valueAlias());
-      addRule(lookup.table(), outputs, rows.sql());
+  private String formatRoleCase(RuleWriter rule) {
+    return Conventions.formatCase(
+        rule.getFromClause().joinOwnerRow(Field.SENDER, false)
+            + "."
+            + getRole(source, Field.SENDER).column(),
+        List.of(getRole(source, Field.SENDER).code(), getRole(source, Field.RECIPIENT).code()),
+        List.of(getRole(target, Field.SENDER).code(), getRole(target, Field.RECIPIENT).code()));
+  }
+
+  private void addLookupRule(Field field, LookupTable lookup, boolean byIdentifier) {
+    RuleWriter rule = createRule();
+    Field readField = field;
+    if (source.hasField(field)
+        && source.getStorage(field).lookup() != null
+        && !style.lookupRulesJoinParent()) {
+      readField = field == Field.RECIPIENT && rule.treatsRolesAlike() ? Field.SENDER : field;
+      rule.getFromClause().startAtLookup(readField);
     } else {
-      outputs.put(
-          lookup.keyColumn(), formatKey(sourceLookup.table(), "e." + sourceLookup.keyColumn()));
-      putColumns(outputs, field == Field.RECIPIENT ? Field.SENDER : field, "e");
-      addRule(lookup.table(), outputs, "FROM " + source.peer() + "." + sourceLookup.table() + " e");
+      rule.startAtField(field, style.lookupRulesJoinParent());
     }
+    if (source.hasField(readField)) {
+      rule.getFromClause().joinValueRow(readField, false);
+    }
+    rule.putLookupKey(lookup.keyColumn(), readField, false, byIdentifier);
+    rule.putValues(readField, false, !lookup.authorityKeyed());
+    if (style.testsForNull() && source.hasField(field)) {
+      if (byIdentifier || source.getStorage(field).isInline()) {
+        rule.requireValue(byIdentifier ? readField.getIdentifierField() : readField);
+      }
+    }
+    rules.add(rule.finishRule(lookup.table()));
   }
 
   private void addBiographyRule() {
-    Map<String, String> outputs = new LinkedHashMap<>();
-    outputs.put(
-        target.biographyIdentifier(),
-        source
-            .conventions()
-            .formatConversion(
-                Field.SENDER_IDENTIFIER,
-                "b." + source.biographyIdentifier(),
-                target.conventions()));
-    putColumns(outputs, Field.BIOGRAPHY, "b");
-    putColumns(outputs, Field.BIRTH_YEAR, "b");
-    addRule(
-        target.biographyTable(),
-        outputs,
-        "FROM " + source.peer() + "." + source.biographyTable() + " b");
-  }
-
-  /**
-   * The source rows that hold one field, one per letter.
-   *
-   * @param ownerAlias the letter or its child row
-   * @param valueAlias the row with the field's column, if the lookup table was joined
-   */
-  private record FieldSource(
-      String sql, String letterArgument, String ownerAlias, String valueAlias) {}
-
-  private FieldSource selectFieldSource(Field field, boolean needsValue) {
-    FieldStorage storage = source.getStorage(field);
-    ChildTable child = storage.child();
-    LookupTable lookup = storage.lookup();
-    String owner = child == null ? "l" : "c";
-    String sql =
-        "FROM "
-            + source.peer()
-            + "."
-            + (child == null ? source.letterTable() : child.table())
-            + " "
-            + owner;
-    if (lookup != null && needsValue) {
-      sql +=
-          "\nJOIN "
-              + source.peer()
-              + "."
-              + lookup.table()
-              + " e ON e."
-              + lookup.keyColumn()
-              + " = "
-              + owner
-              + "."
-              + lookup.referenceColumn();
-    }
-    if (child != null) {
-      sql += "\nWHERE c." + child.roleColumn() + " = " + Conventions.formatLiteral(child.role());
-    } else if (lookup == null && field.isOptional()) {
-      sql += "\nWHERE l." + storage.column() + " IS NOT NULL";
-    }
-    return new FieldSource(
-        sql,
-        child == null ? getLetterArgument() : "c." + child.letterColumn(),
-        owner,
-        lookup == null ? owner : "e");
-  }
-
-  /** A source without a lookup table for {@code field} yields one lookup row per letter. */
-  private String formatLookupKey(Field field, String ownerAlias, String letterArgument) {
-    LookupTable lookup = source.getStorage(field).lookup();
-    return lookup == null
-        ? formatKey(field.getLabel(), letterArgument)
-        : formatKey(lookup.table(), ownerAlias + "." + lookup.referenceColumn());
-  }
-
-  private void putColumns(Map<String, String> outputs, Field field, String alias) {
-    putValues(outputs, field, member -> alias + "." + source.getStorage(member).column());
-  }
-
-  private void putValues(
-      Map<String, String> outputs, Field field, Function<Field, String> getColumn) {
-    for (Field member : Field.values()) {
-      if (member.getJoinField() == field) {
-        outputs.put(
-            target.getStorage(member).column(),
+    List<String> columns = new ArrayList<>(List.of(target.getBiography().identifierColumn()));
+    List<String> values =
+        new ArrayList<>(
             source
                 .conventions()
-                .formatConversion(member, getColumn.apply(member), target.conventions()));
-      }
+                .formatConversion(
+                    Field.SENDER_IDENTIFIER,
+                    List.of("b." + source.getBiography().identifierColumn()),
+                    target.conventions(),
+                    style.concatenates()));
+    for (Field field : Field.BIOGRAPHICAL_FIELDS) {
+      columns.add(target.getStorage(field).columns().getFirst());
+      values.add("b." + source.getStorage(field).columns().getFirst());
     }
-  }
-
-  private void addRule(String table, Map<String, String> outputs, String fromSql) {
     rules.add(
-        "INSERT INTO "
-            + target.peer()
-            + "."
-            + table
-            + " ("
-            + String.join(", ", outputs.keySet())
-            + ")\nSELECT "
-            + String.join(", ", outputs.values())
-            + "\n"
-            + fromSql
-            + ";\n");
+        new RuleText(
+            "INSERT INTO %s.%s (%s)"
+                .formatted(
+                    target.peer(), target.getBiography().table(), String.join(", ", columns)),
+            "SELECT %s\nFROM %s%s.%s b"
+                .formatted(
+                    String.join(", ", values),
+                    mapping.storedRowsOnly() ? "ONLY " : "",
+                    source.peer(),
+                    source.getBiography().table()),
+            mapping.storedRowsOnly(),
+            false));
   }
 
-  private String getLetterArgument() {
-    return "l." + Objects.requireNonNullElse(source.letterKey(), "*");
+  /** Returns the values of {@code byIdentifier} for which {@code field} needs rules. */
+  private List<Boolean> listKeyChoices(Field field) {
+    LookupTable lookup = target.getStorage(field).lookup();
+    return lookup != null
+            && lookup.authorityKeyed()
+            && field.getIdentifierField().isIn(mapping.carriedFields())
+        ? List.of(true, false)
+        : List.of(false);
   }
 
-  private static String formatKey(String label, String argument) {
-    return "MAKE_KEY('" + label + "', " + argument + ")";
+  private RuleWriter createRule() {
+    return new RuleWriter(mapping, style, source, target);
+  }
+
+  private static Role getRole(PeerSchema schema, Field field) {
+    return Objects.requireNonNull(schema.getStorage(field).getRole());
   }
 }

@@ -1,5 +1,6 @@
 package org.peerquery.generate;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,21 +11,25 @@ import org.peerquery.model.PeerQueryException;
 /**
  * All that determines the layouts, the mappings and the expected answers of a generated network.
  *
- * @param sharedLetterCount letters per peer whose senders the workload asks for. A database reaches
- *     its size with letters by other persons, so peers of one network may differ in size
- * @param lettersPerPerson the mean number of letters by one person in the whole network
+ * @param sharedLetterCount the mean number of letters per peer whose senders the workload asks for.
+ *     A database reaches its size with letters by other persons, so peers of one network may differ
+ *     in size
+ * @param lettersPerPerson the mean number of letters by a person who is not famous
  * @param functionShare the least share of mappings that convert names or identifiers
  */
 public record NetworkSpec(
-    long seed, int peerCount, int sharedLetterCount, int lettersPerPerson, double functionShare) {
+    long seed,
+    int peerCount,
+    Profile profile,
+    int sharedLetterCount,
+    int lettersPerPerson,
+    double functionShare) {
   private static final String FILE_NAME = "generated.json";
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int MAX_PEER_COUNT = 1000;
-  private static final int MAX_SHARED_LETTER_COUNT = 16_000;
-  private static final int MAX_BYTES_PER_LETTER = 600;
-
-  /** Filters and date ranges remove some rows, which leaves a mean of 50 or more per answer. */
-  private static final int DEFAULT_LETTERS_PER_PERSON = 53;
+  private static final int MAX_SHARED_LETTER_COUNT = 500;
+  private static final int BYTES_PER_SHARED_LETTER = 2000;
+  private static final int DEFAULT_LETTERS_PER_PERSON = 25;
 
   record Manifest(int format, NetworkSpec network) {}
 
@@ -34,20 +39,26 @@ public record NetworkSpec(
           ErrorCode.INVALID_CONFIGURATION,
           "the peer count must be from 3 to " + MAX_PEER_COUNT + ", but is " + peerCount);
     }
-    if (!(functionShare >= 0 && functionShare <= 0.5)) {
+    if (!(functionShare >= 0 && functionShare <= 0.9)) {
       throw new PeerQueryException(
           ErrorCode.INVALID_CONFIGURATION,
-          "the function share must be from 0 to 0.5, but is " + functionShare);
+          "the function share must be from 0 to 0.9, but is " + functionShare);
     }
   }
 
-  /** Every {@code databaseBytes} of 10 MB or more gives the same specification. */
+  /** Returns the network that {@code peerquery generate} writes by default. */
+  public static NetworkSpec createDefault(long seed, int peerCount) {
+    return createForSize(
+        seed, peerCount, Profile.HARD, Long.MAX_VALUE, Profile.HARD.getDefaultFunctionShare());
+  }
+
+  /** Every {@code databaseBytes} of 1 MB or more gives the same specification. */
   public static NetworkSpec createForSize(
-      long seed, int peerCount, long databaseBytes, double functionShare) {
+      long seed, int peerCount, Profile profile, long databaseBytes, double functionShare) {
     int sharedLetterCount =
-        Math.clamp(databaseBytes / MAX_BYTES_PER_LETTER, 1, MAX_SHARED_LETTER_COUNT);
+        Math.clamp(databaseBytes / BYTES_PER_SHARED_LETTER, 1, MAX_SHARED_LETTER_COUNT);
     return new NetworkSpec(
-        seed, peerCount, sharedLetterCount, DEFAULT_LETTERS_PER_PERSON, functionShare);
+        seed, peerCount, profile, sharedLetterCount, DEFAULT_LETTERS_PER_PERSON, functionShare);
   }
 
   static boolean hasManifest(Path networkDirectory) {
@@ -61,18 +72,20 @@ public record NetworkSpec(
           ErrorCode.INVALID_CONFIGURATION,
           file + " does not exist; name a directory that 'peerquery generate' wrote");
     }
-    Manifest manifest = new ObjectMapper().readValue(file.toFile(), Manifest.class);
-    if (manifest.format() != FORMAT_VERSION) {
+    ObjectMapper mapper = new ObjectMapper();
+    JsonNode manifest = mapper.readTree(file.toFile());
+    int format = manifest.path("format").asInt();
+    if (format != FORMAT_VERSION) {
       throw new PeerQueryException(
           ErrorCode.INVALID_CONFIGURATION,
           file
               + " has format "
-              + manifest.format()
+              + format
               + ", but this program reads format "
               + FORMAT_VERSION
               + "; generate the network again");
     }
-    return manifest.network();
+    return mapper.treeToValue(manifest, Manifest.class).network();
   }
 
   void writeManifest(Path networkDirectory) throws IOException {

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
-import org.peerquery.model.Table;
 
 /** Writes a generated network as a network directory. */
 public final class NetworkWriter {
@@ -39,15 +38,9 @@ public final class NetworkWriter {
     }
     network.getSpec().writeManifest(directory);
     for (int peer = 0; peer < network.getSpec().peerCount(); peer++) {
-      PeerSchema schema = network.getSchema(peer);
-      String yaml =
-          "tables: "
-              + schema.layout().tables().stream().map(Table::name).toList()
-              + "\n"
-              + (schema.sharedOverrides().isEmpty()
-                  ? ""
-                  : "shared: " + schema.sharedOverrides() + "\n");
-      Files.writeString(Files.createDirectories(getPeerDirectory(peer)).resolve("peer.yaml"), yaml);
+      Files.writeString(
+          Files.createDirectories(getPeerDirectory(peer)).resolve("peer.yaml"),
+          network.getSchema(peer).declarations().yaml());
     }
     Path mappingDirectory = Files.createDirectories(directory.resolve("mappings"));
     for (MappingSpec mapping : network.getMappings()) {

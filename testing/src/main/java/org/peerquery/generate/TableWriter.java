@@ -7,10 +7,12 @@ import java.sql.Statement;
 import java.text.Normalizer;
 import java.time.LocalDate;
 import java.util.Map;
+import java.util.Objects;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Column;
 import org.peerquery.model.Table;
+import org.peerquery.model.ValueType;
 
 /**
  * Creates one SQLite table and inserts its rows in batches. Columns left unset get filler values.
@@ -21,6 +23,7 @@ final class TableWriter {
   private final Connection connection;
   private final Table table;
   private final @Nullable Column primaryKey;
+  private final boolean declaresPrimaryKey;
   private final boolean decomposedText;
   private final PreparedStatement insert;
   private long rowCount;
@@ -30,11 +33,10 @@ final class TableWriter {
     this.connection = connection;
     this.table = table;
     decomposedText = schema.conventions().decomposedText();
-    primaryKey =
-        table.columns().stream()
-            .filter(column -> column.name().equals(schema.primaryKeys().get(table.name())))
-            .findAny()
-            .orElse(null);
+    primaryKey = table.primaryKey().isEmpty() ? null : table.columns().getFirst();
+    boolean declaresKeys = schema.declarations().inDatabase();
+    declaresPrimaryKey =
+        primaryKey != null && (declaresKeys || primaryKey.type() == ValueType.INTEGER);
     StringJoiner columns = new StringJoiner(", ");
     for (Column column : table.columns()) {
       String referencedTable = column.referencedTable();
@@ -42,14 +44,11 @@ final class TableWriter {
           column.name()
               + " "
               + column.type()
-              + (column.equals(primaryKey) ? " PRIMARY KEY" : "")
-              + (referencedTable == null
+              + (isDeclaredKey(column) ? " PRIMARY KEY" : "")
+              + (referencedTable == null || !declaresKeys
                   ? ""
-                  : " REFERENCES "
-                      + referencedTable
-                      + " ("
-                      + schema.primaryKeys().get(referencedTable)
-                      + ")"));
+                  : " REFERENCES %s (%s)"
+                      .formatted(referencedTable, schema.findPrimaryKey(referencedTable))));
     }
     executeSql("CREATE TABLE " + table.name() + " (" + columns + ")");
     insert =
@@ -61,17 +60,18 @@ final class TableWriter {
                 + ")");
   }
 
-  /** Returns the new row's primary key. Keys count from 1 at every peer, so they collide. */
+  /**
+   * Returns the new row's primary key. Surrogate keys count from 1 at every peer, so they collide.
+   */
   Object insertRow(Map<String, @Nullable Object> values) throws SQLException {
     rowCount++;
     Object key =
-        primaryKey == null || primaryKey.local()
-            ? (Object) rowCount
-            : "N" + (100_000_000 + rowCount);
+        Objects.requireNonNullElse(
+            primaryKey == null ? null : values.get(primaryKey.name()), rowCount);
     int parameterIndex = 1;
     for (Column column : table.columns()) {
       Object value =
-          column.equals(primaryKey)
+          parameterIndex == 1 && primaryKey != null
               ? key
               : values.containsKey(column.name())
                   ? values.get(column.name())
@@ -93,7 +93,7 @@ final class TableWriter {
   void flushAndIndex() throws SQLException {
     insert.executeBatch();
     for (Column column : table.columns()) {
-      if (column.indexed() && !column.equals(primaryKey)) {
+      if (column.indexed() && !isDeclaredKey(column)) {
         executeSql(
             "CREATE INDEX IF NOT EXISTS "
                 + table.name()
@@ -106,6 +106,10 @@ final class TableWriter {
                 + ")");
       }
     }
+  }
+
+  private boolean isDeclaredKey(Column column) {
+    return declaresPrimaryKey && column.equals(primaryKey);
   }
 
   private @Nullable Object createFiller(Column column) {

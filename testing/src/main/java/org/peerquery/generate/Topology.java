@@ -8,19 +8,18 @@ import java.util.Set;
 
 /**
  * Draws a connected graph of two-way links: a core grown by preferential attachment, which yields
- * hubs, further links in the core, which yield cycles, and one chain of five peers, whose end is
- * six or more hops from most of the core.
+ * hubs, further links in the core, which yield cycles, and chains that hang from the core.
  */
 final class Topology {
-  private static final int CHAIN_LENGTH = 5;
-
   record Link(int first, int second) {}
 
   private Topology() {}
 
-  /** Returns {@code 2 * peerCount} links, or fewer if the core is too small (below 12 peers). */
-  static List<Link> drawLinks(int peerCount, Random random) {
-    int coreSize = Math.max(Math.min(4, peerCount - 1), peerCount - CHAIN_LENGTH);
+  /** Returns {@code 2 * peerCount} links, or fewer if the core is too small (below 17 peers). */
+  static List<Link> drawLinks(int peerCount, Profile profile, Random random) {
+    int chainLength = profile == Profile.HARD ? 10 : 5;
+    int chainCount = profile == Profile.HARD ? Math.max(1, peerCount / 100) : 1;
+    int coreSize = Math.max(Math.min(4, peerCount - 1), peerCount - chainCount * chainLength);
     Set<Link> links = new LinkedHashSet<>();
     // Each peer occurs once per link, so a uniform draw is proportional to the degree.
     List<Integer> endpoints = new ArrayList<>(List.of(0));
@@ -35,7 +34,8 @@ final class Topology {
       }
     }
     for (int peer = coreSize; peer < peerCount; peer++) {
-      links.add(new Link(peer - 1, peer));
+      boolean startsChain = (peer - coreSize) % chainLength == 0;
+      links.add(new Link(startsChain ? random.nextInt(coreSize) : peer - 1, peer));
     }
     return List.copyOf(links);
   }

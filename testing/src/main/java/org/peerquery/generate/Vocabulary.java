@@ -5,7 +5,9 @@ import java.util.List;
 /** Synthetic names. Each function is injective on its stated range. */
 final class Vocabulary {
   private static final String CONSONANTS = "bdfghjklmnprstvw";
-  private static final String VOWELS = "aeiouü";
+  private static final String SURNAME_INITIALS = "BČDFGHKŁMNPRSŠTW";
+  private static final int PLACE_COUNT = 300;
+  private static final String VOWELS = "aeiouüöäéø";
   private static final List<String> TOWN_ENDINGS =
       List.of(
           "furt", "heim", "burg", "dorf", "bach", "feld", "stad", "berg", "horn", "wald", "rode",
@@ -14,7 +16,7 @@ final class Vocabulary {
       List.of("bach", "berg", "mann", "er", "dorf", "stein");
 
   static final int TOWN_COUNT = 16 * 5 * 16;
-  static final int SURNAME_COUNT = 16 * 6 * 16 * 5 * 6 * 6;
+  static final int SURNAME_COUNT = 16 * 10 * 16 * 5 * 6 * 6;
   static final List<String> GIVEN_NAMES =
       List.of(
           "Anna",
@@ -66,11 +68,11 @@ final class Vocabulary {
           "Merchant");
   static final List<String> INSTITUTION_TYPES =
       List.of("Stadtarchiv", "Universitätsbibliothek", "Museum");
-  static final List<String> LANGUAGES =
-      List.of("de", "de", "de", "de", "de", "fr", "fr", "en", "la", "it");
+  static final List<String> TITLE_OPENINGS =
+      List.of("On ", "About ", "Concerning ", "Über ", "À propos ", "re: ", "News of ");
 
-  /** The canonical kinds, in the order of every layout's code list. */
-  static final List<String> KINDS = List.of("letter", "postcard", "telegram", "draft");
+  private static final List<String> LANGUAGES = List.of("de", "fr", "en", "la", "it");
+  private static final List<String> KINDS = List.of("letter", "postcard", "telegram", "draft");
 
   private Vocabulary() {}
 
@@ -82,15 +84,40 @@ final class Vocabulary {
         + TOWN_ENDINGS.get(number / 80);
   }
 
-  /** Returns a name for {@code number} in {@code [0, SURNAME_COUNT)}. */
+  /** Returns a name for {@code number} in {@code [0, SURNAME_COUNT)}. None starts another. */
   static String formatSurname(int number) {
     return ""
-        + Character.toUpperCase(CONSONANTS.charAt(number % 16))
-        + VOWELS.charAt(number / 16 % 6)
-        + CONSONANTS.charAt(number / 96 % 16)
-        + VOWELS.charAt(number / 1536 % 5)
-        + "lnrstk".charAt(number / 7680 % 6)
-        + SURNAME_ENDINGS.get(number / 46_080);
+        + SURNAME_INITIALS.charAt(number % 16)
+        + VOWELS.charAt(number / 16 % 10)
+        + CONSONANTS.charAt(number / 160 % 16)
+        + VOWELS.charAt(number / 2560 % 5)
+        + "lnrstk".charAt(number / 12_800 % 6)
+        + SURNAME_ENDINGS.get(number / 76_800);
+  }
+
+  static String formatPlace(long hash) {
+    return capitalizeWord(formatTown((int) (hash % PLACE_COUNT) * 4 + 1));
+  }
+
+  /** Returns the canonical terms of {@link Field#KIND} or {@link Field#LANGUAGE}. */
+  static List<String> listTerms(Field field) {
+    return field == Field.KIND ? KINDS : LANGUAGES;
+  }
+
+  /** Returns the code lists that layouts choose from, each in the order of {@link #listTerms}. */
+  static List<List<Object>> listCodeLists(Field field) {
+    return field == Field.KIND
+        ? List.of(
+            List.copyOf(KINDS),
+            List.of("B", "P", "T", "E"),
+            List.of("ltr", "pcd", "tel", "dft"),
+            List.of(1L, 2L, 3L, 4L),
+            List.of(40L, 30L, 20L, 10L))
+        : List.of(
+            List.copyOf(LANGUAGES),
+            List.copyOf(LANGUAGES),
+            List.of("ger", "fre", "eng", "lat", "ita"),
+            List.of(1L, 3L, 2L, 5L, 4L));
   }
 
   static String capitalizeWord(String word) {

@@ -1,34 +1,40 @@
 package org.peerquery.generate;
 
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
-import java.util.stream.IntStream;
 import org.peerquery.generate.FieldCondition.Operator;
+import org.peerquery.generate.LetterQuery.Page;
 
-/** A seeded stream of queries with Zipf-distributed persons and askers. Not thread-safe. */
+/**
+ * A seeded stream of queries with Zipf-distributed persons and askers. Not thread-safe.
+ *
+ * <p>Each kind of query has an endless list of shapes, which differ in their columns, their order
+ * and their SQL style. The index of a shape has a Pareto distribution, so a few shapes repeat often
+ * and new ones never stop.
+ */
 public final class Workload {
-  private static final List<Field> DEFAULT_OUTPUTS =
-      List.of(Field.SHELFMARK, Field.DATE, Field.RECIPIENT, Field.PLACE, Field.INSTITUTION);
-  private static final List<Field> PREFIX_OUTPUTS =
-      List.of(Field.SENDER, Field.SHELFMARK, Field.DATE, Field.INSTITUTION);
-  private static final List<Field> JOIN_OUTPUTS =
-      List.of(Field.SHELFMARK, Field.TITLE, Field.INSTITUTION, Field.BIOGRAPHY, Field.BIRTH_YEAR);
+  /** Gives two fifths never-sent texts in the first 72,000 queries at 800 peers. */
+  private static final double SHAPE_TAIL_EXPONENT = 1.5;
 
-  private final Corpus corpus;
+  private static final int MAX_OUTPUT_COUNT = 12;
+  private static final List<Field> FILTERED_FIELDS =
+      List.of(Field.TITLE, Field.DATE, Field.RECIPIENT, Field.PLACE, Field.KIND, Field.LANGUAGE);
+
+  private final GeneratedNetwork network;
+  private final Persons persons;
   private final Random random;
-  private final ZipfDistribution persons;
+  private final ZipfDistribution personRanks;
   private final ZipfDistribution askerRanks;
   private final Permutation askersByRank;
-  private final Set<String> seenShapes = new HashSet<>();
 
   public Workload(GeneratedNetwork network, long seed) {
-    corpus = network.getCorpus();
+    this.network = network;
+    persons = network.getPersons();
     random = new Random(SeededHash.computeHash(seed, -3));
-    persons = new ZipfDistribution(corpus.getPersonCount());
+    personRanks = new ZipfDistribution(persons.getCount());
     askerRanks = new ZipfDistribution(network.getSpec().peerCount());
     // The busiest askers belong to the network, so a warm-up with another seed has the same ones.
     askersByRank = new Permutation(network.getSpec().seed() + 100, network.getSpec().peerCount());
@@ -36,7 +42,7 @@ public final class Workload {
 
   /** Draws the next query of the full mix. */
   public LetterQuery drawQuery() {
-    return createQuery(drawKind(), drawAsker(), drawPerson());
+    return drawQuery(drawKind(), drawAsker(), drawPerson());
   }
 
   public QueryKind drawKind() {
@@ -49,119 +55,175 @@ public final class Workload {
 
   /** Person 0 is the most frequent. */
   public int drawPerson() {
-    return persons.drawRank(random);
+    return personRanks.drawRank(random);
   }
 
-  public LetterQuery createQuery(QueryKind kind, int asker, int person) {
-    FieldCondition byName =
-        FieldCondition.createCondition(Field.SENDER, Operator.EQUAL, corpus.getName(person));
-    return switch (kind) {
-      case BY_PERSON -> createUnordered(kind, asker, List.of(person), DEFAULT_OUTPUTS, byName);
-      case PERSON_AND_DATES ->
-          createUnordered(
-              kind, asker, List.of(person), DEFAULT_OUTPUTS, byName, drawDateRange(person));
-      case NAME_PREFIX ->
-          createUnordered(
-              kind,
-              asker,
-              IntStream.of(person & ~1, person | 1)
-                  .filter(sender -> sender < corpus.getPersonCount())
-                  .boxed()
-                  .toList(),
-              PREFIX_OUTPUTS,
-              FieldCondition.createCondition(
-                  Field.SENDER, Operator.PREFIX, corpus.getSurname(person) + ", "));
-      case CROSS_PEER_JOIN -> createUnordered(kind, asker, List.of(person), JOIN_OUTPUTS, byName);
-      case NEW_SHAPE -> drawNewShape(asker, person, byName);
-    };
+  /** Draws the shape and the parameters of a query. */
+  public LetterQuery drawQuery(QueryKind kind, int asker, int person) {
+    long shapeIndex = (long) Math.pow(1 - random.nextDouble(), -SHAPE_TAIL_EXPONENT);
+    return createQuery(
+        kind,
+        asker,
+        person,
+        kind == QueryKind.NEW_SHAPE
+            ? random.nextLong()
+            : SeededHash.computeHash(
+                network.getSpec().seed() + asker * 31L + kind.name().hashCode(), shapeIndex));
   }
 
-  private static LetterQuery createUnordered(
-      QueryKind kind,
-      int asker,
-      List<Integer> senders,
-      List<Field> outputs,
-      FieldCondition... conditions) {
+  /** Returns the query for all fields of the letters by {@code person}. */
+  public LetterQuery createFullQuery(int asker, int person) {
     return new LetterQuery(
-        kind, asker, senders, outputs, List.of(conditions), null, false, LetterQuery.NO_LIMIT);
+        QueryKind.BY_PERSON,
+        asker,
+        person,
+        listLetterFields(asker),
+        List.of(createNameCondition(person)),
+        false,
+        null,
+        0);
   }
 
-  /** No two results share their outputs, operators and sort key, at any asker. */
-  private LetterQuery drawNewShape(int asker, int person, FieldCondition byName) {
-    while (true) {
-      List<Field> outputs = new ArrayList<>(Field.LETTER_FIELDS);
-      Collections.shuffle(outputs, random);
-      outputs.subList(3 + random.nextInt(4), outputs.size()).clear();
-      if (random.nextInt(8) == 0) {
-        outputs.add(
-            random.nextInt(outputs.size()),
-            random.nextBoolean() ? Field.BIOGRAPHY : Field.BIRTH_YEAR);
+  /** Returns a query of the kind of {@code query}, for the same person, at another asker. */
+  public LetterQuery redirectQuery(LetterQuery query, int asker) {
+    return createQuery(query.kind(), asker, query.person(), query.styleSeed());
+  }
+
+  /** {@code shapeSeed} decides the SQL text, and this stream's generator the parameters. */
+  private LetterQuery createQuery(QueryKind kind, int asker, int person, long shapeSeed) {
+    Random shape = new Random(SeededHash.computeHash(shapeSeed, 0));
+    PeerSchema schema = network.getSchema(asker);
+    List<Field> outputs = new ArrayList<>(listLetterFields(asker));
+    Collections.shuffle(outputs, shape);
+    outputs.subList(4 + shape.nextInt(outputs.size() - 3), outputs.size()).clear();
+    boolean isNew = kind == QueryKind.NEW_SHAPE;
+    boolean joinsBiography =
+        schema.biography() != null
+            && (kind == QueryKind.CROSS_PEER_JOIN || (isNew && shape.nextInt(4) == 0));
+    if (joinsBiography) {
+      List<Field> fields = new ArrayList<>(Field.BIOGRAPHICAL_FIELDS);
+      Collections.shuffle(fields, shape);
+      outputs.addAll(
+          shape.nextInt(outputs.size()),
+          fields.subList(0, Math.min(1 + shape.nextInt(3), MAX_OUTPUT_COUNT - outputs.size())));
+    }
+    List<FieldCondition> conditions = new ArrayList<>();
+    if (kind == QueryKind.DATE_RANGE) {
+      conditions.add(drawWeek(person));
+    } else if (kind == QueryKind.NAME_PREFIX || (isNew && shape.nextInt(6) == 0)) {
+      conditions.add(createPrefixCondition(schema, person));
+    } else if (joinsBiography && shape.nextInt(3) == 0) {
+      conditions.add(
+          createEquality(Field.BIRTHPLACE, persons.getBiographyValue(person, Field.BIRTHPLACE)));
+    } else if (schema.hasField(Field.SENDER_IDENTIFIER) && shape.nextInt(4) == 0) {
+      conditions.add(createEquality(Field.SENDER_IDENTIFIER, persons.getIdentifier(person)));
+    } else {
+      conditions.add(createNameCondition(person));
+    }
+    Page page = null;
+    if (kind == QueryKind.PERSON_AND_DATES) {
+      conditions.add(drawYears(person));
+    } else if (kind == QueryKind.FIRST_PAGE) {
+      Field orderBy = shape.nextBoolean() ? Field.DATE : Field.TITLE;
+      if (!outputs.contains(orderBy)) {
+        outputs.set(0, orderBy);
       }
-      List<FieldCondition> conditions = new ArrayList<>(List.of(byName));
-      List<Field> filteredFields = new ArrayList<>(Field.OPTIONAL_FIELDS);
-      Collections.shuffle(filteredFields, random);
-      for (Field field : filteredFields.subList(0, random.nextInt(3))) {
-        conditions.add(drawCondition(field, person));
+      page = new Page(orderBy, shape.nextInt(3) == 0, 25 * (1 + shape.nextInt(4)));
+    } else if (isNew) {
+      List<Field> fields =
+          new ArrayList<>(FILTERED_FIELDS.stream().filter(schema::hasField).toList());
+      Collections.shuffle(fields, shape);
+      for (Field field : fields.subList(0, shape.nextInt(3))) {
+        conditions.add(drawCondition(field, person, shape));
       }
-      Field orderBy = random.nextInt(3) == 0 ? SeededHash.chooseElement(random, outputs) : null;
-      int limit =
-          orderBy != null && random.nextBoolean()
-              ? 10 * (1 + random.nextInt(10))
-              : LetterQuery.NO_LIMIT;
-      if (seenShapes.add(
-          outputs
-              + " "
-              + orderBy
-              + conditions.stream()
-                  .map(condition -> condition.field() + " " + condition.operator())
-                  .toList())) {
-        return new LetterQuery(
-            QueryKind.NEW_SHAPE,
-            asker,
-            List.of(person),
-            List.copyOf(outputs),
-            List.copyOf(conditions),
-            orderBy,
-            orderBy != null && random.nextBoolean(),
-            limit);
+      if (shape.nextInt(3) == 0) {
+        page =
+            new Page(
+                SeededHash.chooseElement(shape, outputs),
+                shape.nextBoolean(),
+                shape.nextBoolean() ? 10 * (1 + shape.nextInt(10)) : LetterQuery.NO_LIMIT);
       }
     }
+    return new LetterQuery(
+        kind,
+        asker,
+        person,
+        List.copyOf(outputs),
+        List.copyOf(conditions),
+        shape.nextInt(3) == 0,
+        page,
+        shapeSeed);
   }
 
-  private FieldCondition drawCondition(Field field, int person) {
+  private List<Field> listLetterFields(int asker) {
+    return Field.LETTER_FIELDS.stream().filter(network.getSchema(asker)::hasField).toList();
+  }
+
+  private FieldCondition createNameCondition(int person) {
+    return createEquality(Field.SENDER, persons.getName(person));
+  }
+
+  private FieldCondition createPrefixCondition(PeerSchema schema, int person) {
+    return FieldCondition.createCondition(
+        Field.SENDER,
+        Operator.NAME_PREFIX,
+        schema.conventions().spelling().nameForm() == Spelling.NameForm.GIVEN_FIRST
+            ? persons.getName(person)
+            : persons.getSurname(person));
+  }
+
+  private static FieldCondition createEquality(Field field, Object value) {
+    return FieldCondition.createCondition(field, Operator.EQUAL, (String) value);
+  }
+
+  private FieldCondition drawCondition(Field field, int person, Random shape) {
     List<FieldCondition> choices =
         new ArrayList<>(List.of(FieldCondition.createCondition(field, Operator.NOT_NULL)));
     switch (field) {
       case DATE -> {
-        FieldCondition range = drawDateRange(person);
-        choices.add(range);
-        choices.add(
-            FieldCondition.createCondition(field, Operator.AT_LEAST, range.operands().getFirst()));
-        choices.add(
-            FieldCondition.createCondition(field, Operator.BELOW, range.operands().getLast()));
+        List<String> range = drawYears(person).operands();
+        choices.add(new FieldCondition(field, Operator.BETWEEN, range));
+        choices.add(new FieldCondition(field, Operator.OUTSIDE, range));
+        choices.add(FieldCondition.createCondition(field, Operator.AT_LEAST, range.getFirst()));
+        choices.add(FieldCondition.createCondition(field, Operator.BELOW, range.getLast()));
       }
       case KIND, LANGUAGE -> {
-        List<String> codes = field == Field.KIND ? Vocabulary.KINDS : Vocabulary.LANGUAGES;
-        choices.add(FieldCondition.createCondition(field, Operator.EQUAL, codes.getFirst()));
-        choices.add(FieldCondition.createCondition(field, Operator.NOT_EQUAL, codes.getLast()));
+        List<String> terms = Vocabulary.listTerms(field);
+        choices.add(FieldCondition.createCondition(field, Operator.EQUAL, terms.getFirst()));
+        choices.add(FieldCondition.createCondition(field, Operator.NOT_EQUAL, terms.getLast()));
         choices.add(
-            FieldCondition.createCondition(
-                field, Operator.IN, codes.getFirst(), codes.get(codes.size() - 2)));
+            FieldCondition.createCondition(field, Operator.IN, terms.getFirst(), terms.get(2)));
       }
-      case TITLE -> choices.add(FieldCondition.createCondition(field, Operator.PREFIX, "On a"));
+      case TITLE ->
+          choices.add(
+              FieldCondition.createCondition(
+                  field,
+                  Operator.PREFIX,
+                  SeededHash.chooseElement(random, Vocabulary.TITLE_OPENINGS)));
       case PLACE -> choices.add(FieldCondition.createCondition(field, Operator.AT_LEAST, "G"));
       default -> {}
     }
-    return SeededHash.chooseElement(random, choices);
+    return SeededHash.chooseElement(shape, choices);
   }
 
-  /** Draws 15 to 30 of the 40 years in which {@code person} wrote letters. */
-  private FieldCondition drawDateRange(int person) {
-    long firstYear = corpus.getBirthYear(person) + 20 + random.nextInt(11);
+  /** Draws 10 to 25 of the 40 years in which {@code person} wrote letters. */
+  private FieldCondition drawYears(int person) {
+    long firstYear = persons.getBirthYear(person) + 20 + random.nextInt(16);
     return FieldCondition.createCondition(
         Field.DATE,
         Operator.BETWEEN,
         firstYear + "-01-01",
-        (firstYear + 14 + random.nextInt(16)) + "-12-31");
+        (firstYear + 9 + random.nextInt(16)) + "-12-31");
+  }
+
+  /** Draws a month in which {@code person} wrote letters, and its days that have no filler. */
+  private FieldCondition drawWeek(int person) {
+    LocalDate first =
+        LocalDate.of(
+            (int) persons.getBirthYear(person) + 20 + random.nextInt(40),
+            1 + random.nextInt(12),
+            Corpus.FIRST_RESERVED_DAY);
+    return FieldCondition.createCondition(
+        Field.DATE, Operator.BETWEEN, first.toString(), first.plusDays(7).toString());
   }
 }

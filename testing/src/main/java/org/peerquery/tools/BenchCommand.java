@@ -67,8 +67,8 @@ final class BenchCommand extends ReportingCommand {
       names = "--writes",
       paramLabel = "RATE",
       description =
-          "Commits per second, each to the database of a random local peer. Default: ${DEFAULT-VALUE}.")
-  private double writesPerSecond = 0;
+          "Commits per second, each to the database of a random local peer. Default: one a minute for each peer, or 0 over HTTPS.")
+  private @Nullable Double writesPerSecond;
 
   @Option(
       names = "--restarts-per-hour",

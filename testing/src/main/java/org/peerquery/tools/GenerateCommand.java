@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -18,8 +19,9 @@ import org.peerquery.generate.GeneratedNetwork;
 import org.peerquery.generate.LetterQuery;
 import org.peerquery.generate.NetworkSpec;
 import org.peerquery.generate.NetworkWriter;
-import org.peerquery.generate.QueryKind;
+import org.peerquery.generate.Profile;
 import org.peerquery.generate.Workload;
+import org.peerquery.model.Json;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -51,15 +53,22 @@ final class GenerateCommand extends ReportingCommand {
       names = "--size",
       paramLabel = "BYTES",
       description =
-          "Least size of each database, such as 500KB or 2GB, up to 40GB. From 10MB on it does not change the expected answers. Default: ${DEFAULT-VALUE}.")
+          "Least size of each database, such as 500KB or 2GB, up to 40GB. From 1MB on it does not change the expected answers. Default: ${DEFAULT-VALUE}.")
   private String size = "10MB";
 
   @Option(
       names = "--function-share",
       paramLabel = "SHARE",
       description =
-          "Share of mappings that convert names or identifiers, up to 0.5. Default: ${DEFAULT-VALUE}.")
-  private double functionShare = 0;
+          "Share of mappings that convert names or identifiers, up to 0.9. Default: 0.9, or 0 with --profile simple.")
+  private @Nullable Double functionShare;
+
+  @Option(
+      names = "--profile",
+      paramLabel = "hard|simple",
+      description =
+          "'simple' has only surrogate keys and one way to write each mapping. Default: hard.")
+  private Profile profile = Profile.HARD;
 
   @Option(
       names = "--only",
@@ -90,7 +99,12 @@ final class GenerateCommand extends ReportingCommand {
     long databaseBytes = parseSize();
     GeneratedNetwork network =
         new GeneratedNetwork(
-            NetworkSpec.createForSize(seed, peerCount, databaseBytes, functionShare));
+            NetworkSpec.createForSize(
+                seed,
+                peerCount,
+                profile,
+                databaseBytes,
+                Objects.requireNonNullElse(functionShare, profile.getDefaultFunctionShare())));
     List<Integer> peers = selectPeers(network.getPeerNames());
     NetworkWriter writer = new NetworkWriter(network, networkDirectory);
     writer.writeDefinitions();
@@ -115,13 +129,13 @@ final class GenerateCommand extends ReportingCommand {
             + " databases to "
             + networkDirectory);
     LetterQuery.Statement example =
-        new Workload(network, seed).createQuery(QueryKind.BY_PERSON, 0, 0).formatStatement(network);
+        new Workload(network, seed).createFullQuery(0, 0).formatStatement(network);
     out.println(
         "A query for peer "
             + network.getPeerNames().getFirst()
-            + ", with the parameter \""
-            + example.params().getFirst()
-            + "\":");
+            + ", with the parameters "
+            + Json.MAPPER.writeValueAsString(example.params())
+            + ":");
     out.println(example.sql());
     return Main.EXIT_SUCCESS;
   }

@@ -30,7 +30,7 @@ final class LoadOptions {
       paramLabel = "MS",
       description =
           "Each query's deadline, and the latency that a failure counts as. Default: ${DEFAULT-VALUE}.")
-  private int timeoutMs = 5000;
+  private int timeoutMs = 2000;
 
   @Option(
       names = "--seed",

@@ -21,7 +21,7 @@ import org.peerquery.generate.GeneratedNetwork;
 import org.peerquery.generate.LetterQuery;
 import org.peerquery.generate.MappingSpec;
 import org.peerquery.generate.NetworkSpec;
-import org.peerquery.generate.QueryKind;
+import org.peerquery.generate.Profile;
 import org.peerquery.generate.Workload;
 import org.peerquery.model.Json;
 import org.peerquery.model.Row;
@@ -31,9 +31,10 @@ class AnswerCheckerTest {
   private static final int VERSION = 7;
   private static final int NO_PEER = -1;
 
-  private final GeneratedNetwork network = new GeneratedNetwork(new NetworkSpec(1, 12, 40, 30, 0));
+  private final GeneratedNetwork network =
+      new GeneratedNetwork(new NetworkSpec(1, 12, Profile.SIMPLE, 40, 30, 0));
   private final AnswerOracle oracle = new AnswerOracle(network);
-  private final LetterQuery query = new Workload(network, 1).createQuery(QueryKind.BY_PERSON, 0, 0);
+  private final LetterQuery query = new Workload(network, 1).createFullQuery(0, 0);
   private ExpectedAnswer expected = oracle.computeAnswer(query);
   private final int downPeer = expected.derivations().getLast().letterPeer();
 
@@ -80,8 +81,16 @@ class AnswerCheckerTest {
         answer -> answer.put("status", "complete").putArray("unreached"));
     assertViolation(
         downPeer,
-        "both covered",
+        "more than once",
         answer -> answer.withArray("covered").add(answer.at("/unreached/0")));
+    String downPeerName = network.getPeerNames().get(downPeer);
+    Consumer<ObjectNode> excludePeer =
+        answer -> answer.withArray("excluded").addObject().putArray("peers").add(downPeerName);
+    assertViolation(NO_PEER, "more than once", excludePeer);
+    assertViolation(
+        downPeer,
+        "excluded peer can contribute",
+        excludePeer.andThen(answer -> answer.put("status", "complete").putArray("unreached")));
     assertViolation(NO_PEER, "wrong sources", answer -> answer.withArray("/sources/0").removeAll());
     assertViolation(NO_PEER, "wrong columns", answer -> answer.withArray("columns").remove(0));
   }
@@ -93,12 +102,12 @@ class AnswerCheckerTest {
             new LetterQuery(
                 query.kind(),
                 0,
-                query.senders(),
+                query.person(),
                 query.outputs(),
                 query.conditions(),
-                Field.DATE,
-                true,
-                5));
+                false,
+                new LetterQuery.Page(Field.DATE, true, 5),
+                0));
     for (int unreachedPeer : List.of(NO_PEER, downPeer)) {
       assertThat(checkAnswer(buildAnswer(unreachedPeer)).outcome().isSuccess()).isTrue();
       assertViolation(

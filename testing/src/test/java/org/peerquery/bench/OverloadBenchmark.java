@@ -128,31 +128,28 @@ public final class OverloadBenchmark {
 
   private LetterQuery drawQuery(Traffic traffic) {
     int lastPeer = network.getPeerNames().size() - 1;
-    LetterQuery lookup = workload.createQuery(QueryKind.BY_PERSON, lastPeer, workload.drawPerson());
+    LetterQuery lookup = workload.drawQuery(QueryKind.BY_PERSON, lastPeer, workload.drawPerson());
     return switch (traffic) {
       case MIX -> workload.drawQuery();
-      case LOOKUP -> lookup.withAsker(workload.drawAsker() % lastPeer);
+      case LOOKUP -> workload.redirectQuery(lookup, workload.drawAsker() % lastPeer);
       case GREEDY -> lookup;
       case HEAVY ->
           new LetterQuery(
               lookup.kind(),
               lastPeer,
-              List.of(),
+              lookup.person(),
               lookup.outputs(),
               List.of(),
-              null,
               false,
-              LetterQuery.NO_LIMIT);
+              null,
+              0);
     };
   }
 
   private byte[] encodeQuery(LetterQuery query) throws JsonProcessingException {
     LetterQuery.Statement statement = query.formatStatement(network);
-    // The generator writes the keyword even for a query without conditions.
-    String sql =
-        query.conditions().isEmpty() ? statement.sql().replace("WHERE", "") : statement.sql();
     return Json.MAPPER.writeValueAsBytes(
-        Map.of("sql", sql, "params", statement.params(), "timeout_ms", timeoutMillis));
+        Map.of("sql", statement.sql(), "params", statement.params(), "timeout_ms", timeoutMillis));
   }
 
   private String describeOutcome(LetterQuery query, QueryClient.Response response) {

@@ -21,6 +21,7 @@ import org.peerquery.generate.LetterQuery;
 import org.peerquery.generate.MappingSpec;
 import org.peerquery.generate.NetworkSpec;
 import org.peerquery.generate.NetworkWriter;
+import org.peerquery.generate.Profile;
 import org.peerquery.generate.QueryKind;
 import org.peerquery.generate.Workload;
 import org.peerquery.reference.NetworkDirectory;
@@ -40,7 +41,8 @@ final class WidePlanTest {
   void projectedPlansGiveTheSameAnswersWithFewerSearches(long seed, double functionShare)
       throws IOException {
     GeneratedNetwork network =
-        new GeneratedNetwork(new NetworkSpec(seed, PEER_COUNT, 4, 6, functionShare));
+        new GeneratedNetwork(
+            new NetworkSpec(seed, PEER_COUNT, Profile.SIMPLE, 4, 6, functionShare));
     NetworkWriter writer = new NetworkWriter(network, directory);
     writer.writeDefinitions();
     writer.writeDatabases(IntStream.range(0, PEER_COUNT).boxed().toList(), 0, () -> {});
@@ -53,7 +55,7 @@ final class WidePlanTest {
         LocalNetwork direct = openNetwork(new Planner(Integer.MAX_VALUE), directSearches)) {
       for (int index = 1; index <= 600; index++) {
         LetterQuery query =
-            workload.createQuery(
+            workload.drawQuery(
                 random.nextBoolean() ? QueryKind.NEW_SHAPE : workload.drawKind(),
                 random.nextInt(ASKER_COUNT),
                 workload.drawPerson());

@@ -26,7 +26,7 @@ class AnswerOracleTest {
   void expectedAnswersEqualTheReferenceBeforeAndAfterEdits(
       long seed, int peerCount, double functionShare) throws IOException {
     GeneratedNetwork network =
-        new GeneratedNetwork(new NetworkSpec(seed, peerCount, 4, 6, functionShare));
+        new GeneratedNetwork(new NetworkSpec(seed, peerCount, Profile.HARD, 4, 6, functionShare));
     NetworkWriter writer = new NetworkWriter(network, directory);
     writer.writeDefinitions();
     writer.writeDatabases(IntStream.range(0, peerCount).boxed().toList(), 0, () -> {});
@@ -44,7 +44,7 @@ class AnswerOracleTest {
                         network,
                         oracle,
                         reference,
-                        workload.createQuery(kind, asker, workload.drawPerson()))
+                        workload.drawQuery(kind, asker, workload.drawPerson()))
                     .size();
           }
         }

@@ -6,9 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.LocalDate;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -18,38 +24,45 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.peerquery.model.Layout;
-import org.peerquery.model.Table;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.config.PeerConfig;
 
 class GeneratedNetworkTest {
   private static final GeneratedNetwork LARGE_NETWORK =
-      new GeneratedNetwork(NetworkSpec.createForSize(1, 800, 10_000_000, 0));
+      new GeneratedNetwork(NetworkSpec.createDefault(1, 800));
 
   @TempDir Path directory;
 
   @Test
-  void largeNetworkHasHubsDistinctLayoutsAndLossyMappings() {
+  void largeNetworkHasHubsDistinctLayoutsAndEveryFeature() {
     List<MappingSpec> mappings = LARGE_NETWORK.getMappings();
-    assertThat(mappings.stream().map(MappingSpec::name).distinct()).hasSize(3200);
-    assertThat(mappings.stream().filter(mapping -> mapping.filter() != null).count())
-        .isBetween(416L, 544L);
-    assertThat(mappings.stream().filter(mapping -> mapping.lostField() != null).count())
-        .isBetween(256L, 384L);
+    assertThat(LARGE_NETWORK.createGraph().mappings()).hasSize(3200);
     int hub = LARGE_NETWORK.listPeersByLinkCount().getFirst();
     assertThat(mappings.stream().filter(mapping -> mapping.target() == hub).count())
         .isGreaterThan(30);
-    List<Layout> layouts = IntStream.range(0, 800).mapToObj(LARGE_NETWORK::getLayout).toList();
-    assertThat(layouts)
+    assertThat(IntStream.range(0, 800).mapToObj(LARGE_NETWORK::getLayout))
         .doesNotHaveDuplicates()
         .allSatisfy(layout -> assertThat(layout.tables()).hasSizeBetween(4, 60));
+    List<String> texts = mappings.stream().map(LARGE_NETWORK::formatMapping).toList();
+    for (String feature :
+        List.of("SET KEYS", "ONLY", "UNION", "CAST(", "||", ".*)", "'party'", ".term", " = 0")) {
+      assertThat(countMatches(texts, feature)).as(feature).isGreaterThan(50);
+    }
+    assertThat(countMatches(texts, "PARSE_TEXT('{}")).isGreaterThan(1600);
+    List<String> settings =
+        IntStream.range(0, 800)
+            .mapToObj(peer -> LARGE_NETWORK.getSchema(peer).declarations().yaml())
+            .toList();
+    for (String field :
+        List.of("peer_scoped", "code_tables", "defaults", "references", "primary_keys", "local")) {
+      assertThat(countMatches(settings, field + ":")).as(field).isGreaterThan(30);
+    }
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {10, 12, 100, 1000})
-  void allPeersAreConnectedAndSomeAreSixHopsApart(int peerCount) {
-    List<Topology.Link> links = Topology.drawLinks(peerCount, new Random(peerCount));
+  @ValueSource(ints = {17, 100, 1000})
+  void allPeersAreConnectedAndSomeAreElevenHopsApart(int peerCount) {
+    List<Topology.Link> links = Topology.drawLinks(peerCount, Profile.HARD, new Random(peerCount));
     Set<Integer> reached = new HashSet<>(Set.of(peerCount - 1));
     int hopCount = 0;
     for (; reached.size() < peerCount && hopCount < peerCount; hopCount++) {
@@ -60,40 +73,37 @@ class GeneratedNetworkTest {
               .toList());
     }
     assertThat(reached).hasSize(peerCount);
-    assertThat(hopCount).isGreaterThanOrEqualTo(6);
-    assertThat(links).hasSize(peerCount == 10 ? 15 : 2 * peerCount);
+    assertThat(hopCount).isGreaterThanOrEqualTo(11);
+    assertThat(links).hasSize(peerCount == 17 ? 31 : 2 * peerCount);
   }
 
   @Test
   void functionShareSetsTheShareOfMappingsWithConversions() {
     GeneratedNetwork network =
-        new GeneratedNetwork(NetworkSpec.createForSize(1, 800, 10_000_000, 0.1));
+        new GeneratedNetwork(NetworkSpec.createForSize(1, 800, Profile.SIMPLE, 10_000, 0.1));
     assertThat(
             network.getMappings().stream()
                 .map(network::formatMapping)
-                .filter(sql -> sql.contains("_TEXT(") || sql.contains("||"))
+                .filter(sql -> Stream.of("_TEXT(", "||", "CAST(").anyMatch(sql::contains))
                 .count())
-        .isBetween(320L, 420L);
+        .isBetween(300L, 420L);
   }
 
   @Test
-  void workloadHasTheStatedMixSkewAndAnswerSize() {
+  void workloadHasTheStatedSkewShareOfNewTextsAndAnswerSize() {
     Workload workload = new Workload(LARGE_NETWORK, 1);
-    List<LetterQuery> queries = Stream.generate(workload::drawQuery).limit(20_000).toList();
-    assertThat(queries.stream().filter(query -> query.kind() == QueryKind.BY_PERSON).count())
-        .isBetween(10_700L, 11_300L);
+    List<LetterQuery> queries = Stream.generate(() -> workload.drawQuery()).limit(72_000).toList();
+    Map<Integer, Long> countsByAsker =
+        queries.stream().collect(Collectors.groupingBy(LetterQuery::asker, Collectors.counting()));
+    assertThat(countsByAsker).hasSize(800);
     // The busiest of 800 askers has a share of 1 / H(800) = 13.8%.
-    assertThat(
-            Collections.max(
-                queries.stream()
-                    .collect(Collectors.groupingBy(LetterQuery::asker, Collectors.counting()))
-                    .values()))
-        .isBetween(2550L, 2950L);
-    assertThat(
-            queries.stream()
-                .filter(query -> query.kind() == QueryKind.NEW_SHAPE)
-                .map(query -> query.withAsker(0).formatStatement(LARGE_NETWORK).sql()))
-        .doesNotHaveDuplicates();
+    assertThat(Collections.max(countsByAsker.values()) / 72_000.0).isBetween(0.13, 0.145);
+    long textCount =
+        queries.stream()
+            .map(query -> query.asker() + " " + query.formatStatement(LARGE_NETWORK).sql())
+            .distinct()
+            .count();
+    assertThat(textCount / 72_000.0).isBetween(0.38, 0.43);
     AnswerOracle oracle = new AnswerOracle(LARGE_NETWORK);
     assertThat(
             queries.stream()
@@ -101,41 +111,40 @@ class GeneratedNetworkTest {
                 .mapToInt(query -> oracle.computeAnswer(query).listRows().size())
                 .average()
                 .orElseThrow())
-        .isGreaterThanOrEqualTo(50);
+        .isBetween(100.0, 200.0);
+    List<Letter> famousLetters = LARGE_NETWORK.getCorpus().listLettersBySender(0);
+    assertThat(famousLetters).hasSizeGreaterThan(2000);
+    assertThat(famousLetters.stream().map(Letter::getPeer).distinct()).hasSizeGreaterThan(400);
   }
 
   @Test
-  void databasesReachTheirSizeAndHoldTheSameSharedLettersAtAnySize() throws IOException {
-    GeneratedNetwork network = new GeneratedNetwork(new NetworkSpec(3, 10, 50, 10, 0));
+  void databasesReachTheirSizeAndPublishTheGeneratedLayouts() throws IOException, SQLException {
+    GeneratedNetwork network =
+        new GeneratedNetwork(new NetworkSpec(3, 60, Profile.HARD, 5, 5, 0.9));
     NetworkWriter writer = new NetworkWriter(network, directory);
     writer.writeDefinitions();
-    writer.writeDatabases(IntStream.range(0, 10).boxed().toList(), 600_000, () -> {});
-    Set<Object> requestedNames =
-        IntStream.range(0, network.getCorpus().getPersonCount())
-            .mapToObj(network.getCorpus()::getName)
-            .collect(Collectors.toSet());
-    for (int peer = 0; peer < 10; peer++) {
-      Path peerDirectory = directory.resolve("peers").resolve(network.getPeerNames().get(peer));
-      assertThat(Files.size(peerDirectory.resolve("catalog.db"))).isGreaterThanOrEqualTo(600_000);
-      Catalog catalog =
-          Catalog.openCatalog(PeerConfig.loadFile(peerDirectory.resolve("peer.yaml")));
+    writer.writeDatabases(IntStream.range(0, 60).boxed().toList(), 400_000, () -> {});
+    for (int peer = 0; peer < 60; peer++) {
+      Path file = writer.getDatabaseFile(peer);
+      assertThat(Files.size(file)).isGreaterThanOrEqualTo(400_000);
+      Catalog catalog = Catalog.openCatalog(PeerConfig.loadFile(file.resolveSibling("peer.yaml")));
       assertThat(catalog.getLayout().tables())
           .containsExactlyInAnyOrderElementsOf(network.getLayout(peer).tables());
-      Set<Object> cells = new HashSet<>();
-      catalog.scanTable(
-          catalog.getLayout().tables().stream()
-              .map(Table::name)
-              .toList()
-              .indexOf(network.getSchema(peer).letterTable()),
-          row -> cells.addAll(row.toList()));
-      assertThat(network.listLettersAtPeer(peer, List.of(Field.SHELFMARK)))
-          .hasSize(50)
-          .allMatch(row -> cells.contains(row.get(0)));
-      for (int number = 50; number < 2000; number++) {
-        assertThat(
-                requestedNames.contains(
-                    network.getCorpus().getLetter(peer, number).getValue(Field.SENDER)))
-            .isFalse();
+      try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + file.toUri());
+          Statement statement = connection.createStatement()) {
+        assertThat(statement.executeUpdate(network.formatWrite(peer, 1))).isOne();
+        assertThat(statement.executeQuery("PRAGMA journal_mode").getString(1)).isEqualTo("wal");
+      }
+    }
+  }
+
+  @Test
+  void noQueryMatchesAFillerLetter() {
+    for (int index = 0; index < 5000; index++) {
+      Letter letter = LARGE_NETWORK.getCorpus().createFillerLetter(index % 800, index);
+      assertThat(letter.getSender()).isGreaterThanOrEqualTo(LARGE_NETWORK.getPersons().getCount());
+      if (letter.getValue(Field.DATE) instanceof String date) {
+        assertThat(LocalDate.parse(date).getDayOfMonth()).isLessThan(Corpus.FIRST_RESERVED_DAY);
       }
     }
   }
@@ -144,8 +153,12 @@ class GeneratedNetworkTest {
   void refusesToOverwriteAnotherNetwork() throws IOException {
     Files.writeString(directory.resolve("notes.txt"), "content");
     NetworkWriter writer =
-        new NetworkWriter(new GeneratedNetwork(new NetworkSpec(1, 3, 1, 1, 0)), directory);
+        new NetworkWriter(new GeneratedNetwork(NetworkSpec.createDefault(1, 3)), directory);
     assertThatThrownBy(writer::writeDefinitions).hasMessageContaining("is not empty");
     assertThat(directory.resolve("peers")).doesNotExist();
+  }
+
+  private static long countMatches(List<String> texts, String part) {
+    return texts.stream().filter(text -> text.contains(part)).count();
   }
 }

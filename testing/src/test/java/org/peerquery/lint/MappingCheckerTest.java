@@ -3,13 +3,11 @@ package org.peerquery.lint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.peerquery.generate.GeneratedNetwork;
 import org.peerquery.generate.NetworkSpec;
+import org.peerquery.generate.Profile;
 import org.peerquery.model.Deadline;
-import org.peerquery.model.Layout;
 import org.peerquery.model.Mapping;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.sql.MappingParser;
@@ -209,28 +207,19 @@ class MappingCheckerTest {
 
   @Test
   void findsNothingInAGeneratedNetworkAndDraftsItsLinks() {
-    GeneratedNetwork network = new GeneratedNetwork(NetworkSpec.createForSize(1, 100, 10_000, 0.3));
-    NavigableMap<String, Layout> layouts = new TreeMap<>();
-    network.getPeerNames().forEach(peer -> layouts.put(peer, network.getLayout(layouts.size())));
-    NavigableMap<String, Mapping> mappings = new TreeMap<>();
-    network
-        .getMappings()
-        .forEach(
-            spec ->
-                mappings.put(
-                    spec.name(),
-                    MappingParser.parseMapping(
-                        spec.name(), network.formatMapping(spec), layouts::get)));
-    MappingGraph generated = new MappingGraph(1, layouts, mappings, new TreeMap<>());
+    GeneratedNetwork network =
+        new GeneratedNetwork(NetworkSpec.createForSize(1, 100, Profile.SIMPLE, 10_000, 0.3));
+    MappingGraph generated = network.createGraph();
     assertThat(MappingChecker.checkNetwork(generated, Deadline.afterMillis(60_000))).isEmpty();
-    for (Mapping mapping : mappings.values().stream().limit(40).toList()) {
+    for (Mapping mapping : generated.mappings().values().stream().limit(40).toList()) {
       String draft =
           MappingDrafter.draftMapping(
               mapping.source(),
               generated.getLayout(mapping.source()),
               mapping.target(),
               generated.getLayout(mapping.target()));
-      assertThat(MappingParser.parseMapping("draft", draft, layouts::get).rules()).isNotEmpty();
+      assertThat(MappingParser.parseMapping("draft", draft, generated.layouts()::get).rules())
+          .isNotEmpty();
     }
   }
 }
