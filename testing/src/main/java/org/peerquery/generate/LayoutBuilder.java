@@ -121,7 +121,15 @@ final class LayoutBuilder {
         .put(
             name,
             new Column(
-                name, key.type(), key.local(), false, !isCode, declared ? referencedTable : null));
+                name,
+                key.type(),
+                key.local(),
+                false,
+                !isCode,
+                declared ? referencedTable : null,
+                declared ? key.name() : null,
+                false,
+                null));
     return name;
   }
 

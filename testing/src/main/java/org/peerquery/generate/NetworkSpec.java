@@ -29,7 +29,7 @@ public record NetworkSpec(
   private static final int MAX_PEER_COUNT = 1000;
   private static final int MAX_SHARED_LETTER_COUNT = 500;
   private static final int BYTES_PER_SHARED_LETTER = 2000;
-  private static final int DEFAULT_LETTERS_PER_PERSON = 25;
+  private static final int DEFAULT_LETTERS_PER_PERSON = 20;
 
   record Manifest(int format, NetworkSpec network) {}
 

@@ -24,13 +24,13 @@ final class Persons {
     long letterCount = (long) spec.peerCount() * spec.sharedLetterCount();
     count = (int) Math.max(6, letterCount / spec.lettersPerPerson() / 2 * 2);
     birthplaceSlots = new Permutation(seed + 10, count);
-    double famousLetterCount = Math.min(2400, letterCount / 25.0);
+    double famousLetterCount = Math.min(2100, letterCount / 25.0);
     lettersByPerson = new int[count];
     for (int person = 0; person < count; person++) {
       lettersByPerson[person] =
           1
               + SeededHash.computeIndex(seed + 19, person, 2 * spec.lettersPerPerson() - 1)
-              + (int) (famousLetterCount / Math.pow(person + 1, 1.25));
+              + (int) (famousLetterCount / Math.pow(person + 1, 1.7));
     }
   }
 

@@ -4,10 +4,10 @@ import java.util.Random;
 
 /** The kinds of benchmark query, with their shares of the mix. */
 public enum QueryKind {
-  BY_PERSON(30),
+  BY_PERSON(28),
   PERSON_AND_DATES(12),
   DATE_RANGE(8),
-  FIRST_PAGE(18),
+  FIRST_PAGE(20),
   NAME_PREFIX(10),
   CROSS_PEER_JOIN(10),
   NEW_SHAPE(12);

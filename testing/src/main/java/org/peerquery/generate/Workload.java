@@ -17,7 +17,7 @@ import org.peerquery.generate.LetterQuery.Page;
  */
 public final class Workload {
   /** Gives two fifths never-sent texts in the first 72,000 queries at 800 peers. */
-  private static final double SHAPE_TAIL_EXPONENT = 1.5;
+  private static final double SHAPE_TAIL_EXPONENT = 1.35;
 
   private static final int MAX_OUTPUT_COUNT = 12;
   private static final List<Field> FILTERED_FIELDS =

@@ -6,12 +6,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.peerquery.generate.FieldCondition.Operator;
 import org.peerquery.model.Row;
 import org.peerquery.reference.NetworkData;
 import org.peerquery.reference.NetworkDirectory;
@@ -21,12 +23,19 @@ import org.peerquery.reference.ReferenceEvaluator;
 class AnswerOracleTest {
   @TempDir Path directory;
 
+  /** For a longer search: {@code -Dpeerquery.oracleSeeds=500}. */
+  static IntStream listSeeds() {
+    return IntStream.rangeClosed(1, Integer.getInteger("peerquery.oracleSeeds", 12));
+  }
+
   @ParameterizedTest
-  @CsvSource({"1, 4, 0", "2, 5, 0", "3, 6, 0.3", "4, 7, 0", "5, 6, 0.5", "6, 10, 0", "7, 12, 0.1"})
-  void expectedAnswersEqualTheReferenceBeforeAndAfterEdits(
-      long seed, int peerCount, double functionShare) throws IOException {
+  @MethodSource("listSeeds")
+  void expectedAnswersEqualTheReferenceBeforeAndAfterAnEdit(int seed) throws IOException {
+    int peerCount = 4 + seed % 6;
+    Profile profile = seed % 12 == 0 ? Profile.SIMPLE : Profile.HARD;
     GeneratedNetwork network =
-        new GeneratedNetwork(new NetworkSpec(seed, peerCount, Profile.HARD, 4, 6, functionShare));
+        new GeneratedNetwork(
+            new NetworkSpec(seed, peerCount, profile, 8, 7, profile.getDefaultFunctionShare()));
     NetworkWriter writer = new NetworkWriter(network, directory);
     writer.writeDefinitions();
     writer.writeDatabases(IntStream.range(0, peerCount).boxed().toList(), 0, () -> {});
@@ -34,7 +43,7 @@ class AnswerOracleTest {
     Workload workload = new Workload(network, seed);
     Random random = new Random(seed);
     Reference reference = chaseNetwork();
-    for (int round = 0; round < 3; round++) {
+    for (int round = 0; round < 2; round++) {
       int rowCount = 0;
       for (int asker = 0; asker < peerCount; asker++) {
         for (QueryKind kind : QueryKind.values()) {
@@ -50,6 +59,12 @@ class AnswerOracleTest {
         }
       }
       assertThat(rowCount).isGreaterThan(10 * peerCount);
+      for (LetterQuery query : listExhaustiveQueries(network, workload)) {
+        assertSameAnswer(network, oracle, reference, query);
+      }
+      if (round == 1) {
+        break;
+      }
       AnswerOracle.Edit edit = oracle.drawEdit(random);
       List<Row> rowsBefore = assertSameAnswer(network, oracle, reference, edit.affectedQuery());
       Files.writeString(
@@ -60,6 +75,35 @@ class AnswerOracleTest {
       assertThat(assertSameAnswer(network, oracle, reference, edit.affectedQuery()))
           .isNotEqualTo(rowsBefore);
     }
+  }
+
+  /** Returns queries that show every letter, and date ranges that are known to match. */
+  private static List<LetterQuery> listExhaustiveQueries(
+      GeneratedNetwork network, Workload workload) {
+    List<LetterQuery> queries = new ArrayList<>();
+    for (int asker = 0; asker < network.getSpec().peerCount(); asker++) {
+      for (int person = 0; person < network.getPersons().getCount(); person++) {
+        queries.add(workload.createFullQuery(asker, person));
+      }
+      for (Letter letter : network.getCorpus().listLettersBySender(0)) {
+        if (letter.getValue(Field.DATE) instanceof String date
+            && LocalDate.parse(date).getDayOfMonth() >= Corpus.FIRST_RESERVED_DAY) {
+          FieldCondition range =
+              FieldCondition.createCondition(Field.DATE, Operator.BETWEEN, date, date);
+          queries.add(
+              new LetterQuery(
+                  QueryKind.DATE_RANGE,
+                  asker,
+                  0,
+                  queries.getLast().outputs(),
+                  List.of(range),
+                  false,
+                  null,
+                  asker));
+        }
+      }
+    }
+    return queries;
   }
 
   private record Reference(NetworkData data, ReferenceEvaluator evaluator) {}

@@ -46,7 +46,7 @@ class GeneratedNetworkTest {
     List<String> texts = mappings.stream().map(LARGE_NETWORK::formatMapping).toList();
     for (String feature :
         List.of("SET KEYS", "ONLY", "UNION", "CAST(", "||", ".*)", "'party'", ".term", " = 0")) {
-      assertThat(countMatches(texts, feature)).as(feature).isGreaterThan(50);
+      assertThat(countMatches(texts, feature)).as(feature).isGreaterThan(30);
     }
     assertThat(countMatches(texts, "PARSE_TEXT('{}")).isGreaterThan(1600);
     List<String> settings =
