@@ -20,7 +20,7 @@ public final class JvmOptions {
 
   @Option(
       names = "--dispatch",
-      paramLabel = "auto|direct|relay|path",
+      paramLabel = "auto|direct|relay",
       description =
           "How subqueries reach their peers. Default: auto, which uses relays if the network has any.")
   @Nullable String dispatchMode;

@@ -1,77 +1,93 @@
 package org.peerquery.logic;
 
-import java.util.List;
-import org.peerquery.wire.ByteReader;
-import org.peerquery.wire.ByteWriter;
+import static org.peerquery.wire.Messages.convertAll;
 
-/** The wire format of a {@link Domain}. */
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Row;
+import org.peerquery.proto.SubqueryProto;
+import org.peerquery.wire.PackedValues;
+
+/** Converts a {@link Domain} to and from subquery.proto. */
 final class DomainCodec {
-  private static final List<Domain> CONSTANTS =
-      List.of(Domain.NOT_NULL, Domain.VALUES, Domain.KEYS);
-  private static final int NOT_NULL_TAG = 0;
-  private static final int VALUES_TAG = 1;
-  private static final int KEYS_TAG = 2;
-  private static final int GENERAL_TAG = 3;
-  private static final int LOW_INCLUSIVE = 1;
-  private static final int HIGH_INCLUSIVE = 2;
-  private static final int POINT = 4;
+  private static final SubqueryProto.Domain KEYS =
+      SubqueryProto.Domain.newBuilder().setAllowsKeys(true).build();
+  private static final SubqueryProto.Domain VALUES =
+      SubqueryProto.Domain.newBuilder().setAllowsAllValues(true).build();
+  private static final SubqueryProto.Domain NOT_NULL =
+      VALUES.toBuilder().setAllowsKeys(true).build();
 
   private DomainCodec() {}
 
-  static void writeDomain(ByteWriter writer, Domain domain) {
-    int tag =
-        domain.allowsKeys()
-            ? (domain.intervals().isEmpty() ? KEYS_TAG : NOT_NULL_TAG)
-            : domain.containsAll(Domain.VALUES) ? VALUES_TAG : GENERAL_TAG;
-    writer.writeByte(tag);
-    if (tag != GENERAL_TAG) {
-      return;
+  static SubqueryProto.Domain encodeDomain(Domain domain) {
+    List<Interval> intervals = domain.intervals();
+    if (domain.allowsKeys()) {
+      return intervals.isEmpty() ? KEYS : NOT_NULL;
     }
-    writer.writeList(domain.intervals(), interval -> writeInterval(writer, interval));
-    writer.writeList(
-        domain.patterns(),
-        pattern -> {
-          writer.writeString(pattern.pattern());
-          writer.writeBoolean(pattern.ignoreCase());
-          writer.writeBoolean(pattern.negated());
-        });
+    if (domain.containsAll(Domain.VALUES)) {
+      return VALUES;
+    }
+    SubqueryProto.Domain.Builder encoded = SubqueryProto.Domain.newBuilder();
+    if (intervals.stream().allMatch(Interval::isPoint)) {
+      @Nullable Object[] points = new Object[intervals.size()];
+      Arrays.setAll(points, index -> intervals.get(index).low());
+      encoded.setPoints(PackedValues.packRow(new Row(points)));
+    } else {
+      encoded.addAllIntervals(convertAll(intervals, DomainCodec::encodeInterval));
+    }
+    for (LikePattern pattern : domain.patterns()) {
+      encoded.addPatterns(
+          SubqueryProto.Domain.LikePattern.newBuilder()
+              .setPattern(pattern.pattern())
+              .setIgnoreCase(pattern.ignoreCase())
+              .setNegated(pattern.negated()));
+    }
+    return encoded.build();
   }
 
-  static Domain readDomain(ByteReader reader) {
-    int tag = reader.readIndex(GENERAL_TAG + 1);
-    if (tag != GENERAL_TAG) {
-      return CONSTANTS.get(tag);
+  static Domain decodeDomain(SubqueryProto.Domain domain) {
+    if (domain.getAllowsAllValues()) {
+      return domain.getAllowsKeys() ? Domain.NOT_NULL : Domain.VALUES;
+    }
+    if (domain.getAllowsKeys()) {
+      return Domain.KEYS;
     }
     return new Domain(
         false,
-        reader.readList(() -> readInterval(reader)),
-        reader.readList(
-            () ->
-                new LikePattern(reader.readString(), reader.readBoolean(), reader.readBoolean())));
+        domain.getPoints().isEmpty()
+            ? convertAll(domain.getIntervalsList(), DomainCodec::decodeInterval)
+            : decodePoints(PackedValues.unpackRow(domain.getPoints())),
+        convertAll(
+            domain.getPatternsList(),
+            pattern ->
+                new LikePattern(
+                    pattern.getPattern(), pattern.getIgnoreCase(), pattern.getNegated())));
   }
 
-  private static void writeInterval(ByteWriter writer, Interval interval) {
-    boolean point = interval.isPoint();
-    writer.writeByte(
-        point
-            ? POINT
-            : (interval.lowInclusive() ? LOW_INCLUSIVE : 0)
-                | (interval.highInclusive() ? HIGH_INCLUSIVE : 0));
-    writer.writeValue(interval.low());
-    if (!point) {
-      writer.writeValue(interval.high());
-    }
+  private static SubqueryProto.Domain.Interval encodeInterval(Interval interval) {
+    return SubqueryProto.Domain.Interval.newBuilder()
+        .setLow(PackedValues.packValue(interval.low()))
+        .setLowInclusive(interval.lowInclusive())
+        .setHigh(PackedValues.packValue(interval.high()))
+        .setHighInclusive(interval.highInclusive())
+        .build();
   }
 
-  private static Interval readInterval(ByteReader reader) {
-    int flags = reader.readIndex(POINT + 1);
-    if (flags == POINT) {
-      return Interval.ofPoint(reader.readValue());
-    }
+  private static Interval decodeInterval(SubqueryProto.Domain.Interval interval) {
     return new Interval(
-        reader.readNullableValue(),
-        (flags & LOW_INCLUSIVE) != 0,
-        reader.readNullableValue(),
-        (flags & HIGH_INCLUSIVE) != 0);
+        PackedValues.unpackNullableValue(interval.getLow()),
+        interval.getLowInclusive(),
+        PackedValues.unpackNullableValue(interval.getHigh()),
+        interval.getHighInclusive());
+  }
+
+  private static List<Interval> decodePoints(Row values) {
+    List<Interval> points = new ArrayList<>(values.size());
+    for (int index = 0; index < values.size(); index++) {
+      points.add(Interval.ofPoint(PackedValues.checkNotNull(values.get(index))));
+    }
+    return points;
   }
 }

@@ -1,5 +1,12 @@
 package org.peerquery.logic;
 
+import static org.peerquery.wire.LayoutCodec.VALUE_TYPES;
+import static org.peerquery.wire.Messages.checkIndex;
+import static org.peerquery.wire.Messages.convertAll;
+import static org.peerquery.wire.PackedValues.packValue;
+import static org.peerquery.wire.PackedValues.unpackNullableValue;
+import static org.peerquery.wire.PackedValues.unpackValue;
+
 import java.util.List;
 import org.peerquery.model.ValueFunction;
 import org.peerquery.model.ValueFunction.Arithmetic;
@@ -11,97 +18,101 @@ import org.peerquery.model.ValueFunction.FormatText;
 import org.peerquery.model.ValueFunction.NullIf;
 import org.peerquery.model.ValueFunction.OneWay;
 import org.peerquery.model.ValueFunction.ParseText;
-import org.peerquery.model.ValueType;
-import org.peerquery.wire.ByteReader;
-import org.peerquery.wire.ByteWriter;
+import org.peerquery.proto.FunctionProto;
+import org.peerquery.wire.EnumCodec;
+import org.peerquery.wire.Messages;
 
-/** The wire format of a {@link ValueFunction}. */
+/** Converts a {@link ValueFunction} to and from function.proto. */
 final class FunctionCodec {
-  private enum Tag {
-    CODE_LIST,
-    NULL_IF,
-    FORMAT_TEXT,
-    PARSE_TEXT,
-    CAST,
-    ARITHMETIC,
-    ONE_WAY
-  }
+  private static final EnumCodec<ArithmeticOperator, FunctionProto.Arithmetic.Operator> OPERATORS =
+      new EnumCodec<>(ArithmeticOperator.class, FunctionProto.Arithmetic.Operator.class);
+  private static final EnumCodec<OneWay, FunctionProto.OneWay> ONE_WAY_FUNCTIONS =
+      new EnumCodec<>(OneWay.class, FunctionProto.OneWay.class);
 
   private FunctionCodec() {}
 
-  static void writeFunction(ByteWriter writer, ValueFunction function) {
+  static FunctionProto.Function encodeFunction(ValueFunction function) {
+    FunctionProto.Function.Builder encoded = FunctionProto.Function.newBuilder();
     switch (function) {
-      case CodeList codeList -> {
-        writer.writeEnum(Tag.CODE_LIST);
-        writer.writeList(
-            codeList.codes(),
-            code -> {
-              writer.writeValue(code.input());
-              writer.writeValue(code.output());
-            });
-        writer.writeValue(codeList.otherwise());
-      }
-      case NullIf nullIf -> {
-        writer.writeEnum(Tag.NULL_IF);
-        writer.writeValue(nullIf.value());
-      }
-      case FormatText format -> {
-        writer.writeEnum(Tag.FORMAT_TEXT);
-        writer.writeList(format.segments(), writer::writeString);
-      }
-      case ParseText parse -> {
-        writer.writeEnum(Tag.PARSE_TEXT);
-        writer.writeList(parse.segments(), writer::writeString);
-        writer.writeVarint(parse.placeholderIndex());
-      }
-      case Cast cast -> {
-        writer.writeEnum(Tag.CAST);
-        writer.writeEnum(cast.from());
-        writer.writeEnum(cast.to());
-      }
-      case Arithmetic arithmetic -> {
-        writer.writeEnum(Tag.ARITHMETIC);
-        writer.writeEnum(arithmetic.operator());
-        writer.writeValue(arithmetic.operand());
-        writer.writeBoolean(arithmetic.operandFirst());
-        writer.writeEnum(arithmetic.resultType());
-      }
-      case OneWay oneWay -> {
-        writer.writeEnum(Tag.ONE_WAY);
-        writer.writeEnum(oneWay);
-      }
+      case CodeList codeList ->
+          encoded.setCodeList(
+              FunctionProto.CodeList.newBuilder()
+                  .addAllCodes(convertAll(codeList.codes(), FunctionCodec::encodeCode))
+                  .setOtherwise(packValue(codeList.otherwise())));
+      case NullIf nullIf -> encoded.setNullIf(packValue(nullIf.value()));
+      case FormatText format ->
+          encoded.setFormatText(
+              FunctionProto.FormatText.newBuilder().addAllSegments(format.segments()));
+      case ParseText parse ->
+          encoded.setParseText(
+              FunctionProto.ParseText.newBuilder()
+                  .addAllSegments(parse.segments())
+                  .setPlaceholderIndex(parse.placeholderIndex()));
+      case Cast cast ->
+          encoded.setCast(
+              FunctionProto.Cast.newBuilder()
+                  .setFrom(VALUE_TYPES.encodeConstant(cast.from()))
+                  .setTo(VALUE_TYPES.encodeConstant(cast.to())));
+      case Arithmetic arithmetic ->
+          encoded.setArithmetic(
+              FunctionProto.Arithmetic.newBuilder()
+                  .setOperator(OPERATORS.encodeConstant(arithmetic.operator()))
+                  .setOperand(packValue(arithmetic.operand()))
+                  .setOperandFirst(arithmetic.operandFirst())
+                  .setResultType(VALUE_TYPES.encodeConstant(arithmetic.resultType())));
+      case OneWay oneWay -> encoded.setOneWay(ONE_WAY_FUNCTIONS.encodeConstant(oneWay));
     }
+    return encoded.build();
   }
 
-  /** Reads a function, and checks that it takes {@code argumentCount} arguments. */
-  static ValueFunction readFunction(ByteReader reader, int argumentCount) {
+  /** Decodes a function, and checks that it takes {@code argumentCount} arguments. */
+  static ValueFunction decodeFunction(FunctionProto.Function encoded, int argumentCount) {
     ValueFunction function =
-        switch (reader.readEnum(Tag.values())) {
+        switch (encoded.getKindCase()) {
           case CODE_LIST ->
               new CodeList(
-                  reader.readList(() -> new Code(reader.readValue(), reader.readNullableValue())),
-                  reader.readNullableValue());
-          case NULL_IF -> new NullIf(reader.readValue());
-          case FORMAT_TEXT -> new FormatText(reader.readList(reader::readString));
+                  convertAll(encoded.getCodeList().getCodesList(), FunctionCodec::decodeCode),
+                  unpackNullableValue(encoded.getCodeList().getOtherwise()));
+          case NULL_IF -> new NullIf(unpackValue(encoded.getNullIf()));
+          case FORMAT_TEXT ->
+              new FormatText(List.copyOf(encoded.getFormatText().getSegmentsList()));
           case PARSE_TEXT -> {
-            List<String> segments = reader.readList(reader::readString);
-            yield new ParseText(segments, reader.readIndex(segments.size() - 1));
+            var parse = encoded.getParseText();
+            yield new ParseText(
+                List.copyOf(parse.getSegmentsList()),
+                checkIndex(parse.getPlaceholderIndex(), parse.getSegmentsCount() - 1));
           }
           case CAST ->
-              new Cast(reader.readEnum(ValueType.values()), reader.readEnum(ValueType.values()));
-          case ARITHMETIC ->
-              new Arithmetic(
-                  reader.readEnum(ArithmeticOperator.values()),
-                  reader.readValue(),
-                  reader.readBoolean(),
-                  reader.readEnum(ValueType.values()));
-          case ONE_WAY -> reader.readEnum(OneWay.values());
+              new Cast(
+                  VALUE_TYPES.decodeConstant(encoded.getCast().getFrom()),
+                  VALUE_TYPES.decodeConstant(encoded.getCast().getTo()));
+          case ARITHMETIC -> {
+            var arithmetic = encoded.getArithmetic();
+            yield new Arithmetic(
+                OPERATORS.decodeConstant(arithmetic.getOperator()),
+                unpackValue(arithmetic.getOperand()),
+                arithmetic.getOperandFirst(),
+                VALUE_TYPES.decodeConstant(arithmetic.getResultType()));
+          }
+          case ONE_WAY -> ONE_WAY_FUNCTIONS.decodeConstant(encoded.getOneWay());
+          case KIND_NOT_SET -> throw Messages.createUnknownError("value function");
         };
     if (argumentCount == 0 || !isWellFormed(function, argumentCount)) {
-      throw reader.createError(
+      throw Messages.createError(
           "invalid call of " + function + " with " + argumentCount + " arguments");
     }
     return function;
+  }
+
+  private static FunctionProto.CodeList.Code encodeCode(Code code) {
+    return FunctionProto.CodeList.Code.newBuilder()
+        .setInput(packValue(code.input()))
+        .setOutput(packValue(code.output()))
+        .build();
+  }
+
+  private static Code decodeCode(FunctionProto.CodeList.Code code) {
+    return new Code(unpackValue(code.getInput()), unpackNullableValue(code.getOutput()));
   }
 
   private static boolean isWellFormed(ValueFunction function, int argumentCount) {

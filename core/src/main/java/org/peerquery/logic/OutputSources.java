@@ -1,25 +1,25 @@
 package org.peerquery.logic;
 
+import static org.peerquery.wire.Messages.checkIndex;
+import static org.peerquery.wire.Messages.parseMessage;
+
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ValueFunction;
-import org.peerquery.wire.ByteReader;
-import org.peerquery.wire.ByteWriter;
+import org.peerquery.proto.SubqueryProto;
+import org.peerquery.proto.SubqueryProto.SubqueryHeader;
+import org.peerquery.wire.Messages;
 
 /**
  * The header of an encoded subquery that names, for each result column, the stored columns that all
  * its values are copied or reversibly converted from. A peer that has the preimage of a filter's
  * value in none of them can reply without decoding the goals. A false header only costs its sender
  * rows.
- *
- * <p>For each column it holds 0 if some value is computed in another way, and otherwise one more
- * than the number of sources, followed by them.
  */
 public final class OutputSources {
-  private static final int MAX_INDEX = 1 << 16;
-  private static final int CONVERTED_TAG = 1;
+
   private static final int CONVERSION_VARIABLE_COUNT = 2;
   private static final int MAX_SOURCES = 4;
   private static final int COMPUTED = -1;
@@ -35,8 +35,7 @@ public final class OutputSources {
     boolean excludesDomain(int tableIndex, int column, Domain domain);
   }
 
-  @SuppressWarnings("ArrayRecordComponent") // Compared only by findPreimage.
-  private record Inversion(byte[] conversion, Domain domain, @Nullable Domain preimage) {}
+  private record Inversion(ByteString conversion, Domain domain, @Nullable Domain preimage) {}
 
   /**
    * If the asker's spelling is the unusual one, a relay needs the same inversion for each of its
@@ -52,46 +51,50 @@ public final class OutputSources {
    */
   public static boolean excludesFilter(
       EncodedSubquery encoded, long layoutFingerprint, Selection.Filter filter, SourceTest test) {
-    ByteReader reader = new ByteReader(encoded.getBytes());
-    if (reader.readByte() != GoalCodec.FORMAT_VERSION
-        || reader.readLong() != layoutFingerprint
-        || filter.column() < 0
-        || filter.column() >= reader.readCount()) {
+    SubqueryHeader header = Messages.parseFirstField(SubqueryHeader.parser(), encoded.getBytes());
+    if (header == null
+        || header.getLayoutFingerprint() != layoutFingerprint
+        || !header.getCopiedColumnsList().contains(filter.column())) {
       return false;
     }
-    skipColumns(reader, filter.column());
-    int sourceCount = reader.readIndex(MAX_SOURCES + 2) - 1;
-    boolean excluded = sourceCount >= 0;
-    for (int index = 0; index < sourceCount; index++) {
-      excluded &= excludesSource(reader, filter.domain(), test);
+    Messages.checkRevision(header.getRequiredRevision());
+    boolean excluded = true;
+    int sourceCount = 0;
+    for (SubqueryHeader.Source source : header.getSourcesList()) {
+      if (source.getResultColumn() == filter.column()) {
+        checkIndex(sourceCount++, MAX_SOURCES);
+        excluded &= excludesSource(source, filter.domain(), test);
+      }
     }
     return excluded;
   }
 
-  private static boolean excludesSource(ByteReader reader, Domain domain, SourceTest test) {
-    int tableIndex = reader.readIndex(MAX_INDEX);
-    int taggedColumn = reader.readIndex(2 * MAX_INDEX);
-    if ((taggedColumn & CONVERTED_TAG) == 0) {
-      return test.excludesDomain(tableIndex, taggedColumn >> 1, domain);
-    }
-    Domain preimage = findPreimage(reader.readBytes(), domain);
-    return preimage != null && test.excludesDomain(tableIndex, taggedColumn >> 1, preimage);
+  private static boolean excludesSource(
+      SubqueryHeader.Source source, Domain domain, SourceTest test) {
+    int tableIndex = checkIndex(source.getTableIndex(), GoalCodec.MAX_INDEX);
+    int column = checkIndex(source.getColumn(), GoalCodec.MAX_INDEX);
+    Domain preimage =
+        source.getConversion().isEmpty() ? domain : findPreimage(source.getConversion(), domain);
+    return preimage != null && test.excludesDomain(tableIndex, column, preimage);
   }
 
   @SuppressWarnings("ReferenceEquality") // The peers of one request share its domain.
-  private static @Nullable Domain findPreimage(byte[] conversion, Domain domain) {
+  private static @Nullable Domain findPreimage(ByteString conversion, Domain domain) {
     Inversion last = lastInversion;
-    if (last != null && last.domain() == domain && Arrays.equals(last.conversion(), conversion)) {
+    if (last != null && last.domain() == domain && last.conversion().equals(conversion)) {
       return last.preimage();
     }
     @Nullable Domain[] preimages = new Domain[CONVERSION_VARIABLE_COUNT];
-    DomainPushdown.pushDomain(
-        GoalCodec.readTerm(new ByteReader(conversion), preimages.length), domain, preimages);
+    Term term =
+        new GoalDecoder(preimages.length, 0)
+            .decodeTerm(parseMessage(SubqueryProto.Term.parser(), conversion), 0);
+    DomainPushdown.pushDomain(term, domain, preimages);
     lastInversion = new Inversion(conversion, domain, preimages[0]);
     return preimages[0];
   }
 
-  static void writeSources(ByteWriter writer, List<Goal> goals) {
+  static SubqueryHeader createHeader(Subquery subquery) {
+    List<Goal> goals = subquery.goals();
     int columnCount = goals.isEmpty() ? 0 : goals.get(0).columnCount();
     int[] counts = new int[columnCount];
     Source[] sources = new Source[columnCount * MAX_SOURCES];
@@ -103,36 +106,30 @@ public final class OutputSources {
         }
       }
     }
-    writer.writeVarint(columnCount);
+    SubqueryHeader.Builder header =
+        SubqueryHeader.newBuilder().setLayoutFingerprint(subquery.layoutFingerprint());
     for (int column = 0; column < columnCount; column++) {
-      writer.writeVarint(counts[column] + 1L);
+      if (counts[column] != COMPUTED) {
+        header.addCopiedColumns(column);
+      }
       for (int index = 0; index < counts[column]; index++) {
-        Source source = sources[column * MAX_SOURCES + index];
-        Term conversion = source.conversion();
-        writer.writeVarint(source.tableIndex());
-        writer.writeVarint(2L * source.column() + (conversion == null ? 0 : CONVERTED_TAG));
-        if (conversion != null) {
-          ByteWriter termWriter = new ByteWriter();
-          GoalCodec.writeTerm(termWriter, conversion);
-          writer.writeBytes(termWriter.toByteArray());
-        }
+        header.addSources(encodeSource(column, sources[column * MAX_SOURCES + index]));
       }
     }
+    return header.build();
   }
 
-  static void skipSources(ByteReader reader) {
-    skipColumns(reader, reader.readCount());
-  }
-
-  private static void skipColumns(ByteReader reader, int columnCount) {
-    for (int column = 0; column < columnCount; column++) {
-      for (int remaining = reader.readIndex(MAX_SOURCES + 2) - 1; remaining > 0; remaining--) {
-        reader.readVarint();
-        if ((reader.readVarint() & CONVERTED_TAG) != 0) {
-          reader.readBytes();
-        }
-      }
-    }
+  private static SubqueryHeader.Source encodeSource(int resultColumn, Source source) {
+    Term conversion = source.conversion();
+    return SubqueryHeader.Source.newBuilder()
+        .setResultColumn(resultColumn)
+        .setTableIndex(source.tableIndex())
+        .setColumn(source.column())
+        .setConversion(
+            conversion == null
+                ? ByteString.EMPTY
+                : GoalCodec.convertTerm(conversion).toByteString())
+        .build();
   }
 
   private static void addSources(

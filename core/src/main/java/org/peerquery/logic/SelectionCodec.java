@@ -1,79 +1,106 @@
 package org.peerquery.logic;
 
+import static org.peerquery.wire.Messages.checkIndex;
+import static org.peerquery.wire.Messages.checkUnsigned;
+import static org.peerquery.wire.Messages.convertAll;
+import static org.peerquery.wire.Messages.parseMessage;
+
 import java.util.List;
+import java.util.Objects;
 import org.peerquery.model.Row;
 import org.peerquery.model.SortKey;
 import org.peerquery.model.UnreachedReason;
-import org.peerquery.wire.ByteReader;
-import org.peerquery.wire.ByteWriter;
+import org.peerquery.proto.SubqueryProto;
+import org.peerquery.wire.EnumCodec;
+import org.peerquery.wire.Messages;
+import org.peerquery.wire.PackedValues;
 
-/** The wire format of a request's selection and of its result. */
+/** Converts a request's selection and its result to and from subquery.proto. */
 public final class SelectionCodec {
-  private static final int MAX_COLUMN_COUNT = 1 << 16;
+  private static final EnumCodec<UnreachedReason, SubqueryProto.Result.Failure> FAILURES =
+      new EnumCodec<>(UnreachedReason.class, SubqueryProto.Result.Failure.class);
 
   private SelectionCodec() {}
 
-  public static void writeSelection(ByteWriter writer, Selection selection) {
-    writer.writeList(
-        selection.filters(),
-        filter -> {
-          writer.writeVarint(filter.column());
-          DomainCodec.writeDomain(writer, filter.domain());
-        });
-    writer.writeVarint(selection.rowLimit());
+  public static byte[] encodeSelection(Selection selection) {
+    SubqueryProto.Selection.Builder encoded =
+        SubqueryProto.Selection.newBuilder()
+            .setRowLimit(selection.rowLimit())
+            .setIsProbe(selection.isProbe());
+    for (Selection.Filter filter : selection.filters()) {
+      encoded.addFilters(
+          SubqueryProto.Selection.Filter.newBuilder()
+              .setColumn(filter.column())
+              .setDomain(DomainCodec.encodeDomain(filter.domain())));
+    }
     Selection.Page page = selection.page();
-    writer.writeBoolean(page != null);
     if (page != null) {
-      writer.writeList(
-          page.order(),
-          key -> {
-            writer.writeVarint(key.column());
-            writer.writeBoolean(key.descending());
-          });
-      Row after = page.after();
-      writer.writeBoolean(after != null);
-      if (after != null) {
-        writer.writeRow(after);
-      }
+      encoded.setPage(encodePage(page));
     }
-    writer.writeBoolean(selection.isProbe());
+    return encoded.build().toByteArray();
   }
 
-  public static Selection readSelection(ByteReader reader) {
-    List<Selection.Filter> filters =
-        reader.readList(
-            () ->
-                new Selection.Filter(
-                    reader.readIndex(MAX_COLUMN_COUNT), DomainCodec.readDomain(reader)));
-    long rowLimit = reader.readVarint();
+  public static Selection decodeSelection(byte[] payload) {
+    var selection = parseMessage(SubqueryProto.Selection.parser(), payload);
+    Messages.checkRevision(selection.getRequiredRevision());
     return new Selection(
-        filters,
-        reader.readBoolean() ? readPage(reader) : null,
-        Math.clamp(rowLimit, 0, Integer.MAX_VALUE),
-        reader.readBoolean());
+        convertAll(selection.getFiltersList(), SelectionCodec::decodeFilter),
+        selection.hasPage() ? decodePage(selection.getPage()) : null,
+        checkUnsigned(selection.getRowLimit()),
+        selection.getIsProbe());
   }
 
-  public static void writeResult(ByteWriter writer, SubqueryResult result) {
-    writer.writeRows(result.rows());
-    writer.writeBoolean(result.hasMore());
-    UnreachedReason failure = result.failure();
-    writer.writeBoolean(failure != null);
-    if (failure != null) {
-      writer.writeEnum(failure);
+  public static byte[] encodeResult(SubqueryResult result) {
+    SubqueryProto.Result.Builder encoded =
+        SubqueryProto.Result.newBuilder().setHasMore(result.hasMore());
+    if (!result.rows().isEmpty()) {
+      encoded.setRows(PackedValues.packRows(result.rows()));
     }
+    UnreachedReason failure = result.failure();
+    if (failure != null) {
+      encoded.setFailure(FAILURES.encodeConstant(failure));
+    }
+    return encoded.build().toByteArray();
   }
 
-  public static SubqueryResult readResult(ByteReader reader) {
+  public static SubqueryResult decodeResult(byte[] payload) {
+    var result = parseMessage(SubqueryProto.Result.parser(), payload);
     return new SubqueryResult(
-        reader.readList(reader::readRow),
-        reader.readBoolean(),
-        reader.readBoolean() ? reader.readEnum(UnreachedReason.values()) : null);
+        result.getRows().isEmpty() ? List.of() : PackedValues.unpackRows(result.getRows()),
+        result.getHasMore(),
+        result.getFailure() == SubqueryProto.Result.Failure.NO_FAILURE
+            ? null
+            : Objects.requireNonNullElse(
+                FAILURES.findConstant(result.getFailure()), UnreachedReason.DATABASE_ERROR));
   }
 
-  private static Selection.Page readPage(ByteReader reader) {
+  private static SubqueryProto.Selection.Page encodePage(Selection.Page page) {
+    SubqueryProto.Selection.Page.Builder encoded = SubqueryProto.Selection.Page.newBuilder();
+    for (SortKey key : page.order()) {
+      encoded.addOrder(
+          SubqueryProto.Selection.SortKey.newBuilder()
+              .setColumn(key.column())
+              .setDescending(key.descending()));
+    }
+    Row after = page.after();
+    if (after != null) {
+      encoded.setAfter(PackedValues.packRow(after));
+    }
+    return encoded.build();
+  }
+
+  private static Selection.Filter decodeFilter(SubqueryProto.Selection.Filter filter) {
+    return new Selection.Filter(
+        checkIndex(filter.getColumn(), GoalCodec.MAX_INDEX),
+        DomainCodec.decodeDomain(filter.getDomain()));
+  }
+
+  private static Selection.Page decodePage(SubqueryProto.Selection.Page page) {
     return new Selection.Page(
-        reader.readList(
-            () -> new SortKey(reader.readIndex(MAX_COLUMN_COUNT), reader.readBoolean())),
-        reader.readBoolean() ? reader.readRow() : null);
+        convertAll(
+            page.getOrderList(),
+            key ->
+                new SortKey(checkIndex(key.getColumn(), GoalCodec.MAX_INDEX), key.getDescending())),
+        page.hasAfter() ? PackedValues.unpackRow(page.getAfter()) : null);
   }
 }

@@ -13,7 +13,7 @@ import org.peerquery.model.Row;
  */
 public final class EncodedRows extends AbstractList<Row> implements RandomAccess {
   private final IndexedSet<Encoding> encodings = new IndexedSet<>();
-  private final ByteWriter rowWriter = new ByteWriter();
+  private final RowWriter rowWriter = new RowWriter();
   private long byteCount;
 
   /** Returns false if an equal row is present. */
@@ -37,7 +37,7 @@ public final class EncodedRows extends AbstractList<Row> implements RandomAccess
 
   @Override
   public Row get(int index) {
-    return new ByteReader(encodings.getElement(index).bytes).readRow();
+    return PackedValues.unpackRow(Messages.wrapBytes(encodings.getElement(index).bytes));
   }
 
   @Override
@@ -45,9 +45,9 @@ public final class EncodedRows extends AbstractList<Row> implements RandomAccess
     return encodings.size();
   }
 
-  /** Writes a list of rows, without decoding them. */
-  void writeTo(ByteWriter writer) {
-    writer.writeList(encodings, encoding -> writer.appendBytes(encoding.bytes));
+  /** Appends the rows, without decoding them. */
+  void appendTo(RowWriter writer) {
+    encodings.forEach(encoding -> writer.appendBytes(encoding.bytes));
   }
 
   private Encoding encodeRow(Row row) {

@@ -1,12 +1,19 @@
 package org.peerquery.wire;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.ExtensionRegistryLite;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.WireFormat;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 
@@ -15,21 +22,57 @@ import org.peerquery.model.PeerQueryException;
  * ErrorCode#MALFORMED_MESSAGE}. docs/wire-format.md has the rules for changing a message.
  */
 public final class Messages {
+  /** The newest revision of subqueries and selections that this release understands. */
+  private static final int REVISION = 0;
+
+  /** Bounds the stack. It admits the deepest term, and the messages around it. */
+  private static final int MAX_NESTING_DEPTH = 160;
+
   private Messages() {}
 
+  /** The {@code bytes} fields of the result share {@code payload}, which must not change. */
   public static <T> T parseMessage(Parser<T> parser, byte[] payload) {
+    return parseMessage(parser, wrapBytes(payload));
+  }
+
+  public static <T> T parseMessage(Parser<T> parser, ByteString payload) {
+    CodedInputStream input = payload.newCodedInput();
+    input.enableAliasing(true);
+    input.setRecursionLimit(MAX_NESTING_DEPTH);
     try {
-      return parser.parseFrom(payload);
+      T message = parser.parseFrom(input);
+      input.checkLastTagWas(0);
+      return message;
     } catch (InvalidProtocolBufferException e) {
       throw createError(String.valueOf(e.getMessage()));
     }
   }
 
-  public static <T> T parseMessage(Parser<T> parser, ByteString payload) {
+  /** Parses the message in field 1 alone. Returns null unless {@code payload} starts with it. */
+  public static <T extends MessageLite> @Nullable T parseFirstField(
+      Parser<T> parser, byte[] payload) {
+    CodedInputStream input = CodedInputStream.newInstance(payload);
     try {
-      return parser.parseFrom(payload);
-    } catch (InvalidProtocolBufferException e) {
+      return input.readTag() == (1 << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED)
+          ? input.readMessage(parser, ExtensionRegistryLite.getEmptyRegistry())
+          : null;
+    } catch (IOException e) {
       throw createError(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Returns {@code bytes} as the value of a field, without a copy. They must not change. */
+  public static ByteString wrapBytes(byte[] bytes) {
+    return UnsafeByteOperations.unsafeWrap(bytes);
+  }
+
+  /**
+   * Refuses a message that has a field of a newer release which changes the rows that it asks for.
+   * Ignoring that field would give a wrong answer.
+   */
+  public static void checkRevision(int requiredRevision) {
+    if (Integer.compareUnsigned(requiredRevision, REVISION) > 0) {
+      throw createUnknownError("revision " + Integer.toUnsignedString(requiredRevision));
     }
   }
 

@@ -1,33 +1,78 @@
 package org.peerquery.wire;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Row;
 
-/** Converts values and rows to and from the {@code bytes} fields that hold them. */
+/**
+ * Converts values and rows to and from the {@code bytes} fields that hold them, which saves a
+ * message for each cell. A value is a type tag and its content, a row is a count and its values,
+ * and rows are a count and each row. Equal values have equal bytes.
+ */
 public final class PackedValues {
   private PackedValues() {}
 
+  /** Returns no bytes for NULL. */
   public static ByteString packValue(@Nullable Object value) {
-    ByteWriter writer = new ByteWriter();
+    if (value == null) {
+      return ByteString.EMPTY;
+    }
+    RowWriter writer = new RowWriter();
     writer.writeValue(value);
-    return UnsafeByteOperations.unsafeWrap(writer.toByteArray());
+    return writer.toByteString();
+  }
+
+  public static @Nullable Object unpackNullableValue(ByteString packed) {
+    try {
+      return packed.isEmpty() ? null : new RowReader(packed).readValue();
+    } catch (IOException e) {
+      throw createError(e);
+    }
   }
 
   public static Object unpackValue(ByteString packed) {
-    return new ByteReader(packed.toByteArray()).readValue();
+    return checkNotNull(unpackNullableValue(packed));
+  }
+
+  public static Object checkNotNull(@Nullable Object value) {
+    if (value == null) {
+      throw Messages.createError("unexpected NULL");
+    }
+    return value;
+  }
+
+  public static ByteString packRow(Row row) {
+    RowWriter writer = new RowWriter();
+    writer.writeRow(row);
+    return writer.toByteString();
+  }
+
+  public static Row unpackRow(ByteString packed) {
+    try {
+      return new RowReader(packed).readRow();
+    } catch (IOException e) {
+      throw createError(e);
+    }
   }
 
   public static ByteString packRows(List<Row> rows) {
-    ByteWriter writer = new ByteWriter();
+    RowWriter writer = new RowWriter();
     writer.writeRows(rows);
-    return UnsafeByteOperations.unsafeWrap(writer.toByteArray());
+    return writer.toByteString();
   }
 
   public static List<Row> unpackRows(ByteString packed) {
-    ByteReader reader = new ByteReader(packed.toByteArray());
-    return reader.readList(reader::readRow);
+    try {
+      return new RowReader(packed).readRows();
+    } catch (IOException e) {
+      throw createError(e);
+    }
+  }
+
+  private static PeerQueryException createError(IOException cause) {
+    return Messages.createError("invalid packed values: " + cause.getMessage());
   }
 }

@@ -2,8 +2,12 @@ package org.peerquery.logic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.peerquery.wire.Messages.parseMessage;
 
+import com.google.protobuf.UnknownFieldSet;
+import com.google.protobuf.WireFormat;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -13,9 +17,8 @@ import org.peerquery.model.UnreachedReason;
 import org.peerquery.model.ValueFunction;
 import org.peerquery.model.ValueFunction.OneWay;
 import org.peerquery.model.ValueType;
+import org.peerquery.proto.SubqueryProto;
 import org.peerquery.wire.ByteFuzzer;
-import org.peerquery.wire.ByteReader;
-import org.peerquery.wire.ByteWriter;
 
 /** Tests the wire formats on messages that use each kind of function, domain and constraint. */
 final class CodecTest {
@@ -56,7 +59,7 @@ final class CodecTest {
 
   @Test
   void reportsDamagedSubqueriesAsMalformed() {
-    ByteFuzzer.fuzzDecoder(
+    ByteFuzzer.fuzzMutations(
         GoalCodec.encodeSubquery(createSubquery(CALLS)).getBytes(),
         bytes -> GoalCodec.decodeSubquery(new EncodedSubquery(bytes)));
   }
@@ -86,22 +89,55 @@ final class CodecTest {
   }
 
   @Test
-  void rejectsAnotherFormatVersion() {
-    byte[] bytes = GoalCodec.encodeSubquery(createSubquery(CALLS)).getBytes();
-    bytes[0]++;
-    assertThatThrownBy(() -> GoalCodec.decodeSubquery(new EncodedSubquery(bytes)))
-        .hasMessageContaining("unsupported subquery format version");
+  void ignoresUnknownFieldsUnlessTheirRevisionIsRequired() {
+    EncodedSubquery original = GoalCodec.encodeSubquery(createSubquery(CALLS));
+    var newer = parseMessage(SubqueryProto.Subquery.parser(), original.getBytes()).toBuilder();
+    newer
+        .getGoalsBuilder(0)
+        .setUnknownFields(
+            UnknownFieldSet.newBuilder()
+                .addField(999, UnknownFieldSet.Field.newBuilder().addVarint(1).build())
+                .build());
+    assertThat(
+            GoalCodec.encodeSubquery(
+                GoalCodec.decodeSubquery(new EncodedSubquery(newer.build().toByteArray()))))
+        .isEqualTo(original);
+
+    newer.getHeaderBuilder().setRequiredRevision(1);
+    assertThatThrownBy(
+            () -> GoalCodec.decodeSubquery(new EncodedSubquery(newer.build().toByteArray())))
+        .hasMessageContaining("unknown revision 1");
+    byte[] selection =
+        SubqueryProto.Selection.newBuilder().setRequiredRevision(1).build().toByteArray();
+    assertThatThrownBy(() -> SelectionCodec.decodeSelection(selection))
+        .hasMessageContaining("unknown revision 1");
+  }
+
+  @Test
+  void unknownFailureIsStillAFailure() {
+    byte[] payload = SubqueryProto.Result.newBuilder().setFailureValue(999).build().toByteArray();
+    assertThat(SelectionCodec.decodeResult(payload).failure())
+        .isEqualTo(UnreachedReason.DATABASE_ERROR);
   }
 
   @Test
   void rejectsTermBeyondTheDepthLimit() {
-    Term term = TEXT;
-    for (int depth = 0; depth <= GoalCodec.MAX_TERM_DEPTH; depth++) {
-      term = createCall(OneWay.TRIM, term);
-    }
-    EncodedSubquery encoded = GoalCodec.encodeSubquery(createSubquery(List.of(term)));
-    assertThatThrownBy(() -> GoalCodec.decodeSubquery(encoded))
+    EncodedSubquery deepest = encodeNestedCalls(GoalCodec.MAX_TERM_DEPTH);
+    assertThat(GoalCodec.encodeSubquery(GoalCodec.decodeSubquery(deepest))).isEqualTo(deepest);
+    assertThatThrownBy(
+            () -> GoalCodec.decodeSubquery(encodeNestedCalls(GoalCodec.MAX_TERM_DEPTH + 1)))
         .hasMessageContaining("nested deeper");
+    assertThatThrownBy(
+            () -> GoalCodec.decodeSubquery(encodeNestedCalls(2 * GoalCodec.MAX_TERM_DEPTH)))
+        .hasMessageContaining("too many levels of nesting");
+  }
+
+  @Test
+  void rejectsDeeplyNestedUnknownFields() {
+    byte[] groupStarts = new byte[1 << 20];
+    Arrays.fill(groupStarts, (byte) (15 << 3 | WireFormat.WIRETYPE_START_GROUP));
+    assertThatThrownBy(() -> SelectionCodec.decodeSelection(groupStarts))
+        .hasMessageContaining("too many levels of nesting");
   }
 
   @Test
@@ -111,22 +147,25 @@ final class CodecTest {
             List.of(new Selection.Filter(0, PATTERN), new Selection.Filter(2, RANGES)),
             new Selection.Page(List.of(new SortKey(2, true)), ROW),
             16);
-    ByteWriter writer = new ByteWriter();
-    SelectionCodec.writeSelection(writer, selection);
-    assertThat(SelectionCodec.readSelection(new ByteReader(writer.toByteArray())))
-        .isEqualTo(selection);
-    ByteFuzzer.fuzzDecoder(
-        writer.toByteArray(), bytes -> SelectionCodec.readSelection(new ByteReader(bytes)));
+    byte[] payload = SelectionCodec.encodeSelection(selection);
+    assertThat(SelectionCodec.decodeSelection(payload)).isEqualTo(selection);
+    ByteFuzzer.fuzzMutations(payload, SelectionCodec::decodeSelection);
   }
 
   @Test
   void resultDecodesToItselfOrIsReportedAsMalformed() {
     SubqueryResult result = new SubqueryResult(List.of(ROW, ROW), true, UnreachedReason.ROW_LIMIT);
-    ByteWriter writer = new ByteWriter();
-    SelectionCodec.writeResult(writer, result);
-    assertThat(SelectionCodec.readResult(new ByteReader(writer.toByteArray()))).isEqualTo(result);
-    ByteFuzzer.fuzzDecoder(
-        writer.toByteArray(), bytes -> SelectionCodec.readResult(new ByteReader(bytes)));
+    byte[] payload = SelectionCodec.encodeResult(result);
+    assertThat(SelectionCodec.decodeResult(payload)).isEqualTo(result);
+    ByteFuzzer.fuzzMutations(payload, SelectionCodec::decodeResult);
+  }
+
+  private static EncodedSubquery encodeNestedCalls(int depth) {
+    Term term = TEXT;
+    for (int index = 0; index < depth; index++) {
+      term = createCall(OneWay.TRIM, term);
+    }
+    return GoalCodec.encodeSubquery(createSubquery(List.of(term)));
   }
 
   private static Term createCall(ValueFunction function, Term... arguments) {

@@ -8,8 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.peerquery.wire.ByteReader;
-import org.peerquery.wire.ByteWriter;
+import org.peerquery.wire.PackedValues;
 
 final class FractionTest {
   private static Object divideNumbers(String dividend, String divisor) {
@@ -30,9 +29,7 @@ final class FractionTest {
     assertThat(Values.formatValue(Objects.requireNonNull(row.get(0)))).isEqualTo(exact);
     assertThat(Fraction.roundFractions(row).get(0))
         .isEqualTo(Values.parseCanonical(ValueType.DECIMAL, rounded));
-    ByteWriter writer = new ByteWriter();
-    writer.writeRow(row);
-    assertThat(new ByteReader(writer.toByteArray()).readRow()).isEqualTo(row);
+    assertThat(PackedValues.unpackRow(PackedValues.packRow(row))).isEqualTo(row);
   }
 
   @Test

@@ -27,9 +27,12 @@ public final class ByteFuzzer {
     fuzzMutations(message, decoder);
   }
 
-  /** Like {@link #fuzzDecoder}, for a {@code decoder} that may accept a truncated message. */
+  /** Like {@link #fuzzDecoder}, for a Protocol Buffers message, which may end after any field. */
   public static void fuzzMutations(byte[] message, Consumer<byte[]> decoder) {
     assertThat(isAccepted(message, decoder)).as("the undamaged message").isTrue();
+    for (int length = 0; length < message.length; length++) {
+      var _ = isAccepted(Arrays.copyOf(message, length), decoder);
+    }
     Random random = new Random(1);
     for (int round = 0; round < ROUND_COUNT; round++) {
       byte[] damaged = message.clone();

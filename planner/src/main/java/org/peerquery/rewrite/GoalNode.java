@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.Goal;
 import org.peerquery.logic.GoalCodec;
-import org.peerquery.wire.ByteReader;
 
 /**
  * A minimal goal at one peer, with what earlier searches learned about it. All plans share one node
@@ -76,7 +75,7 @@ final class GoalNode {
   }
 
   Goal decodeGoal() {
-    return GoalCodec.readGoal(new ByteReader(encodedGoal));
+    return GoalCodec.decodeGoal(encodedGoal);
   }
 
   /** Returns the step through a mapping, which was last seen at {@code edgeIndex}. */

@@ -6,7 +6,6 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Goal;
 import org.peerquery.logic.GoalCodec;
-import org.peerquery.wire.ByteWriter;
 
 /** Finds the one {@link GoalNode} of each goal. Thread-safe; holds its nodes weakly. */
 final class GoalTable {
@@ -29,10 +28,9 @@ final class GoalTable {
       Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
 
   GoalNode internGoal(Goal goal, CompiledPeer peer) {
-    ByteWriter writer = new ByteWriter();
-    GoalCodec.writeGoal(writer, goal);
+
     return nodes.get(
-        new Key(peer, writer.toByteArray()),
+        new Key(peer, GoalCodec.encodeGoal(goal)),
         key -> new GoalNode(key.encodedGoal(), GoalMeasures.measureGoal(goal, peer)));
   }
 }

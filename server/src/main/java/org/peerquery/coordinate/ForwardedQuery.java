@@ -1,9 +1,12 @@
 package org.peerquery.coordinate;
 
+import static org.peerquery.wire.Messages.parseMessage;
+
+import org.peerquery.proto.ServiceProto;
 import org.peerquery.transport.Message;
 import org.peerquery.transport.MessageType;
-import org.peerquery.wire.ByteReader;
-import org.peerquery.wire.ByteWriter;
+import org.peerquery.wire.EnumCodec;
+import org.peerquery.wire.Messages;
 
 /**
  * The message from an asking peer to a coordinator. The reply is the HTTP body, in gzip format if
@@ -14,35 +17,32 @@ import org.peerquery.wire.ByteWriter;
  */
 record ForwardedQuery(QueryCall call, boolean mayDecline) {
   static final MessageType TYPE = new MessageType(48, "forward_query", true);
-  private static final int FORMAT_VERSION = 1;
+  private static final EnumCodec<QueryRequest.Kind, ServiceProto.ForwardedQuery.Kind> KINDS =
+      new EnumCodec<>(QueryRequest.Kind.class, ServiceProto.ForwardedQuery.Kind.class);
 
   /** The asker is the authenticated sender, so no peer can spend another's share of admission. */
   static ForwardedQuery decodeMessage(Message message) {
-    ByteReader reader = new ByteReader(message.payload());
-    int version = reader.readByte();
-    if (version != FORMAT_VERSION) {
-      throw reader.createError("unsupported query format version " + version);
-    }
-    long id = reader.readLong();
+    var query = parseMessage(ServiceProto.ForwardedQuery.parser(), message.payload());
     QueryRequest request =
         new QueryRequest(
-            reader.readEnum(QueryRequest.Kind.values()),
+            KINDS.decodeConstant(query.getKind()),
             message.sender(),
-            reader.readBytes(),
+            query.getBody().toByteArray(),
             System.nanoTime(),
-            reader.readBoolean());
+            query.getAcceptsGzip());
     return new ForwardedQuery(
-        new QueryCall(id, request, QueryBody.parseBody(request.body())), reader.readBoolean());
+        new QueryCall(query.getQueryId(), request, QueryBody.parseBody(request.body())),
+        query.getMayDecline());
   }
 
   byte[] encodePayload() {
-    ByteWriter writer = new ByteWriter();
-    writer.writeByte(FORMAT_VERSION);
-    writer.writeLong(call.id());
-    writer.writeEnum(call.request().kind());
-    writer.writeBytes(call.request().body());
-    writer.writeBoolean(call.request().acceptsGzip());
-    writer.writeBoolean(mayDecline);
-    return writer.toByteArray();
+    return ServiceProto.ForwardedQuery.newBuilder()
+        .setQueryId(call.id())
+        .setKind(KINDS.encodeConstant(call.request().kind()))
+        .setBody(Messages.wrapBytes(call.request().body()))
+        .setAcceptsGzip(call.request().acceptsGzip())
+        .setMayDecline(mayDecline)
+        .build()
+        .toByteArray();
   }
 }

@@ -1,5 +1,7 @@
 package org.peerquery.dispatch;
 
+import static org.peerquery.wire.Messages.parseMessage;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -7,40 +9,34 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.proto.DispatchProto;
 import org.peerquery.transport.MessageStream;
 import org.peerquery.transport.MessageType;
 import org.peerquery.transport.NettyTransport;
-import org.peerquery.wire.ByteReader;
-import org.peerquery.wire.ByteWriter;
 
 /**
  * The calling end of a stream to one peer or relay. It sends many calls in one message, and reopens
  * the stream on demand. Confined to the event loop.
- *
- * <p>A message is a timestamp and a sequence of entries. Each entry begins with twice the call's
- * id, plus 1 if it cancels the call. Each entry of a reply begins with the call's id. The id 0
- * echoes the last timestamp, advanced by the time that the other end worked on it.
  */
-abstract class CallChannel<T> implements MessageStream.Listener {
+abstract class CallChannel implements MessageStream.Listener {
   static final int MAX_CALL_COUNT = 4_096;
-  static final long ECHO_ID = 0;
 
   /** Slow calls also leave messages unanswered, so they delay others by at most these intervals. */
   private static final int MAX_SKIPPED_FLUSHES = 2;
 
   /** One request. It is written when it is sent, so it carries the time that remains then. */
-  abstract static class Call<T> {
+  abstract static class Call {
     private long id;
     private boolean wasRetried;
 
     abstract boolean isExpired();
 
-    /** Writes what follows the id, in a message that was stamped at {@code messageNanos}. */
+    /** Sets all fields but the id, in a message that was stamped at {@code messageNanos}. */
     abstract void writeRequest(
-        ByteWriter writer, StreamDictionary<T> dictionary, long messageNanos);
+        DispatchProto.Call.Builder request, StreamDictionary dictionary, long messageNanos);
 
-    /** Reads one entry of a reply, and returns whether it was the last. */
-    abstract boolean readReply(ByteReader reader);
+    /** Reads one reply, and returns whether it was the last. */
+    abstract boolean readReply(DispatchProto.Reply reply);
 
     abstract void handleFailure(UnreachedReason reason);
   }
@@ -50,10 +46,10 @@ abstract class CallChannel<T> implements MessageStream.Listener {
   private final MessageType type;
   private final int maxUnansweredMessages;
   private final Runnable flushTask = this::flushUnlessBehind;
-  private final Map<Long, Call<T>> sentCalls = new HashMap<>();
+  private final Map<Long, Call> sentCalls = new HashMap<>();
   private final List<Long> cancelledIds = new ArrayList<>();
-  private final ArrayDeque<Call<T>> queuedCalls = new ArrayDeque<>();
-  private StreamDictionary<T> dictionary = createDictionary();
+  private final ArrayDeque<Call> queuedCalls = new ArrayDeque<>();
+  private StreamDictionary dictionary = createDictionary();
   private @Nullable MessageStream stream;
   private final long startNanos = System.nanoTime() - 1;
   private @Nullable FlushScheduler pendingScheduler;
@@ -75,12 +71,9 @@ abstract class CallChannel<T> implements MessageStream.Listener {
     this.type = type;
   }
 
-  abstract StreamDictionary<T> createDictionary();
+  abstract StreamDictionary createDictionary();
 
-  /** Reads an entry of a reply to a call that was cancelled. */
-  abstract void skipReply(ByteReader reader);
-
-  final void submitCall(Call<T> call, FlushScheduler scheduler) {
+  final void submitCall(Call call, FlushScheduler scheduler) {
     if (queuedCalls.size() + sentCalls.size() >= MAX_CALL_COUNT) {
       call.handleFailure(UnreachedReason.OVERLOADED);
     } else {
@@ -90,7 +83,7 @@ abstract class CallChannel<T> implements MessageStream.Listener {
   }
 
   /** Forgets {@code call}, and tells the other end if it is working on it. */
-  final void cancelCall(Call<T> call, FlushScheduler scheduler) {
+  final void cancelCall(Call call, FlushScheduler scheduler) {
     if (sentCalls.remove(call.id) != null) {
       cancelledIds.add(call.id);
       requestFlush(scheduler);
@@ -106,20 +99,14 @@ abstract class CallChannel<T> implements MessageStream.Listener {
 
   @Override
   public final void handleData(byte[] payload) {
-    ByteReader reader = new ByteReader(payload);
-    long echo = 0;
-    while (reader.hasRemaining()) {
-      Long callId = reader.readVarint();
-      Call<T> call = sentCalls.get(callId);
-      if (callId == ECHO_ID) {
-        echo = reader.readVarint();
-      } else if (call == null) {
-        skipReply(reader);
-      } else if (call.readReply(reader)) {
-        sentCalls.remove(callId);
+    var batch = parseMessage(DispatchProto.ReplyBatch.parser(), payload);
+    for (DispatchProto.Reply reply : batch.getRepliesList()) {
+      Call call = sentCalls.get(reply.getCallId());
+      if (call != null && call.readReply(reply)) {
+        sentCalls.remove(reply.getCallId());
       }
     }
-    recordEcho(echo);
+    recordEcho(batch.getEchoNanos());
   }
 
   @Override
@@ -129,8 +116,8 @@ abstract class CallChannel<T> implements MessageStream.Listener {
     unansweredMessageCount = 0;
     dictionary = createDictionary();
     cancelledIds.clear();
-    List<Call<T>> failedCalls = new ArrayList<>();
-    for (Call<T> call : sentCalls.values()) {
+    List<Call> failedCalls = new ArrayList<>();
+    for (Call call : sentCalls.values()) {
       // A reset may only mean that the peer restarted long ago. Reads are safe to repeat.
       if (reason == MessageStream.CloseReason.RESET && !call.wasRetried) {
         call.wasRetried = true;
@@ -140,7 +127,7 @@ abstract class CallChannel<T> implements MessageStream.Listener {
       }
     }
     sentCalls.clear();
-    for (Call<T> call : failedCalls) {
+    for (Call call : failedCalls) {
       call.handleFailure(
           reason == MessageStream.CloseReason.SILENT
               ? UnreachedReason.TIMEOUT
@@ -200,26 +187,27 @@ abstract class CallChannel<T> implements MessageStream.Listener {
       }
       stream.sendData(encodeMessage());
     }
-    for (Call<T> call = queuedCalls.poll(); call != null; call = queuedCalls.poll()) {
+    for (Call call = queuedCalls.poll(); call != null; call = queuedCalls.poll()) {
       call.handleFailure(stream == null ? UnreachedReason.TIMEOUT : UnreachedReason.OVERLOADED);
     }
   }
 
   private byte[] encodeMessage() {
-    ByteWriter writer = new ByteWriter();
     long messageNanos = System.nanoTime();
-    writer.writeVarint(messageNanos - startNanos);
-    for (long callId : cancelledIds) {
-      writer.writeVarint(2 * callId + 1);
-    }
+    DispatchProto.CallBatch.Builder batch =
+        DispatchProto.CallBatch.newBuilder().setTimestampNanos(messageNanos - startNanos);
+    cancelledIds.forEach(batch::addCancelledIds);
     cancelledIds.clear();
-    while (!queuedCalls.isEmpty() && writer.size() < Results.FLUSH_BYTES) {
-      Call<T> call = queuedCalls.remove();
+    for (int byteCount = 0; !queuedCalls.isEmpty() && byteCount < Results.FLUSH_BYTES; ) {
+      Call call = queuedCalls.remove();
       call.id = ++lastCallId;
       sentCalls.put(call.id, call);
-      writer.writeVarint(2 * call.id);
-      call.writeRequest(writer, dictionary, messageNanos);
+      DispatchProto.Call.Builder builder = DispatchProto.Call.newBuilder().setId(call.id);
+      call.writeRequest(builder, dictionary, messageNanos);
+      DispatchProto.Call request = builder.build();
+      batch.addCalls(request);
+      byteCount += request.getSerializedSize();
     }
-    return writer.toByteArray();
+    return batch.build().toByteArray();
   }
 }

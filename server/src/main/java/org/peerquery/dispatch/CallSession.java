@@ -1,13 +1,14 @@
 package org.peerquery.dispatch;
 
+import static org.peerquery.wire.Messages.parseMessage;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.proto.DispatchProto;
 import org.peerquery.transport.MessageStream;
-import org.peerquery.wire.ByteReader;
-import org.peerquery.wire.ByteWriter;
 
 /**
  * The answering end of a {@link CallChannel}. It tracks the running calls, so that a cancellation
@@ -19,7 +20,8 @@ abstract class CallSession implements MessageStream.Listener {
 
   private final MessageStream stream;
   private final Map<Long, Deadline> runningCalls = new HashMap<>();
-  private ByteWriter replies = new ByteWriter();
+  private DispatchProto.ReplyBatch.Builder replies = DispatchProto.ReplyBatch.newBuilder();
+  private int replyByteCount;
 
   /** The caller's clock minus this one's when its last message was read, until that is echoed. */
   private long clockOffsetNanos;
@@ -30,31 +32,27 @@ abstract class CallSession implements MessageStream.Listener {
     this.stream = stream;
   }
 
-  /** Reads a request, after its id. */
-  abstract void readCall(long callId, ByteReader reader);
+  abstract void readCall(DispatchProto.Call call);
 
   /** Called before the calls of a message are read, with the caller's clock and this one's. */
   void recordArrival(long timestamp, long localNanos) {}
 
   @Override
   public void handleData(byte[] payload) {
-    ByteReader reader = new ByteReader(payload);
-    long timestamp = reader.readVarint();
+    var batch = parseMessage(DispatchProto.CallBatch.parser(), payload);
+    long timestamp = batch.getTimestampNanos();
     long localNanos = System.nanoTime();
     recordArrival(timestamp, localNanos);
     clockOffsetNanos = timestamp - localNanos;
     isEchoPending = true;
-    while (reader.hasRemaining()) {
-      long tag = reader.readVarint();
-      long callId = tag >>> 1;
-      if ((tag & 1) == 0) {
-        readCall(callId, reader);
-      } else {
-        Deadline deadline = runningCalls.remove(callId);
-        if (deadline != null) {
-          deadline.cancel();
-        }
+    for (int index = 0; index < batch.getCancelledIdsCount(); index++) {
+      Deadline deadline = runningCalls.remove(batch.getCancelledIds(index));
+      if (deadline != null) {
+        deadline.cancel();
       }
+    }
+    for (DispatchProto.Call call : batch.getCallsList()) {
+      readCall(call);
     }
   }
 
@@ -66,9 +64,9 @@ abstract class CallSession implements MessageStream.Listener {
   }
 
   /** Reads the header of a call, which then runs until it is finished or cancelled. */
-  final RequestHeader beginCall(long callId, ByteReader reader) {
-    RequestHeader header = RequestHeader.readFrom(reader);
-    runningCalls.put(callId, header.deadline());
+  final RequestHeader beginCall(DispatchProto.Call call) {
+    RequestHeader header = RequestHeader.readFrom(call);
+    runningCalls.put(call.getId(), header.deadline());
     return header;
   }
 
@@ -77,13 +75,14 @@ abstract class CallSession implements MessageStream.Listener {
     return runningCalls.remove(callId) != null;
   }
 
-  /** Begins an entry of the next reply, and returns the writer for the rest of it. */
-  final ByteWriter beginReply(long callId) {
-    if (replies.size() >= Results.FLUSH_BYTES) {
+  /** Adds a reply to the next batch. */
+  final void addReply(long callId, DispatchProto.Reply.Builder builder) {
+    if (replyByteCount >= Results.FLUSH_BYTES) {
       flushReplies();
     }
-    replies.writeVarint(callId);
-    return replies;
+    DispatchProto.Reply reply = builder.setCallId(callId).build();
+    replies.addReplies(reply);
+    replyByteCount += reply.getSerializedSize();
   }
 
   /** Returns {@code result}, or a failure if the caller does not read fast enough to take it. */
@@ -94,14 +93,14 @@ abstract class CallSession implements MessageStream.Listener {
   }
 
   final void flushReplies() {
-    if (replies.size() > 0) {
+    if (replies.getRepliesCount() > 0) {
       if (isEchoPending) {
         isEchoPending = false;
-        replies.writeVarint(CallChannel.ECHO_ID);
-        replies.writeVarint(System.nanoTime() + clockOffsetNanos);
+        replies.setEchoNanos(System.nanoTime() + clockOffsetNanos);
       }
-      byte[] payload = replies.toByteArray();
-      replies = new ByteWriter();
+      byte[] payload = replies.build().toByteArray();
+      replies = DispatchProto.ReplyBatch.newBuilder();
+      replyByteCount = 0;
       stream.sendData(payload);
     }
   }

@@ -12,23 +12,18 @@ public enum DispatchMode {
    * Directly to each peer. It saves a hop and the wait for a batch, but costs a frame for each peer
    * and query, so use it only in a small or lightly loaded network.
    */
-  DIRECT,
-  /**
-   * From peer to peer along the mapping paths. It needs connections only between neighbours, but
-   * loads the hubs and adds latency at each hop. Use it only for comparison.
-   */
-  PATH;
+  DIRECT;
 
   /** Parses the lower-case name of a mode. {@code relay} is another name for {@link #AUTO}. */
   public static DispatchMode parseMode(String name) {
     return switch (name.toLowerCase(Locale.ROOT)) {
       case "auto", "relay" -> AUTO;
       case "direct" -> DIRECT;
-      case "path" -> PATH;
+
       default ->
           throw new PeerQueryException(
               ErrorCode.INVALID_CONFIGURATION,
-              "unknown dispatch mode " + name + "; use auto, relay, direct or path");
+              "unknown dispatch mode " + name + "; use auto, relay or direct");
     };
   }
 }

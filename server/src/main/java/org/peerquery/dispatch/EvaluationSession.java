@@ -5,12 +5,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.peerquery.logic.EncodedSubquery;
+import org.peerquery.proto.DispatchProto;
 import org.peerquery.storage.scheduler.SubqueryEvaluator;
 import org.peerquery.storage.summary.DataSummary;
 import org.peerquery.transport.MessageStream;
-import org.peerquery.wire.ByteReader;
-import org.peerquery.wire.ByteWriter;
+import org.peerquery.wire.Messages;
 
 /**
  * Answers the checks and subqueries of one {@link PeerChannel}. Each message becomes one batch of
@@ -19,8 +18,7 @@ import org.peerquery.wire.ByteWriter;
 final class EvaluationSession extends CallSession {
   private final EventLoop eventLoop;
   private final SubqueryEvaluator evaluator;
-  private final StreamDictionary<EncodedSubquery> dictionary =
-      StreamDictionary.createForSubqueries();
+  private final StreamDictionary dictionary = StreamDictionary.createForPeer();
   private final Consumer<List<SubqueryEvaluator.Completion>> completionListener =
       this::handleCompletions;
   private List<SubqueryEvaluator.Task> batch = new ArrayList<>();
@@ -45,26 +43,27 @@ final class EvaluationSession extends CallSession {
   }
 
   @Override
-  void readCall(long callId, ByteReader reader) {
-    boolean isCheck = reader.readBoolean();
-    if (isCheck) {
-      writeSummaryStatus(beginReply(callId));
-    } else {
-      batch.add(beginCall(callId, reader).createTask(callId, dictionary.readValue(reader)));
+  void readCall(DispatchProto.Call call) {
+    if (call.getIsSummaryCheck()) {
+      addReply(call.getId(), DispatchProto.Reply.newBuilder().setSummaryStatus(checkSummary()));
+      return;
     }
+    List<Target> targets = dictionary.decodeTargets(call.getTargets());
+    if (targets.size() != 1) {
+      throw Messages.createError("a call has " + targets.size() + " subqueries");
+    }
+    batch.add(beginCall(call).createTask(call.getId(), targets.getFirst().subquery()));
   }
 
-  private void writeSummaryStatus(ByteWriter writer) {
+  private DispatchProto.SummaryStatus checkSummary() {
     DataSummary summary = evaluator.findCurrentSummary();
-    if (summary == null) {
-      writer.writeEnum(SummaryStatus.NONE);
-    } else if (summary == sentSummary) {
-      writer.writeEnum(SummaryStatus.UNCHANGED);
-    } else {
-      writer.writeEnum(SummaryStatus.REPLACED);
-      summary.writeTo(writer);
+    DispatchProto.SummaryStatus.Builder status =
+        DispatchProto.SummaryStatus.newBuilder().setIsCurrent(summary != null);
+    if (summary != null && summary != sentSummary) {
+      status.setSummary(summary.toProto());
       sentSummary = summary;
     }
+    return status.build();
   }
 
   /** Encodes on the evaluator's thread, so that a large result does not block the event loop. */
@@ -84,11 +83,14 @@ final class EvaluationSession extends CallSession {
     for (int index = 0; index < results.length; index++) {
       SubqueryEvaluator.Completion completion = completions.get(index);
       if (finishCall(completion.taskId())) {
-        ByteWriter writer = beginReply(completion.taskId());
-        writer.writeBytes(limitResult(results[index]));
-        // Whether the relay may cache the result. One this small is never refused.
-        writer.writeBoolean(
-            completion.result().failure() == null && results[index].length <= SMALL_RESULT_BYTES);
+        // A result this small is never refused.
+        boolean isCacheable =
+            completion.result().failure() == null && results[index].length <= SMALL_RESULT_BYTES;
+        addReply(
+            completion.taskId(),
+            DispatchProto.Reply.newBuilder()
+                .setResult(Messages.wrapBytes(limitResult(results[index])))
+                .setIsCacheable(isCacheable));
       }
     }
     flushReplies();

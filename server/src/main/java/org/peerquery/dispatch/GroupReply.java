@@ -1,33 +1,39 @@
 package org.peerquery.dispatch;
 
-import java.util.ArrayList;
+import static org.peerquery.wire.Messages.checkIndex;
+
 import java.util.BitSet;
-import java.util.List;
-import org.peerquery.wire.ByteReader;
-import org.peerquery.wire.ByteWriter;
+import org.peerquery.proto.DispatchProto;
+import org.peerquery.wire.Messages;
 
 /**
  * Some results of one relayed call: a bitmap of the empty ones, then the others by target index.
  */
 final class GroupReply {
   private final BitSet emptyTargets = new BitSet();
-  private final List<Integer> targetIndexes = new ArrayList<>();
-  private final List<byte[]> results = new ArrayList<>();
+  private final DispatchProto.GroupReply.Builder reply = DispatchProto.GroupReply.newBuilder();
   private long byteCount;
 
   /** Reads a reply to a call with {@code targetCount} targets. */
-  static void readFrom(ByteReader reader, int targetCount, Relay.ResultListener listener) {
-    BitSet emptyTargets = BitSet.valueOf(reader.readBytes());
+  static void readFrom(
+      DispatchProto.GroupReply reply, int targetCount, Relay.ResultListener listener) {
+    BitSet emptyTargets = BitSet.valueOf(reply.getEmptyTargets().toByteArray());
     if (emptyTargets.length() > targetCount) {
-      throw reader.createError("bitmap has more than " + targetCount + " targets");
+      throw Messages.createError("bitmap has more than " + targetCount + " targets");
+    }
+    if (reply.getTargetIndexesCount() != reply.getResultsCount()) {
+      throw Messages.createError(
+          reply.getResultsCount() + " results have " + reply.getTargetIndexesCount() + " targets");
     }
     for (int index = emptyTargets.nextSetBit(0);
         index >= 0;
         index = emptyTargets.nextSetBit(index + 1)) {
       listener.handleResult(index, Results.EMPTY);
     }
-    for (int remaining = reader.readCount(); remaining > 0; remaining--) {
-      listener.handleResult(reader.readIndex(targetCount), reader.readBytes());
+    for (int index = 0; index < reply.getResultsCount(); index++) {
+      listener.handleResult(
+          checkIndex(reply.getTargetIndexes(index), targetCount),
+          reply.getResults(index).toByteArray());
     }
   }
 
@@ -35,26 +41,20 @@ final class GroupReply {
     if (result.length == 0) {
       emptyTargets.set(targetIndex);
     } else {
-      targetIndexes.add(targetIndex);
-      results.add(result);
+      reply.addTargetIndexes(targetIndex).addResults(Messages.wrapBytes(result));
       byteCount += result.length;
     }
   }
 
   boolean isEmpty() {
-    return emptyTargets.isEmpty() && results.isEmpty();
+    return emptyTargets.isEmpty() && byteCount == 0;
   }
 
   long getByteCount() {
     return byteCount;
   }
 
-  void writeTo(ByteWriter writer) {
-    writer.writeBytes(emptyTargets.toByteArray());
-    writer.writeVarint(results.size());
-    for (int index = 0; index < results.size(); index++) {
-      writer.writeVarint(targetIndexes.get(index));
-      writer.writeBytes(results.get(index));
-    }
+  DispatchProto.GroupReply toProto() {
+    return reply.setEmptyTargets(Messages.wrapBytes(emptyTargets.toByteArray())).build();
   }
 }

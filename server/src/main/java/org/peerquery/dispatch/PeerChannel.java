@@ -6,10 +6,10 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.proto.DispatchProto;
 import org.peerquery.storage.summary.DataSummary;
 import org.peerquery.transport.NettyTransport;
-import org.peerquery.wire.ByteReader;
-import org.peerquery.wire.ByteWriter;
+import org.peerquery.wire.Messages;
 
 /**
  * A relay's calls to one peer. Confined to the event loop.
@@ -20,14 +20,12 @@ import org.peerquery.wire.ByteWriter;
  * A summary never becomes current again after a commit, so no commit that precedes the query can be
  * missed. Without that confirmation the subquery is sent after all.
  */
-final class PeerChannel extends CallChannel<EncodedSubquery> {
+final class PeerChannel extends CallChannel {
   /** Beyond this many, more messages would only queue, so the calls wait for a larger batch. */
   private static final int MAX_UNANSWERED_MESSAGES = 2;
 
   /** How often a peer that gets subqueries is asked for a summary that no prediction waits for. */
   private static final long SUMMARY_POLL_NANOS = 250_000_000;
-
-  private static final SummaryStatus[] STATUSES = SummaryStatus.values();
 
   /**
    * What the channels of one relay share.
@@ -62,14 +60,8 @@ final class PeerChannel extends CallChannel<EncodedSubquery> {
   }
 
   @Override
-  StreamDictionary<EncodedSubquery> createDictionary() {
-    return StreamDictionary.createForSubqueries();
-  }
-
-  @Override
-  void skipReply(ByteReader reader) {
-    reader.readBytes();
-    reader.readBoolean();
+  StreamDictionary createDictionary() {
+    return StreamDictionary.createForPeer();
   }
 
   /** Asks for the peer's summary with the next batch, unless that was done recently. */
@@ -98,7 +90,7 @@ final class PeerChannel extends CallChannel<EncodedSubquery> {
   }
 
   /** Asks whether the summary is current. It is never cancelled. */
-  private final class Check extends Call<EncodedSubquery> {
+  private final class Check extends Call {
     private final List<PeerCall> waitingCalls = new ArrayList<>();
     private boolean isQueued;
     private long sentNanos;
@@ -110,20 +102,20 @@ final class PeerChannel extends CallChannel<EncodedSubquery> {
 
     @Override
     void writeRequest(
-        ByteWriter writer, StreamDictionary<EncodedSubquery> dictionary, long messageNanos) {
-      writer.writeBoolean(true);
+        DispatchProto.Call.Builder request, StreamDictionary dictionary, long messageNanos) {
+      request.setIsSummaryCheck(true);
       sentNanos = messageNanos;
       closeToCalls();
       sentCheck = this;
     }
 
     @Override
-    boolean readReply(ByteReader reader) {
-      SummaryStatus status = reader.readEnum(STATUSES);
-      if (status == SummaryStatus.REPLACED) {
-        replaceSummary(DataSummary.readFrom(reader));
+    boolean readReply(DispatchProto.Reply reply) {
+      DispatchProto.SummaryStatus status = reply.getSummaryStatus();
+      if (status.hasSummary()) {
+        replaceSummary(DataSummary.fromProto(status.getSummary()));
       }
-      isConfirmed = status != SummaryStatus.NONE;
+      isConfirmed = status.getIsCurrent();
       checkNanos = sentNanos;
       closeToCalls();
       for (PeerCall call : waitingCalls) {
@@ -153,7 +145,7 @@ final class PeerChannel extends CallChannel<EncodedSubquery> {
   }
 
   /** One subquery for this peer. */
-  final class PeerCall extends Call<EncodedSubquery> {
+  final class PeerCall extends Call {
     private final RequestHeader header;
     private final EncodedSubquery subquery;
     private final int targetIndex;
@@ -228,17 +220,19 @@ final class PeerChannel extends CallChannel<EncodedSubquery> {
 
     @Override
     void writeRequest(
-        ByteWriter writer, StreamDictionary<EncodedSubquery> dictionary, long messageNanos) {
-      writer.writeBoolean(false);
-      header.writeTo(writer);
-      dictionary.writeValue(writer, subquery);
+        DispatchProto.Call.Builder request, StreamDictionary dictionary, long messageNanos) {
+      header.writeTo(request);
+      // The stream identifies the peer.
+      request.setTargets(dictionary.encodeTargets(List.of(new Target("", subquery))));
     }
 
     @Override
-    boolean readReply(ByteReader reader) {
-      byte[] result = reader.readBytes();
-      boolean isCacheable = reader.readBoolean();
-      if (isCacheable && isRepeatable) {
+    boolean readReply(DispatchProto.Reply reply) {
+      if (!reply.hasResult()) {
+        throw Messages.createUnknownError("reply to a subquery");
+      }
+      byte[] result = reply.getResult().toByteArray();
+      if (reply.getIsCacheable() && isRepeatable) {
         context.results().offerResult(predictionSummaryId, subquery, header.selection(), result);
       }
       deliverResult(result);

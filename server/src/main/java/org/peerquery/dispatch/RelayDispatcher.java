@@ -15,9 +15,8 @@ import org.peerquery.logic.Selection;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.proto.DispatchProto;
 import org.peerquery.transport.NettyTransport;
-import org.peerquery.wire.ByteReader;
-import org.peerquery.wire.ByteWriter;
 
 /**
  * Sends each subquery through the first usable relay of its peer's route. When a relay fails, its
@@ -166,7 +165,7 @@ final class RelayDispatcher implements Dispatcher {
       return relay < relayCount || (relayCount > 0 && downRelays.cardinality() == relayCount);
     }
 
-    private final class RelayCall extends CallChannel.Call<Target> implements Relay.ResultListener {
+    private final class RelayCall extends CallChannel.Call implements Relay.ResultListener {
       private final int relay;
       private final TargetGroup group;
       private int pendingCount;
@@ -183,16 +182,17 @@ final class RelayDispatcher implements Dispatcher {
       }
 
       @Override
-      void writeRequest(ByteWriter writer, StreamDictionary<Target> dictionary, long messageNanos) {
-        header.writeTo(writer);
-        writer.writeVarint(messageNanos - header.deadline().getStartNanos());
+      void writeRequest(
+          DispatchProto.Call.Builder request, StreamDictionary dictionary, long messageNanos) {
+        header.writeTo(request);
+        request.setAgeNanos(messageNanos - header.deadline().getStartNanos());
         pendingCount = group.getIndexes().length;
-        group.writeTargets(writer, dictionary, subqueries);
+        request.setTargets(group.encodeTargets(dictionary, subqueries));
       }
 
       @Override
-      boolean readReply(ByteReader reader) {
-        GroupReply.readFrom(reader, group.getIndexes().length, this);
+      boolean readReply(DispatchProto.Reply reply) {
+        GroupReply.readFrom(reply.getGroup(), group.getIndexes().length, this);
         return pendingCount == 0;
       }
 
@@ -220,20 +220,15 @@ final class RelayDispatcher implements Dispatcher {
     }
   }
 
-  private static final class RelayChannel extends CallChannel<Target> {
+  private static final class RelayChannel extends CallChannel {
     RelayChannel(NettyTransport transport, String relay) {
       // A relay holds every message for its own interval, so unanswered ones are normal.
       super(transport, relay, Dispatchers.RELAY, Integer.MAX_VALUE);
     }
 
     @Override
-    StreamDictionary<Target> createDictionary() {
-      return StreamDictionary.createForTargets();
-    }
-
-    @Override
-    void skipReply(ByteReader reader) {
-      GroupReply.readFrom(reader, Integer.MAX_VALUE, (targetIndex, result) -> {});
+    StreamDictionary createDictionary() {
+      return StreamDictionary.createForRelay();
     }
   }
 }

@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.proto.DispatchProto;
 import org.peerquery.transport.MessageStream;
-import org.peerquery.wire.ByteReader;
 
 /**
  * Relays the calls of one coordinator.
@@ -22,7 +22,7 @@ final class RelaySession extends CallSession {
 
   private final EventLoop eventLoop;
   private final Relay relay;
-  private final StreamDictionary<Target> dictionary = StreamDictionary.createForTargets();
+  private final StreamDictionary dictionary = StreamDictionary.createForRelay();
   private final ArrivalLog arrivals = new ArrivalLog();
   private final FlushScheduler replyScheduler;
   private final FlushScheduler lateReplyScheduler;
@@ -43,11 +43,11 @@ final class RelaySession extends CallSession {
   }
 
   @Override
-  void readCall(long callId, ByteReader reader) {
-    RequestHeader header = beginCall(callId, reader);
-    long startNanos = arrivals.findFirstArrivalAfter(reader.readVarint());
-    List<Target> targets = TargetGroup.readTargets(reader, dictionary);
-    new RelayedCall(callId, header, targets.size()).startCalls(targets, startNanos);
+  void readCall(DispatchProto.Call call) {
+    RequestHeader header = beginCall(call);
+    long startNanos = arrivals.findFirstArrivalAfter(call.getAgeNanos());
+    List<Target> targets = dictionary.decodeTargets(call.getTargets());
+    new RelayedCall(call.getId(), header, targets.size()).startCalls(targets, startNanos);
   }
 
   private final class RelayedCall implements Relay.ResultListener, Runnable {
@@ -124,7 +124,7 @@ final class RelaySession extends CallSession {
       if (reply.isEmpty()) {
         return;
       }
-      reply.writeTo(beginReply(callId));
+      addReply(callId, DispatchProto.Reply.newBuilder().setGroup(reply.toProto()));
       reply = new GroupReply();
       replyScheduler.requestFlush(flushTask);
     }

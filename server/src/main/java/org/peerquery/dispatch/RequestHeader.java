@@ -1,13 +1,15 @@
 package org.peerquery.dispatch;
 
-import java.nio.charset.StandardCharsets;
+import static org.peerquery.wire.Messages.checkUnsigned;
+
+import com.google.protobuf.ByteString;
 import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.SelectionCodec;
 import org.peerquery.model.Deadline;
+import org.peerquery.proto.DispatchProto;
 import org.peerquery.storage.scheduler.SubqueryEvaluator;
-import org.peerquery.wire.ByteReader;
-import org.peerquery.wire.ByteWriter;
+import org.peerquery.wire.Messages;
 
 /**
  * What all subqueries of one dispatch share. Relays pass the selection on as they received it.
@@ -15,35 +17,34 @@ import org.peerquery.wire.ByteWriter;
  * @param asker the name of the asking peer in UTF-8
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
-record RequestHeader(byte[] asker, byte[] selection, Deadline deadline) {
+record RequestHeader(ByteString asker, byte[] selection, Deadline deadline) {
   private static final int MAX_TIMEOUT_MILLIS = Integer.MAX_VALUE - 1;
 
   static RequestHeader encodeHeader(String asker, Selection selection, Deadline deadline) {
-    ByteWriter writer = new ByteWriter();
-    SelectionCodec.writeSelection(writer, selection);
     return new RequestHeader(
-        asker.getBytes(StandardCharsets.UTF_8), writer.toByteArray(), deadline);
+        ByteString.copyFromUtf8(asker), SelectionCodec.encodeSelection(selection), deadline);
   }
 
-  static RequestHeader readFrom(ByteReader reader) {
+  /** Copies the fields, so that a slow call does not retain its whole batch. */
+  static RequestHeader readFrom(DispatchProto.Call call) {
     return new RequestHeader(
-        reader.readBytes(),
-        reader.readBytes(),
-        Deadline.afterMillis(reader.readIndex(Integer.MAX_VALUE)));
+        Messages.wrapBytes(call.getAsker().toByteArray()),
+        call.getSelection().toByteArray(),
+        Deadline.afterMillis(checkUnsigned(call.getTimeoutMillis())));
   }
 
-  void writeTo(ByteWriter writer) {
-    writer.writeBytes(asker);
-    writer.writeBytes(selection);
-    writer.writeVarint(Math.min(deadline.getRemainingMillis(), MAX_TIMEOUT_MILLIS));
+  void writeTo(DispatchProto.Call.Builder call) {
+    call.setAsker(asker)
+        .setSelection(Messages.wrapBytes(selection))
+        .setTimeoutMillis(Math.clamp(deadline.getRemainingMillis(), 0, MAX_TIMEOUT_MILLIS));
   }
 
   Selection decodeSelection() {
-    return SelectionCodec.readSelection(new ByteReader(selection));
+    return SelectionCodec.decodeSelection(selection);
   }
 
   SubqueryEvaluator.Task createTask(long taskId, EncodedSubquery subquery) {
     return new SubqueryEvaluator.Task(
-        taskId, new String(asker, StandardCharsets.UTF_8), subquery, decodeSelection(), deadline);
+        taskId, asker.toStringUtf8(), subquery, decodeSelection(), deadline);
   }
 }

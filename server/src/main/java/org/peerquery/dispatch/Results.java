@@ -4,8 +4,6 @@ import org.peerquery.logic.SelectionCodec;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Row;
 import org.peerquery.model.UnreachedReason;
-import org.peerquery.wire.ByteReader;
-import org.peerquery.wire.ByteWriter;
 import org.peerquery.wire.EncodedRows;
 
 /** Results as the bytes that relays pass on. A complete result without rows has no bytes. */
@@ -24,11 +22,10 @@ final class Results {
     if (computeMinByteCount(result) > SubqueryResult.MAX_ENCODED_BYTES) {
       return encodeFailure(UnreachedReason.ROW_LIMIT);
     }
-    ByteWriter writer = new ByteWriter();
-    SelectionCodec.writeResult(writer, result);
-    return writer.size() > SubqueryResult.MAX_ENCODED_BYTES
+    byte[] bytes = SelectionCodec.encodeResult(result);
+    return bytes.length > SubqueryResult.MAX_ENCODED_BYTES
         ? encodeFailure(UnreachedReason.ROW_LIMIT)
-        : writer.toByteArray();
+        : bytes;
   }
 
   /** Returns a lower bound of the encoded size, without allocating. */
@@ -50,8 +47,6 @@ final class Results {
   }
 
   static SubqueryResult decodeResult(byte[] bytes) {
-    return bytes.length == 0
-        ? SubqueryResult.EMPTY
-        : SelectionCodec.readResult(new ByteReader(bytes));
+    return bytes.length == 0 ? SubqueryResult.EMPTY : SelectionCodec.decodeResult(bytes);
   }
 }

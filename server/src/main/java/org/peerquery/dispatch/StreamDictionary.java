@@ -1,28 +1,30 @@
 package org.peerquery.dispatch;
 
+import static org.peerquery.wire.Messages.checkIndex;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.EncodedSubquery;
-import org.peerquery.wire.ByteReader;
-import org.peerquery.wire.ByteWriter;
+import org.peerquery.proto.DispatchProto;
+import org.peerquery.wire.Messages;
 
 /**
- * Replaces a value that a stream has already carried by its index.
+ * Replaces a target that a stream has already carried by its index.
  *
  * <p>Each end of the stream has one instance, and uses it only to write or only to read. Both add
  * the same values in the same order and forget all of them at the same size, so they agree without
- * acknowledgements, and a reference never misses.
+ * acknowledgements, and a reference never misses. The sizes are therefore part of the protocol.
  *
  * <p>A value is added when it is written for the second time. The subqueries of a never-seen shape
  * would otherwise displace the others, and survive into the old generation at both ends.
  */
-abstract class StreamDictionary<T> {
+final class StreamDictionary {
   private static final int ENTRY_OVERHEAD_BYTES = 64;
-  private static final int SUBQUERY_CAPACITY_BYTES = 128 << 10;
-  private static final int TARGET_CAPACITY_BYTES = 4 << 20;
+  private static final int PEER_CAPACITY_BYTES = 128 << 10;
+  private static final int RELAY_CAPACITY_BYTES = 4 << 20;
   private static final int CAPACITY_BYTES_PER_RECENT_HASH = 128;
 
   private static final int TRANSIENT_LITERAL = 0;
@@ -30,8 +32,8 @@ abstract class StreamDictionary<T> {
   private static final int FIRST_REFERENCE = 2;
 
   private final int capacityBytes;
-  private final Map<T, Integer> writtenIndexes = new HashMap<>();
-  private final List<T> readValues = new ArrayList<>();
+  private final Map<Target, Integer> writtenIndexes = new HashMap<>();
+  private final List<Target> readValues = new ArrayList<>();
   private int @Nullable [] recentHashes;
   private Object generation = new Object();
   private long usedBytes;
@@ -40,83 +42,61 @@ abstract class StreamDictionary<T> {
     this.capacityBytes = capacityBytes;
   }
 
-  static StreamDictionary<EncodedSubquery> createForSubqueries() {
-    return new StreamDictionary<>(SUBQUERY_CAPACITY_BYTES) {
-      @Override
-      void writeLiteral(ByteWriter writer, EncodedSubquery value) {
-        writer.writeBytes(value.getBytes());
-      }
-
-      @Override
-      EncodedSubquery readLiteral(ByteReader reader) {
-        return new EncodedSubquery(reader.readBytes());
-      }
-
-      @Override
-      int getSize(EncodedSubquery value) {
-        return value.getBytes().length;
-      }
-    };
+  /** Creates the dictionary of a stream to one peer. */
+  static StreamDictionary createForPeer() {
+    return new StreamDictionary(PEER_CAPACITY_BYTES);
   }
 
-  static StreamDictionary<Target> createForTargets() {
-    return new StreamDictionary<>(TARGET_CAPACITY_BYTES) {
-      @Override
-      void writeLiteral(ByteWriter writer, Target value) {
-        value.writeTo(writer);
-      }
-
-      @Override
-      Target readLiteral(ByteReader reader) {
-        return Target.readFrom(reader);
-      }
-
-      @Override
-      int getSize(Target value) {
-        return value.peer().length() + value.subquery().getBytes().length;
-      }
-    };
+  static StreamDictionary createForRelay() {
+    return new StreamDictionary(RELAY_CAPACITY_BYTES);
   }
-
-  abstract void writeLiteral(ByteWriter writer, T value);
-
-  abstract T readLiteral(ByteReader reader);
-
-  abstract int getSize(T value);
 
   /** Returns an object that is replaced when the references written so far become invalid. */
-  final Object getGeneration() {
+  Object getGeneration() {
     return generation;
   }
 
-  /** Returns whether {@code value} was written as a reference. */
-  final boolean writeValue(ByteWriter writer, T value) {
-    Integer index = writtenIndexes.get(value);
-    if (index != null) {
-      writer.writeVarint((long) FIRST_REFERENCE + index);
-      return true;
+  DispatchProto.Targets encodeTargets(List<Target> targets) {
+    DispatchProto.Targets.Builder encoded = DispatchProto.Targets.newBuilder();
+    for (Target target : targets) {
+      Integer index = writtenIndexes.get(target);
+      if (index != null) {
+        encoded.addTags(FIRST_REFERENCE + index);
+        continue;
+      }
+      boolean isRepeated = recordHash(target.hashCode());
+      encoded.addTags(isRepeated ? ADDED_LITERAL : TRANSIENT_LITERAL);
+      encoded.addLiterals(
+          DispatchProto.Targets.Literal.newBuilder()
+              .setPeer(target.peer())
+              .setSubquery(Messages.wrapBytes(target.subquery().getBytes())));
+      if (isRepeated) {
+        reserveSpace(target);
+        writtenIndexes.put(target, writtenIndexes.size());
+      }
     }
-    boolean isRepeated = recordHash(value.hashCode());
-    writer.writeVarint(isRepeated ? ADDED_LITERAL : TRANSIENT_LITERAL);
-    writeLiteral(writer, value);
-    if (isRepeated) {
-      reserveSpace(value);
-      writtenIndexes.put(value, writtenIndexes.size());
-    }
-    return false;
+    return encoded.build();
   }
 
-  final T readValue(ByteReader reader) {
-    int tag = reader.readIndex(FIRST_REFERENCE + readValues.size());
-    if (tag >= FIRST_REFERENCE) {
-      return readValues.get(tag - FIRST_REFERENCE);
+  List<Target> decodeTargets(DispatchProto.Targets encoded) {
+    List<Target> targets = new ArrayList<>(encoded.getTagsCount());
+    int literalIndex = 0;
+    for (int index = 0; index < encoded.getTagsCount(); index++) {
+      int tag = checkIndex(encoded.getTags(index), FIRST_REFERENCE + readValues.size());
+      if (tag >= FIRST_REFERENCE) {
+        targets.add(readValues.get(tag - FIRST_REFERENCE));
+        continue;
+      }
+      var literal = encoded.getLiterals(checkIndex(literalIndex++, encoded.getLiteralsCount()));
+      Target target =
+          new Target(literal.getPeer(), new EncodedSubquery(literal.getSubquery().toByteArray()));
+      if (tag == ADDED_LITERAL) {
+        reserveSpace(target);
+        readValues.add(target);
+      }
+      targets.add(target);
     }
-    T value = readLiteral(reader);
-    if (tag == ADDED_LITERAL) {
-      reserveSpace(value);
-      readValues.add(value);
-    }
-    return value;
+    return targets;
   }
 
   /** Returns whether {@code hash} was recorded recently. */
@@ -130,8 +110,8 @@ abstract class StreamDictionary<T> {
     return isRecent;
   }
 
-  private void reserveSpace(T value) {
-    int size = getSize(value) + ENTRY_OVERHEAD_BYTES;
+  private void reserveSpace(Target target) {
+    int size = target.peer().length() + target.subquery().getBytes().length + ENTRY_OVERHEAD_BYTES;
     usedBytes += size;
     if (usedBytes > capacityBytes) {
       writtenIndexes.clear();

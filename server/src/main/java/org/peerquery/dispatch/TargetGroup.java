@@ -4,8 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.PeerSubquery;
-import org.peerquery.wire.ByteReader;
-import org.peerquery.wire.ByteWriter;
+import org.peerquery.proto.DispatchProto;
 
 /**
  * The subqueries of one list that take the same relay. It holds only their indexes, so that caching
@@ -15,17 +14,12 @@ final class TargetGroup {
   private final int[] indexes;
 
   /** The targets as references into the dictionary of {@code generation}. */
-  private byte[] references = new byte[0];
+  private DispatchProto.Targets references = DispatchProto.Targets.getDefaultInstance();
 
   private @Nullable Object generation;
 
   TargetGroup(int[] indexes) {
     this.indexes = indexes;
-  }
-
-  static List<Target> readTargets(ByteReader reader, StreamDictionary<Target> dictionary) {
-    ByteReader targetReader = new ByteReader(reader.readBytes());
-    return targetReader.readList(() -> dictionary.readValue(targetReader));
   }
 
   /** Returns each target's index in the list of subqueries. The caller must not modify it. */
@@ -42,24 +36,15 @@ final class TargetGroup {
     return targets;
   }
 
-  void writeTargets(
-      ByteWriter writer, StreamDictionary<Target> dictionary, List<PeerSubquery> subqueries) {
-    Object startGeneration = dictionary.getGeneration();
-    if (startGeneration.equals(generation)) {
-      writer.writeBytes(references);
-      return;
+  DispatchProto.Targets encodeTargets(StreamDictionary dictionary, List<PeerSubquery> subqueries) {
+    if (dictionary.getGeneration().equals(generation)) {
+      return references;
     }
-    ByteWriter targetWriter = new ByteWriter();
-    targetWriter.writeVarint(indexes.length);
-    boolean hasOnlyReferences = true;
-    for (Target target : listTargets(subqueries)) {
-      hasOnlyReferences &= dictionary.writeValue(targetWriter, target);
+    DispatchProto.Targets targets = dictionary.encodeTargets(listTargets(subqueries));
+    if (targets.getLiteralsCount() == 0) {
+      references = targets;
+      generation = dictionary.getGeneration();
     }
-    byte[] bytes = targetWriter.toByteArray();
-    if (hasOnlyReferences) {
-      references = bytes;
-      generation = startGeneration;
-    }
-    writer.writeBytes(bytes);
+    return targets;
   }
 }

@@ -1,5 +1,8 @@
 package org.peerquery.dryrun;
 
+import static org.peerquery.wire.Messages.checkIndex;
+import static org.peerquery.wire.Messages.parseMessage;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -17,6 +20,7 @@ import org.peerquery.model.Json;
 import org.peerquery.model.Layout;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.proto.ServiceProto;
 import org.peerquery.registry.GraphSource;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.transport.AddressBook;
@@ -25,8 +29,6 @@ import org.peerquery.transport.Message;
 import org.peerquery.transport.MessageType;
 import org.peerquery.transport.Role;
 import org.peerquery.transport.Transport;
-import org.peerquery.wire.ByteReader;
-import org.peerquery.wire.ByteWriter;
 
 /**
  * Runs {@code mapping check} and {@code network check}. They need the compiled graph, so a peer
@@ -90,11 +92,13 @@ public final class CheckService {
   /** Returns a {@link MappingReport} in JSON, from at most {@code rowLimit} rows for each rule. */
   public CompletableFuture<byte[]> checkMapping(
       String name, String sql, int rowLimit, Deadline deadline) {
-    ByteWriter writer = new ByteWriter();
-    writer.writeString(name);
-    writer.writeString(sql);
-    writer.writeVarint(rowLimit);
-    return transport.sendRequest(chooseChecker(), CHECK_MAPPING, writer.toByteArray(), deadline);
+    var request =
+        ServiceProto.CheckMappingRequest.newBuilder()
+            .setName(name)
+            .setSql(sql)
+            .setRowLimit(rowLimit)
+            .build();
+    return transport.sendRequest(chooseChecker(), CHECK_MAPPING, request.toByteArray(), deadline);
   }
 
   /** Returns the findings of the current version in JSON. */
@@ -127,17 +131,15 @@ public final class CheckService {
   }
 
   private byte[] handleMappingCheck(Message request) {
-    ByteReader reader = new ByteReader(request.payload());
-    String name = reader.readString();
-    String sql = reader.readString();
-    int rowLimit = reader.readIndex(MAX_ROW_LIMIT + 1);
+    var check = parseMessage(ServiceProto.CheckMappingRequest.parser(), request.payload());
+    int rowLimit = checkIndex(check.getRowLimit(), MAX_ROW_LIMIT + 1);
     MappingGraph graph = graphs.getCurrentGraph(request.deadline()).join();
     // A silent source must cost its sample, not the whole report.
     Deadline sampleDeadline =
         request.deadline().shortenBy(request.deadline().getRemainingMillis() / 4);
     return encodeJson(
         new DryRun(dispatcher, this::requestCounts, request.sender(), rowLimit, sampleDeadline)
-            .checkMapping(graph, name, sql));
+            .checkMapping(graph, check.getName(), check.getSql()));
   }
 
   private byte[] handleNetworkCheck(Message request) {
@@ -151,17 +153,16 @@ public final class CheckService {
 
   private List<Long> requestCounts(
       String peer, Layout layout, int tableIndex, int rowLimit, Deadline deadline) {
-    ByteWriter writer = new ByteWriter();
-    writer.writeLong(layout.computeFingerprint());
-    writer.writeVarint(tableIndex);
-    writer.writeVarint(rowLimit);
+    var request =
+        ServiceProto.CountInvalidValuesRequest.newBuilder()
+            .setLayoutFingerprint(layout.computeFingerprint())
+            .setTableIndex(tableIndex)
+            .setRowLimit(rowLimit)
+            .build();
     try {
-      ByteReader reader =
-          new ByteReader(
-              transport
-                  .sendRequest(peer, COUNT_INVALID_VALUES, writer.toByteArray(), deadline)
-                  .join());
-      return reader.readList(reader::readVarint);
+      byte[] reply =
+          transport.sendRequest(peer, COUNT_INVALID_VALUES, request.toByteArray(), deadline).join();
+      return parseMessage(ServiceProto.InvalidValueCounts.parser(), reply).getCountsList();
     } catch (CompletionException failure) {
       // The report shows these counts as unknown.
       return List.of();
@@ -169,19 +170,21 @@ public final class CheckService {
   }
 
   private byte[] handleCount(Message request) {
-    ByteReader reader = new ByteReader(request.payload());
+    var count = parseMessage(ServiceProto.CountInvalidValuesRequest.parser(), request.payload());
     Layout layout = catalog.getLayout();
-    if (reader.readLong() != layout.computeFingerprint()) {
+    if (count.getLayoutFingerprint() != layout.computeFingerprint()) {
       throw new PeerQueryException(
           ErrorCode.UNAVAILABLE,
           "the layout of '" + transport.getLocalName() + "' changed; repeat the check");
     }
     long[] counts =
         catalog.countInvalidValues(
-            reader.readIndex(layout.tables().size()), reader.readIndex(MAX_ROW_LIMIT + 1));
-    ByteWriter writer = new ByteWriter();
-    writer.writeList(Arrays.stream(counts).boxed().toList(), writer::writeVarint);
-    return writer.toByteArray();
+            checkIndex(count.getTableIndex(), layout.tables().size()),
+            checkIndex(count.getRowLimit(), MAX_ROW_LIMIT + 1));
+    return ServiceProto.InvalidValueCounts.newBuilder()
+        .addAllCounts(Arrays.stream(counts).boxed().toList())
+        .build()
+        .toByteArray();
   }
 
   private static byte[] encodeJson(Object report) {

@@ -1,6 +1,7 @@
 package org.peerquery.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.peerquery.wire.Messages.parseMessage;
 
 import java.util.BitSet;
 import java.util.List;
@@ -9,8 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.PeerSubquery;
-import org.peerquery.wire.ByteReader;
-import org.peerquery.wire.ByteWriter;
+import org.peerquery.proto.DispatchProto;
 
 class TargetGroupTest {
   private static final int SUBQUERY_BYTES = 50_000;
@@ -23,8 +23,8 @@ class TargetGroupTest {
     GroupCache cache = new GroupCache();
     int shortMessageCount = 0;
     for (int connection = 0; connection < 2; connection++) {
-      StreamDictionary<Target> written = StreamDictionary.createForTargets();
-      StreamDictionary<Target> read = StreamDictionary.createForTargets();
+      StreamDictionary written = StreamDictionary.createForRelay();
+      StreamDictionary read = StreamDictionary.createForRelay();
       for (int call = 0; call < 1_000; call++) {
         List<PeerSubquery> plan = plans.get(call % 2 == 0 ? 0 : random.nextInt(plans.size()));
         TargetGroup group =
@@ -35,11 +35,10 @@ class TargetGroupTest {
                     new BitSet(),
                     () -> List.of(new TargetGroup(new int[] {0, 2, 3})))
                 .getFirst();
-        ByteWriter writer = new ByteWriter();
-        group.writeTargets(writer, written, plan);
-        assertThat(TargetGroup.readTargets(new ByteReader(writer.toByteArray()), read))
+        byte[] payload = group.encodeTargets(written, plan).toByteArray();
+        assertThat(read.decodeTargets(parseMessage(DispatchProto.Targets.parser(), payload)))
             .isEqualTo(group.listTargets(plan));
-        shortMessageCount += writer.size() < SUBQUERY_BYTES ? 1 : 0;
+        shortMessageCount += payload.length < SUBQUERY_BYTES ? 1 : 0;
       }
     }
     assertThat(shortMessageCount).isGreaterThan(1_000);

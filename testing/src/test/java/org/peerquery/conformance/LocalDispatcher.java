@@ -7,8 +7,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import org.peerquery.dispatch.Dispatcher;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.Selection;
@@ -17,8 +15,6 @@ import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.storage.scheduler.SubqueryEvaluator;
-import org.peerquery.wire.ByteReader;
-import org.peerquery.wire.ByteWriter;
 
 /** Calls the evaluators directly, and passes selections and results through their wire format. */
 final class LocalDispatcher implements Dispatcher {
@@ -45,10 +41,7 @@ final class LocalDispatcher implements Dispatcher {
   @Override
   public CompletableFuture<List<SubqueryResult>> dispatchSubqueries(
       String asker, List<PeerSubquery> subqueries, Selection selection, Deadline deadline) {
-    Selection received =
-        transmitValue(
-            writer -> SelectionCodec.writeSelection(writer, selection),
-            SelectionCodec::readSelection);
+    Selection received = SelectionCodec.decodeSelection(SelectionCodec.encodeSelection(selection));
     List<SubqueryResult> results = new ArrayList<>();
     for (PeerSubquery subquery : subqueries) {
       Integer replyCount =
@@ -76,17 +69,8 @@ final class LocalDispatcher implements Dispatcher {
                   deadline.getRemainingMillis(),
                   TimeUnit.MILLISECONDS)
               .join();
-      results.add(
-          transmitValue(
-              writer -> SelectionCodec.writeResult(writer, result), SelectionCodec::readResult));
+      results.add(SelectionCodec.decodeResult(SelectionCodec.encodeResult(result)));
     }
     return CompletableFuture.completedFuture(results);
-  }
-
-  private static <T> T transmitValue(
-      Consumer<ByteWriter> encoder, Function<ByteReader, T> decoder) {
-    ByteWriter writer = new ByteWriter();
-    encoder.accept(writer);
-    return decoder.apply(new ByteReader(writer.toByteArray()));
   }
 }

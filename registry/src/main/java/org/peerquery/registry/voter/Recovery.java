@@ -3,7 +3,6 @@ package org.peerquery.registry.voter;
 import static org.peerquery.wire.Messages.checkUnsigned;
 import static org.peerquery.wire.Messages.parseMessage;
 
-import com.google.protobuf.UnsafeByteOperations;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -29,6 +28,7 @@ import org.peerquery.registry.state.Directory;
 import org.peerquery.registry.state.RecordFile;
 import org.peerquery.transport.Member;
 import org.peerquery.transport.Transport;
+import org.peerquery.wire.Messages;
 
 /**
  * Brings a voter's log up to date before its Raft node starts. A voter cannot tell a plain restart
@@ -140,7 +140,7 @@ final class Recovery {
       return RaftProto.LogRange.newBuilder()
           .setFileId(range.fileId())
           .setFileLength(range.fileLength())
-          .setContent(UnsafeByteOperations.unsafeWrap(range.bytes()))
+          .setContent(Messages.wrapBytes(range.bytes()))
           .build()
           .toByteArray();
     } catch (IOException e) {

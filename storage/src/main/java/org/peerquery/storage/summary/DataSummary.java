@@ -1,5 +1,7 @@
 package org.peerquery.storage.summary;
 
+import static org.peerquery.wire.Messages.checkIndex;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -8,10 +10,9 @@ import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.OutputSources;
 import org.peerquery.logic.Selection;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.proto.SummaryProto;
 import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.Schema;
-import org.peerquery.wire.ByteReader;
-import org.peerquery.wire.ByteWriter;
 
 /**
  * The {@link ValueFilter value filters} of one version of a database. They prove most subqueries
@@ -53,26 +54,29 @@ public final class DataSummary {
         missingFilterListener);
   }
 
-  public static DataSummary readFrom(ByteReader reader) {
-    long fingerprint = reader.readLong();
-    boolean hasRepeatableResults = reader.readBoolean();
-    long[] keys = new long[reader.readIndex(MAX_FILTERS + 1)];
+  public static DataSummary fromProto(SummaryProto.DataSummary summary) {
+    long[] keys = new long[checkIndex(summary.getFiltersCount(), MAX_FILTERS + 1)];
     ValueFilter[] filters = new ValueFilter[keys.length];
     for (int index = 0; index < keys.length; index++) {
-      keys[index] = reader.readVarint();
-      filters[index] = ValueFilter.readFrom(reader);
+      keys[index] = summary.getFilters(index).getKey();
+      filters[index] = ValueFilter.decodeFilter(summary.getFilters(index).getBits());
     }
-    return new DataSummary(fingerprint, hasRepeatableResults, keys, filters, _ -> {});
+    return new DataSummary(
+        summary.getLayoutFingerprint(), summary.getHasRepeatableResults(), keys, filters, _ -> {});
   }
 
-  public void writeTo(ByteWriter writer) {
-    writer.writeLong(fingerprint);
-    writer.writeBoolean(hasRepeatableResults);
-    writer.writeVarint(keys.length);
+  public SummaryProto.DataSummary toProto() {
+    SummaryProto.DataSummary.Builder summary =
+        SummaryProto.DataSummary.newBuilder()
+            .setLayoutFingerprint(fingerprint)
+            .setHasRepeatableResults(hasRepeatableResults);
     for (int index = 0; index < keys.length; index++) {
-      writer.writeVarint(keys[index]);
-      filters[index].writeTo(writer);
+      summary.addFilters(
+          SummaryProto.DataSummary.Filter.newBuilder()
+              .setKey(keys[index])
+              .setBits(filters[index].encodeFilter()));
     }
+    return summary.build();
   }
 
   /**

@@ -1,21 +1,25 @@
 package org.peerquery.storage.summary;
 
+import static org.peerquery.wire.Messages.parseMessage;
+
 import java.io.File;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Values;
+import org.peerquery.proto.SummaryProto;
 import org.peerquery.storage.catalog.PublishedColumn;
 import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.Schema;
 import org.peerquery.storage.connector.sqlite.SqliteFileWatch.Version;
-import org.peerquery.wire.ByteReader;
-import org.peerquery.wire.ByteWriter;
 import org.peerquery.wire.Checksums;
+import org.peerquery.wire.Messages;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -33,13 +37,13 @@ public record SummaryFile(Path path) {
   /** Returns null unless the file has the summary of {@code version} under {@code schema}. */
   @Nullable DataSummary loadSummary(Version version, Schema schema) {
     try {
-      ByteReader file = new ByteReader(Files.readAllBytes(path));
-      long checksum = file.readVarint();
-      byte[] payload = file.readBytes();
-      ByteReader reader = new ByteReader(payload);
-      return checksum == Integer.toUnsignedLong(Checksums.computeChecksum(payload))
-              && Arrays.equals(reader.readBytes(), encodeKey(version, schema))
-          ? DataSummary.readFrom(reader)
+      var file = parseMessage(SummaryProto.SummaryFile.parser(), Files.readAllBytes(path));
+      if (file.getChecksum() != Checksums.computeChecksum(file.getContent().toByteArray())) {
+        return null;
+      }
+      var content = parseMessage(SummaryProto.SummaryFile.Content.parser(), file.getContent());
+      return createKey(version, schema).equals(content.getKeyList())
+          ? DataSummary.fromProto(content.getSummary())
           : null;
     } catch (IOException | PeerQueryException e) {
       LoggerFactory.getLogger(SummaryFile.class).debug("Reading {} failed", path, e);
@@ -48,13 +52,17 @@ public record SummaryFile(Path path) {
   }
 
   void saveSummary(Version version, Schema schema, DataSummary summary) {
-    ByteWriter writer = new ByteWriter();
-    writer.writeBytes(encodeKey(version, schema));
-    summary.writeTo(writer);
-    byte[] payload = writer.toByteArray();
-    ByteWriter file = new ByteWriter();
-    file.writeVarint(Integer.toUnsignedLong(Checksums.computeChecksum(payload)));
-    file.writeBytes(payload);
+    byte[] content =
+        SummaryProto.SummaryFile.Content.newBuilder()
+            .addAllKey(createKey(version, schema))
+            .setSummary(summary.toProto())
+            .build()
+            .toByteArray();
+    var file =
+        SummaryProto.SummaryFile.newBuilder()
+            .setChecksum(Checksums.computeChecksum(content))
+            .setContent(Messages.wrapBytes(content))
+            .build();
     try {
       Files.write(path, file.toByteArray());
     } catch (IOException e) {
@@ -62,24 +70,22 @@ public record SummaryFile(Path path) {
     }
   }
 
-  private static byte[] encodeKey(Version version, Schema schema) {
-    ByteWriter writer = new ByteWriter();
-    writer.writeString(BUILD_ID);
-    writer.writeString(Arrays.toString(version.words()));
-    writer.writeString(Arrays.toString(version.walWords()));
+  private static List<String> createKey(Version version, Schema schema) {
+    List<String> key = new ArrayList<>();
+    key.add(BUILD_ID);
+    key.add(Arrays.toString(version.words()));
+    key.add(Arrays.toString(version.walWords()));
     for (PublishedTable table : schema.tables()) {
-      writer.writeString(table.fromSql());
-      writer.writeVarint(table.columns().size());
+      key.add(table.fromSql());
+      key.add(table.columns().size() + " columns");
       for (PublishedColumn column : table.columns()) {
-        writer.writeString(column.stored().readSql());
-        writer.writeEnum(column.type());
-        writer.writeList(
-            column.nullValues().stream().map(Values::formatValue).sorted().toList(),
-            writer::writeString);
+        key.add(column.stored().readSql());
+        key.add(column.type() + " with " + column.nullValues().size() + " null values");
+        column.nullValues().stream().map(Values::formatValue).sorted().forEach(key::add);
       }
     }
-    writer.writeLong(schema.fingerprint());
-    return writer.toByteArray();
+    key.add(Long.toString(schema.fingerprint()));
+    return key;
   }
 
   private static String describeBuild() {

@@ -1,5 +1,6 @@
 package org.peerquery.storage.summary;
 
+import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -8,8 +9,7 @@ import org.peerquery.logic.Interval;
 import org.peerquery.logic.LikePattern;
 import org.peerquery.logic.Prefixes;
 import org.peerquery.model.Values;
-import org.peerquery.wire.ByteReader;
-import org.peerquery.wire.ByteWriter;
+import org.peerquery.wire.Messages;
 
 /**
  * A Bloom filter of one column's values. For text it also holds each value's first word and first
@@ -76,22 +76,22 @@ final class ValueFilter {
     this.words = new long[wordCount];
   }
 
-  static ValueFilter readFrom(ByteReader reader) {
-    byte[] bytes = reader.readBytes();
-    if (bytes.length < Long.BYTES
-        || bytes.length > MAX_WORDS * Long.BYTES
-        || Integer.bitCount(bytes.length) != 1) {
-      throw reader.createError("invalid value filter length " + bytes.length);
+  static ValueFilter decodeFilter(ByteString bytes) {
+    int byteCount = bytes.size();
+    if (byteCount < Long.BYTES
+        || byteCount > MAX_WORDS * Long.BYTES
+        || Integer.bitCount(byteCount) != 1) {
+      throw Messages.createError("invalid value filter length " + byteCount);
     }
-    ValueFilter filter = new ValueFilter(bytes.length / Long.BYTES);
-    ByteBuffer.wrap(bytes).asLongBuffer().get(filter.words);
+    ValueFilter filter = new ValueFilter(byteCount / Long.BYTES);
+    bytes.asReadOnlyByteBuffer().asLongBuffer().get(filter.words);
     return filter;
   }
 
-  void writeTo(ByteWriter writer) {
+  ByteString encodeFilter() {
     byte[] bytes = new byte[getByteCount()];
     ByteBuffer.wrap(bytes).asLongBuffer().put(words);
-    writer.writeBytes(bytes);
+    return Messages.wrapBytes(bytes);
   }
 
   int getByteCount() {

@@ -1,17 +1,17 @@
 package org.peerquery.storage.summary;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.peerquery.wire.Messages.parseMessage;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.GoalCodec;
 import org.peerquery.logic.Subquery;
+import org.peerquery.proto.SummaryProto;
 import org.peerquery.storage.Subqueries;
 import org.peerquery.storage.catalog.Schema;
 import org.peerquery.wire.ByteFuzzer;
-import org.peerquery.wire.ByteReader;
-import org.peerquery.wire.ByteWriter;
 
 class DataSummaryTest {
   @Test
@@ -19,23 +19,27 @@ class DataSummaryTest {
     ValueFilter.Entries entries = new ValueFilter.Entries();
     entries.addValue("Goethe");
     ValueFilter filter = entries.createFilter();
-    ByteWriter writer = new ByteWriter();
-    DataSummary.createEmpty(Schema.UNKNOWN, _ -> {})
-        .withFilter(0, filter)
-        .withFilter(1L << 32, filter)
-        .writeTo(writer);
+    byte[] payload =
+        DataSummary.createEmpty(Schema.UNKNOWN, _ -> {})
+            .withFilter(0, filter)
+            .withFilter(1L << 32, filter)
+            .toProto()
+            .toByteArray();
     EncodedSubquery subquery =
         GoalCodec.encodeSubquery(
             new Subquery(
                 Schema.UNKNOWN.fingerprint(),
                 List.of(Subqueries.createGoal(List.of(Subqueries.createAtom(0, 0)), 0))));
-    DataSummary decoded = DataSummary.readFrom(new ByteReader(writer.toByteArray()));
+    DataSummary decoded = decodeSummary(payload);
     assertThat(decoded.excludesRequest(subquery, Subqueries.selectValue(0, "Goethe"))).isFalse();
     assertThat(decoded.excludesRequest(subquery, Subqueries.selectValue(0, "Schiller"))).isTrue();
-    ByteFuzzer.fuzzDecoder(
-        writer.toByteArray(),
+    ByteFuzzer.fuzzMutations(
+        payload,
         bytes ->
-            DataSummary.readFrom(new ByteReader(bytes))
-                .excludesRequest(subquery, Subqueries.selectValue(0, "Goethe")));
+            decodeSummary(bytes).excludesRequest(subquery, Subqueries.selectValue(0, "Goethe")));
+  }
+
+  private static DataSummary decodeSummary(byte[] payload) {
+    return DataSummary.fromProto(parseMessage(SummaryProto.DataSummary.parser(), payload));
   }
 }

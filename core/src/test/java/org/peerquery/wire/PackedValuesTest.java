@@ -3,15 +3,17 @@ package org.peerquery.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import java.math.BigDecimal;
 import java.time.LocalDate;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.peerquery.model.Row;
 
-final class ByteReaderTest {
+final class PackedValuesTest {
   private static final Row ROW =
       new Row(
           new Object[] {
@@ -28,18 +30,13 @@ final class ByteReaderTest {
 
   @Test
   void readsIntegersOfEveryWidth() {
-    List<Long> values =
-        IntStream.range(0, Long.SIZE)
-            .mapToObj(shift -> 1L << shift)
-            .flatMap(power -> Stream.of(power - 1, power, -power))
-            .toList();
-    ByteWriter writer = new ByteWriter();
-    writer.writeList(values, writer::writeLong);
-    writer.writeList(values, writer::writeVarint);
-    ByteReader reader = new ByteReader(writer.toByteArray());
-    assertThat(reader.readList(reader::readLong)).isEqualTo(values);
-    assertThat(reader.readList(reader::readVarint)).isEqualTo(values);
-    assertThat(reader.hasRemaining()).isFalse();
+    Row row =
+        new Row(
+            IntStream.range(0, Long.SIZE)
+                .mapToObj(shift -> 1L << shift)
+                .flatMap(power -> Stream.of(power - 1, power, -power))
+                .toArray());
+    assertThat(PackedValues.unpackRow(PackedValues.packRow(row))).isEqualTo(row);
   }
 
   @Test
@@ -57,34 +54,36 @@ final class ByteReaderTest {
         .allMatch(rows::addRow)
         .allMatch(rows::containsRow)
         .noneMatch(rows::addRow);
-    ByteWriter writer = new ByteWriter();
-    writer.writeRows(rows);
-    ByteReader reader = new ByteReader(writer.toByteArray());
-    assertThat(reader.readList(reader::readRow)).isEqualTo(expected).isEqualTo(rows);
-    assertThat(rows.getByteCount()).isEqualTo(writer.size() - 1);
+    ByteString packed = PackedValues.packRows(rows);
+    assertThat(PackedValues.unpackRows(packed)).isEqualTo(expected).isEqualTo(rows);
+    assertThat(rows.getByteCount()).isEqualTo(packed.size() - 1);
   }
 
   @Test
   void readsValuesOfEveryType() {
-    assertThat(new ByteReader(encodeRow()).readRow()).isEqualTo(ROW);
+    assertThat(PackedValues.unpackRow(PackedValues.packRow(ROW))).isEqualTo(ROW);
+  }
+
+  /** Layouts in the registry's log hold this format, and other releases read it. */
+  @Test
+  void formatIsStable() {
+    Row row =
+        new Row(
+            new Object[] {null, "a", -2L, new BigDecimal("0.5"), LocalDate.ofEpochDay(3), true});
+    assertThat(HexFormat.of().formatHex(PackedValues.packRows(List.of(row)).toByteArray()))
+        .isEqualTo("01060001016102030303302e3504060501");
   }
 
   @Test
   void rejectsCountBeyondTheRemainingBytes() {
-    ByteWriter writer = new ByteWriter();
-    writer.writeVarint(Integer.MAX_VALUE);
-    assertThatThrownBy(new ByteReader(writer.toByteArray())::readRow)
+    assertThatThrownBy(() -> PackedValues.unpackRow(ByteString.fromHex("ffffffff07")))
         .hasMessageContaining("count 2147483647 exceeds the remaining bytes");
   }
 
   @Test
   void reportsDamagedRowsAsMalformed() {
-    ByteFuzzer.fuzzDecoder(encodeRow(), bytes -> new ByteReader(bytes).readRow());
-  }
-
-  private static byte[] encodeRow() {
-    ByteWriter writer = new ByteWriter();
-    writer.writeRow(ROW);
-    return writer.toByteArray();
+    ByteFuzzer.fuzzDecoder(
+        PackedValues.packRow(ROW).toByteArray(),
+        bytes -> PackedValues.unpackRow(Messages.wrapBytes(bytes)));
   }
 }

@@ -1,17 +1,17 @@
 package org.peerquery.wire;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Row;
 import org.peerquery.model.Values;
 
-/** Builds a binary message that {@link ByteReader} reads. Not thread-safe. */
-public final class ByteWriter {
+/** Writes the {@link PackedValues packed format} that {@link RowReader} reads. Not thread-safe. */
+final class RowWriter {
   static final int NULL_TAG = 0;
   static final int TEXT_TAG = 1;
   static final int INTEGER_TAG = 2;
@@ -19,14 +19,15 @@ public final class ByteWriter {
   static final int DATE_TAG = 4;
   static final int BOOLEAN_TAG = 5;
 
-  private byte[] buffer = new byte[256];
+  private byte[] buffer = new byte[64];
   private int size;
 
-  public int size() {
-    return size;
+  /** Returns the content without a copy. Nothing may be written afterwards. */
+  ByteString toByteString() {
+    return UnsafeByteOperations.unsafeWrap(buffer, 0, size);
   }
 
-  public byte[] toByteArray() {
+  byte[] toByteArray() {
     return Arrays.copyOf(buffer, size);
   }
 
@@ -35,17 +36,17 @@ public final class ByteWriter {
     size = 0;
   }
 
-  public void writeByte(int value) {
+  private void writeByte(int value) {
     ensureCapacity(1);
     buffer[size++] = (byte) value;
   }
 
-  public void writeBoolean(boolean value) {
+  private void writeBoolean(boolean value) {
     writeByte(value ? 1 : 0);
   }
 
   /** Writes an unsigned variable-length integer, 7 bits a byte. */
-  public void writeVarint(long value) {
+  private void writeVarint(long value) {
     ensureCapacity(10);
     long remaining = value;
     while ((remaining & ~0x7FL) != 0) {
@@ -56,19 +57,8 @@ public final class ByteWriter {
   }
 
   /** Writes a signed integer in zigzag encoding. */
-  public void writeLong(long value) {
+  private void writeLong(long value) {
     writeVarint((value << 1) ^ (value >> 63));
-  }
-
-  @SuppressWarnings("EnumOrdinal") // The order of the constants is part of each versioned format.
-  public void writeEnum(Enum<?> value) {
-    writeByte(value.ordinal());
-  }
-
-  /** Writes {@code bytes} after their length. */
-  public void writeBytes(byte[] bytes) {
-    writeVarint(bytes.length);
-    appendBytes(bytes);
   }
 
   void appendBytes(byte[] bytes) {
@@ -77,21 +67,16 @@ public final class ByteWriter {
     size += bytes.length;
   }
 
-  public void writeString(String text) {
-    writeBytes(text.getBytes(StandardCharsets.UTF_8));
-  }
-
-  public <T> void writeList(Collection<T> elements, Consumer<T> elementWriter) {
-    writeVarint(elements.size());
-    for (T element : elements) {
-      elementWriter.accept(element);
-    }
+  private void writeString(String text) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    writeVarint(bytes.length);
+    appendBytes(bytes);
   }
 
   /** Writes a {@link Values canonical value} or NULL. */
   @SuppressWarnings(
       "IfChainToSwitch") // A pattern switch is linked at run time and is slow under C1.
-  public void writeValue(@Nullable Object value) {
+  void writeValue(@Nullable Object value) {
     if (value == null) {
       writeByte(NULL_TAG);
     } else if (value instanceof String text) {
@@ -112,18 +97,20 @@ public final class ByteWriter {
     }
   }
 
-  public void writeRow(Row row) {
+  void writeRow(Row row) {
     writeVarint(row.size());
     for (int column = 0; column < row.size(); column++) {
       writeValue(row.get(column));
     }
   }
 
-  public void writeRows(List<Row> rows) {
+  void writeRows(List<Row> rows) {
+    writeVarint(rows.size());
     if (rows instanceof EncodedRows encoded) {
-      encoded.writeTo(this);
+      ensureCapacity(Math.toIntExact(encoded.getByteCount()));
+      encoded.appendTo(this);
     } else {
-      writeList(rows, this::writeRow);
+      rows.forEach(this::writeRow);
     }
   }
 
