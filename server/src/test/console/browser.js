@@ -29,7 +29,11 @@ export function launchBrowser() {
  * @param {TestContext} test @param {Browser} browser @param {string} url @param {string} token
  */
 export async function openConsole(test, browser, url, token) {
-  const page = await browser.newPage({ viewport: { width: 1200, height: 700 }, locale: "en-GB" });
+  const profile = await browser.newContext({
+    viewport: { width: 1200, height: 700 },
+    locale: "en-GB",
+  });
+  const page = await profile.newPage();
   page.setDefaultTimeout(TIMEOUT_MILLIS);
   /** @type {string[]} */
   const violations = [];
@@ -42,7 +46,7 @@ export async function openConsole(test, browser, url, token) {
     if (`${request.url()} ${page.url()}`.includes(token)) violations.push("token in a URL");
   });
   test.after(async () => {
-    await page.close();
+    await profile.close();
     assert.deepEqual(violations, []);
   });
   await signIn(page, url, token);

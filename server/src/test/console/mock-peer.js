@@ -38,7 +38,7 @@ function generateNetwork(peerCount) {
 }
 
 /**
- * Every 40th peer is unreached, and every 25th is not asked.
+ * Every 40th peer is unreached, and every 25th is excluded.
  * @param {Mapping[]} mappings @param {string} askingPeer @param {number} rowCount
  */
 function generateAnswer(mappings, askingPeer, rowCount) {
@@ -61,6 +61,10 @@ function generateAnswer(mappings, askingPeer, rowCount) {
     1700 + ((index * 37) % 150),
     `Letter ${index}`,
   ]);
+  const askedPeers = new Set(coverage.map((entry) => entry.peer));
+  const [isolatedPeer, ...unmappedPeers] = [...paths.keys()].filter(
+    (peer) => !askedPeers.has(peer),
+  );
   return {
     status: "partial",
     version: VERSION,
@@ -70,6 +74,15 @@ function generateAnswer(mappings, askingPeer, rowCount) {
     warnings: [],
     covered,
     unreached: coverage.filter((entry) => entry.reason),
+    excluded: [
+      { reason: "no_path", mapping: null, detail: "no path", peers: [isolatedPeer] },
+      {
+        reason: "unmapped",
+        mapping: mappings[0].name,
+        detail: "no rule fills <letter.year>",
+        peers: unmappedPeers,
+      },
+    ],
   };
 }
 
@@ -87,14 +100,25 @@ export async function startMockPeer(peerCount, rowCount) {
     [`/v1/network?version=${VERSION}`]: JSON.stringify(network),
     "/v1/query": JSON.stringify(answer),
   };
+  /** Unless `prefix` is null, a query gets only that text. @type {{prefix: string | null}} */
+  const stall = { prefix: null };
   const server = createServer(async ({ url = "" }, response) => {
+    if (url === "/v1/query" && stall.prefix !== null) {
+      if (stall.prefix) response.write(stall.prefix);
+      return;
+    }
+    if (url === "/favicon.ico") {
+      response.writeHead(404).end();
+      return;
+    }
     const fileName = path.basename(url) || "index.html";
-    const body = bodies[url] ?? (await readFile(path.join("server/src/main/resources/console", fileName)));
+    const body =
+      bodies[url] ?? (await readFile(path.join("server/src/main/resources/console", fileName)));
     response
       .setHeader("Content-Type", MEDIA_TYPES[path.extname(fileName)] ?? "application/json")
       .end(body);
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
   const { port } = /** @type {import("node:net").AddressInfo} */ (server.address());
-  return { url: `http://127.0.0.1:${port}/`, answer, server };
+  return { url: `http://127.0.0.1:${port}/`, answer, server, stall };
 }

@@ -5,9 +5,10 @@ import { parseExactJson } from "./cells.js";
  * @import { Cell } from "./cells.js"
  * @typedef {{sql: string, params: string[], version?: number}} Query
  * @typedef {{peer: string, paths: string[][], reason?: string}} PeerCoverage
+ * @typedef {{reason: string, mapping: string | null, detail: string, peers: string[]}} Exclusion
  * @typedef {{status: "complete" | "partial", version: number, columns: string[], rows: Cell[][],
  *   sources: string[][], warnings: string[], covered: PeerCoverage[], unreached: PeerCoverage[],
- *   json: string}} Answer
+ *   excluded?: Exclusion[], json: string}} Answer
  * @typedef {{name: string, source: string, target: string}} Mapping
  * @typedef {{version: number, peers: {name: string}[], mappings: Mapping[]}} Network
  * @typedef {{title: string, sql: string, parameters: string[]}} SavedSearch
@@ -23,6 +24,16 @@ import { parseExactJson } from "./cells.js";
  *   unreached: string | null, columns: ColumnReport[], rows: Cell[][]}} RuleReport
  * @typedef {{warnings: string[], rules: RuleReport[]}} MappingReport
  */
+
+// The longest that a peer works on a read, a change, and a check of a mapping.
+const READ_TIMEOUT_MILLIS = 5000;
+const CHANGE_TIMEOUT_MILLIS = 30_000;
+const CHECK_TIMEOUT_MILLIS = 60_000;
+
+/** Covers the connection, the network and a peer whose machine has no spare CPU. */
+const GRACE_PERIOD_MILLIS = 5000;
+
+/** @typedef {RequestInit & {timeoutMillis?: number}} RequestOptions */
 
 export class ApiError extends Error {
   /** @param {number} status the HTTP status, or 0 without a response @param {string} message */
@@ -74,7 +85,12 @@ export class ApiClient {
    */
   async runQuery(query, timeoutMillis, signal) {
     const body = JSON.stringify({ ...query, timeout_ms: timeoutMillis });
-    const json = await this.#requestText("v1/query", { method: "POST", body, signal });
+    const json = await this.#requestText("v1/query", {
+      method: "POST",
+      body,
+      signal,
+      timeoutMillis,
+    });
     const answer = parseExactJson(json);
     return { ...answer, version: Number(answer.version.digits), json };
   }
@@ -96,6 +112,7 @@ export class ApiClient {
     const json = await this.#requestText(`${getMappingPath(name)}/check`, {
       method: "POST",
       body: sql,
+      timeoutMillis: CHECK_TIMEOUT_MILLIS,
     });
     const report = JSON.parse(json);
     for (const [index, rule] of parseExactJson(json).rules.entries()) {
@@ -115,28 +132,28 @@ export class ApiClient {
       method: sql === null ? "DELETE" : "PUT",
       body: sql,
       headers: { "If-Match": String(baseVersion) },
+      timeoutMillis: CHANGE_TIMEOUT_MILLIS,
     });
   }
 
-  /** @param {string} path @param {RequestInit} [options] */
+  /** @param {string} path @param {RequestOptions} [options] */
   async #requestJson(path, options) {
     return JSON.parse(await this.#requestText(path, options));
   }
 
-  /** @param {string} path @param {RequestInit} options */
-  async #requestText(path, options = {}) {
+  /** @param {string} path @param {RequestOptions} options */
+  async #requestText(path, { timeoutMillis = READ_TIMEOUT_MILLIS, ...options } = {}) {
     const headers = { ...options.headers, Authorization: `Bearer ${this.#token}` };
-    let response;
-    let text;
-    try {
-      response = await fetch(path, { ...options, headers, redirect: "error" });
-      text = await response.text();
-    } catch {
+    const { response, text } = await fetchText(
+      path,
+      { ...options, headers, redirect: "error" },
+      timeoutMillis + GRACE_PERIOD_MILLIS,
+    ).catch(() => {
       throw new ApiError(
         0,
         "The archive's server did not respond. Check your connection and try again.",
       );
-    }
+    });
     if (response.ok) return text;
     // An error of a reverse proxy is not JSON.
     const isJson = response.headers.get("Content-Type") === "application/json";
@@ -146,6 +163,36 @@ export class ApiClient {
         ? JSON.parse(text).error.message
         : `The server answered with HTTP status ${response.status}.`,
     );
+  }
+}
+
+/**
+ * `timeoutMillis` applies to the response's head and to each pause in its body, so that a large
+ * answer still arrives over a slow link.
+ * @param {string} path @param {RequestInit} options @param {number} timeoutMillis
+ */
+async function fetchText(path, options, timeoutMillis) {
+  const controller = new AbortController();
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  let timer;
+  function restartTimer() {
+    clearTimeout(timer);
+    timer = setTimeout(() => controller.abort(), timeoutMillis);
+  }
+  restartTimer();
+  try {
+    const signal = AbortSignal.any([controller.signal, options.signal ?? controller.signal]);
+    const response = await fetch(path, { ...options, signal });
+    const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
+    let text = "";
+    for (;;) {
+      restartTimer();
+      const chunk = await reader?.read();
+      if (chunk?.value === undefined) return { response, text };
+      text += chunk.value;
+    }
+  } finally {
+    clearTimeout(timer);
   }
 }
 

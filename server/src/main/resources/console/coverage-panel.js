@@ -3,19 +3,27 @@ import { describeReason } from "./answer-status.js";
 import { createElement, createErrorBox, createNote, formatCount } from "./dom.js";
 import { drawGraph } from "./graph-picture.js";
 
-/** @import { Answer, Mapping, Network } from "./api.js" @import { PeerState } from "./graph-picture.js" */
+/** @import { Answer, Exclusion, Mapping, Network } from "./api.js" @import { PeerState } from "./graph-picture.js" */
 
 const MAX_SHOWN_PEERS = 4;
 const MAX_SHOWN_PATHS_PER_PEER = 3;
 
 /** @type {Record<PeerState, string>} */
-const STATE_LABELS = { covered: "answered", unreached: "unreached", unasked: "not needed" };
+const STATE_LABELS = { covered: "answered", unreached: "unreached", excluded: "excluded" };
+
+/** @type {Record<string, string>} */
+const EXCLUSION_TEXTS = {
+  no_path: "no mapping leads here",
+  unmapped: "a mapping does not fill a needed table or column",
+  filtered: "a mapping admits no matching row",
+};
 
 /** @param {import("./sign-in.js").Session} session @param {Answer} answer */
 export function createCoveragePanel(session, answer) {
   const coverageByPeer = new Map(
     [...answer.covered, ...answer.unreached].map((entry) => [entry.peer, entry]),
   );
+  const exclusions = answer.excluded ?? [];
   const picture = createElement("div");
   const description = createElement("div", { className: "paths", ariaLive: "polite" });
   const element = createElement(
@@ -31,7 +39,7 @@ export function createCoveragePanel(session, answer) {
   /** @param {string} peer @returns {PeerState} */
   function getPeerState(peer) {
     const coverage = coverageByPeer.get(peer);
-    if (coverage === undefined) return "unasked";
+    if (coverage === undefined) return "excluded";
     return coverage.reason === undefined ? "covered" : "unreached";
   }
 
@@ -70,6 +78,8 @@ export function createCoveragePanel(session, answer) {
   /** @param {string} peer @param {Mapping[][]} paths */
   function describePeer(peer, paths) {
     const coverage = coverageByPeer.get(peer);
+    const exclusion = exclusions.find((group) => group.peers.includes(peer));
+    if (exclusion) return describeExclusion(peer, exclusion);
     const state = coverage?.reason
       ? describeReason(coverage.reason).toLowerCase()
       : STATE_LABELS[getPeerState(peer)];
@@ -118,6 +128,7 @@ export function createCoveragePanel(session, answer) {
       description,
       picture,
       finder,
+      ...(exclusions.length > 0 ? [createExclusionList(exclusions)] : []),
     );
     showSelection();
   }
@@ -126,4 +137,27 @@ export function createCoveragePanel(session, answer) {
     .getNetwork(answer.version)
     .then(showNetwork, (error) => element.append(createErrorBox(error)));
   return { element, selectPeers };
+}
+
+/** @param {string} peerNames @param {Exclusion} exclusion */
+function describeExclusion(peerNames, { reason, mapping, detail }) {
+  return [
+    createElement(
+      "p",
+      {},
+      createElement("b", {}, peerNames),
+      `: ${EXCLUSION_TEXTS[reason] ?? reason}`,
+    ),
+    ...(mapping === null ? [] : [createNote(`${mapping}: ${detail}`)]),
+  ];
+}
+
+/** @param {Exclusion[]} exclusions */
+function createExclusionList(exclusions) {
+  return createElement(
+    "details",
+    { className: "paths" },
+    createElement("summary", {}, "Why archives are excluded"),
+    ...exclusions.flatMap((group) => describeExclusion(group.peers.join(", "), group)),
+  );
 }

@@ -14,7 +14,7 @@ import {
 
 /**
  * @import { Mapping, Network } from "./api.js"
- * @typedef {"covered" | "unreached" | "unasked"} PeerState
+ * @typedef {"covered" | "unreached" | "excluded"} PeerState
  */
 
 const MAX_LABELLED_PEERS = 20;

@@ -15,16 +15,46 @@ import {
 const STORAGE_KEY = `peerquery.token:${location.pathname}`;
 const INVALID_TOKEN_MESSAGE = "This archive does not accept that token. Each archive has its own.";
 
+/**
+ * Names the browser's current sign-in, in localStorage, and the one that a tab belongs to, in its
+ * sessionStorage. A message would miss the tabs that are unloaded or show another site.
+ */
+const SIGN_IN_ID_KEY = `peerquery.sign-in:${location.pathname}`;
+
 /** Resolves once the peer has accepted a token. @returns {Promise<Session>} */
 export async function signIn() {
+  clearSignedOutTab();
   const token = sessionStorage.getItem(STORAGE_KEY) ?? localStorage.getItem(STORAGE_KEY);
   if (token === null) return showSignInForm();
+  storeSignInId();
   return openSession(token).catch(showSignInForm);
 }
 
+/** Signs out all tabs of this console. */
 export function signOut() {
   removeToken();
+  localStorage.removeItem(SIGN_IN_ID_KEY);
+  sessionStorage.removeItem(SIGN_IN_ID_KEY);
   location.replace(location.pathname);
+}
+
+for (const type of ["storage", "pageshow"]) {
+  addEventListener(type, () => clearSignedOutTab() && location.replace(location.pathname));
+}
+
+function storeSignInId() {
+  const id = localStorage.getItem(SIGN_IN_ID_KEY) ?? String(Date.now());
+  localStorage.setItem(SIGN_IN_ID_KEY, id);
+  sessionStorage.setItem(SIGN_IN_ID_KEY, id);
+}
+
+/** Removes this tab's token if another tab has signed out, and returns whether it did. */
+function clearSignedOutTab() {
+  const id = sessionStorage.getItem(SIGN_IN_ID_KEY);
+  if (id === null || id === localStorage.getItem(SIGN_IN_ID_KEY)) return false;
+  sessionStorage.removeItem(STORAGE_KEY);
+  sessionStorage.removeItem(SIGN_IN_ID_KEY);
+  return true;
 }
 
 function removeToken() {
@@ -62,6 +92,7 @@ function showSignInForm(initialError) {
         const session = await openSession(token);
         removeToken();
         (rememberInput.checked ? localStorage : sessionStorage).setItem(STORAGE_KEY, token);
+        storeSignInId();
         resolve(session);
       } catch (error) {
         errorArea.replaceChildren(createErrorBox(error));

@@ -2,6 +2,7 @@ package org.peerquery.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.client.PeerClient;
@@ -18,6 +19,11 @@ final class LayoutCommand extends ClientCommand {
   @Nullable String peer;
 
   @Mixin GraphVersionOption graphVersion = new GraphVersionOption();
+
+  @Override
+  protected Duration getPeerTimeout() {
+    return READ_TIMEOUT;
+  }
 
   @Override
   protected int callPeer(PeerClient client) throws IOException {

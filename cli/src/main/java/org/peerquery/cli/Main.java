@@ -56,6 +56,15 @@ public final class Main {
     System.setProperty("picocli.converters.excludes", "java\\.(sql|time)\\..*");
     StandardOutput output = new StandardOutput();
     PrintWriter err = new PrintWriter(System.err, true, StandardCharsets.UTF_8);
+    // The JVM decodes an invalid byte as U+FFFD, and a query with it would just match no row.
+    for (int index = 0; index < arguments.length; index++) {
+      if (arguments[index].indexOf('\uFFFD') >= 0) {
+        err.printf(
+            "peerquery: argument %d is not %s text; set LC_ALL to an installed locale with your terminal's encoding%n",
+            index + 1, System.getProperty("native.encoding"));
+        System.exit(EXIT_USAGE);
+      }
+    }
     int exitStatus =
         runCommand(new PrintWriter(output, true, StandardCharsets.UTF_8), err, arguments);
     Optional<IOException> failure = output.findFailure();

@@ -2,6 +2,7 @@ package org.peerquery.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.time.Duration;
 import org.peerquery.cli.query.AnswerPrinter;
 import org.peerquery.client.PeerClient;
 import picocli.CommandLine.Command;
@@ -12,6 +13,11 @@ import picocli.CommandLine.Command;
     footer =
         "%nExit status: 0 if the peer is ready, 3 if it runs but is not ready, 1 or 2 for an error.")
 final class StatusCommand extends ClientCommand {
+  @Override
+  protected Duration getPeerTimeout() {
+    return READ_TIMEOUT;
+  }
+
   @Override
   protected int callPeer(PeerClient client) throws IOException {
     JsonNode status = client.getJson("/v1/status");

@@ -59,7 +59,10 @@ public final class PeerClient implements AutoCloseable {
     return new PeerClient(httpClient, otherUrl, otherToken, timeout);
   }
 
-  /** Returns a client that shares this one's thread and waits at most {@code otherTimeout}. */
+  /**
+   * Returns a client that shares this one's thread and gives up on a peer that is silent for {@code
+   * otherTimeout}.
+   */
   public PeerClient withTimeout(Duration otherTimeout) {
     return new PeerClient(httpClient, url, token, otherTimeout);
   }
@@ -111,14 +114,13 @@ public final class PeerClient implements AutoCloseable {
       String method, String path, String body, String... headers) throws IOException {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(url + path))
-            .timeout(timeout)
             .header("Authorization", "Bearer " + token)
             .method(method, HttpRequest.BodyPublishers.ofString(body));
     if (headers.length > 0) {
       request.headers(headers);
     }
     try {
-      return httpClient.send(request.build(), HttpResponse.BodyHandlers.ofString());
+      return ResponseReader.sendRequest(httpClient, request.build(), timeout);
     } catch (ConnectException exception) {
       throw new PeerQueryException(
           ErrorCode.UNAVAILABLE,

@@ -13,6 +13,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -48,6 +49,49 @@ class ClientCommandTest {
     CommandResult result =
         callMockPeer(HttpHandlers.of(200, new Headers(), json), "query", "--format=json", "SELECT");
     assertThat(result).isEqualTo(new CommandResult(Main.EXIT_PARTIAL, json + "\n", ""));
+  }
+
+  @Test
+  @Timeout(60)
+  void queryKeepsItsTimeoutWhenTheBodyStalls() throws IOException {
+    HttpHandler stalledBody =
+        exchange -> {
+          exchange.sendResponseHeaders(200, 5000);
+          exchange.getResponseBody().write('{');
+          exchange.getResponseBody().flush();
+        };
+    CommandResult result = callMockPeer(stalledBody, "query", "--timeout-ms=1", "SELECT");
+    assertThat(result.exitStatus()).isEqualTo(Main.EXIT_ERROR);
+    assertThat(result.err()).contains("it sent nothing for 5001 ms");
+  }
+
+  @Test
+  void excludedPeersAreCountedAndListedWithCoverage() throws IOException {
+    String answer =
+        """
+        {"status": "complete", "version": 3, "columns": [], "rows": [], "covered": [], "unreached": [], "excluded": [%s]}
+        """;
+    HttpHandler withGroups =
+        HttpHandlers.of(
+            200,
+            new Headers(),
+            answer.formatted(
+                """
+            {"reason": "unmapped", "mapping": "a_to_b", "detail": "no rule fills b.t.c", "peers": ["a", "c"]},
+            {"reason": "no_path", "mapping": null, "detail": "no path", "peers": ["d"]}
+            """));
+    assertThat(callMockPeer(withGroups, "query", "SELECT").out())
+        .endsWith("unreached: 0, excluded: 3\n")
+        .doesNotContain("a_to_b");
+    assertThat(callMockPeer(withGroups, "query", "--coverage", "SELECT").out())
+        .contains(
+            "excluded: a, c\n  unmapped at a_to_b: no rule fills b.t.c\n",
+            "excluded: d\n  no_path: no path\n");
+    assertThat(
+            callMockPeer(
+                    HttpHandlers.of(200, new Headers(), answer.formatted("")), "query", "SELECT")
+                .out())
+        .endsWith("unreached: 0\n");
   }
 
   private static CommandResult callMockPeer(HttpHandler handler, String... arguments)

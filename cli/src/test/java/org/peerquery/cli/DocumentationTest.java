@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.peerquery.cluster.PortRange;
 import picocli.CommandLine;
 
@@ -101,6 +102,21 @@ class DocumentationTest {
     assertThat(
             runScript(installation, "bin/peerquery --version > /dev/full || echo exit status $?"))
         .contains("cannot write to standard output", "exit status 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"LANG=C", "LANG=xx_XX.UTF-8", "LANG=C.UTF-8 LC_TIME=xx_XX", "LC_ALL=xx_XX.UTF-8"})
+  void argumentsStayIntactOrAreRefusedInAnyLocale(String variables) throws Exception {
+    String script =
+        """
+        unset "${!LC_@}"
+        %1$s bin/peerquery status --token t --url $'Z\\xc3\\xbcrich' || true
+        %1$s bin/peerquery status --token t --url $'Z\\xfcrich' || true
+        """
+            .formatted(variables);
+    assertThat(runScript(installation, script))
+        .contains("url 'Zürich' must", "argument 5 is not UTF-8 text");
   }
 
   @ParameterizedTest

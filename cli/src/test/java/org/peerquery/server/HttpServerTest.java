@@ -12,7 +12,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
@@ -53,6 +55,11 @@ class HttpServerTest {
         call ->
             ApiResponse.ofText(
                 call.getPathParameter("name") + call.getVersion().orElse(0) + call.getBodyText()));
+    routes.addRoute(
+        "GET",
+        "/ready",
+        Access.PUBLIC,
+        call -> CompletableFuture.completedFuture(ApiResponse.ofText("ready")));
     routes.addRoute(
         "GET",
         "/defect",
@@ -116,6 +123,26 @@ class HttpServerTest {
     assertError(defect, 500, "internal_error");
     assertThat(defect.body()).doesNotContain("private detail");
     assertThat(admin.requestText("PUT", "/echo/a", "")).isEqualTo("a0");
+  }
+
+  @Test
+  void answersHeadLikeGetWithoutTheBody() throws IOException {
+    try (Socket socket =
+        sendBytes("HEAD /ready HTTP/1.1\r\n\r\nHEAD /held HTTP/1.1\r\nConnection: close\r\n\r\n")) {
+      assertThat(readAll(socket))
+          .startsWith("HTTP/1.1 200")
+          .containsIgnoringCase("content-length: 5\r\n")
+          .contains("\r\n\r\nHTTP/1.1 401")
+          .endsWith("\r\n\r\n");
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  void clientTimesOutOnASilentPeerAndCancelsItsRequest() throws Exception {
+    assertThatThrownBy(() -> admin.withTimeout(Duration.ofMillis(200)).getJson("/held"))
+        .isInstanceOf(HttpTimeoutException.class);
+    waitUntil("the request has ended", () -> counters.activeRequests.get() == 0);
   }
 
   @Test

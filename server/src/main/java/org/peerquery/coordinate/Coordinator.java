@@ -179,7 +179,8 @@ final class Coordinator implements AutoCloseable {
                     () -> runAdmitted(call, graph, deadline, permit), workers);
               } catch (RejectedExecutionException e) {
                 admission.releasePermit(permit, LoadSignal.NONE);
-                return createFailure(ErrorCode.UNAVAILABLE, "is shutting down");
+                return createFailure(
+                    ErrorCode.UNAVAILABLE, "is shutting down or cannot start a thread");
               }
             });
   }

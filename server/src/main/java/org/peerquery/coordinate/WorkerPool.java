@@ -3,7 +3,9 @@ package org.peerquery.coordinate;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
@@ -13,24 +15,52 @@ import java.util.concurrent.TimeUnit;
  */
 final class WorkerPool implements Executor, AutoCloseable {
   private static final long STACK_BYTES = 8 << 20;
+  private static final long RETRY_INTERVAL_MILLIS = 100;
 
   private final SynchronousQueue<Runnable> idleWorkerQueue = new SynchronousQueue<>();
-  private final ExecutorService workers =
-      new ThreadPoolExecutor(
-          0,
-          Integer.MAX_VALUE,
-          1,
-          TimeUnit.MINUTES,
-          idleWorkerQueue,
-          Thread.ofPlatform().name("query-", 1).daemon().stackSize(STACK_BYTES).factory());
-  private final ExecutorService starter =
-      Executors.newSingleThreadExecutor(
-          Thread.ofPlatform().name("query-starter").daemon().factory());
+  private final ExecutorService workers;
+  private final ExecutorService starter;
 
+  WorkerPool() {
+    this(
+        Thread.ofPlatform().name("query-", 1).daemon().stackSize(STACK_BYTES).factory(),
+        Thread.ofPlatform().name("query-starter").daemon().factory());
+  }
+
+  WorkerPool(ThreadFactory workerFactory, ThreadFactory starterFactory) {
+    workers =
+        new ThreadPoolExecutor(
+            0, Integer.MAX_VALUE, 1, TimeUnit.MINUTES, idleWorkerQueue, workerFactory);
+    starter = Executors.newSingleThreadExecutor(starterFactory);
+  }
+
+  /** Either runs {@code task} or throws, because a task may be the only one to release a permit. */
   @Override
   public void execute(Runnable task) {
     if (!idleWorkerQueue.offer(task)) {
-      starter.execute(() -> workers.execute(task));
+      try {
+        starter.execute(() -> startWorker(task));
+      } catch (OutOfMemoryError e) {
+        throw new RejectedExecutionException("cannot start a thread", e);
+      }
+    }
+  }
+
+  /** While the operating system refuses a new thread, waits for a worker to become idle. */
+  private void startWorker(Runnable task) {
+    try {
+      do {
+        try {
+          workers.execute(task);
+          return;
+        } catch (OutOfMemoryError e) {
+          if (starter.isShutdown()) {
+            throw e;
+          }
+        }
+      } while (!idleWorkerQueue.offer(task, RETRY_INTERVAL_MILLIS, TimeUnit.MILLISECONDS));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     }
   }
 

@@ -73,6 +73,9 @@ abstract class CallChannel implements MessageStream.Listener {
 
   abstract StreamDictionary createDictionary();
 
+  /** Runs after a flush that leaves the channel without a stream and without calls. */
+  void handleDisconnection() {}
+
   final void submitCall(Call call, FlushScheduler scheduler) {
     if (queuedCalls.size() + sentCalls.size() >= MAX_CALL_COUNT) {
       call.handleFailure(UnreachedReason.OVERLOADED);
@@ -189,6 +192,9 @@ abstract class CallChannel implements MessageStream.Listener {
     }
     for (Call call = queuedCalls.poll(); call != null; call = queuedCalls.poll()) {
       call.handleFailure(stream == null ? UnreachedReason.TIMEOUT : UnreachedReason.OVERLOADED);
+    }
+    if (stream == null) {
+      handleDisconnection();
     }
   }
 

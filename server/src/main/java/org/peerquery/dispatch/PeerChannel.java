@@ -2,6 +2,7 @@ package org.peerquery.dispatch;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.Selection;
@@ -40,6 +41,7 @@ final class PeerChannel extends CallChannel {
       ResultCache results) {}
 
   private final Context context;
+  private final Consumer<PeerChannel> evictor;
   private @Nullable DataSummary summary;
   private long summaryId;
 
@@ -54,14 +56,23 @@ final class PeerChannel extends CallChannel {
   /** The check that was sent last, until it is answered. */
   private @Nullable Check sentCheck;
 
-  PeerChannel(Context context, String peer) {
+  /** {@code evictor} receives the channel when its peer is no longer connected. */
+  PeerChannel(Context context, String peer, Consumer<PeerChannel> evictor) {
     super(context.transport(), peer, Dispatchers.EVALUATE, MAX_UNANSWERED_MESSAGES);
     this.context = context;
+    this.evictor = evictor;
   }
 
   @Override
   StreamDictionary createDictionary() {
     return StreamDictionary.createForPeer();
+  }
+
+  /** The peer may have left for good, and otherwise sends its summary again on a new stream. */
+  @Override
+  void handleDisconnection() {
+    dropSummary();
+    evictor.accept(this);
   }
 
   /** Asks for the peer's summary with the next batch, unless that was done recently. */
@@ -80,11 +91,16 @@ final class PeerChannel extends CallChannel {
     }
   }
 
-  /** Holds no summary if those of the other peers have used up the budget. */
-  private void replaceSummary(DataSummary replacement) {
+  private void dropSummary() {
     if (summary != null) {
       context.summaryBudget().releaseBytes(summary.getByteCount());
+      summary = null;
     }
+  }
+
+  /** Holds no summary if those of the other peers have used up the budget. */
+  private void replaceSummary(DataSummary replacement) {
+    dropSummary();
     summary = context.summaryBudget().tryReserve(replacement.getByteCount()) ? replacement : null;
     summaryId = context.results().createSummaryId();
   }

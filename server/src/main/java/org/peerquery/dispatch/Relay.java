@@ -58,6 +58,10 @@ final class Relay {
     this.immediateScheduler = new FlushScheduler(eventLoop, BatchInterval.ofFixedMillis(0));
   }
 
+  int getChannelCount() {
+    return channels.size();
+  }
+
   long getIntervalMillis() {
     return TimeUnit.NANOSECONDS.toMillis(context.batchingScheduler().getInterval().getNanos());
   }
@@ -113,8 +117,9 @@ final class Relay {
   private PeerChannel getChannel(Target target) {
     PeerChannel channel = channels.get(target.peer());
     if (channel == null) {
-      channel = new PeerChannel(context, target.peer());
-      channels.put(target.peer(), channel);
+      String peer = target.peer();
+      channel = new PeerChannel(context, peer, evicted -> channels.remove(peer, evicted));
+      channels.put(peer, channel);
     }
     return channel;
   }

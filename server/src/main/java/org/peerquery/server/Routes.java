@@ -67,7 +67,8 @@ public final class Routes {
     for (Route route : routes) {
       Map<String, String> parameters = matchSegments(route.pattern().split("/", -1), segments);
       if (parameters != null) {
-        if (route.method().equals(method)) {
+        // The HTTP codec drops the body of a response to HEAD.
+        if (route.method().equals(method.equals("HEAD") ? "GET" : method)) {
           return new Match(route, parameters);
         }
         otherMethods.add(route.method());

@@ -81,6 +81,11 @@ final class TestNetwork implements AutoCloseable {
   /** Sends each peer the command for its index, with {@code rowLimit} as the selection. */
   CompletableFuture<List<SubqueryResult>> dispatchCommands(
       IntFunction<String> commands, int rowLimit, Deadline deadline) {
+    return dispatchCommands(dispatchers[0], commands, rowLimit, deadline);
+  }
+
+  static CompletableFuture<List<SubqueryResult>> dispatchCommands(
+      Dispatcher dispatcher, IntFunction<String> commands, int rowLimit, Deadline deadline) {
     List<PeerSubquery> subqueries = new ArrayList<>();
     MappingPath path = MappingPath.Empty.INSTANCE;
     for (int index = 0; index < PEER_COUNT; index++) {
@@ -91,7 +96,7 @@ final class TestNetwork implements AutoCloseable {
               List.of(path)));
       path = new MappingPath.Step(path, "m" + index, "p" + (index + 1));
     }
-    return dispatchers[0].dispatchSubqueries(
+    return dispatcher.dispatchSubqueries(
         ASKER, subqueries, new Selection(List.of(), null, rowLimit), deadline);
   }
 

@@ -2,6 +2,7 @@ package org.peerquery.cli.mapping;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.cli.ClientCommand;
@@ -25,6 +26,11 @@ final class MappingCheckCommand extends ClientCommand {
       paramLabel = "N",
       description = "Reads at most N rows for each rule. Default: 10000.")
   @Nullable Integer rowLimit;
+
+  @Override
+  protected Duration getPeerTimeout() {
+    return CHECK_TIMEOUT;
+  }
 
   @Override
   protected int callPeer(PeerClient client) throws IOException {

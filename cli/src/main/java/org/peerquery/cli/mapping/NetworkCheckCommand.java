@@ -2,6 +2,7 @@ package org.peerquery.cli.mapping;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.time.Duration;
 import org.peerquery.cli.ClientCommand;
 import org.peerquery.cli.Main;
 import org.peerquery.cli.TextTable;
@@ -12,6 +13,11 @@ import picocli.CommandLine.Command;
     name = "check",
     description = "Prints the warnings of all mappings in the current version.")
 final class NetworkCheckCommand extends ClientCommand {
+  @Override
+  protected Duration getPeerTimeout() {
+    return CHECK_TIMEOUT;
+  }
+
   @Override
   protected int callPeer(PeerClient client) throws IOException {
     JsonNode report = client.getJson("/v1/network/check");

@@ -30,13 +30,16 @@ public final class AnswerPrinter {
 
   /** Prints the status and the version, then each unreached peer and each warning. */
   public static void printStatus(JsonNode answer, PrintWriter out) {
+    int excludedCount =
+        answer.path("excluded").valueStream().mapToInt(group -> group.path("peers").size()).sum();
     out.printf(
-        "status: %s, version: %s, rows: %s, peers covered: %s, unreached: %s%n",
+        "status: %s, version: %s, rows: %s, peers covered: %s, unreached: %s%s%n",
         answer.path("status").asText(),
         answer.path("version").asText(),
         answer.path("rows").size(),
         answer.path("covered").size(),
-        answer.path("unreached").size());
+        answer.path("unreached").size(),
+        excludedCount > 0 ? ", excluded: " + excludedCount : "");
     for (JsonNode peer : answer.path("unreached")) {
       out.println(
           "unreached: " + peer.path("peer").asText() + " (" + peer.path("reason").asText() + ")");
@@ -60,6 +63,16 @@ public final class AnswerPrinter {
       }
     }
     table.printTo(out);
+    for (JsonNode group : answer.path("excluded")) {
+      out.printf("%nexcluded: %s%n", String.join(", ", listTexts(group.path("peers"))));
+      out.println("  " + TextTable.escapeControls(describeExclusion(group)));
+    }
+  }
+
+  private static String describeExclusion(JsonNode group) {
+    return group.path("reason").asText()
+        + (group.hasNonNull("mapping") ? " at " + group.path("mapping").asText() : "")
+        + (group.hasNonNull("detail") ? ": " + group.path("detail").asText() : "");
   }
 
   public static void printWarnings(JsonNode response, PrintWriter out) {

@@ -3,6 +3,7 @@ package org.peerquery.cli.query;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Duration;
 import org.peerquery.cli.ClientCommand;
 import org.peerquery.cli.Main;
 import org.peerquery.cli.TextTable;
@@ -27,6 +28,11 @@ public final class ExplainCommand extends ClientCommand {
 
   @Option(names = "--format", paramLabel = "text|json", description = "Default: text.")
   Format format = Format.TEXT;
+
+  @Override
+  protected Duration getPeerTimeout() {
+    return query.getTimeout();
+  }
 
   @Override
   protected int callPeer(PeerClient client) throws IOException {

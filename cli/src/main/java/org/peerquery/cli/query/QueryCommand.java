@@ -3,6 +3,7 @@ package org.peerquery.cli.query;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.time.Duration;
 import org.peerquery.cli.ClientCommand;
 import org.peerquery.cli.Main;
 import org.peerquery.client.PeerClient;
@@ -32,8 +33,14 @@ public final class QueryCommand extends ClientCommand {
 
   @Option(
       names = "--coverage",
-      description = "Lists the covered peers and their paths below the table.")
+      description =
+          "Lists the covered peers with their paths, and the excluded ones with the reason.")
   boolean printsCoverage;
+
+  @Override
+  protected Duration getPeerTimeout() {
+    return query.getTimeout();
+  }
 
   @Override
   protected int callPeer(PeerClient client) throws IOException {

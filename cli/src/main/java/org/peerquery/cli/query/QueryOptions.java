@@ -1,7 +1,7 @@
 package org.peerquery.cli.query;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import org.jspecify.annotations.Nullable;
+import java.time.Duration;
 import org.peerquery.cli.GraphVersionOption;
 import org.peerquery.model.Json;
 import picocli.CommandLine.Mixin;
@@ -10,6 +10,8 @@ import picocli.CommandLine.Parameters;
 
 /** The mixin of the commands that send a query. */
 final class QueryOptions {
+  private static final long DEFAULT_TIMEOUT_MILLIS = 5000;
+
   @Parameters(paramLabel = "SQL", description = "A SELECT over the peer's tables.")
   String sql = "";
 
@@ -18,17 +20,20 @@ final class QueryOptions {
   @Option(
       names = "--timeout-ms",
       paramLabel = "N",
-      description = "Returns a partial answer after N milliseconds. Default: 5000.")
-  @Nullable Long timeoutMillis;
+      description = "Returns a partial answer after N milliseconds. Default: ${DEFAULT-VALUE}.")
+  long timeoutMillis = DEFAULT_TIMEOUT_MILLIS;
 
   @Mixin GraphVersionOption graphVersion = new GraphVersionOption();
+
+  /** The peer refuses a value outside of its range at once. */
+  Duration getTimeout() {
+    return Duration.ofMillis(Math.clamp(timeoutMillis, 0, Integer.MAX_VALUE));
+  }
 
   ObjectNode createRequest() {
     ObjectNode request = Json.MAPPER.createObjectNode().put("sql", sql);
     request.set("params", params.parseValues());
-    if (timeoutMillis != null) {
-      request.put("timeout_ms", timeoutMillis);
-    }
+    request.put("timeout_ms", timeoutMillis);
     if (graphVersion.version != null) {
       request.put("version", graphVersion.version);
     }
