@@ -22,7 +22,8 @@ import java.util.stream.Stream;
 
 /**
  * A PostgreSQL, MariaDB or MySQL server of its own for a test, on a free loopback port. The test is
- * skipped if the server is not installed. Peers connect as a user that may only SELECT.
+ * skipped if the server is not installed, or fails if the environment has {@code CI}. Peers connect
+ * as a user that may only SELECT.
  */
 public final class DatabaseServer implements AutoCloseable {
   public enum Engine {
@@ -45,18 +46,31 @@ public final class DatabaseServer implements AutoCloseable {
   private final Path directory;
   private final int port;
   private Process process;
+  private Process pooler;
 
   private DatabaseServer(Engine engine) throws IOException {
     this.engine = engine;
     this.directory = Files.createTempDirectory("peerquery-database");
+    this.port = findFreePort();
+  }
+
+  private static int findFreePort() throws IOException {
     try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      this.port = socket.getLocalPort();
+      return socket.getLocalPort();
     }
+  }
+
+  private static void requireProgram(String name) {
+    boolean isInstalled = findProgram(name) != null;
+    if (!isInstalled && System.getenv("CI") != null) {
+      throw new AssertionError(name + " is not installed, and CI skips no database server");
+    }
+    assumeTrue(isInstalled, name + " is not installed");
   }
 
   public static DatabaseServer startServer(Engine engine)
       throws IOException, InterruptedException, SQLException {
-    assumeTrue(findProgram(engine.serverProgram) != null, engine + " is not installed");
+    requireProgram(engine.serverProgram);
     DatabaseServer server = new DatabaseServer(engine);
     server.initializeData();
     server.startProcess();
@@ -107,6 +121,43 @@ public final class DatabaseServer implements AutoCloseable {
         Statement statement = connection.createStatement()) {
       statement.execute(sql);
     }
+  }
+
+  /**
+   * Starts PgBouncer in transaction mode with one server connection, and returns the URL of {@code
+   * database} behind it. The user {@code postgres} needs no password.
+   */
+  public String startPooler(String database) throws IOException {
+    requireProgram("pgbouncer");
+    int poolerPort = findFreePort();
+    Files.writeString(directory.resolve("users.txt"), "\"postgres\" \"\"\n");
+    Files.writeString(
+        directory.resolve("pgbouncer.ini"),
+        """
+        [databases]
+        * = host=127.0.0.1 port=%d
+        [pgbouncer]
+        listen_addr = 127.0.0.1
+        listen_port = %d
+        unix_socket_dir =
+        auth_type = trust
+        auth_file = users.txt
+        pool_mode = transaction
+        default_pool_size = 1
+        """
+            .formatted(port, poolerPort));
+    pooler = launchProgram("pgbouncer", "pgbouncer.ini");
+    String url = getUrl(database).replace(":" + port, ":" + poolerPort);
+    waitUntil(
+        "the pooler is ready",
+        () -> {
+          try (Connection connection = DriverManager.getConnection(url, "postgres", "")) {
+            return !connection.isClosed();
+          } catch (SQLException starting) {
+            return false;
+          }
+        });
+    return url;
   }
 
   public String getSystemDatabase() {
@@ -163,6 +214,9 @@ public final class DatabaseServer implements AutoCloseable {
   @Override
   public void close() throws IOException {
     try {
+      if (pooler != null) {
+        pooler.destroyForcibly().waitFor();
+      }
       stopProcess();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

@@ -1,7 +1,5 @@
 package org.peerquery.storage;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -12,7 +10,6 @@ import org.peerquery.logic.Selection;
 import org.peerquery.model.Deadline;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.connector.Jdbc;
-import org.peerquery.storage.connector.sqlite.SqliteFileWatch;
 import org.peerquery.storage.scheduler.DatabaseEvaluator;
 import org.peerquery.storage.scheduler.SubqueryEvaluator;
 
@@ -34,10 +31,7 @@ public final class PersonDatabase implements AutoCloseable {
             INSERT INTO person VALUES ('Kant');
             """,
             peerYaml);
-    SqliteFileWatch watch = new SqliteFileWatch(directory.resolve("catalog.db"));
-    boolean watchable = watch.readVersion() != null;
-    watch.closeFiles();
-    assumeTrue(watchable, "the temporary directory is not on a local file system");
+    SqliteFixture.assumeWatchable(directory);
     evaluator = new DatabaseEvaluator(catalog);
     writer = SqliteFixture.openWriter(directory);
     subquery =

@@ -13,7 +13,6 @@ import static org.peerquery.storage.Subqueries.runTask;
 import static org.peerquery.storage.Subqueries.selectAll;
 import static org.peerquery.storage.Subqueries.selectValue;
 
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -24,11 +23,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.AfterParameterizedClassInvocation;
-import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Goal;
 import org.peerquery.logic.LikePattern;
@@ -48,43 +42,13 @@ import org.peerquery.storage.scheduler.DatabaseEvaluator;
 import org.peerquery.storage.scheduler.EvaluatorCounters;
 import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
 
-@ParameterizedClass
-@EnumSource(Engine.class)
-class ServerEnginesTest {
-  private static DatabaseServer server;
-
-  private final boolean postgres;
-  private final boolean mysql;
-  @TempDir Path directory;
-
-  ServerEnginesTest(Engine engine) {
-    postgres = engine == Engine.POSTGRESQL;
-    mysql = engine == Engine.MYSQL;
-  }
-
-  @BeforeParameterizedClassInvocation
-  static void startServer(Engine engine) throws Exception {
-    server = DatabaseServer.startServer(engine);
-  }
-
-  @AfterParameterizedClassInvocation
-  static void stopServer() throws IOException {
-    if (server != null) {
-      server.close();
-      server = null;
-    }
-  }
-
-  private Catalog createCatalog(String database, String sql, String peerYaml) throws Exception {
-    return SqliteFixture.openCatalog(directory, server.createDatabase(database, sql) + peerYaml);
-  }
-
+class ServerEnginesTest extends ServerEngineFixture {
   private String selectSeries(int count) {
-    if (mysql) {
+    if (engine == Engine.MYSQL) {
       return "JSON_TABLE(concat('[0', repeat(',0', %d), ']'), '$[*]' COLUMNS (seq FOR ORDINALITY)) AS series"
           .formatted(count - 1);
     }
-    return postgres ? "generate_series(1, " + count + ") AS seq" : "seq_1_to_" + count;
+    return isPostgres() ? "generate_series(1, " + count + ") AS seq" : "seq_1_to_" + count;
   }
 
   @Test
@@ -108,7 +72,7 @@ class ServerEnginesTest {
   void equalsNestedLoopsOnRandomGoals() throws Exception {
     StringBuilder sql =
         new StringBuilder(
-            postgres
+            isPostgres()
                 ? """
         CREATE EXTENSION citext;
         CREATE TABLE plain (a TEXT, b CHAR(20), c BIGINT, d NUMERIC(20), e DOUBLE PRECISION, f TIMESTAMPTZ);
@@ -127,7 +91,7 @@ class ServerEnginesTest {
             sql.toString(),
             "tables: all\ntypes: {plain.d: integer, plain.f: date}\nviews: {part: 'SELECT * FROM keyed WHERE c < 2 -- comment'}");
     try (Connection connection = server.openConnection("random")) {
-      Jdbc.executeSql(connection, postgres ? "SET TIME ZONE 'UTC'" : "SET sql_mode = ''");
+      Jdbc.executeSql(connection, isPostgres() ? "SET TIME ZONE 'UTC'" : "SET sql_mode = ''");
       RandomGoals.insertRows(connection, "plain", 25, 1);
       RandomGoals.insertRows(connection, "keyed", 50, 2);
     }
@@ -139,7 +103,7 @@ class ServerEnginesTest {
   @Test
   void readsAllDigitsOfSinglePrecisionAndZeroTimestampsAsNull() throws Exception {
     String definition =
-        postgres
+        isPostgres()
             ? "CREATE TABLE item (weight REAL, changed TIMESTAMP);"
             : "SET sql_mode = ''; CREATE TABLE item (weight FLOAT, changed DATETIME DEFAULT '0000-00-00');";
     Catalog catalog =
@@ -163,14 +127,14 @@ class ServerEnginesTest {
           (2, '', NULL, FALSE, 0, '%s', NULL, NULL, NULL);
         """
                 .formatted(
-                    postgres
+                    isPostgres()
                         ? new Object[] {"TIMESTAMPTZ", "BYTEA", "+09", "0044-03-15 BC"}
                         : new Object[] {"TIMESTAMP(6)", "BLOB", "", "1830-00-00"})
-                .replace("UUID", mysql ? "CHAR(36)" : "UUID")
-                .replace('"', postgres ? '"' : '`')
+                .replace("UUID", engine == Engine.MYSQL ? "CHAR(36)" : "UUID")
+                .replace('"', isPostgres() ? '"' : '`')
                 .replace(
                     "INSERT",
-                    postgres ? "INSERT" : "SET time_zone = '+09:00', sql_mode = ''; INSERT"),
+                    isPostgres() ? "INSERT" : "SET time_zone = '+09:00', sql_mode = ''; INSERT"),
             "tables: [order, item]");
     assertThat(SqliteFixture.listColumns(catalog, Column::local))
         .containsExactly("Order.key", "item.parent");
@@ -212,7 +176,7 @@ class ServerEnginesTest {
 
   @Test
   void usesTheIndexAndFindsEverySpelling() throws Exception {
-    String name = postgres ? "VARCHAR(40)" : "VARCHAR(40) COLLATE utf8mb4_unicode_ci";
+    String name = isPostgres() ? "VARCHAR(40)" : "VARCHAR(40) COLLATE utf8mb4_unicode_ci";
     Catalog catalog =
         createCatalog(
             "indexed",
@@ -222,7 +186,7 @@ class ServerEnginesTest {
         INSERT INTO person VALUES ('Müller', 1), ('Mu\u0308ller', 2), ('MULLER', 3), ('Mü😀', 4), ('Mü\uFFFD', 5);
         CREATE INDEX person_name ON person (name); ANALYZE %s person;
         """
-                .formatted(name, selectSeries(20_000), postgres ? "" : "TABLE"),
+                .formatted(name, selectSeries(20_000), isPostgres() ? "" : "TABLE"),
             "tables: all");
     Goal goal = createGoal(List.of(createAtom(0, 0, 1)), 0, 1);
     try (DatabaseEvaluator evaluator = new DatabaseEvaluator(catalog);
@@ -248,13 +212,15 @@ class ServerEnginesTest {
                   .flatMap(Arrays::stream)
                   .collect(Collectors.joining(" ")))
           .containsPattern(
-              postgres ? "Index Scan" : "range person_name|range scan on person using person_name");
+              isPostgres()
+                  ? "Index Scan"
+                  : "range person_name|range scan on person using person_name");
     }
   }
 
   @Test
   void oversizedValueFailsOnlyTheSubqueriesThatReadIt() throws Exception {
-    if (!postgres) {
+    if (!isPostgres()) {
       // Otherwise repeat() itself returns NULL.
       server.executeSql(server.getSystemDatabase(), "SET GLOBAL max_allowed_packet = " + (1 << 30));
     }
@@ -286,7 +252,7 @@ class ServerEnginesTest {
 
   @Test
   void valueOverThePacketLimitIsNotReadAsNull() throws Exception {
-    assumeFalse(postgres);
+    assumeFalse(isPostgres());
     Catalog catalog =
         createCatalog(
             "packet",
@@ -306,7 +272,7 @@ class ServerEnginesTest {
     server.executeSql(
         server.getSystemDatabase(),
         "CREATE DATABASE legacy "
-            + (postgres ? "ENCODING 'LATIN1' TEMPLATE template0" : "CHARACTER SET latin1"));
+            + (isPostgres() ? "ENCODING 'LATIN1' TEMPLATE template0" : "CHARACTER SET latin1"));
     server.executeSql(
         "legacy", "CREATE TABLE person (name TEXT); INSERT INTO person VALUES ('Köhler'), ('?')");
     Catalog catalog =
@@ -344,14 +310,14 @@ class ServerEnginesTest {
 
   @Test
   void cancellationStopsTheServersStatement() throws Exception {
-    String sleep = postgres ? "pg_sleep(600)::text = ''" : "sleep(600) = 0";
+    String sleep = isPostgres() ? "pg_sleep(600)::text = ''" : "sleep(600) = 0";
     Catalog catalog =
         createCatalog(
             "sleeping",
             "CREATE TABLE t (a INTEGER); INSERT INTO t VALUES (1)",
             "tables: [t]\nviews:\n  u: SELECT a FROM t WHERE " + sleep);
     String activeSql =
-        postgres
+        isPostgres()
             ? "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep'"
             : "SELECT 1 FROM information_schema.processlist WHERE state = 'User sleep'";
     try (DatabaseEvaluator evaluator = new DatabaseEvaluator(catalog);
@@ -394,7 +360,8 @@ class ServerEnginesTest {
       assertThat(whileStopped.failure()).isEqualTo(UnreachedReason.DATABASE_ERROR);
       assertThat(formatRows(runTask(evaluator, task))).containsExactly("[1]");
       server.executeSql(
-          "changing", postgres ? "ALTER TABLE t ALTER a TYPE TEXT" : "ALTER TABLE t MODIFY a TEXT");
+          "changing",
+          isPostgres() ? "ALTER TABLE t ALTER a TYPE TEXT" : "ALTER TABLE t MODIFY a TEXT");
       assertThat(runTask(evaluator, task).failure()).isEqualTo(UnreachedReason.LAYOUT_CHANGED);
       assertThat(catalog.getLayout().tables().getFirst().columns().getFirst().type())
           .isEqualTo(ValueType.TEXT);
@@ -406,12 +373,12 @@ class ServerEnginesTest {
     server.createDatabase(
         "guarded",
         "CREATE TABLE t (a INTEGER); CREATE FUNCTION add_row() RETURNS INTEGER "
-            + (postgres
+            + (isPostgres()
                 ? "LANGUAGE SQL AS 'INSERT INTO t VALUES (1) RETURNING a'"
                 : "BEGIN INSERT INTO t VALUES (1); RETURN 1; END"));
     String peerYaml =
         "database: %s\ndatabase_user: %s\ntables: []\nviews: {v: SELECT add_row() AS n}"
-            .formatted(server.getUrl("guarded"), postgres ? "postgres" : "root");
+            .formatted(server.getUrl("guarded"), isPostgres() ? "postgres" : "root");
     assertThatThrownBy(
             () -> SqliteFixture.scanRows(SqliteFixture.openCatalog(directory, peerYaml), 0))
         .hasMessageFindingMatch("(?i)read.only transaction");
@@ -439,61 +406,6 @@ class ServerEnginesTest {
       return !Jdbc.queryRows(connection, sql).isEmpty();
     } catch (SQLException e) {
       throw new AssertionError(e);
-    }
-  }
-
-  @Test
-  void prefixProbeFindsEveryNextCharacterUnderEachCollation() throws Exception {
-    List<String> collations =
-        postgres
-            ? List.of("\"C\"", "\"de-x-icu\"")
-            : List.of(
-                "utf8mb4_unicode_ci",
-                "utf8mb4_bin",
-                mysql ? "utf8mb4_0900_bin" : "utf8mb4_nopad_bin",
-                "utf8mb4_czech_ci",
-                mysql ? "utf8mb4_0900_as_cs" : "utf8mb4_thai_520_w2",
-                mysql ? "utf8mb4_0900_ai_ci" : "utf8mb4_uca1400_ai_ci",
-                "utf8mb4_general_ci");
-    List<String> suffixes =
-        List.of(
-            "",
-            "\t",
-            " ",
-            "\u0001",
-            "h",
-            "ß",
-            "😀",
-            "😀".repeat(20),
-            "𠀀z",
-            "\uFFFD\uFFFD",
-            Character.toString(Character.MAX_CODE_POINT),
-            "\u200B",
-            "中");
-    String values =
-        suffixes.stream().map(suffix -> "('Mc" + suffix + "')").collect(Collectors.joining(", "));
-    StringBuilder sql = new StringBuilder();
-    for (int index = 0; index < collations.size(); index++) {
-      sql.append(
-          "CREATE TABLE t%1$d (a VARCHAR(40) COLLATE %2$s); CREATE INDEX i%1$d ON t%1$d (a); INSERT INTO t%1$d SELECT concat('n', seq) FROM %3$s; INSERT INTO t%1$d VALUES %4$s;"
-              .formatted(index, collations.get(index), selectSeries(500), values));
-    }
-    Catalog catalog = createCatalog("collated", sql.toString(), "tables: all");
-    Selection selection =
-        Subqueries.selectDomain(0, Domain.ofPattern(new LikePattern("Mc%", false, false)));
-    try (DatabaseEvaluator evaluator = new DatabaseEvaluator(catalog)) {
-      for (int index = 0; index < collations.size(); index++) {
-        assertThat(
-                runTask(
-                        evaluator,
-                        createTask(
-                            catalog.getLayout(),
-                            selection,
-                            createGoal(List.of(createAtom(index, 0)), 0)))
-                    .rows())
-            .as(collations.get(index))
-            .hasSameSizeAs(suffixes);
-      }
     }
   }
 }

@@ -1,12 +1,16 @@
 package org.peerquery.storage;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.connector.Jdbc;
 import org.peerquery.storage.scheduler.DatabaseEvaluator;
 
 class SqliteEvaluationTest {
@@ -50,5 +54,29 @@ class SqliteEvaluationTest {
       new RandomGoals(catalog, encoding.hashCode())
           .checkSubqueries(evaluator, Integer.getInteger("goalCount", 300));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-8", "UTF-16le"})
+  void probesFindEveryRowOfAScan(String encoding) throws Exception {
+    Random random = new Random(1);
+    try (Connection connection = SqliteFixture.openWriter(directory)) {
+      Jdbc.executeSql(connection, "PRAGMA encoding = '" + encoding + "'");
+      connection.setAutoCommit(false);
+      for (String collation : List.of("BINARY", "NOCASE", "RTRIM")) {
+        Jdbc.executeSql(
+            connection,
+            "CREATE TABLE t_%1$s (v TEXT COLLATE %1$s, UNIQUE (v))".formatted(collation));
+        for (String value : ProbeChecker.createValues(random, 300)) {
+          Jdbc.queryRows(
+              connection,
+              "INSERT OR IGNORE INTO t_" + collation + " VALUES (?) RETURNING v",
+              value);
+        }
+      }
+      connection.commit();
+    }
+    assertThat(ProbeChecker.findMisses(SqliteFixture.openCatalog(directory, "tables: all"), random))
+        .isEmpty();
   }
 }

@@ -1,5 +1,7 @@
 package org.peerquery.storage;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,6 +11,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.peerquery.model.Column;
 import org.peerquery.storage.catalog.Catalog;
@@ -55,5 +58,14 @@ public final class SqliteFixture {
                     .filter(predicate)
                     .map(column -> table.name() + "." + column.name()))
         .toList();
+  }
+
+  /** Skips the test unless changes of a file in {@code directory} can be watched. */
+  public static void assumeWatchable(Path directory) throws IOException {
+    assumeTrue(
+        System.getProperty("os.name").equals("Linux")
+            && Set.of("ext4", "xfs", "btrfs", "tmpfs", "overlay")
+                .contains(Files.getFileStore(directory).type()),
+        "the temporary directory is not on a local file system of Linux");
   }
 }

@@ -17,7 +17,7 @@ import org.peerquery.model.Row;
 import org.peerquery.storage.config.PeerConfig;
 import org.peerquery.storage.connector.Session;
 import org.peerquery.storage.connector.server.ServerSession;
-import org.peerquery.storage.connector.sqlite.SqliteSession;
+import org.peerquery.storage.connector.sqlite.OptimisticSession;
 import org.peerquery.storage.summary.LookupCache;
 import org.slf4j.LoggerFactory;
 
@@ -197,6 +197,7 @@ public final class Catalog {
                     LoggerFactory.getLogger(Catalog.class)
                         .warn("Withholding a table. {}", error.getMessage()))
             .buildSchema(digest);
+    session.checkSnapshot();
     schema = rebuilt;
     if (previous.equals(Schema.UNKNOWN) || !rebuilt.layout().equals(previous.layout())) {
       listeners.forEach(listener -> listener.accept(rebuilt.layout()));
@@ -206,7 +207,7 @@ public final class Catalog {
 
   public static Session createSession(PeerConfig config) {
     return isEmbedded(config)
-        ? new SqliteSession(resolveFile(config), /* immutable= */ false)
+        ? new OptimisticSession(resolveFile(config))
         : new ServerSession(config);
   }
 
@@ -225,18 +226,18 @@ public final class Catalog {
     Deadline lockDeadline = Deadline.afterMillis(LOCK_TIMEOUT_MILLIS);
     try (Session session = createSession(config)) {
       while (true) {
-        long digest;
         try {
-          digest = session.beginSnapshot(() -> false);
+          session.preferLocks();
+          T result = reader.readSnapshot(session, session.beginSnapshot(() -> false));
+          session.checkSnapshot();
+          return result;
         } catch (SQLException e) {
           if (!session.isLockConflict(e) || lockDeadline.isExpired()) {
             throw e;
           }
           session.close();
           LockSupport.parkNanos(LOCK_RETRY_NANOS);
-          continue;
         }
-        return reader.readSnapshot(session, digest);
       }
     } catch (SQLException e) {
       throw new PeerQueryException(

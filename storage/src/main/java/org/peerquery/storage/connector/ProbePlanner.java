@@ -23,6 +23,7 @@ public final class ProbePlanner {
   /** Each probe of a column without an index is a scan inside the engine. */
   private static final int MAX_UNINDEXED_PROBES = 4;
 
+  private static final String SUBSTITUTES = "?\uFFFD";
   private static final List<Probe> SCAN = List.of(Probe.SCAN);
   private static final Pattern UUID =
       Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
@@ -151,6 +152,9 @@ public final class ProbePlanner {
         && Values.parseCanonical(ValueType.DECIMAL, text) instanceof Number number) {
       keys.add(number instanceof Long ? number : (Object) number.doubleValue());
     }
+    if (isServerText() && findSubstitute(text) < text.length()) {
+      return addPrefixes(Spellings.listPrefixes(text));
+    }
     Spellings spellings = Spellings.listSpellings(text);
     if (!spellings.complete()) {
       return addPrefixes(spellings.texts());
@@ -159,7 +163,31 @@ public final class ProbePlanner {
     return true;
   }
 
-  private boolean addPrefixes(List<String> prefixes) {
+  private boolean isServerText() {
+    return column.probeMethod() == ProbeMethod.TEXT_LIKE
+        || column.probeMethod() == ProbeMethod.TEXT_KEYS;
+  }
+
+  /**
+   * Returns the index of the first character that can stand for any code that a server cannot
+   * convert, or the length of {@code text}.
+   */
+  private static int findSubstitute(String text) {
+    int index = 0;
+    while (index < text.length() && SUBSTITUTES.indexOf(text.charAt(index)) < 0) {
+      index++;
+    }
+    return index;
+  }
+
+  private boolean addPrefixes(List<String> spelledPrefixes) {
+    List<String> prefixes =
+        isServerText()
+            ? spelledPrefixes.stream()
+                .map(prefix -> prefix.substring(0, findSubstitute(prefix)))
+                .distinct()
+                .toList()
+            : spelledPrefixes;
     ProbeMethod method = column.probeMethod();
     if (!method.supportsPrefixes() || prefixes.contains("")) {
       return false;

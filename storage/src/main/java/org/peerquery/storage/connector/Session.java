@@ -2,6 +2,8 @@ package org.peerquery.storage.connector;
 
 import java.sql.SQLException;
 import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.storage.catalog.PublishedTable;
@@ -20,9 +22,37 @@ public interface Session extends AutoCloseable {
    */
   long beginSnapshot(BooleanSupplier interruption) throws SQLException;
 
-  /** Returns whether all that the open snapshot has read so far is one committed state. */
-  default boolean validateSnapshot() {
-    return true;
+  /** Asks that no write invalidate the next snapshot, even if that delays a writer. */
+  default void preferLocks() {}
+
+  /**
+   * Prepares the open snapshot for reading {@code tables}. It may be replaced by a later one, with
+   * another {@link #getStateId state id}. Requires that no cursor is open.
+   */
+  default void prepareTables(List<PublishedTable> tables) throws SQLException {}
+
+  /** Returns a number that is equal for two valid snapshots only if they have the same rows. */
+  long getStateId();
+
+  /**
+   * Returns whether all that the open snapshot has read so far is one committed state. If not, the
+   * caller begins another. Requires that no cursor is open.
+   */
+  boolean validateSnapshot() throws SQLException;
+
+  /** Throws unless {@link #validateSnapshot} holds. */
+  default void checkSnapshot() throws SQLException {
+    if (!validateSnapshot()) {
+      throw new SQLException("it was rewritten during the read; repeat the request");
+    }
+  }
+
+  /** Returns whether {@code failure} is the work of a writer, which another snapshot overcomes. */
+  boolean isCausedByWriter(Throwable failure);
+
+  /** Returns whether each {@link #validateSnapshot} repeats all reads of the open snapshot. */
+  default boolean isValidatedByRereading() {
+    return false;
   }
 
   /** Returns the cache for the data of the open snapshot, or null if commits cannot be detected. */
@@ -48,4 +78,9 @@ public interface Session extends AutoCloseable {
 
   @Override
   void close();
+
+  /** Returns a state id that differs from all others, of earlier processes too, and is not 0. */
+  static long createStateId() {
+    return ThreadLocalRandom.current().nextLong() | 1;
+  }
 }

@@ -11,6 +11,7 @@ import org.peerquery.logic.Goal;
 import org.peerquery.logic.Subquery;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.Schema;
 
 /** A subquery that was checked against a schema. Used by one thread. */
@@ -51,6 +52,11 @@ public final class CompiledSubquery {
 
   Schema getSchema() {
     return schema;
+  }
+
+  /** Returns the tables that any atom reads. */
+  public List<PublishedTable> listTables() {
+    return schema.tables().stream().filter(table -> columnsByTable[table.index()] != null).toList();
   }
 
   List<CompiledGoal> getGoals() {

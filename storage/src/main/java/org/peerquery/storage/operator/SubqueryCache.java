@@ -52,4 +52,8 @@ public final class SubqueryCache {
     recentHashes[hashIndex] = encoded.hashCode();
     return compiled;
   }
+
+  public Schema getSchema() {
+    return schema;
+  }
 }

@@ -74,8 +74,8 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
       return;
     }
     Path file = Catalog.resolveFile(config);
-    SqliteFileWatch watch = new SqliteFileWatch(file);
-    OptimisticSession session = new OptimisticSession(file, watch);
+    SqliteFileWatch watch = SqliteFileWatch.forPath(file);
+    OptimisticSession session = new OptimisticSession(file);
     // Neither filter builds nor inline batches are throttled.
     boolean unthrottled = limit.busyPercent() == 100;
     this.cache =
@@ -88,7 +88,7 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
             new Worker(catalog, counters, memoryLimit, session),
             counters,
             slowLane,
-            new QuickLane.WatchedFile(watch, session, cache),
+            new QuickLane.WatchedFile(session, cache),
             inline && unthrottled);
   }
 

@@ -28,9 +28,7 @@ public final class QuickLane {
 
   private static final long MAX_QUEUE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  /** A version that two consecutive polls see is stable. */
-  private static final long POLL_NANOS =
-      TimeUnit.MILLISECONDS.toNanos(SqliteFileWatch.MIN_STABLE_AGE_MILLIS + 10);
+  private static final long POLL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** Batches notice a new schema themselves, so a busy peer seldom wakes to poll. */
   private static final long BUSY_POLL_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -47,16 +45,12 @@ public final class QuickLane {
   private static final long SLICE_REDUCTION_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   /** An SQLite file, and the users of its stable versions. {@code session} is the worker's. */
-  public record WatchedFile(
-      SqliteFileWatch watch, OptimisticSession session, @Nullable VersionedCache cache) {
+  record WatchedFile(OptimisticSession session, @Nullable VersionedCache cache) {
     /** Returns false if the file has no stable version. Requires an open snapshot. */
-    public boolean adoptStableVersion() {
-      SqliteFileWatch.Version version = watch.findStableVersion();
-      if (version != null) {
-        session.adoptVersion(version);
-        if (cache != null) {
-          cache.adoptVersion(version);
-        }
+    boolean adoptStableVersion() {
+      SqliteFileWatch.Version version = session.findVersion();
+      if (version != null && cache != null) {
+        cache.adoptVersion(version);
       }
       return version != null;
     }
@@ -191,9 +185,6 @@ public final class QuickLane {
     workerLock.lock();
     try {
       worker.close();
-      if (file != null) {
-        file.watch().closeFiles();
-      }
     } finally {
       workerLock.unlock();
     }
@@ -237,6 +228,7 @@ public final class QuickLane {
       SubqueryResult result =
           worker.runTask(
               task,
+              /* mayWait= */ !isInline,
               file == null
                   ? SERVER_SLICE_NANOS
                   : reduced ? QUICK_SLICE_NANOS / SLICE_REDUCTION : QUICK_SLICE_NANOS);

@@ -111,7 +111,7 @@ final class SlowLane {
       for (Batch batch = takeBatch(); batch != null; batch = takeBatch()) {
         Task task = getTask(batch);
         long startNanos = System.nanoTime();
-        SubqueryResult result = worker.runTask(task, sliceNanos);
+        SubqueryResult result = worker.runTask(task, /* mayWait= */ true, sliceNanos);
         worker.endBatch();
         if (result == null) {
           Objects.requireNonNull(nextLane).submitTask(task, batch.listener());

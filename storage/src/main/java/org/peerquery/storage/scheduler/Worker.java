@@ -1,6 +1,8 @@
 package org.peerquery.storage.scheduler;
 
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -11,6 +13,7 @@ import org.peerquery.model.Deadline;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.Schema;
 import org.peerquery.storage.connector.Session;
 import org.peerquery.storage.operator.CompiledSubquery;
@@ -58,42 +61,59 @@ public final class Worker implements AutoCloseable {
 
   /**
    * Runs {@code task} on the open snapshot or a new one. Returns null if it needs more than {@code
-   * sliceNanos}, or if a write overlapped an optimistic read. The caller calls {@link #endBatch}
-   * before it runs a task that arrived later.
+   * sliceNanos}, or if it needs a new snapshot and {@code mayWait} is false. The caller calls
+   * {@link #endBatch} before it runs a task that arrived later.
    */
-  public @Nullable SubqueryResult runTask(Task task, long sliceNanos) {
+  public @Nullable SubqueryResult runTask(Task task, boolean mayWait, long sliceNanos) {
     long lockHoldNanos = FIRST_LOCK_HOLD_NANOS;
+    int invalidCount = 0;
+    long startNanos = System.nanoTime();
     for (boolean retried = false; !unavailable; ) {
       if (task.deadline().isExpired() || Thread.currentThread().isInterrupted()) {
         return SubqueryResult.ofFailure(UnreachedReason.TIMEOUT);
       }
+      if (invalidCount > (mayWait ? 1 : 0) && sliceNanos != WorkBudget.UNLIMITED) {
+        counters.addCount(Counter.DEMOTIONS, 1);
+        return null;
+      }
       WorkBudget attempt = new WorkBudget(task.deadline(), sliceNanos, lockHoldNanos, session);
       try {
         SubqueryResult result = attemptTask(task, attempt);
-        return discardInvalidSnapshot() ? null : result;
+        boolean isValid = session.validateSnapshot();
+        if (!isValid
+            || session.isValidatedByRereading()
+            || attempt.getStopReason() == WorkBudget.StopReason.ROW_LIMIT) {
+          endSnapshot();
+        }
+        if (isValid) {
+          return result;
+        }
+        invalidCount++;
       } catch (WorkBudget.StoppedException e) {
         endSnapshot();
-      } catch (SQLException e) {
-        if (discardInvalidSnapshot()) {
-          return null;
-        }
+      } catch (SQLException | RuntimeException | OutOfMemoryError e) {
         boolean hadSnapshot = inSnapshot;
+        boolean isCausedByWriter =
+            session.isCausedByWriter(e)
+                || (hadSnapshot
+                    && e instanceof SQLException conflict
+                    && session.isLockConflict(conflict)
+                    && System.nanoTime() - startNanos
+                        < TimeUnit.MILLISECONDS.toNanos(MAX_LOCK_WAIT_MILLIS));
         close();
-        if (attempt.getStopReason() == null) {
+        if (isCausedByWriter) {
+          invalidCount++;
+        } else if (!(e instanceof SQLException failure)) {
+          return reportFailure(e);
+        } else if (attempt.getStopReason() == null) {
           // A second attempt on a new connection overcomes a server's restart and notices a new
           // schema.
-          if (retried || session.isLockConflict(e)) {
+          if (retried || session.isLockConflict(failure)) {
             unavailable = !hadSnapshot;
             return reportFailure(e);
           }
           retried = true;
         }
-      } catch (RuntimeException | OutOfMemoryError e) {
-        if (discardInvalidSnapshot()) {
-          return null;
-        }
-        close();
-        return reportFailure(e);
       } finally {
         budget = null;
       }
@@ -126,7 +146,11 @@ public final class Worker implements AutoCloseable {
       beginSnapshot();
       return true;
     } catch (SQLException | RuntimeException e) {
-      close();
+      if (!(e instanceof SQLException failure
+          && session.isEmbedded()
+          && session.isLockConflict(failure))) {
+        close();
+      }
       return false;
     }
   }
@@ -168,13 +192,15 @@ public final class Worker implements AutoCloseable {
     SubqueryExecution execution =
         new SubqueryExecution(subquery, task.selection(), session, attempt, memoryLimit);
     budget = attempt;
+    if (!session.isEmbedded()) {
+      prepareTables(subquery.listTables());
+    }
     try {
       return execution.evaluateSubquery();
     } catch (WorkBudget.StoppedException e) {
       if (attempt.getStopReason() != WorkBudget.StopReason.ROW_LIMIT) {
         throw e;
       }
-      endSnapshot();
       return execution.buildTruncatedResult();
     } finally {
       counters.addCount(Counter.SQL_EXECUTIONS, execution.getExecutionCount());
@@ -224,14 +250,18 @@ public final class Worker implements AutoCloseable {
     counters.addCount(Counter.SNAPSHOTS, 1);
   }
 
-  /** Returns whether the snapshot was invalid. */
-  private boolean discardInvalidSnapshot() {
-    if (session.validateSnapshot()) {
-      return false;
+  /** If that replaces the snapshot, the new one must have the same code rows. */
+  private void prepareTables(List<PublishedTable> subqueryTables) throws SQLException {
+    Schema schema = Objects.requireNonNull(cache).getSchema();
+    List<PublishedTable> tables = new ArrayList<>(subqueryTables);
+    tables.addAll(schema.codeTables());
+    long stateId = session.getStateId();
+    session.prepareTables(tables);
+    if (session.getStateId() != stateId
+        && !schema.codeTables().isEmpty()
+        && !cache.belongsTo(catalog.resolveSchema(session, schema.digest()))) {
+      throw new SQLException("the rows of a code table changed");
     }
-    close();
-    counters.addCount(Counter.DEMOTIONS, 1);
-    return true;
   }
 
   private void endSnapshot() {

@@ -8,7 +8,6 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.PeerQueryException;
@@ -73,8 +72,7 @@ public record SummaryFile(Path path) {
   private static List<String> createKey(Version version, Schema schema) {
     List<String> key = new ArrayList<>();
     key.add(BUILD_ID);
-    key.add(Arrays.toString(version.words()));
-    key.add(Arrays.toString(version.walWords()));
+    key.add(version.describeFiles());
     for (PublishedTable table : schema.tables()) {
       key.add(table.fromSql());
       key.add(table.columns().size() + " columns");

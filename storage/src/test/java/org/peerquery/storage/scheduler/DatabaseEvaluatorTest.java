@@ -25,6 +25,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -208,7 +209,9 @@ class DatabaseEvaluatorTest {
         createGoal(
             List.of(createAtom(LETTER, UNUSED, 0, UNUSED, 1), createAtom(PERSON, 0, 2)), 2, 1);
     evaluator.submitBatch(
-        Collections.nCopies(10, createTask(selectValue(0, "Körner"), BY_PERSON, otherGoal)),
+        IntStream.range(0, 10)
+            .mapToObj(index -> createTask(selectValue(0, "Körner" + index), BY_PERSON, otherGoal))
+            .toList(),
         reply::complete);
     assertThat(reply.join())
         .hasSize(10)

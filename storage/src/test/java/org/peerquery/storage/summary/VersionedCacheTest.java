@@ -1,7 +1,6 @@
 package org.peerquery.storage.summary;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.peerquery.Polling.waitUntil;
 import static org.peerquery.storage.Subqueries.createAtom;
 import static org.peerquery.storage.Subqueries.createGoal;
@@ -39,7 +38,6 @@ import org.peerquery.storage.SqliteFixture;
 import org.peerquery.storage.Subqueries;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.connector.Jdbc;
-import org.peerquery.storage.connector.sqlite.SqliteFileWatch;
 import org.peerquery.storage.scheduler.DatabaseEvaluator;
 import org.peerquery.storage.scheduler.EvaluatorCounters.Counter;
 
@@ -67,10 +65,7 @@ class VersionedCacheTest {
     layout = catalog.getLayout();
     summaryFile = directory.resolve("summary.cache");
     evaluator = new DatabaseEvaluator(catalog, summaryFile);
-    SqliteFileWatch watch = new SqliteFileWatch(file);
-    boolean watchable = watch.readVersion() != null;
-    watch.closeFiles();
-    assumeTrue(watchable, "the temporary directory is not on a local file system");
+    SqliteFixture.assumeWatchable(directory);
     evaluator.runWarmUp();
     waitForFilter("Herder");
   }
@@ -153,9 +148,11 @@ class VersionedCacheTest {
   void filtersSurviveARestart() throws Exception {
     waitForSavedFilter();
     restartEvaluator("tables: all");
+    long cachedCount = evaluator.getCounters().getTotal(Counter.CACHED_SUBQUERIES);
     assertThat(findName("Herder")).isEqualTo(SubqueryResult.EMPTY);
     assertThat(formatRows(findName("Kant"))).containsExactly("[Kant]");
-    assertThat(evaluator.getCounters().getTotal(Counter.CACHED_SUBQUERIES)).isOne();
+    assertThat(evaluator.getCounters().getTotal(Counter.CACHED_SUBQUERIES))
+        .isEqualTo(cachedCount + 1);
     assertThat(evaluator.getCounters().getTotal(Counter.FILTER_BUILDS)).isZero();
   }
 
@@ -325,7 +322,7 @@ class VersionedCacheTest {
       for (int index = 0; evaluator.getCounters().getTotal(Counter.FILTER_BUILDS) < 3; index++) {
         assertThat(deadline.isExpired()).isFalse();
         String name = "name" + index;
-        if (index % 500 == 499) {
+        if (index % 50 == 49) {
           waitForFilter(name + "?");
         }
         assertThat(findName(name)).isEqualTo(SubqueryResult.EMPTY);

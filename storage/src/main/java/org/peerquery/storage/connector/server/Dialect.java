@@ -5,18 +5,19 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.SchemaReader;
 import org.peerquery.storage.catalog.StoredColumn;
 import org.peerquery.storage.catalog.StoredTable;
 import org.peerquery.storage.catalog.TableColumn;
+import org.peerquery.storage.connector.Probe;
 
 /**
  * What differs between database servers. Each reads every value as text, which no driver then
- * converts.
+ * converts. An instance belongs to one session.
  */
 sealed interface Dialect permits PostgresDialect, MariaDbDialect {
   int CONNECT_TIMEOUT_SECONDS = 3;
-  int LOCK_TIMEOUT_SECONDS = 2;
 
   /** Matches the hosts for which TLS is not required by default. */
   String LOOPBACK_HOST = "(localhost|127\\.0\\.0\\.1|\\[::1])";
@@ -24,8 +25,30 @@ sealed interface Dialect permits PostgresDialect, MariaDbDialect {
   /** Returns null if the driver does not accept {@code url}. */
   @Nullable Connection openConnection(String url, Properties properties) throws SQLException;
 
-  /** Makes transactions read-only snapshots, and the time zone UTC. */
+  /** Prepares a new connection. */
   void configureSession(Connection connection) throws SQLException;
+
+  /** Makes the next transaction a read-only snapshot, with the settings that its values need. */
+  void beginTransaction(Connection connection) throws SQLException;
+
+  /**
+   * Returns whether a table must be locked before the transaction reads its first row, for {@link
+   * #lockTables} to do.
+   */
+  boolean locksBeforeSnapshot();
+
+  /** Keeps {@code tables} from being replaced until the transaction ends. */
+  default void lockTables(Connection connection, List<PublishedTable> tables) throws SQLException {}
+
+  /** Returns whether a table that the transaction has read was replaced after its snapshot. */
+  default boolean hasReplacedTable(Connection connection) throws SQLException {
+    return false;
+  }
+
+  /** Returns whether the statements of a transaction are known to see one state of a table. */
+  default boolean hasSnapshots(PublishedTable table) {
+    return true;
+  }
 
   /** Stops the SQL that runs on {@code connection} and closes it. Called from another thread. */
   void abortConnection(Connection connection) throws SQLException;
@@ -44,10 +67,16 @@ sealed interface Dialect permits PostgresDialect, MariaDbDialect {
 
   boolean isLockConflict(SQLException failure);
 
+  /** Returns whether {@code failure} is a deadlock, or a conflict with a changed definition. */
+  boolean isCausedByWriter(SQLException failure);
+
   String quoteIdentifier(String name);
 
-  /** Returns a query whose rows change with any column, key, index or view. */
-  String getSchemaDigestSql();
+  /** Returns a hash that changes with any column, key, index or view. */
+  long readSchemaDigest(Connection connection) throws SQLException;
+
+  /** Keeps the schema from changing while the transaction reads it, if that is no snapshot. */
+  default void lockSchema(Connection connection) throws SQLException {}
 
   /** Returns a query for the name, the schema and a view flag of each readable table. */
   String getTablesSql();
@@ -95,5 +124,10 @@ sealed interface Dialect permits PostgresDialect, MariaDbDialect {
       StoredColumn column, String prefix, List<@Nullable Object> parameters) {
     parameters.add(prefix.replaceAll("[%_!]", "!$0") + "%");
     return column.probeSql() + " LIKE " + column.parameterSql() + " ESCAPE '!'";
+  }
+
+  /** Returns the clauses after {@code FROM} for any probe but a prefix. */
+  default String formatClauses(PublishedTable table, Probe probe) {
+    return probe.formatClauses(table, probe.parameters().size());
   }
 }

@@ -2,25 +2,56 @@ package org.peerquery.storage.connector.server;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Properties;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.mariadb.jdbc.Driver;
 import org.peerquery.model.ValueType;
+import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.SchemaReader;
 import org.peerquery.storage.catalog.Storage;
 import org.peerquery.storage.catalog.StoredColumn;
 import org.peerquery.storage.catalog.TableColumn;
 import org.peerquery.storage.connector.Jdbc;
+import org.peerquery.storage.connector.Probe;
 import org.peerquery.storage.connector.ValueLimit;
 
 /** MariaDB and MySQL. */
 final class MariaDbDialect implements Dialect {
+  private static final int LOCK_TIMEOUT_SECONDS = 2;
   private static final int LOCK_WAIT_TIMEOUT_ERROR = 1205;
   private static final int TABLE_ACCESS_DENIED_ERROR = 1142;
+  private static final int DEADLOCK_ERROR = 1213;
+  private static final int DEFINITION_CHANGED_ERROR = 1412;
   private static final int MAX_KEY_CHARACTERS = 768;
+
+  /** These change values. The other modes stay, since the SQL of a view may need their syntax. */
+  private static final Set<String> REMOVED_SQL_MODES =
+      Set.of("PAD_CHAR_TO_FULL_LENGTH", "EMPTY_STRING_IS_NULL", "ORACLE");
+
+  /** The name of each table, and whether it has transactions. */
+  private static final String ENGINES_SQL =
+      """
+      SELECT t.table_name, e.transactions
+      FROM information_schema.tables t LEFT JOIN information_schema.engines e ON e.engine = t.engine
+      WHERE t.table_schema = database() AND t.table_type NOT IN ('VIEW', 'SEQUENCE')
+      """;
+
+  private final SchemaDigests digests;
+
+  /** The quoted names of the tables that have snapshots. */
+  private Set<String> transactionalTables = Set.of();
+
+  private boolean hasTransactionalViews;
+
+  MariaDbDialect(String url) {
+    digests = SchemaDigests.forDatabase(url);
+  }
 
   @Override
   public @Nullable Connection openConnection(String url, Properties properties)
@@ -42,12 +73,52 @@ final class MariaDbDialect implements Dialect {
   /** A server's default {@code sql_select_limit} would cut results short without an error. */
   @Override
   public void configureSession(Connection connection) throws SQLException {
+    String sqlMode =
+        Arrays.stream(Jdbc.queryColumn(connection, "SELECT @@sql_mode").getFirst().split(","))
+            .filter(mode -> !REMOVED_SQL_MODES.contains(mode))
+            .collect(Collectors.joining(","));
+    Jdbc.executeSql(
+        connection, "SET sql_mode = " + (sqlMode.isEmpty() ? "0" : "'" + sqlMode + "'"));
     Jdbc.executeSql(
         connection,
         "SET time_zone = '+00:00', sql_auto_is_null = 0, sql_select_limit = 18446744073709551615, lock_wait_timeout = "
             + LOCK_TIMEOUT_SECONDS);
     Jdbc.executeSql(
         connection, "SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY");
+  }
+
+  /** The proxies for these servers restore a session's settings with each transaction. */
+  @Override
+  public void beginTransaction(Connection connection) {}
+
+  /** A table that was filled after the snapshot, and then renamed, would read as empty. */
+  @Override
+  public boolean locksBeforeSnapshot() {
+    return true;
+  }
+
+  /** A statement locks all its tables, and those of its views, before it reads any. */
+  @Override
+  public void lockTables(Connection connection, List<PublishedTable> tables) throws SQLException {
+    if (tables.size() > 1) {
+      Jdbc.executeSql(
+          connection,
+          tables.stream()
+              .map(table -> "(SELECT 1 FROM " + table.fromSql() + " LIMIT 0)")
+              .collect(Collectors.joining(" UNION ALL ")));
+    }
+  }
+
+  /** The tables of a view cannot be listed with the SELECT privilege, so it may read any. */
+  @Override
+  public boolean hasSnapshots(PublishedTable table) {
+    return hasTransactionalViews || transactionalTables.contains(table.fromSql());
+  }
+
+  @Override
+  public boolean isCausedByWriter(SQLException failure) {
+    return failure.getErrorCode() == DEADLOCK_ERROR
+        || failure.getErrorCode() == DEFINITION_CHANGED_ERROR;
   }
 
   @Override
@@ -86,7 +157,24 @@ final class MariaDbDialect implements Dialect {
   }
 
   @Override
-  public String getSchemaDigestSql() {
+  public long readSchemaDigest(Connection connection) throws SQLException {
+    long digest = digests.readDigest(connection, this, getSchemaDigestSql());
+    List<String[]> engines = Jdbc.queryRows(connection, ENGINES_SQL);
+    transactionalTables =
+        engines.stream()
+            .filter(row -> row[1].equals("YES"))
+            .map(row -> quoteIdentifier(row[0]))
+            .collect(Collectors.toSet());
+    hasTransactionalViews = !engines.isEmpty() && transactionalTables.size() == engines.size();
+    return digest;
+  }
+
+  @Override
+  public void lockSchema(Connection connection) throws SQLException {
+    digests.lockTables(connection, this);
+  }
+
+  private static String getSchemaDigestSql() {
     return """
         SELECT hex(concat_ws(',', table_name, ordinal_position, column_name, column_type, collation_name)) FROM information_schema.columns WHERE table_schema = database()
         UNION ALL SELECT hex(concat_ws(',', table_name, index_name, seq_in_index, column_name, non_unique)) FROM information_schema.statistics WHERE table_schema = database()
@@ -163,12 +251,12 @@ final class MariaDbDialect implements Dialect {
     return typeName.matches("(?i).*(BLOB|BINARY)|GEOMETRY");
   }
 
-  /** Returns the names of a column's character set and collation. */
+  /** Returns the names of a column's character set and collation, and its coercibility. */
   private String[] readCollation(Connection connection, String fromSql, String name)
       throws SQLException {
     return Jdbc.queryRows(
             connection,
-            "SELECT charset(max(%1$s)), collation(max(%1$s)) FROM (SELECT %1$s FROM %2$s LIMIT 0) AS no_rows"
+            "SELECT charset(max(%1$s)), collation(max(%1$s)), coercibility(max(%1$s)) FROM (SELECT %1$s FROM %2$s LIMIT 0) AS no_rows"
                 .formatted(quoteIdentifier(name), fromSql))
         .getFirst();
   }
@@ -214,6 +302,7 @@ final class MariaDbDialect implements Dialect {
       // A parameter outside the column's character set is an error unless it is converted, and the
       // index needs its collation.
       String[] names = readCollation(connection, fromSql, name);
+      storage = MariaDbCollations.findStorage(names[0], names[1], names[2]);
       parameterSql =
           "CONVERT(? USING %s) COLLATE %s"
               .formatted(quoteIdentifier(names[0]), quoteIdentifier(names[1]));
@@ -228,7 +317,11 @@ final class MariaDbDialect implements Dialect {
    */
   @Override
   public String formatPrefixCondition(
-      StoredColumn column, String prefix, List<@Nullable Object> parameters) {
+      StoredColumn column, String fullPrefix, List<@Nullable Object> parameters) {
+    String prefix = MariaDbCollations.shortenPrefix(fullPrefix);
+    if (prefix.isEmpty()) {
+      return "TRUE";
+    }
     StringBuilder condition =
         new StringBuilder(Dialect.super.formatPrefixCondition(column, prefix, parameters));
     for (int highest : new int[] {0xFFFD, Character.MAX_CODE_POINT}) {
@@ -238,5 +331,17 @@ final class MariaDbDialect implements Dialect {
       parameters.add(prefix + Character.toString(highest).repeat(MAX_KEY_CHARACTERS));
     }
     return condition.toString();
+  }
+
+  /** The error value of an ENUM reads as empty text, but its index does not find it as such. */
+  @Override
+  public String formatClauses(PublishedTable table, Probe probe) {
+    String clauses = Dialect.super.formatClauses(table, probe);
+    return probe.kind() == Probe.Kind.KEYS && probe.parameters().stream().anyMatch(""::equals)
+        ? clauses
+            + " OR char_length("
+            + table.columns().get(probe.column()).stored().probeSql()
+            + ") = 0"
+        : clauses;
   }
 }

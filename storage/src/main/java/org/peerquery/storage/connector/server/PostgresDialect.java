@@ -7,9 +7,12 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Properties;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ValueType;
+import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.SchemaReader;
 import org.peerquery.storage.catalog.Storage;
 import org.peerquery.storage.catalog.StoredColumn;
@@ -20,11 +23,72 @@ import org.postgresql.Driver;
 import org.postgresql.PGConnection;
 import org.postgresql.ssl.DefaultJavaSSLFactory;
 
-/** PostgreSQL. An instance belongs to one session. */
+/** PostgreSQL. */
 final class PostgresDialect implements Dialect {
   private static final String USER_RELATION =
       "c.relkind IN ('r', 'p', 'v', 'm', 'f') AND c.relpersistence <> 't' AND n.nspname NOT IN ('pg_catalog', 'information_schema')";
 
+  /**
+   * Far below the server's {@code deadlock_timeout}, so that a deadlock ends this transaction,
+   * which is repeated, and not the member's.
+   */
+  private static final int LOCK_TIMEOUT_MILLIS = 100;
+
+  /** Behind a pooler, the next transaction may have another session, so none is configured. */
+  private static final String TRANSACTION_SQL =
+      "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY; SET LOCAL TIME ZONE 'UTC';"
+          + " SET LOCAL extra_float_digits = 3; SET LOCAL lock_timeout = '"
+          + LOCK_TIMEOUT_MILLIS
+          + "ms'";
+
+  private static final String OWN_LOCKS =
+      "l.pid = pg_backend_pid() AND l.locktype = 'relation' AND l.relation >= 16384";
+
+  /**
+   * Names are resolved, and rewritten tables read, as of now instead of the snapshot. This finds
+   * the relations that the transaction has locked, the tables of views included, whose catalog
+   * entries are missing in the snapshot or were deleted by a later commit.
+   */
+  private static final String REPLACED_RELATIONS_SQL =
+      """
+      SELECT 1 FROM pg_locks l LEFT JOIN pg_class c ON c.oid = l.relation, txid_snapshot_xmin(txid_current_snapshot()) AS s (oldest)
+      WHERE %s AND (c.oid IS NULL OR EXISTS (
+        SELECT FROM (SELECT c.xmax UNION ALL SELECT xmax FROM pg_rewrite WHERE ev_class = c.oid UNION ALL SELECT xmax FROM pg_inherits WHERE inhparent = c.oid) AS entry (deleter),
+          LATERAL (SELECT (deleter::text::int8 - s.oldest) & 4294967295) AS wrapped (distance)
+        WHERE CASE WHEN deleter::text <> '0' AND distance < 2147483648 THEN txid_status(s.oldest + distance) = 'committed' END))
+      """
+          .formatted(OWN_LOCKS);
+
+  private static final String LOCKED_TABLES_SQL =
+      """
+      SELECT o.identity FROM pg_locks l, pg_identify_object('pg_class'::regclass, l.relation, 0) AS o
+      WHERE %s AND o.type IN ('table', 'view') AND has_table_privilege(l.relation, 'SELECT') ORDER BY l.relation
+      """
+          .formatted(OWN_LOCKS);
+
+  /** In these encodings each character has one code, and the JDK has the server's table. */
+  private static final Set<String> PROBED_ENCODINGS =
+      Set.of(
+          "UTF8",
+          "SQL_ASCII",
+          "LATIN1",
+          "LATIN2",
+          "LATIN5",
+          "LATIN9",
+          "WIN1250",
+          "WIN1251",
+          "WIN1252",
+          "WIN1253",
+          "WIN1254",
+          "WIN1257");
+
+  private static final Set<String> WRITER_ERROR_STATES = Set.of("40001", "40P01");
+  private static final int DIRECT_PREPARE_THRESHOLD = 5;
+
+  /** The tables that the next transaction locks before its snapshot, since one was replaced. */
+  private List<String> contendedTables = List.of();
+
+  private boolean hasPrepareThreshold;
   private @Nullable Charset serverCharset;
   private Storage textStorage = Storage.OTHER;
 
@@ -35,6 +99,9 @@ final class PostgresDialect implements Dialect {
     // and date apply.
     properties.setProperty("stringtype", "unspecified");
     properties.setProperty("ApplicationName", "peerquery");
+    // A named statement would stay in a pooler's session, which the member's application shares.
+    properties.setProperty("prepareThreshold", "0");
+    hasPrepareThreshold = url.contains("prepareThreshold=");
     // One fetch of wide rows fails before it exhausts the heap.
     properties.setProperty("maxResultBuffer", "25percent");
     for (String timeout : List.of("connectTimeout", "socketTimeout", "cancelSignalTimeout")) {
@@ -69,22 +136,60 @@ final class PostgresDialect implements Dialect {
 
   @Override
   public void configureSession(Connection connection) throws SQLException {
-    Jdbc.executeSql(
-        connection,
-        "SET TIME ZONE 'UTC'; SET lock_timeout = '"
-            + LOCK_TIMEOUT_SECONDS
-            + "s'; SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY");
     String[] settings =
         Jdbc.queryRows(
                 connection,
-                "SELECT current_setting('server_encoding'), EXISTS (SELECT FROM pg_collation WHERE NOT collisdeterministic)::int")
+                "SELECT current_setting('server_encoding'), EXISTS (SELECT FROM pg_collation WHERE NOT collisdeterministic)::int, pg_backend_pid()")
             .getFirst();
+    PGConnection driverConnection = connection.unwrap(PGConnection.class);
+    // A pooler announces a process id of its own.
+    if (!hasPrepareThreshold && Integer.parseInt(settings[2]) == driverConnection.getBackendPID()) {
+      driverConnection.setPrepareThreshold(DIRECT_PREPARE_THRESHOLD);
+    }
     serverCharset =
-        Charset.forName(settings[0].replace("SQL_ASCII", "UTF8").replace("WIN", "windows-"), null);
+        PROBED_ENCODINGS.contains(settings[0])
+            ? Charset.forName(settings[0].replace("SQL_ASCII", "UTF8").replace("WIN", "windows-"))
+            : null;
     textStorage =
         serverCharset == null
             ? Storage.OTHER
             : settings[1].equals("1") ? Storage.TEXT_WITHOUT_LIKE : Storage.TEXT;
+  }
+
+  @Override
+  public void beginTransaction(Connection connection) throws SQLException {
+    Jdbc.executeSql(connection, TRANSACTION_SQL);
+  }
+
+  /** {@code LOCK TABLE} refuses materialized views, and the tables of a view's SQL are unknown. */
+  @Override
+  public boolean locksBeforeSnapshot() {
+    return false;
+  }
+
+  /** Locks only after a replacement, so that reloads in a row cannot fail every snapshot. */
+  @Override
+  public void lockTables(Connection connection, List<PublishedTable> tables) throws SQLException {
+    List<String> names = contendedTables;
+    contendedTables = List.of();
+    if (!names.isEmpty()) {
+      Jdbc.executeSql(
+          connection, "LOCK TABLE " + String.join(", ", names) + " IN ACCESS SHARE MODE");
+    }
+  }
+
+  @Override
+  public boolean hasReplacedTable(Connection connection) throws SQLException {
+    if (Jdbc.queryRows(connection, REPLACED_RELATIONS_SQL).isEmpty()) {
+      return false;
+    }
+    contendedTables = Jdbc.queryColumn(connection, LOCKED_TABLES_SQL);
+    return true;
+  }
+
+  @Override
+  public boolean isCausedByWriter(SQLException failure) {
+    return WRITER_ERROR_STATES.contains(Objects.requireNonNullElse(failure.getSQLState(), ""));
   }
 
   @Override
@@ -123,7 +228,11 @@ final class PostgresDialect implements Dialect {
   }
 
   @Override
-  public String getSchemaDigestSql() {
+  public long readSchemaDigest(Connection connection) throws SQLException {
+    return Jdbc.hashRows(connection, getSchemaDigestSql());
+  }
+
+  private static String getSchemaDigestSql() {
     return """
         WITH relation AS (SELECT c.* FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE %s)
         SELECT concat_ws(',', c.relnamespace, c.relname, c.relkind, c.relhassubclass, has_table_privilege(c.oid, 'SELECT'), a.attnum, a.attname, a.atttypid, a.attcollation)
@@ -244,7 +353,9 @@ final class PostgresDialect implements Dialect {
           case "date" -> Storage.DATE;
           case "timestamp", "timestamptz" -> Storage.TIMESTAMP;
           case "uuid" -> Storage.UUID;
-          case "text", "varchar", "bpchar", "citext" -> textStorage;
+          case "text", "varchar", "bpchar" -> textStorage;
+          // Its LIKE compares in lower case, where a prefix that ends in a sigma is no prefix.
+          case "citext" -> textStorage == Storage.OTHER ? Storage.OTHER : Storage.TEXT_WITHOUT_LIKE;
           default -> Storage.OTHER;
         };
     ValueType type =

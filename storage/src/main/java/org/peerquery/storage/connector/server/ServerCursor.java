@@ -33,6 +33,7 @@ final class ServerCursor implements Cursor {
   private final PreparedStatement statement;
   private final ResultSet results;
   private final List<StoredColumn> resultColumns;
+  private final ReadSet.@Nullable Read read;
   private final int maxFetchSize;
   private final int[] resultIndexes;
   private final @Nullable Object[] values;
@@ -41,9 +42,16 @@ final class ServerCursor implements Cursor {
   private boolean streaming = true;
   private long maxRowLength;
 
-  ServerCursor(PreparedStatement statement, PublishedTable table, BitSet columns, int maxFetchSize)
+  /** If {@code read} is not null, the last column is a row hash, which it gets for every row. */
+  ServerCursor(
+      PreparedStatement statement,
+      PublishedTable table,
+      BitSet columns,
+      int maxFetchSize,
+      ReadSet.@Nullable Read read)
       throws SQLException {
     this.statement = statement;
+    this.read = read;
     this.maxFetchSize = maxFetchSize;
     statement.setFetchSize(Math.min(FIRST_FETCH_SIZE, maxFetchSize));
     this.results = statement.executeQuery();
@@ -58,7 +66,7 @@ final class ServerCursor implements Cursor {
     if (spoolInput != null) {
       return readSpooledRow(spoolInput);
     }
-    streaming = streaming && results.next();
+    streaming = streaming && fetchRow();
     long rowLength = 1;
     for (int index = 0; streaming && index < values.length; index++) {
       Object value = readText(index);
@@ -96,7 +104,7 @@ final class ServerCursor implements Cursor {
       spoolFile = file;
       DataOutputStream output =
           new DataOutputStream(new BufferedOutputStream(Channels.newOutputStream(file)));
-      while (results.next()) {
+      while (fetchRow()) {
         output.writeBoolean(true);
         for (int index = 0; index < values.length; index++) {
           Object value = readText(index);
@@ -120,14 +128,25 @@ final class ServerCursor implements Cursor {
 
   @Override
   public void close() throws SQLException {
-    streaming = false;
     try (statement) {
+      while (read != null && streaming) {
+        streaming = fetchRow();
+      }
+      streaming = false;
       if (spoolFile != null) {
         spoolFile.close();
       }
     } catch (IOException e) {
       throw new SQLException("cannot close a temporary file: " + e, e);
     }
+  }
+
+  private boolean fetchRow() throws SQLException {
+    boolean hasRow = results.next();
+    if (hasRow && read != null) {
+      read.addRowHash(results.getLong(Math.max(1, values.length) + 1));
+    }
+    return hasRow;
   }
 
   private @Nullable Object readText(int index) throws SQLException {

@@ -132,6 +132,8 @@ final class ServerSchemaReader implements SchemaReader {
     } catch (SQLException e) {
       // PostgreSQL refuses every further statement of a transaction that had an error.
       connection.rollback();
+      dialect.beginTransaction(connection);
+      dialect.lockSchema(connection);
       throw e;
     }
     Map<String, StoredColumn> columns = new LinkedHashMap<>();

@@ -34,6 +34,9 @@ import org.slf4j.LoggerFactory;
  * <p>Hashing a server's whole schema takes milliseconds, so it happens at intervals. Each snapshot
  * checks the columns of the tables that it reads, and fails if they changed. The next connection
  * then hashes the schema anew.
+ *
+ * <p>The server's snapshot covers neither replaced tables nor those without transactions. The
+ * {@link Dialect} prevents or detects the first, and a {@link ReadSet} checks the second.
  */
 public final class ServerSession implements Session {
   private static final int WATCHDOG_PERIOD_MILLIS = 10;
@@ -57,6 +60,17 @@ public final class ServerSession implements Session {
   private @Nullable ServerCursor lastCursor;
   private Deadline digestExpiry = Deadline.afterMillis(0);
   private long schemaDigest;
+  private long stateId;
+
+  /**
+   * Whether the open transaction is one that {@link #restartTransaction} began for reading rows.
+   */
+  private boolean isReadingRows;
+
+  private boolean hasUnvalidatedRows;
+
+  /** Null while all tables of the snapshot have transactions. */
+  private @Nullable ReadSet readSet;
 
   public ServerSession(PeerConfig config) {
     this.config = config;
@@ -64,7 +78,7 @@ public final class ServerSession implements Session {
     if (url.startsWith("jdbc:postgresql:")) {
       dialect = new PostgresDialect();
     } else if (url.startsWith("jdbc:mariadb:") || url.startsWith("jdbc:mysql:")) {
-      dialect = new MariaDbDialect();
+      dialect = new MariaDbDialect(url);
     } else {
       throw createConfigurationError(
           "`database` must be an SQLite file, or start with jdbc:postgresql:, jdbc:mariadb: or jdbc:mysql:.");
@@ -76,7 +90,8 @@ public final class ServerSession implements Session {
     Connection current = connection != null ? connection : openConnection();
     if (digestExpiry.isExpired()) {
       long startNanos = System.nanoTime();
-      schemaDigest = Jdbc.hashRows(current, dialect.getSchemaDigestSql());
+      restartTransaction();
+      schemaDigest = dialect.readSchemaDigest(current);
       digestExpiry =
           Deadline.afterMillis(
               Math.max(
@@ -84,7 +99,9 @@ public final class ServerSession implements Session {
                   TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)
                       * DIGEST_INTERVAL_FACTOR));
     }
-    checkedTables.clear();
+    isReadingRows = false;
+    hasUnvalidatedRows = false;
+    readSet = null;
     current.setNetworkTimeout(Runnable::run, 0);
     AtomicBoolean aborted = new AtomicBoolean();
     watchdogTask =
@@ -112,7 +129,54 @@ public final class ServerSession implements Session {
 
   @Override
   public SchemaReader createSchemaReader() throws SQLException {
+    restartTransaction();
+    dialect.lockSchema(getConnection());
     return new ServerSchemaReader(getConnection(), dialect);
+  }
+
+  @Override
+  public void prepareTables(List<PublishedTable> tables) throws SQLException {
+    boolean hasNewTable = tables.stream().anyMatch(table -> !checkedTables.get(table.index()));
+    if (!isReadingRows || (hasNewTable && dialect.locksBeforeSnapshot())) {
+      restartTransaction();
+      dialect.lockTables(getConnection(), tables);
+      isReadingRows = true;
+      readSet = tables.stream().allMatch(dialect::hasSnapshots) ? null : new ReadSet();
+    }
+    if (dialect.locksBeforeSnapshot()) {
+      for (PublishedTable table : tables) {
+        checkColumns(table);
+      }
+    }
+  }
+
+  @Override
+  public long getStateId() {
+    return stateId;
+  }
+
+  @Override
+  public boolean validateSnapshot() throws SQLException {
+    if (!hasUnvalidatedRows) {
+      return true;
+    }
+    hasUnvalidatedRows = false;
+    if (readSet == null || readSet.getReadCount() < 2) {
+      return !dialect.hasReplacedTable(getConnection());
+    }
+    // The tables that have transactions must be read at the same moment as the others.
+    getConnection().rollback();
+    return readSet.verifyReads(this::prepareStatement);
+  }
+
+  @Override
+  public boolean isCausedByWriter(Throwable failure) {
+    return failure instanceof SQLException sqlFailure && dialect.isCausedByWriter(sqlFailure);
+  }
+
+  @Override
+  public boolean isValidatedByRereading() {
+    return readSet != null;
   }
 
   @Override
@@ -120,12 +184,11 @@ public final class ServerSession implements Session {
     if (lastCursor != null && !dialect.interleavesResults()) {
       lastCursor.spoolRows();
     }
-    if (!checkedTables.get(table.index())
-        && !ServerSchemaReader.readSignature(getConnection(), table.fromSql())
-            .equals(table.signature())) {
-      throw new SQLException("the columns of a published table changed");
+    if (!isReadingRows || !checkedTables.get(table.index())) {
+      prepareTables(List.of(table));
+      checkColumns(table);
     }
-    checkedTables.set(table.index());
+    hasUnvalidatedRows = true;
     List<@Nullable Object> parameters =
         probe.kind() == Probe.Kind.PREFIX ? new ArrayList<>() : probe.parameters();
     String clauses =
@@ -135,16 +198,53 @@ public final class ServerSession implements Session {
                     table.columns().get(probe.column()).stored(),
                     String.valueOf(probe.parameters().get(0)),
                     parameters)
-            : probe.formatClauses(table, parameters.size());
+            : dialect.formatClauses(table, probe);
     boolean ordered =
         probe.kind() == Probe.Kind.ASCENDING_RANGE || probe.kind() == Probe.Kind.DESCENDING_RANGE;
+    String from = " FROM " + table.fromSql();
+    String source = from + clauses + (ordered ? " LIMIT " + ORDERED_ROW_LIMIT : "");
+    String select = table.formatSelect(columns);
+    select = select.substring(0, select.length() - from.length());
+    ReadSet.Read read = null;
+    if (readSet != null) {
+      String rowHash = ReadSet.formatRowHash(table, columns);
+      select += ", " + rowHash;
+      read = readSet.addRead(rowHash, source, parameters);
+    }
     // On failure the caller closes the connection, and the statement with it.
-    PreparedStatement statement =
-        getConnection()
-            .prepareStatement(
-                table.formatSelect(columns)
-                    + clauses
-                    + (ordered ? " LIMIT " + ORDERED_ROW_LIMIT : ""));
+    lastCursor =
+        new ServerCursor(
+            prepareStatement(select + source, parameters),
+            table,
+            columns,
+            dialect.getMaxFetchSize(),
+            read);
+    return lastCursor;
+  }
+
+  private void restartTransaction() throws SQLException {
+    getConnection().rollback();
+    dialect.beginTransaction(getConnection());
+    checkedTables.clear();
+    isReadingRows = false;
+    hasUnvalidatedRows = false;
+    readSet = null;
+    stateId = Session.createStateId();
+  }
+
+  /** Also locks the definition of {@code table} until the transaction ends. */
+  private void checkColumns(PublishedTable table) throws SQLException {
+    if (!checkedTables.get(table.index())
+        && !ServerSchemaReader.readSignature(getConnection(), table.fromSql())
+            .equals(table.signature())) {
+      throw new SQLException("the columns of a published table changed");
+    }
+    checkedTables.set(table.index());
+  }
+
+  private PreparedStatement prepareStatement(String sql, List<@Nullable Object> parameters)
+      throws SQLException {
+    PreparedStatement statement = getConnection().prepareStatement(sql);
     int index = 1;
     for (Object parameter : parameters) {
       if (parameter instanceof Number || parameter instanceof byte[]) {
@@ -154,8 +254,7 @@ public final class ServerSession implements Session {
             index++, dialect.acceptsText(parameter.toString()) ? parameter.toString() : null);
       }
     }
-    lastCursor = new ServerCursor(statement, table, columns, dialect.getMaxFetchSize());
-    return lastCursor;
+    return statement;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.peerquery.storage.connector.sqlite;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.BitSet;
@@ -10,108 +11,134 @@ import org.peerquery.storage.catalog.SchemaReader;
 import org.peerquery.storage.connector.Cursor;
 import org.peerquery.storage.connector.Probe;
 import org.peerquery.storage.connector.Session;
-import org.peerquery.storage.connector.sqlite.SqliteFileWatch.Status;
+import org.peerquery.storage.connector.sqlite.SqliteFileWatch.Observation;
 import org.peerquery.storage.connector.sqlite.SqliteFileWatch.Version;
 import org.peerquery.storage.summary.LookupCache;
 import org.slf4j.LoggerFactory;
+import org.sqlite.SQLiteErrorCode;
 
 /**
- * Reads an SQLite file without locks while nobody writes it, and with locks otherwise.
+ * Reads an SQLite file so that the member's own programs notice as little as possible.
  *
- * <p>A {@linkplain SqliteFileWatch stable version} is adopted under a shared lock, so the file is
- * consistent. As with a seqlock, a read is then valid if the version is the same before and after
- * it. The first check that fails returns the session to locking.
- *
- * <p>A connection without locks ignores the write-ahead log, so in WAL mode every read takes them.
- * A snapshot then has the adopted version's data if that version is current after it began.
+ * <p>While the database file holds every commit, it is read as an immutable file, which takes no
+ * lock and creates no file. As with a seqlock, such a read is valid if the file's status is the
+ * same afterwards. Otherwise a snapshot has a connection with {@linkplain LockedAccess locks},
+ * which ends with it. A snapshot of the previous version opens that only once it needs a row.
  */
 public final class OptimisticSession implements Session {
+  private final SqliteFileWatch watch;
+  private final LockedAccess access;
   private final SqliteSession locking;
   private final SqliteSession immutable;
-  private final SqliteFileWatch watch;
 
-  /** Null while none is adopted, as is {@code lookupCache}. */
+  /** The source of the open snapshot's rows, or null if it has none yet. */
+  private @Nullable SqliteSession reader;
+
+  /** The version of the latest snapshot, or null if it is unknown. */
   private @Nullable Version version;
 
   private @Nullable LookupCache lookupCache;
   private BooleanSupplier interruption = () -> false;
+  private boolean requiresLock;
+  private boolean isInvalid;
   private long schemaDigest;
+  private long stateId;
 
-  public OptimisticSession(Path file, SqliteFileWatch watch) {
-    this.locking = new SqliteSession(file, /* immutable= */ false);
-    this.immutable = new SqliteSession(file, /* immutable= */ true);
-    this.watch = watch;
+  public OptimisticSession(Path file) {
+    this.watch = SqliteFileWatch.forPath(file);
+    this.access = new LockedAccess(watch);
+    this.locking = new SqliteSession(file, SqliteSession.Mode.READ_ONLY);
+    this.immutable = new SqliteSession(file, SqliteSession.Mode.IMMUTABLE);
   }
 
-  /** Requires an open snapshot. */
-  public void adoptVersion(Version stableVersion) {
-    if (version != null) {
-      return;
-    }
-    try {
-      if (!stableVersion.isWal()) {
-        // This snapshot holds no lock, and stays open.
-        schemaDigest = immutable.beginSnapshot(() -> interruption.getAsBoolean());
-        locking.close();
-      }
-      version = stableVersion;
-      lookupCache = new LookupCache();
-    } catch (SQLException e) {
-      immutable.close();
-      LoggerFactory.getLogger(OptimisticSession.class).debug("Reads continue to take locks", e);
-    }
+  static SQLException createLockConflict() {
+    return new SQLException("the database is locked", null, SQLiteErrorCode.SQLITE_BUSY.code);
+  }
+
+  /** Returns the version of the open snapshot, or null if it is unknown. */
+  public @Nullable Version findVersion() {
+    return version;
+  }
+
+  @Override
+  public void preferLocks() {
+    requiresLock = true;
   }
 
   @Override
   public long beginSnapshot(BooleanSupplier interruption) throws SQLException {
     this.interruption = interruption;
-    if (isLockFree()) {
-      if (checkVersion() == Status.CURRENT) {
-        return schemaDigest;
+    endSnapshot();
+    access.removeKeptLog();
+    isInvalid = false;
+    try {
+      Observation observation = observeUnlockedFile();
+      if (requiresLock) {
+        openLocked();
+      } else if (observation.isSelfContained()) {
+        openImmutable(observation);
+      } else if (version == null || !version.equals(observation.version())) {
+        if (watch.hasRecentWriter()) {
+          throw createLockConflict();
+        }
+        openLocked();
       }
+    } catch (IOException e) {
       close();
+      throw createAccessError(e);
+    } catch (SQLException e) {
+      endSnapshot();
+      throw e;
     }
-    long digest = locking.beginSnapshot(interruption);
-    if (checkVersion() != Status.CURRENT) {
-      dropVersion();
-    }
-    return digest;
+    requiresLock = false;
+    return schemaDigest;
+  }
+
+  @Override
+  public long getStateId() {
+    return stateId;
   }
 
   @Override
   public boolean validateSnapshot() {
-    return !isLockFree() || checkVersion() != Status.CHANGED;
+    isInvalid = isInvalid || (reader == immutable && !isFileUnchanged());
+    requiresLock |= isInvalid;
+    return !isInvalid;
+  }
+
+  @Override
+  public boolean isCausedByWriter(Throwable failure) {
+    return !validateSnapshot();
   }
 
   @Override
   public @Nullable LookupCache findLookupCache() {
+    if (lookupCache == null && version != null) {
+      lookupCache = new LookupCache();
+    }
     return lookupCache;
   }
 
   @Override
-  public void endSnapshot() throws SQLException {
-    if (!isLockFree()) {
-      locking.endSnapshot();
-    }
+  public void endSnapshot() {
+    reader = null;
+    locking.close();
+    access.releaseLock();
   }
 
-  /** A layout is published before it could be validated, so it is read only under a lock. */
   @Override
   public SchemaReader createSchemaReader() throws SQLException {
-    if (isLockFree()) {
-      throw new SQLException("another connection has seen a different schema");
-    }
-    return locking.createSchemaReader();
+    return getReader().createSchemaReader();
   }
 
   @Override
   public Cursor openCursor(PublishedTable table, BitSet columns, Probe probe) throws SQLException {
-    return (isLockFree() ? immutable : locking).openCursor(table, columns, probe);
+    return getReader().openCursor(table, columns, probe);
   }
 
   @Override
   public boolean isLockConflict(SQLException failure) {
-    return locking.isLockConflict(failure);
+    return SqliteSession.isLockConflict(failure);
   }
 
   @Override
@@ -119,29 +146,111 @@ public final class OptimisticSession implements Session {
     return true;
   }
 
+  /** A writer in a rollback journal mode fills the journal before it waits for the readers. */
   @Override
   public boolean isBlockingWriter() {
-    return !isLockFree() && locking.isBlockingWriter();
+    try {
+      return reader != immutable && SqliteFileWatch.hasJournal(watch.getPath().toRealPath());
+    } catch (IOException missing) {
+      return false;
+    }
   }
 
-  /** Leaves the watch open, since closing it drops the locks of the process's other sessions. */
   @Override
   public void close() {
-    dropVersion();
-    immutable.close();
-    locking.close();
+    adoptVersion(null);
+    endSnapshot();
   }
 
-  private void dropVersion() {
-    version = null;
-    lookupCache = null;
+  private Observation observeUnlockedFile() throws IOException, SQLException {
+    Observation observation = watch.observeFiles();
+    if (observation.isLocked()) {
+      throw createLockConflict();
+    }
+    if (observation.database().size() == 0) {
+      throw new SQLException("the file " + watch.getPath() + " is empty");
+    }
+    return observation;
   }
 
-  private boolean isLockFree() {
-    return version != null && !version.isWal();
+  private void openImmutable(Observation observation) throws SQLException {
+    adoptVersion(observation.version());
+    if (!immutable.isOpen()) {
+      try {
+        // This snapshot holds no lock, and stays open for as long as the version is current.
+        schemaDigest = immutable.beginSnapshot(() -> interruption.getAsBoolean());
+      } catch (SQLException e) {
+        boolean isCausedByWriter = !isFileUnchanged();
+        adoptVersion(null);
+        throw isCausedByWriter ? createLockConflict() : e;
+      }
+      if (!isFileUnchanged()) {
+        adoptVersion(null);
+        throw createLockConflict();
+      }
+    }
+    reader = immutable;
   }
 
-  private Status checkVersion() {
-    return version == null ? Status.CHANGED : watch.checkVersion(version);
+  private void openLocked() throws IOException, SQLException {
+    Observation observation = access.acquireLock();
+    if (observation.isWal() && !observation.hasLog() && watch.isWatchable()) {
+      // The lock keeps new commits in the log, until that is long enough for a checkpoint.
+      if (!observation.isSelfContained()) {
+        throw createLockConflict();
+      }
+      openImmutable(observation);
+      return;
+    }
+    LockedAccess.checkConnectable(observation);
+    schemaDigest = locking.beginSnapshot(interruption);
+    reader = locking;
+    Version before = observation.version();
+    adoptVersion(before != null && before.equals(watch.readVersion()) ? before : null);
+  }
+
+  private SqliteSession getReader() throws SQLException {
+    if (reader != null) {
+      return reader;
+    }
+    long expectedStateId = stateId;
+    try {
+      observeUnlockedFile();
+      openLocked();
+    } catch (IOException | SQLException e) {
+      LoggerFactory.getLogger(OptimisticSession.class).debug("The next snapshot reports this", e);
+    }
+    if (reader == null || stateId != expectedStateId) {
+      isInvalid = true;
+      throw new SQLException("the database changed after the snapshot began");
+    }
+    return reader;
+  }
+
+  private void adoptVersion(@Nullable Version newVersion) {
+    if (newVersion == null || !newVersion.equals(version)) {
+      immutable.close();
+      lookupCache = null;
+      version = newVersion;
+      stateId = newVersion == null ? Session.createStateId() : newVersion.stateId();
+    }
+  }
+
+  /** A commit that is only in the log leaves the file, and so this snapshot, intact. */
+  private boolean isFileUnchanged() {
+    try {
+      return version != null && version.database().equals(FileStatus.readStatus(watch.getPath()));
+    } catch (IOException missing) {
+      return false;
+    }
+  }
+
+  private SQLException createAccessError(IOException cause) {
+    return new SQLException(
+        "the file "
+            + watch.getPath()
+            + " is missing or unreadable; the peer's user needs read access to it and to its -wal"
+            + " and -shm files",
+        cause);
   }
 }

@@ -1,59 +1,88 @@
 package org.peerquery.storage.connector.sqlite;
 
+import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
+import org.peerquery.storage.connector.Session;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tells, without taking a lock, whether an SQLite file has changed or is locked. Thread-safe.
+ * Tells, without a lock or a connection, whether an SQLite database has changed. Thread-safe.
  *
- * <p>In the rollback journal modes each commit raises the change counter in the file's header
- * before it completes. The file's identity, size and times show a replacement or an overwrite.
- * Commits in WAL mode leave the file alone, so its version includes the {@link WalFiles}.
+ * <p>A write to the database file changes its {@link FileStatus}. A commit in WAL mode changes the
+ * header of the WAL index, the {@code -shm} file, before any reader can see it. A writer in
+ * exclusive locking mode has no such file, and changes the log's size or time.
  *
- * <p>A version is stable once it is older than the resolution of file times. Any later write then
- * changes a time, even one that is rolled back, so a stable version never recurs.
+ * <p>Closing any descriptor of a file drops all of the process's POSIX locks on it, after which a
+ * writer could delete a log that it has not applied. So a process has one watch for each path,
+ * which closes a descriptor only once its file was replaced and no session holds a lock.
  */
 public final class SqliteFileWatch {
-  /** Some file systems store times in whole seconds, from a clock that lags by a timer tick. */
-  public static final long MIN_STABLE_AGE_MILLIS = 1100;
-
   /** Network file systems cache a file's pages and attributes until a lock is taken. */
   private static final Set<String> LOCAL_FILE_SYSTEMS =
-      Set.of(
-          "ext2", "ext3", "ext4", "xfs", "btrfs", "zfs", "f2fs", "tmpfs", "overlay", "apfs", "hfs");
+      Set.of("ext2", "ext3", "ext4", "xfs", "btrfs", "zfs", "f2fs", "tmpfs", "overlay");
 
-  /** Header byte 18, the write version, is 1 in the rollback journal modes and 2 in WAL mode. */
-  private static final int WRITE_VERSION_WORD = NativeFile.STATUS_WORD_COUNT + 2;
+  private static final int READ_VERSION_OFFSET = 19;
+  private static final int WAL_READ_VERSION = 2;
+  private static final int INDEX_HEADER_BYTES = 48;
+  private static final int JOURNAL_HEADER_BYTES = 28;
 
-  private static final int WRITE_VERSION_SHIFT = 16;
-  private static final int ROLLBACK_JOURNAL_VERSION = 1;
+  /** A short-lived writer ends within this time, and then never meets a lock of ours. */
+  private static final long WRITER_WAIT_MILLIS = 100;
 
-  // The bytes that SQLite locks. A RESERVED lock still admits readers.
-  private static final long PENDING_BYTE = 1L << 30;
-  private static final long RESERVED_BYTE = PENDING_BYTE + 1;
-  private static final long LOCK_BYTE_COUNT = 512;
+  private static final Map<Path, SqliteFileWatch> BY_PATH = new HashMap<>();
+  private static int sweepThreshold = 16;
+
+  /** A write-ahead log that is not empty. */
+  record LogStatus(Object fileKey, long size, FileTime modifiedTime, String indexHeader) {}
 
   /**
-   * Creates the watch of one database file.
+   * One committed state. It is never current again after another was seen, even if a symbolic link
+   * returns to its file.
    *
-   * @param words the file's status, and its header with the change counter
-   * @param walWords the state of the log, or null in a rollback journal mode
+   * @param log null if the database file holds every commit
    */
-  @SuppressWarnings("ArrayRecordComponent") // A version equals only itself.
-  public record Version(long[] words, long @Nullable [] walWords, long replacementCount) {
-    boolean isWal() {
-      return walWords != null;
+  public record Version(long stateId, FileStatus database, @Nullable LogStatus log) {
+    /** Returns text that is equal, in any process, only for the same state of the same file. */
+    public String describeFiles() {
+      return database + " " + log;
     }
   }
 
-  /** The state of the file relative to a version. */
+  /**
+   * What one look at the files showed.
+   *
+   * @param version null if the file cannot be watched, or changed too recently to show another
+   *     write
+   * @param isLocked whether a writer's lock excludes readers
+   * @param isSelfContained whether the database file alone is the state {@code version}
+   */
+  record Observation(
+      FileStatus database,
+      @Nullable Version version,
+      boolean isWal,
+      boolean hasLog,
+      boolean isLocked,
+      boolean isSelfContained) {}
+
+  /** The state of the database relative to a version. */
   public enum Status {
     CURRENT,
     /** Unchanged so far, but a writer's lock excludes readers. */
@@ -62,115 +91,263 @@ public final class SqliteFileWatch {
     CHANGED
   }
 
+  /** The descriptors of one database file. {@code locks} is null if it cannot be watched. */
+  private static final class OpenFile {
+    final Object fileKey;
+    final RandomAccessFile content;
+    final @Nullable FileLocks locks;
+    int sharedLockCount;
+
+    OpenFile(FileStatus status) throws IOException {
+      boolean isWatchable =
+          FileLocks.isSupported()
+              && LOCAL_FILE_SYSTEMS.contains(Files.getFileStore(status.path()).type());
+      fileKey = status.fileKey();
+      content = new RandomAccessFile(status.path().toFile(), "r");
+      locks = isWatchable ? new FileLocks(status.path()) : null;
+    }
+  }
+
+  /** A SHARED lock: nobody can change the journal mode, or delete the log. */
+  interface SharedLock {
+    void releaseLock();
+  }
+
   private final Path path;
-  private final FileReplacements replacements;
+  private final List<Closeable> retiredDescriptors = new ArrayList<>();
+  private @Nullable OpenFile file;
+  private @Nullable RandomAccessFile index;
+  private @Nullable Object indexKey;
+  private @Nullable Observation last;
+  private Instant lastTime = Instant.MIN;
+  private @Nullable Deadline writerDeadline;
+  private int lockingSessionCount;
 
-  /**
-   * Closing it drops this process's locks on the file, so it stays open until the file is replaced.
-   */
-  private final NativeFile file;
-
-  private final long[] words =
-      new long[NativeFile.STATUS_WORD_COUNT + NativeFile.CONTENT_WORD_COUNT];
-
-  /** Belongs to the open {@code file}, and is null until that is seen in WAL mode. */
-  private @Nullable WalFiles walFiles;
-
-  private @Nullable Version observedVersion;
-  private Deadline stabilityDeadline = Deadline.afterMillis(0);
-
-  public SqliteFileWatch(Path path) {
+  private SqliteFileWatch(Path path) {
     this.path = path;
-    this.replacements = FileReplacements.forPath(path);
-    this.file = new NativeFile(path);
   }
 
-  /**
-   * Returns the current version if it is stable, which takes an earlier call that saw it too. Call
-   * it within a snapshot, so that the file is consistent and has its WAL index.
-   */
-  public synchronized @Nullable Version findStableVersion() {
-    if (observedVersion != null && checkVersion(observedVersion) != Status.CHANGED) {
-      return stabilityDeadline.isExpired() && isCurrent(observedVersion) ? observedVersion : null;
-    }
-    observedVersion = null;
-    try {
-      observedVersion = readVersion();
-      stabilityDeadline = Deadline.afterMillis(MIN_STABLE_AGE_MILLIS);
-    } catch (IOException e) {
-      LoggerFactory.getLogger(SqliteFileWatch.class).debug("Reading the file's version failed", e);
-    }
-    return null;
-  }
-
-  /** Returns null if changes of this file cannot be watched. */
-  public synchronized @Nullable Version readVersion() throws IOException {
-    if (!NativeFile.isSupported()) {
-      return null;
-    }
-    replacements.recordFile(Files.readAttributes(path, BasicFileAttributes.class));
-    long replacementCount = replacements.getCount();
-    file.readStatus(words);
-    if (!file.isOpenFor(words)) {
-      closeFiles();
-      if (!LOCAL_FILE_SYSTEMS.contains(Files.getFileStore(path).type())) {
-        return null;
+  public static SqliteFileWatch forPath(Path path) {
+    synchronized (BY_PATH) {
+      if (BY_PATH.size() >= sweepThreshold) {
+        BY_PATH.values().forEach(SqliteFileWatch::releaseDeletedFile);
+        sweepThreshold = 2 * BY_PATH.size();
       }
-      // If the file was replaced in between, the status is stale: no version is current, and the
-      // next call reopens.
-      file.openDescriptor(words);
+      return BY_PATH.computeIfAbsent(path.toAbsolutePath(), SqliteFileWatch::new);
     }
-    file.readContent(words, NativeFile.STATUS_WORD_COUNT);
-    if ((byte) (words[WRITE_VERSION_WORD] >>> WRITE_VERSION_SHIFT) == ROLLBACK_JOURNAL_VERSION) {
-      return new Version(words.clone(), null, replacementCount);
-    }
-    if (walFiles == null) {
-      walFiles = new WalFiles(path.toRealPath());
-    } else if (!walFiles.getDatabasePath().equals(path.toRealPath())) {
-      // The file has moved. Reopening its index would drop the locks of the open connections.
-      return null;
-    }
-    walFiles.openIndex();
-    return new Version(words.clone(), walFiles.readState().clone(), replacementCount);
   }
 
-  /**
-   * Returns true only if nothing was committed between {@code version} and this call, and a reader
-   * could lock the file.
-   */
-  boolean isCurrent(Version version) {
-    return checkVersion(version) == Status.CURRENT;
+  /** Returns null if the file cannot be watched, or was written in the last milliseconds. */
+  public @Nullable Version readVersion() throws IOException {
+    return observeFiles().version();
   }
 
-  /** Takes three system calls, or five in WAL mode. */
-  public synchronized Status checkVersion(Version version) {
+  public Status checkVersion(Version version) {
     try {
-      boolean locked = file.isWriteLocked(PENDING_BYTE, LOCK_BYTE_COUNT, RESERVED_BYTE);
-      file.readStatus(words);
-      file.readContent(words, NativeFile.STATUS_WORD_COUNT);
-      if (!Arrays.equals(words, version.words())
-          || (version.isWal()
-              && (walFiles == null || !Arrays.equals(walFiles.readState(), version.walWords())))
-          || replacements.getCount() != version.replacementCount()) {
+      Observation observation = observeFiles();
+      if (!version.equals(observation.version())) {
         return Status.CHANGED;
       }
-      return locked ? Status.LOCKED : Status.CURRENT;
+      return observation.isLocked() ? Status.LOCKED : Status.CURRENT;
     } catch (IOException unreadable) {
       return Status.CHANGED;
     }
   }
 
-  /** Drops this process's locks on the database. No version is current afterwards. */
-  public synchronized void closeFiles() {
-    WalFiles closing = walFiles;
-    walFiles = null;
-    try {
-      file.closeDescriptor();
-      if (closing != null) {
-        closing.closeIndex();
+  Path getPath() {
+    return path;
+  }
+
+  synchronized Observation observeFiles() throws IOException {
+    Observation previous = last;
+    last = null;
+    Instant now = Instant.now();
+    Observation observation = readObservation(previous, now);
+    boolean mayBeAnotherWriter =
+        previous != null
+            && !previous.database().equals(observation.database())
+            && now.isAfter(lastTime.plusMillis(WRITER_WAIT_MILLIS));
+    if (observation.isSelfContained()) {
+      writerDeadline = null;
+    } else if (writerDeadline == null || mayBeAnotherWriter) {
+      writerDeadline = Deadline.afterMillis(WRITER_WAIT_MILLIS);
+    }
+    last = observation;
+    lastTime = now;
+    return observation;
+  }
+
+  /** Returns whether a writer is worth waiting for. One that stays is waited for only once. */
+  synchronized boolean hasRecentWriter() {
+    return isWatchable() && writerDeadline != null && !writerDeadline.isExpired();
+  }
+
+  private Observation readObservation(@Nullable Observation previous, Instant now)
+      throws IOException {
+    FileStatus database = FileStatus.readStatus(path);
+    OpenFile opened = openFile(database);
+    boolean isLocked = opened.locks != null && opened.locks.excludesReaders();
+    LogStatus log = readLogStatus(database);
+    Version version = previous == null ? null : previous.version();
+    if (previous != null
+        && version != null
+        && version.database().equals(database)
+        && Objects.equals(version.log(), log)) {
+      boolean isSelfContained =
+          previous.isSelfContained() || (log == null && !isLocked && !hasJournal(database.path()));
+      return new Observation(
+          database, version, previous.isWal(), log != null, isLocked, isSelfContained);
+    }
+    opened.content.seek(READ_VERSION_OFFSET);
+    boolean isWal = log != null || opened.content.read() == WAL_READ_VERSION;
+    boolean hasVersion = opened.locks != null && database.isStableAt(now);
+    return new Observation(
+        database,
+        hasVersion ? new Version(Session.createStateId(), database, log) : null,
+        isWal,
+        log != null,
+        isLocked,
+        hasVersion && log == null && !isLocked && !hasJournal(database.path()));
+  }
+
+  /** Returns whether the file that was observed last has versions, and its locks can be tested. */
+  synchronized boolean isWatchable() {
+    return file != null && file.locks != null;
+  }
+
+  /** Returns false if the file that was observed last cannot be watched. */
+  synchronized boolean hasLockHolder() throws IOException {
+    return file != null && file.locks != null && file.locks.hasLockHolder();
+  }
+
+  /**
+   * Locks the file that was observed last, if it can be watched. Returns null if a writer's lock
+   * prevents that.
+   */
+  synchronized @Nullable SharedLock tryLockShared() {
+    OpenFile locked = file;
+    FileLocks locks = locked == null ? null : locked.locks;
+    if (locked == null || locks == null) {
+      return () -> {};
+    }
+    if (locked.sharedLockCount == 0 && !locks.tryLockShared()) {
+      return null;
+    }
+    locked.sharedLockCount++;
+    return () -> {
+      synchronized (this) {
+        if (--locked.sharedLockCount == 0) {
+          locks.unlockShared();
+        }
       }
-    } catch (IOException e) {
-      LoggerFactory.getLogger(SqliteFileWatch.class).debug("Closing the database file failed", e);
+    };
+  }
+
+  /** Keeps all descriptors open until {@link #endLocking}. */
+  synchronized void beginLocking() {
+    lockingSessionCount++;
+  }
+
+  synchronized void endLocking() {
+    lockingSessionCount--;
+    closeRetiredDescriptors();
+  }
+
+  /** Returns whether a writer has filled the rollback journal of the file {@code realPath}. */
+  static boolean hasJournal(Path realPath) throws IOException {
+    try (InputStream journal = Files.newInputStream(Path.of(realPath + "-journal"))) {
+      // The PERSIST mode keeps the file after a commit and zeroes its header.
+      byte[] header = journal.readNBytes(JOURNAL_HEADER_BYTES);
+      return !Arrays.equals(header, new byte[header.length]);
+    } catch (NoSuchFileException noJournal) {
+      return false;
+    }
+  }
+
+  private OpenFile openFile(FileStatus database) throws IOException {
+    if (file == null || !file.fileKey.equals(database.fileKey())) {
+      retireFile();
+      OpenFile opened = new OpenFile(database);
+      file = opened;
+      if (!FileStatus.readStatus(path).fileKey().equals(opened.fileKey)) {
+        retireFile();
+        return openFile(FileStatus.readStatus(path));
+      }
+      return opened;
+    }
+    return file;
+  }
+
+  private @Nullable LogStatus readLogStatus(FileStatus database) throws IOException {
+    Path logPath = database.resolveCompanion("-wal");
+    BasicFileAttributes log = logPath.toFile().length() == 0 ? null : findAttributes(logPath);
+    if (log == null) {
+      return null;
+    }
+    Path indexPath = database.resolveCompanion("-shm");
+    BasicFileAttributes indexAttributes = findAttributes(indexPath);
+    byte[] header = new byte[INDEX_HEADER_BYTES];
+    if (indexAttributes != null) {
+      if (index == null || !indexAttributes.fileKey().equals(indexKey)) {
+        retireIndex();
+        try {
+          index = new RandomAccessFile(indexPath.toFile(), "r");
+          indexKey = indexAttributes.fileKey();
+        } catch (IOException e) {
+          if (Files.exists(indexPath) && !Files.isReadable(indexPath)) {
+            throw e;
+          }
+          return readLogStatus(database);
+        }
+      }
+      index.seek(0);
+      // An index that is being created is shorter.
+      var _ = index.read(header);
+    }
+    return new LogStatus(
+        log.fileKey(), log.size(), log.lastModifiedTime(), HexFormat.of().formatHex(header));
+  }
+
+  private static @Nullable BasicFileAttributes findAttributes(Path path) throws IOException {
+    try {
+      return Files.readAttributes(path, BasicFileAttributes.class);
+    } catch (NoSuchFileException missing) {
+      return null;
+    }
+  }
+
+  private synchronized void releaseDeletedFile() {
+    if (file != null && Files.notExists(path)) {
+      retireFile();
+    }
+  }
+
+  private void retireFile() {
+    if (file != null) {
+      retiredDescriptors.add(file.content);
+      if (file.locks != null) {
+        retiredDescriptors.add(file.locks);
+      }
+    }
+    file = null;
+    retireIndex();
+  }
+
+  private void retireIndex() {
+    if (index != null) {
+      retiredDescriptors.add(index);
+    }
+    index = null;
+    closeRetiredDescriptors();
+  }
+
+  private void closeRetiredDescriptors() {
+    while (lockingSessionCount == 0 && !retiredDescriptors.isEmpty()) {
+      try {
+        retiredDescriptors.removeLast().close();
+      } catch (IOException e) {
+        LoggerFactory.getLogger(SqliteFileWatch.class).debug("Closing a replaced file failed", e);
+      }
     }
   }
 }

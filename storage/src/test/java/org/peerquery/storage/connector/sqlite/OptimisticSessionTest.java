@@ -1,7 +1,6 @@
 package org.peerquery.storage.connector.sqlite;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.peerquery.Polling.waitUntil;
 import static org.peerquery.storage.Subqueries.createAtom;
 import static org.peerquery.storage.Subqueries.createGoal;
@@ -12,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,10 +26,8 @@ import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.connector.Jdbc;
 import org.peerquery.storage.scheduler.EvaluatorCounters;
 import org.peerquery.storage.scheduler.EvaluatorCounters.Counter;
-import org.peerquery.storage.scheduler.QuickLane;
 import org.peerquery.storage.scheduler.SubqueryEvaluator.Completion;
 import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
-import org.peerquery.storage.scheduler.WorkBudget;
 import org.peerquery.storage.scheduler.Worker;
 
 class OptimisticSessionTest {
@@ -50,29 +48,26 @@ class OptimisticSessionTest {
   private void adoptDatabase(String sql) throws Exception {
     catalog = SqliteFixture.createCatalog(directory, sql, "tables: all");
     file = directory.resolve("catalog.db");
-    watch = new SqliteFileWatch(file);
-    session = new OptimisticSession(file, watch);
+    watch = SqliteFileWatch.forPath(file);
+    session = new OptimisticSession(file);
     worker = new Worker(catalog, counters, 64 << 20, session);
-    assumeTrue(
-        watch.readVersion() != null, "the temporary directory is not on a local file system");
+    SqliteFixture.assumeWatchable(directory);
     waitUntil(
         "the session reads without locks",
         () -> {
-          assertThat(worker.tryBeginBatch()).isTrue();
-          new QuickLane.WatchedFile(watch, session, null).adoptStableVersion();
+          boolean hasBegun = worker.tryBeginBatch();
           worker.endBatch();
-          return session.findLookupCache() != null;
+          return hasBegun && session.findLookupCache() != null;
         });
   }
 
   @AfterEach
   void closeSession() throws Exception {
     worker.close();
-    watch.closeFiles();
   }
 
   private SubqueryResult runTask(Task task) {
-    SubqueryResult result = worker.runTask(task, WorkBudget.UNLIMITED);
+    SubqueryResult result = worker.runTask(task, /* mayWait= */ false, TimeUnit.MINUTES.toNanos(1));
     worker.endBatch();
     return result;
   }

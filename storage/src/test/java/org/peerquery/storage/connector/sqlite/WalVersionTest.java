@@ -1,7 +1,6 @@
 package org.peerquery.storage.connector.sqlite;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,16 +33,14 @@ class WalVersionTest {
     log = directory.resolve("catalog.db-wal");
     openWriter();
     watch =
-        new SqliteFileWatch(
+        SqliteFileWatch.forPath(
             Files.createSymbolicLink(directory.resolve("link.db"), Path.of("catalog.db")));
-    assumeTrue(
-        watch.readVersion() != null, "the temporary directory is not on a local file system");
+    SqliteFixture.assumeWatchable(directory);
   }
 
   @AfterEach
   void closeDatabase() throws Exception {
     writer.close();
-    watch.closeFiles();
   }
 
   private void openWriter() throws Exception {
@@ -53,10 +50,17 @@ class WalVersionTest {
     Jdbc.executeSql(writer, "SELECT * FROM counter");
   }
 
+  private boolean isCurrent(Version version) {
+    return watch.checkVersion(version) == SqliteFileWatch.Status.CURRENT;
+  }
+
   private Version readCurrentVersion() throws Exception {
     Version version = watch.readVersion();
-    assertThat(version.isWal()).isTrue();
-    assertThat(watch.isCurrent(version)).isTrue();
+    while (version == null) {
+      Thread.sleep(5);
+      version = watch.readVersion();
+    }
+    assertThat(isCurrent(version)).isTrue();
     return version;
   }
 
@@ -67,7 +71,7 @@ class WalVersionTest {
     SqliteFixture.executeSql(directory, "SELECT * FROM counter");
     Jdbc.executeSql(writer, "BEGIN");
     Jdbc.executeSql(writer, UPDATE);
-    assertThat(watch.isCurrent(version)).isTrue();
+    assertThat(isCurrent(version)).isTrue();
   }
 
   /** After a checkpoint the log is overwritten from its start, so its size stays too. */
@@ -85,7 +89,7 @@ class WalVersionTest {
       versions.add(readCurrentVersion());
       Jdbc.executeSql(writer, UPDATE);
       Files.setLastModifiedTime(log, time);
-      assertThat(versions).noneMatch(watch::isCurrent);
+      assertThat(versions).noneMatch(this::isCurrent);
     }
   }
 
@@ -93,14 +97,15 @@ class WalVersionTest {
   void noticesFramesThatTheIndexLacks() throws Exception {
     Version version = readCurrentVersion();
     Files.write(log, new byte[32], StandardOpenOption.APPEND);
-    assertThat(watch.isCurrent(version)).isFalse();
+    assertThat(isCurrent(version)).isFalse();
   }
 
   @Test
   void followsTheNewIndexAfterTheLastConnectionClosed() throws Exception {
+    Jdbc.executeSql(writer, UPDATE);
     Version first = readCurrentVersion();
     writer.close();
-    assertThat(watch.isCurrent(first)).isFalse();
+    assertThat(isCurrent(first)).isFalse();
     openWriter();
     Jdbc.executeSql(writer, UPDATE);
     Jdbc.executeSql(writer, "PRAGMA wal_checkpoint(RESTART)");
@@ -108,6 +113,6 @@ class WalVersionTest {
     FileTime time = Files.getLastModifiedTime(log);
     Jdbc.executeSql(writer, UPDATE);
     Files.setLastModifiedTime(log, time);
-    assertThat(List.of(first, second)).noneMatch(watch::isCurrent);
+    assertThat(List.of(first, second)).noneMatch(this::isCurrent);
   }
 }

@@ -1,0 +1,54 @@
+package org.peerquery.storage.connector.server;
+
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.peerquery.storage.catalog.Storage;
+
+/**
+ * The text columns of MariaDB and MySQL whose indexes are known to find every row that a scan
+ * finds. All others are scanned.
+ */
+final class MariaDbCollations {
+  /** Each character has one code in these. In cp932 and sjis, for example, some have two. */
+  private static final Set<String> PROBED_CHARACTER_SETS =
+      Set.of(
+          "utf8mb4", "utf8mb3", "utf8", "utf16", "utf32", "ucs2", "ascii", "latin1", "latin2",
+          "latin5", "cp1250", "cp1251", "cp850", "greek", "koi8r");
+
+  /** A language's own collation can sort two letters as one, as Czech does with "ch". */
+  private static final Pattern UNTAILORED_COLLATION =
+      Pattern.compile(
+          "latin1_swedish_ci|[a-z0-9]+_((0900_|nopad_)?bin|general_(nopad_)?c[is]"
+              + "|unicode_(520_)?(nopad_)?ci|(0900|uca1400(_nopad)?)_a[is]_c[is])");
+
+  /**
+   * Text whose sort key no further character can change. The default Unicode collation reorders or
+   * contracts characters of other scripts, such as Thai, and the Cyrillic И with a breve.
+   */
+  private static final Pattern SORTABLE_PREFIX =
+      Pattern.compile(
+          "[\\x{20}-\\x{7E}\\x{A0}-\\x{52F}\\x{1E00}-\\x{206F}\\x{3000}-\\x{30FF}\\x{4E00}-\\x{9FFF}]*"
+              + "(?<![\\p{M}Ии])");
+
+  /** INET6 and other types that the driver reports as text have that of numbers. */
+  private static final String NUMERIC_COERCIBILITY = "5";
+
+  private MariaDbCollations() {}
+
+  static Storage findStorage(String characterSet, String collation, String coercibility) {
+    if (!PROBED_CHARACTER_SETS.contains(characterSet)
+        || coercibility.equals(NUMERIC_COERCIBILITY)) {
+      return Storage.OTHER;
+    }
+    return UNTAILORED_COLLATION.matcher(collation).matches()
+        ? Storage.TEXT
+        : Storage.TEXT_WITHOUT_LIKE;
+  }
+
+  /** Returns the longest start of {@code prefix} for which an index range is right. */
+  static String shortenPrefix(String prefix) {
+    Matcher matcher = SORTABLE_PREFIX.matcher(prefix);
+    return matcher.lookingAt() ? matcher.group() : "";
+  }
+}

@@ -1,0 +1,159 @@
+package org.peerquery.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.peerquery.storage.DatabaseServer.Engine;
+import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.connector.Jdbc;
+
+/** An index probe returns every row that a scan finds. */
+class ServerProbeTest extends ServerEngineFixture {
+  private static final int VALUE_COUNT = Integer.getInteger("probeValueCount", 80);
+
+  private final Random random = new Random(Long.getLong("probeSeed", 1));
+
+  private void checkProbes(String database) throws IOException {
+    Catalog catalog =
+        SqliteFixture.openCatalog(directory, server.formatSettings(database) + "tables: all");
+    assertThat(ProbeChecker.findMisses(catalog, random)).isEmpty();
+  }
+
+  /** The rows without a value make the server prefer the index. */
+  private void createTable(Connection connection, String name, String type, List<String> valueSqls)
+      throws SQLException {
+    Jdbc.executeSql(
+        connection,
+        """
+        CREATE TABLE %1$s (v %2$s, padding INTEGER); CREATE INDEX %1$s_v ON %1$s (v);
+        INSERT INTO %1$s (v) VALUES (%3$s)%4$s; ANALYZE %5$s %1$s
+        """
+            .formatted(
+                name,
+                type,
+                String.join("), (", valueSqls),
+                ", (NULL)".repeat(4 * valueSqls.size() + 300),
+                isPostgres() ? "" : "TABLE"));
+  }
+
+  private List<String> createValueSqls() {
+    return ProbeChecker.createValues(random, VALUE_COUNT).stream()
+        .map(value -> HexFormat.of().formatHex(value.getBytes(StandardCharsets.UTF_8)))
+        .map((isPostgres() ? "convert_from('\\x%s', 'UTF8')" : "_utf8mb4 x'%s'")::formatted)
+        .toList();
+  }
+
+  /** Returns {@code format} filled with the hex digits of each byte that is not ASCII. */
+  private static List<String> formatHighBytes(String format) {
+    return IntStream.range(0x80, 0x100).mapToObj(format::formatted).toList();
+  }
+
+  @Test
+  void underEachMariaDbCollation() throws Exception {
+    assumeFalse(isPostgres());
+    server.createDatabase("collated", "DO 0");
+    String collations =
+        "utf8mb4_bin utf8mb4_general_ci utf8mb4_unicode_ci utf8mb4_unicode_520_ci utf8mb4_czech_ci"
+            + " utf8mb3_general_ci utf8mb3_unicode_ci utf16_general_ci utf32_unicode_ci ucs2_bin"
+            + " latin1_swedish_ci latin1_german2_ci "
+            + (engine == Engine.MYSQL
+                ? "utf8mb4_0900_bin utf8mb4_0900_ai_ci utf8mb4_0900_as_cs utf8mb4_ja_0900_as_cs"
+                : "utf8mb4_nopad_bin utf8mb4_uca1400_ai_ci utf8mb4_uca1400_as_cs"
+                    + " utf8mb4_uca1400_ai_cs utf8mb4_uca1400_nopad_ai_ci utf8mb4_thai_520_w2");
+    try (Connection connection = server.openConnection("collated")) {
+      Jdbc.executeSql(connection, "SET sql_mode = ''");
+      for (String collation : collations.split(" ", -1)) {
+        createTable(connection, collation, "VARCHAR(40) COLLATE " + collation, createValueSqls());
+      }
+      createTable(connection, "padded", "CHAR(40)", createValueSqls());
+    }
+    checkProbes("collated");
+  }
+
+  @Test
+  void inEachMariaDbCharacterSetAndType() throws Exception {
+    assumeFalse(isPostgres());
+    server.createDatabase("encoded", "DO 0");
+    try (Connection connection = server.openConnection("encoded")) {
+      Jdbc.executeSql(connection, "SET sql_mode = ''");
+      for (String name :
+          "ascii latin1 latin2 latin5 cp1250 cp1251 cp850 greek koi8r".split(" ", -1)) {
+        createTable(
+            connection, name, "VARCHAR(8) CHARACTER SET " + name, formatHighBytes("x'61%x62'"));
+      }
+      for (String name : List.of("cp932", "sjis")) {
+        createTable(
+            connection,
+            name,
+            "VARCHAR(8) CHARACTER SET " + name,
+            List.of("x'61eee0'", "x'62fbfc'", "x'638790'", "x'615c62'", "x'61815f'", "x'617e'"));
+      }
+      List<String> members = List.of("'3'", "'1'", "'0'", "'letter'", "'Müll'", "''", "'invalid'");
+      createTable(connection, "digits", "ENUM('3', '1', '0', 'letter', 'Müll', '')", members);
+      createTable(connection, "words", "ENUM('letter', 'Müll')", members);
+      createTable(connection, "flags", "SET('3', '1', 'letter')", members);
+      if (engine == Engine.MARIADB) {
+        createTable(connection, "addresses", "INET6", List.of("'2001:db8::1'", "'2001:db8:1::1'"));
+      }
+    }
+    checkProbes("encoded");
+  }
+
+  @Test
+  void underEachPostgresCollation() throws Exception {
+    assumeTrue(isPostgres());
+    server.executeSql(
+        "postgres",
+        "CREATE DATABASE icu TEMPLATE template0 LOCALE_PROVIDER icu ICU_LOCALE 'und' LOCALE 'C.UTF-8'");
+    try (Connection connection = server.openConnection("icu")) {
+      Jdbc.executeSql(connection, "CREATE EXTENSION citext");
+      List<String> types =
+          List.of("TEXT", "TEXT COLLATE \"C\"", "TEXT COLLATE \"cs-x-icu\"", "CHAR(40)", "CITEXT");
+      for (int index = 0; index < types.size(); index++) {
+        createTable(connection, "t" + index, types.get(index), createValueSqls());
+      }
+      Jdbc.executeSql(
+          connection,
+          "INSERT INTO t4 SELECT 'ΚΩΝΣ' || n || 'Τ' FROM unnest('{Α,Β,Γ,Δ,Ε,Ζ,Η,Θ,Ι,Κ,Λ,Μ}'::text[]) n");
+    }
+    checkProbes("icu");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "EUC_JP", "LATIN1", "LATIN2", "LATIN5", "LATIN9", "WIN1250", "WIN1251", "WIN1252",
+        "WIN1253", "WIN1254", "WIN1257"
+      })
+  void inEachPostgresEncoding(String encoding) throws Exception {
+    assumeTrue(isPostgres());
+    String database = encoding.toLowerCase(Locale.ROOT);
+    server.executeSql(
+        "postgres",
+        "CREATE DATABASE %s ENCODING '%s' TEMPLATE template0".formatted(database, encoding));
+    server.executeSql(
+        database,
+        """
+        CREATE TABLE person (name TEXT); CREATE INDEX ON person (name);
+        DO $$ DECLARE code_point int; BEGIN
+          FOR code_point IN SELECT generate_series(128, 1200) UNION SELECT generate_series(8208, 8500) UNION VALUES (39641), (65374) LOOP
+            BEGIN INSERT INTO person VALUES ('x' || unistr('\\' || lpad(to_hex(code_point), 4, '0')));
+            EXCEPTION WHEN untranslatable_character THEN NULL; END;
+          END LOOP; END $$
+        """);
+    checkProbes(database);
+  }
+}

@@ -1,0 +1,203 @@
+package org.peerquery.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.peerquery.storage.Subqueries.createAtom;
+import static org.peerquery.storage.Subqueries.createGoal;
+import static org.peerquery.storage.Subqueries.createTask;
+import static org.peerquery.storage.Subqueries.formatRows;
+import static org.peerquery.storage.Subqueries.runTask;
+import static org.peerquery.storage.Subqueries.selectAll;
+
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.peerquery.storage.DatabaseServer.Engine;
+import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.connector.Jdbc;
+import org.peerquery.storage.scheduler.DatabaseEvaluator;
+import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
+
+/** Each subquery reads one committed state, whatever the member's application does meanwhile. */
+class ServerSnapshotTest extends ServerEngineFixture {
+  private static final String TABLES =
+      """
+      CREATE TABLE person (id INTEGER PRIMARY KEY, name VARCHAR(30)) %1$s;
+      CREATE TABLE letter (sender_id INTEGER, title VARCHAR(30)) %1$s;
+      INSERT INTO person VALUES (1, 'Goethe'); INSERT INTO letter VALUES (1, 'by Goethe');
+      CREATE VIEW stored_view AS SELECT * FROM letter;
+      """;
+  private static final String PUBLISHED =
+      "tables: [person, letter, stored_view]\nviews: {own_view: SELECT * FROM letter}";
+
+  /** Returns a task for the name and the title that {@code letterTable} links. */
+  private static Task createJoin(Catalog catalog, String letterTable) {
+    List<String> names = catalog.getLayout().tables().stream().map(table -> table.name()).toList();
+    return createTask(
+        catalog.getLayout(),
+        selectAll(),
+        createGoal(
+            List.of(
+                createAtom(names.indexOf("person"), 0, 1),
+                createAtom(names.indexOf(letterTable), 0, 2)),
+            1,
+            2));
+  }
+
+  /** Checks the joins with {@code letterTables} while {@code sql} runs {@code writeCount} times. */
+  private void checkDuringWrites(
+      Catalog catalog, String database, String sql, int writeCount, String... letterTables) {
+    List<Task> tasks = Arrays.stream(letterTables).map(name -> createJoin(catalog, name)).toList();
+    try (DatabaseEvaluator evaluator = new DatabaseEvaluator(catalog)) {
+      CompletableFuture<Void> writes =
+          CompletableFuture.runAsync(
+              () -> {
+                try (Connection connection = server.openConnection(database)) {
+                  for (int count = 0; count < writeCount; count++) {
+                    Jdbc.executeSql(connection, sql);
+                  }
+                } catch (SQLException e) {
+                  throw new AssertionError(e);
+                }
+              },
+              command -> Thread.ofPlatform().start(command));
+      do {
+        for (Task task : tasks) {
+          assertThat(formatRows(runTask(evaluator, task)))
+              .as(sql)
+              .containsExactly("[Goethe, by Goethe]");
+        }
+      } while (!writes.isDone());
+      writes.join();
+    }
+  }
+
+  @Test
+  void reloadsAndRewritesAreAtomic() throws Exception {
+    assumeTrue(isPostgres());
+    Catalog catalog =
+        createCatalog(
+            "reloaded",
+            TABLES.formatted("") + "CREATE MATERIALIZED VIEW materialized AS SELECT * FROM letter",
+            PUBLISHED.replace("stored_view", "stored_view, materialized"));
+    String renumbering = "UPDATE person SET id = id + 1;";
+    String insertion = "INSERT INTO letter SELECT id, 'by Goethe' FROM person;";
+    String view = "CREATE OR REPLACE VIEW stored_view AS SELECT * FROM letter;";
+    String transaction = "BEGIN; %s SELECT pg_sleep(0.01); COMMIT";
+    checkDuringWrites(
+        catalog,
+        "reloaded",
+        transaction.formatted(
+            renumbering
+                + "TRUNCATE letter;"
+                + insertion
+                + "REFRESH MATERIALIZED VIEW materialized;"),
+        20,
+        "materialized");
+    server.executeSql("reloaded", "DROP MATERIALIZED VIEW materialized");
+    catalog = SqliteFixture.openCatalog(directory, server.formatSettings("reloaded") + PUBLISHED);
+    for (String sql :
+        List.of(
+            renumbering + "TRUNCATE letter;" + insertion,
+            "ALTER TABLE letter ALTER title TYPE VARCHAR(30) USING title || '';",
+            "DROP TABLE letter; CREATE TABLE letter (sender_id INTEGER, title VARCHAR(30));"
+                + insertion)) {
+      boolean keepsView = sql.contains("TRUNCATE");
+      checkDuringWrites(
+          catalog,
+          "reloaded",
+          transaction.formatted(keepsView ? sql : "DROP VIEW stored_view;" + sql + view),
+          20,
+          "letter",
+          "stored_view",
+          "own_view");
+    }
+  }
+
+  @Test
+  void tableSwapsAreAtomicAndKeepTheLayout() throws Exception {
+    assumeFalse(isPostgres());
+    Catalog catalog =
+        createCatalog("swapped", TABLES.formatted("") + "CREATE DATABASE staging", PUBLISHED);
+    checkDuringWrites(
+        catalog,
+        "swapped",
+        """
+        CREATE TABLE staging.letter LIKE letter; CREATE TABLE staging.person LIKE person;
+        INSERT INTO staging.letter SELECT sender_id + 1, title FROM letter;
+        INSERT INTO staging.person SELECT id + 1, name FROM person;
+        RENAME TABLE letter TO staging.old_letter, staging.letter TO letter,
+          person TO staging.old_person, staging.person TO person;
+        DROP TABLE staging.old_letter, staging.old_person
+        """,
+        Integer.getInteger("swapCount", 60),
+        "letter",
+        "stored_view",
+        "own_view");
+  }
+
+  @Test
+  void tablesWithoutTransactionsAreReadInOneState() throws Exception {
+    assumeFalse(isPostgres());
+    checkDuringWrites(
+        createCatalog("unversioned", TABLES.formatted("ENGINE = MyISAM"), PUBLISHED),
+        "unversioned",
+        "UPDATE person, letter SET id = 3 - id, sender_id = 3 - sender_id; DO SLEEP(0.002)",
+        300,
+        "letter",
+        "stored_view",
+        "own_view");
+  }
+
+  @Test
+  void settingsHoldBehindAPoolerAndDoNotLeak() throws Exception {
+    assumeTrue(isPostgres());
+    server.createDatabase("pooled", "ALTER DATABASE pooled SET extra_float_digits = 0");
+    String url = server.startPooler("pooled");
+    String settingsSql =
+        "SELECT concat_ws(' ', current_setting('transaction_isolation'), current_setting('transaction_read_only'), current_setting('lock_timeout'), 11.323543901234567::float8, (SELECT count(*) FROM pg_prepared_statements)) AS settings";
+    Catalog catalog =
+        SqliteFixture.openCatalog(
+            directory,
+            "database: %s\ndatabase_user: postgres\ntables: []\nviews:\n  v: %s"
+                .formatted(url, settingsSql));
+    Task task =
+        createTask(catalog.getLayout(), selectAll(), createGoal(List.of(createAtom(0, 0)), 0));
+    try (DatabaseEvaluator evaluator = new DatabaseEvaluator(catalog);
+        Connection application =
+            DriverManager.getConnection(url + "?prepareThreshold=0", "postgres", "")) {
+      for (int count = 0; count < 10; count++) {
+        assertThat(formatRows(runTask(evaluator, task)))
+            .containsExactly("[repeatable read on 100ms 11.323543901234567 0]");
+        assertThat(Jdbc.queryColumn(application, settingsSql))
+            .containsExactly("read committed off 0 11.3235439012346 0");
+        Jdbc.executeSql(application, "RESET ALL");
+      }
+    }
+  }
+
+  @Test
+  void valuesDoNotDependOnTheSqlMode() throws Exception {
+    assumeFalse(isPostgres());
+    String settings =
+        server.createDatabase(
+            "modes", "CREATE TABLE t (a CHAR(8)); INSERT INTO t VALUES ('ab'), ('')");
+    server.executeSql(
+        "modes",
+        "SET GLOBAL sql_mode = 'ANSI,PAD_CHAR_TO_FULL_LENGTH%s'"
+            .formatted(engine == Engine.MARIADB ? ",ORACLE,EMPTY_STRING_IS_NULL" : ""));
+    try {
+      Catalog catalog =
+          SqliteFixture.openCatalog(
+              directory, settings + "tables: []\nviews:\n  v: SELECT \"a\" FROM t");
+      assertThat(SqliteFixture.scanRows(catalog, 0)).containsExactly("[ab]", "[]");
+    } finally {
+      server.executeSql("modes", "SET GLOBAL sql_mode = DEFAULT");
+    }
+  }
+}
