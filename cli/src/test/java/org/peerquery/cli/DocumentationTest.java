@@ -43,7 +43,7 @@ class DocumentationTest {
         C1_ONLY_EXPORT
             + """
         mkdir '%1$s/checkout'
-        tar -c --exclude=target .mvn pom.xml bin */pom.xml */src docs examples packaging *.md LICENSE NOTICE |
+        tar -c --exclude=target .mvn pom.xml bin */pom.xml */src docs examples journal packaging *.md LICENSE NOTICE |
           tar -x -C '%1$s/checkout'
         tar -xzf "$('%1$s/checkout/bin/release')" --strip-components=1 -C '%2$s'
         rm -r '%1$s/checkout'
@@ -97,6 +97,29 @@ class DocumentationTest {
             "nothing was saved", "the literal 'Weimar Court Papers'", "mappings: 8, warnings: 0");
   }
 
+  @ParameterizedTest
+  @CsvSource({"none, true", "y, true", "n, false", "'', false"})
+  void systemPackagesAreInstalledUnlessTheUserDeclines(String reply, boolean isInstalled)
+      throws Exception {
+    String script =
+        """
+        mkdir -p mock-bin
+        printf '#!/bin/sh\\necho mock $0 "$@"\\n' | tee mock-bin/sudo > mock-bin/apt-get
+        chmod +x mock-bin/*
+        export PATH=$PWD/mock-bin:$PATH SHELL=/bin/bash
+        command='. bin/install-tools.sh; install_system_packages maven'
+        if [ '%1$s' = none ]; then
+          bash -c "$command" < /dev/null
+        else
+          echo '%1$s' | script --quiet --command "$command" /dev/null
+        fi
+        """
+            .formatted(reply);
+    String output = runScript(installation, script);
+    assertThat(output.contains("[y/N]")).as(output).isEqualTo(!reply.equals("none"));
+    assertThat(output.contains("install -y --no-install-recommends maven")).as(output).isEqualTo(isInstalled);
+  }
+
   @Test
   void failedWriteOfTheOutputIsAnError() throws Exception {
     assertThat(
@@ -140,13 +163,9 @@ class DocumentationTest {
   }
 
   @Test
-  void linksResolve() throws IOException {
-    try (Stream<Path> pages = Files.list(Path.of("docs"))) {
-      for (Path page :
-          Stream.concat(
-                  pages.filter(file -> file.toString().endsWith(".md")),
-                  Stream.of(Path.of("README.md")))
-              .toList()) {
+  void linksResolveInTheReleaseArchive() throws IOException {
+    try (Stream<Path> files = Files.walk(installation)) {
+      for (Path page : files.filter(file -> file.toString().endsWith(".md") && !file.startsWith(installation.resolve(".demo"))).toList()) {
         RELATIVE_LINK
             .matcher(Files.readString(page))
             .results()
