@@ -38,3 +38,9 @@ on 4 cores of a loaded machine, and include the test driver's overhead.
 - The formula rule first looked only at the start of a cell. A spreadsheet whose list separator is a semicolon can split
   `a;=1+1` into two cells, so the rule now applies after each possible separator.
 - A saved search first showed the peer's error unchanged, as "line 1: parameter 2". It now names the field.
+- Signing out first cleared only the storage, so other tabs kept the token in memory. A `BroadcastChannel` reached the
+  open tabs, but cannot reach one that shows another page and keeps its `sessionStorage`. Each tab now compares the id of
+  its sign-in with the one in `localStorage`.
+- `fetch` has no timeout, and that of Java's `HttpRequest` ends with the response's head, so both clients hung on a
+  stalled body. One timeout for the whole exchange would abort a large answer on a slow link, so theirs restarts with
+  each chunk.

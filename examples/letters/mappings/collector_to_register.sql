@@ -1,3 +1,6 @@
+-- The source has one row for each writer of a letter, so rows with one inventory number are one record.
+SET KEYS BY VALUE;
+
 -- ONLY keeps the literal off any rows that later pass through the collector from other members.
 INSERT INTO register.brief (signatur, datum, archiv)
 SELECT a.inventory_number, a.dated, 'Example member collector' FROM ONLY collector.autograph a;

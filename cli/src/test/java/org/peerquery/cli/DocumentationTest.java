@@ -117,7 +117,9 @@ class DocumentationTest {
             .formatted(reply);
     String output = runScript(installation, script);
     assertThat(output.contains("[y/N]")).as(output).isEqualTo(!reply.equals("none"));
-    assertThat(output.contains("install -y --no-install-recommends maven")).as(output).isEqualTo(isInstalled);
+    assertThat(output.contains("install -y --no-install-recommends maven"))
+        .as(output)
+        .isEqualTo(isInstalled);
   }
 
   @Test
@@ -165,7 +167,13 @@ class DocumentationTest {
   @Test
   void linksResolveInTheReleaseArchive() throws IOException {
     try (Stream<Path> files = Files.walk(installation)) {
-      for (Path page : files.filter(file -> file.toString().endsWith(".md") && !file.startsWith(installation.resolve(".demo"))).toList()) {
+      for (Path page :
+          files
+              .filter(
+                  file ->
+                      file.toString().endsWith(".md")
+                          && !file.startsWith(installation.resolve(".demo")))
+              .toList()) {
         RELATIVE_LINK
             .matcher(Files.readString(page))
             .results()
