@@ -3,11 +3,13 @@ package org.peerquery.check;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.BrokenMapping;
 import org.peerquery.model.MappingGraph;
@@ -61,7 +63,7 @@ final class AnswerVerifier {
     unreached = answer.path("unreached").findValuesAsText("peer");
   }
 
-  List<Violation> checkAnswer(StoredLetters letters) {
+  List<Violation> checkAnswer(StoredLetters letters, Set<String> members) {
     ReferenceAnswer permitted =
         letters.chasePermitted(graph, ask.sender(), operation).evaluateQuery(ask.peer(), query);
     reportAny(
@@ -76,7 +78,7 @@ final class AnswerVerifier {
             .chaseRequired(graph, ask.sender(), operation)
             .restrictToOrigins(Set.copyOf(covered))
             .evaluateQuery(ask.peer(), query));
-    checkCoverage();
+    checkCoverage(members);
     return violations;
   }
 
@@ -115,7 +117,7 @@ final class AnswerVerifier {
     }
   }
 
-  private void checkCoverage() {
+  private void checkCoverage(Set<String> members) {
     if (!answer.path("status").asText().equals(unreached.isEmpty() ? "complete" : "partial")) {
       reportAny(
           3, "the status does not fit unreached " + unreached, List.of(answer.path("status")));
@@ -127,7 +129,10 @@ final class AnswerVerifier {
     Set<String> mappingNames = new TreeSet<>(graph.mappings().keySet());
     mappingNames.addAll(graph.brokenMappings().keySet());
     // No mapping of this network excludes a sender, so every peer with a path could contribute.
-    Set<String> upstreamPeers = findUpstreamPeers(mappingNames);
+    Set<String> upstreamPeers = CheckNetwork.Link.findUpstreamPeers(ask.peer(), mappingNames);
+    if (answer.has("excluded")) {
+      checkExcluded(upstreamPeers, members);
+    }
     reportAny(
         3,
         "peers neither covered nor unreached",
@@ -163,20 +168,27 @@ final class AnswerVerifier {
     }
   }
 
-  private Set<String> findUpstreamPeers(Set<String> mappingNames) {
-    List<CheckNetwork.Link> links =
-        mappingNames.stream().map(CheckNetwork.Link::parseName).toList();
-    Set<String> peers = new TreeSet<>(Set.of(ask.peer()));
-    boolean hasGrown = true;
-    while (hasGrown) {
-      hasGrown =
-          peers.addAll(
-              links.stream()
-                  .filter(link -> peers.contains(link.target()))
-                  .map(CheckNetwork.Link::source)
-                  .toList());
+  /** Each member is in exactly one list, and only one without a path is excluded. */
+  private void checkExcluded(Set<String> upstreamPeers, Set<String> members) {
+    List<String> listedPeers = new ArrayList<>(covered);
+    listedPeers.addAll(unreached);
+    for (JsonNode group : answer.path("excluded")) {
+      List<String> peers = group.path("peers").valueStream().map(JsonNode::asText).toList();
+      listedPeers.addAll(peers);
+      if (!group.path("reason").asText().equals("no_path")
+          || !group.path("mapping").isNull()
+          || peers.stream().anyMatch(upstreamPeers::contains)) {
+        reportAny(3, "a wrong reason for excluding", List.of(group));
+      }
     }
-    return peers;
+    reportAny(
+        3,
+        "peers that are no members, or not in exactly one list",
+        Stream.concat(members.stream(), listedPeers.stream())
+            .filter(
+                peer -> !members.contains(peer) || Collections.frequency(listedPeers, peer) != 1)
+            .distinct()
+            .toList());
   }
 
   private boolean isPath(JsonNode path, String origin, Set<String> mappingNames) {

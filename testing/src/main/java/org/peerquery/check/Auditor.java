@@ -75,7 +75,7 @@ public final class Auditor {
                       revision.path("version").asLong(), revision.path("sql").asText()));
       revisions.put(name, sqlByVersion);
     }
-    Map<String, List<String>> columnsByPeer = new TreeMap<>();
+    Map<String, Map<String, List<String>>> tablesByPeer = new TreeMap<>();
     for (long version = 1; version <= newestVersion; version++) {
       JsonNode listing = readJson("/v1/network?version=" + version);
       Map<String, String> sqlByMapping = new TreeMap<>();
@@ -90,26 +90,28 @@ public final class Auditor {
       }
       // A version that puts a mapping changes no layout.
       if (version == 1 || !isMappingPut) {
-        columnsByPeer = readLayouts(listing.path("peers").findValuesAsText("name"), version);
+        tablesByPeer = readLayouts(listing.path("peers").findValuesAsText("name"), version);
       }
       String snapshot =
-          Json.MAPPER.writeValueAsString(new GraphSnapshot(version, columnsByPeer, sqlByMapping));
+          Json.MAPPER.writeValueAsString(new GraphSnapshot(version, tablesByPeer, sqlByMapping));
       client.history.recordOperation(
           new Request.ReadVersion(version), () -> new Response(200, snapshot));
     }
   }
 
-  private Map<String, List<String>> readLayouts(List<String> peers, long version) {
+  private Map<String, Map<String, List<String>>> readLayouts(List<String> peers, long version) {
     return peers.parallelStream()
+        .collect(Collectors.toMap(peer -> peer, peer -> readTables(peer, version)));
+  }
+
+  private Map<String, List<String>> readTables(String peer, long version) {
+    return readJson("/v1/peers/" + peer + "?version=" + version)
+        .path("tables")
+        .valueStream()
         .collect(
             Collectors.toMap(
-                peer -> peer,
-                peer ->
-                    readJson("/v1/peers/" + peer + "?version=" + version)
-                        .path("tables")
-                        .path(0)
-                        .path("columns")
-                        .findValuesAsText("name")));
+                table -> table.path("name").asText(),
+                table -> table.path("columns").findValuesAsText("name")));
   }
 
   /** Returns the error's JSON for status 404, which has none of the expected fields. */

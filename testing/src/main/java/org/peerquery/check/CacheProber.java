@@ -38,13 +38,16 @@ final class CacheProber {
         asker = Recorder.pickElement(client.listLocalPeers(), random);
       }
     }
-    LetterDatabase database = new LetterDatabase(client.network.root(), letter.peer());
-    if (random.nextInt(4) == 0) {
-      client.history.recordOperation(new Request.ReplaceFile(letter.peer()), database::replaceFile);
+    LetterDatabase.Maintenance replacement = LetterDatabase.Maintenance.REPLACE_FILE;
+    if (random.nextInt(4) == 0
+        && client.getDatabase(letter.peer()).listMaintenanceKinds().contains(replacement)) {
+      client.recordMaintenance(letter.peer(), replacement);
     }
-    client.history.recordOperation(
-        write.inserts() ? new Request.Insert(letter) : new Request.Delete(letter),
-        () -> write.inserts() ? database.insertLetter(letter) : database.deleteLetter(letter));
+    if (write.inserts()) {
+      client.recordInsert(letter);
+    } else {
+      client.recordDelete(letter);
+    }
     client.recordQuery(asker, sql, letter.sender(), null);
   }
 

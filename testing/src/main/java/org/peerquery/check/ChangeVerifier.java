@@ -86,15 +86,28 @@ final class ChangeVerifier {
       }
     }
     Set<String> savedTexts = new HashSet<>();
+    List<Operation> unusedChanges = new ArrayList<>(changes);
     for (GraphSnapshot snapshot : snapshots.values()) {
       Map.Entry<Long, GraphSnapshot> previous = snapshots.lowerEntry(snapshot.version());
+      snapshot
+          .tablesByPeer()
+          .forEach(
+              (peer, tables) -> {
+                if (tables.size() == 1) {
+                  violations.add(
+                      new Violation(
+                          1,
+                          "version " + snapshot.version(),
+                          peer + " publishes only " + tables + ", unlike any committed state"));
+                }
+              });
       if (previous != null) {
         for (Request change : listDifferences(previous.getValue(), snapshot)) {
           boolean isRepeated =
               change instanceof Request.Edit edit
                   && edit.sql() != null
                   && !savedTexts.add(edit.sql());
-          if (isRepeated || !wasRequested(change, snapshot.version())) {
+          if (isRepeated || !consumeRequest(unusedChanges, change, snapshot.version())) {
             violations.add(
                 new Violation(2, "version " + snapshot.version(), "no request explains " + change));
           }
@@ -109,8 +122,8 @@ final class ChangeVerifier {
         && switch (change) {
           case Request.Edit edit ->
               Objects.equals(edit.sql(), snapshot.sqlByMapping().get(edit.mapping()));
-          case Request.Leave leave -> !snapshot.columnsByPeer().containsKey(leave.peer());
-          case Request.Join join -> snapshot.columnsByPeer().containsKey(join.peer());
+          case Request.Leave leave -> !snapshot.tablesByPeer().containsKey(leave.peer());
+          case Request.Join join -> snapshot.tablesByPeer().containsKey(join.peer());
           // Earlier versions do not list roles, so only the version itself must have survived.
           case Request.SetRole _ -> true;
           default -> throw new IllegalArgumentException(change + " is not a change");
@@ -119,8 +132,8 @@ final class ChangeVerifier {
 
   private static List<Request> listDifferences(GraphSnapshot before, GraphSnapshot after) {
     List<Request> differences = new ArrayList<>();
-    before.columnsByPeer().keySet().stream()
-        .filter(peer -> !after.columnsByPeer().containsKey(peer))
+    before.tablesByPeer().keySet().stream()
+        .filter(peer -> !after.tablesByPeer().containsKey(peer))
         .forEach(peer -> differences.add(new Request.Leave(peer)));
     Set<String> names = new TreeSet<>(before.sqlByMapping().keySet());
     names.addAll(after.sqlByMapping().keySet());
@@ -138,17 +151,24 @@ final class ChangeVerifier {
   }
 
   /**
-   * A request may have made {@code version} if it was acknowledged as that one, or its outcome is
-   * unknown.
+   * Removes the request that may have made {@code version}: one that was acknowledged as that one,
+   * or else the earliest whose outcome is unknown. Returns false if there is none.
    */
-  private boolean wasRequested(Request change, long version) {
-    return changes.stream()
+  private boolean consumeRequest(List<Operation> unusedChanges, Request change, long version) {
+    return unusedChanges.stream()
         .filter(operation -> operation.request().equals(change))
-        .map(Operation::response)
-        .anyMatch(
-            response ->
-                response.status() == 200
-                    ? response.parseVersion() == version
-                    : response.status() == 0 || response.body().contains("outcome_unknown"));
+        .filter(
+            operation ->
+                operation.hasSucceeded()
+                    ? operation.response().parseVersion() == version
+                    : hasUnknownOutcome(operation.response())
+                        && checkFreshness(operation, version - 1).isEmpty())
+        .max(Comparator.comparing(Operation::hasSucceeded))
+        .map(unusedChanges::remove)
+        .orElse(false);
+  }
+
+  private static boolean hasUnknownOutcome(Response response) {
+    return response.status() == 0 || response.body().contains("outcome_unknown");
   }
 }

@@ -3,18 +3,27 @@ package org.peerquery.check;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.peerquery.model.ErrorCode;
+import org.peerquery.model.Json;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.reference.NetworkDirectory;
 
 /**
  * The network that a history is recorded on: a two-way tree with extra links, in which each peer
- * has one table.
+ * has a table of letters and one of two {@link Bundle}s.
  *
  * <p>Every mapping copies {@code sender} and {@code reply_to}, so an answer about one sender
  * depends on that sender's rows alone, and the verifier chases only those. Every mapping shifts
@@ -24,20 +33,28 @@ import org.peerquery.reference.NetworkDirectory;
 public final class CheckNetwork {
   static final int SENDER_COUNT = 30;
   static final List<String> COLUMNS =
-      List.of("shelfmark", "sender", "year", "reply_to", "stamp", "note");
+      List.of("shelfmark", "sender", "year", "reply_to", "stamp", "note", "bundle_code");
+  static final Set<String> INTEGER_COLUMNS = Set.of("year", "bundle_code", "code");
+
+  /** Joins a peer's two tables on shared columns, which takes a round for each table. */
+  static final String BUNDLE_QUERY =
+      "SELECT a.shelfmark, b.label FROM letter a JOIN bundle b ON b.code = a.bundle_code WHERE a.sender = ?";
 
   /**
-   * A lookup, a page, and two joins across peers. Text columns that end in "shelfmark" identify
-   * stored rows.
+   * A lookup, a page, two joins across peers, and one within each peer. Text columns that end in
+   * "shelfmark" identify stored rows.
    */
   static final List<String> QUERIES =
       List.of(
           "SELECT shelfmark, year, stamp FROM letter WHERE sender = ?",
           "SELECT shelfmark, year, stamp FROM letter WHERE sender = ? ORDER BY year DESC LIMIT 5",
           "SELECT a.shelfmark, a.stamp, b.shelfmark AS first_shelfmark, b.year FROM letter a JOIN letter b ON b.shelfmark = a.reply_to WHERE a.sender = ?",
-          "SELECT a.shelfmark, b.shelfmark AS first_shelfmark FROM letter a LEFT JOIN letter b ON b.shelfmark = a.reply_to WHERE a.sender = ?");
+          "SELECT a.shelfmark, b.shelfmark AS first_shelfmark FROM letter a LEFT JOIN letter b ON b.shelfmark = a.reply_to WHERE a.sender = ?",
+          BUNDLE_QUERY);
 
   private static final int MAX_PEER_COUNT = 100;
+  private static final Pattern SERVER_URL =
+      Pattern.compile("(jdbc:(?:postgresql|mariadb)://[^/]+/)[^?]*(.*)");
 
   /** Beside each sender's few other rows, these straddle the probes of 256 and 4,096 rows. */
   private static final List<Integer> LARGE_ROW_COUNTS =
@@ -52,6 +69,22 @@ public final class CheckNetwork {
       return new Link(ends.getFirst(), ends.getLast());
     }
 
+    /** Returns {@code peer} and the peers from which a path of {@code mappings} leads to it. */
+    static Set<String> findUpstreamPeers(String peer, Collection<String> mappings) {
+      List<Link> links = mappings.stream().map(Link::parseName).toList();
+      Set<String> peers = new TreeSet<>(Set.of(peer));
+      boolean hasGrown = true;
+      while (hasGrown) {
+        hasGrown =
+            peers.addAll(
+                links.stream()
+                    .filter(link -> peers.contains(link.target()))
+                    .map(Link::source)
+                    .toList());
+      }
+      return peers;
+    }
+
     String formatName() {
       return source + "_to_" + target;
     }
@@ -59,10 +92,14 @@ public final class CheckNetwork {
 
   /**
    * Writes the network into {@code root}, which must not exist, and records its rows in {@code
-   * historyDirectory}.
+   * historyDirectory}. The peers use in turn SQLite in WAL mode, SQLite with a rollback journal,
+   * and a new database on each of the servers.
+   *
+   * @param serverUrls JDBC URLs that name a database and a user who may create others
    */
   public static NetworkDirectory createNetwork(
-      Path root, Path historyDirectory, int peerCount, long seed) throws IOException, SQLException {
+      Path root, Path historyDirectory, int peerCount, long seed, List<String> serverUrls)
+      throws IOException, SQLException {
     if (peerCount < 2 || peerCount > MAX_PEER_COUNT) {
       throw new PeerQueryException(
           ErrorCode.INVALID_CONFIGURATION,
@@ -77,10 +114,17 @@ public final class CheckNetwork {
     try (History history = new History(historyDirectory)) {
       for (int index = 0; index < peerCount; index++) {
         String peer = formatPeer(index);
+        int engineIndex = index % (2 + serverUrls.size());
         Files.writeString(
             Files.createDirectories(root.resolve("peers").resolve(peer)).resolve("peer.yaml"),
-            "tables: [letter]\n");
-        new LetterDatabase(root, peer).createTable(index % 2 == 0 ? "WAL" : "DELETE");
+            "tables: [letter, bundle]\n"
+                + (engineIndex < 2
+                    ? ""
+                    : "database: "
+                        + Json.MAPPER.writeValueAsString(
+                            createDatabase(serverUrls.get(engineIndex - 2), history))
+                        + "\n"));
+        new LetterDatabase(root, peer).createTables(engineIndex == 0);
         List<Link> links = new ArrayList<>();
         if (index > 0) {
           String parent = formatPeer(random.nextInt(index));
@@ -103,7 +147,8 @@ public final class CheckNetwork {
                 (index < SENDER_COUNT ? senderIndex : random.nextInt(peerCount)) % peerCount);
         Letter letter = createLetter(peer, Integer.toString(index), senderIndex, peerCount, random);
         history.recordOperation(
-            new Request.Insert(letter), () -> new LetterDatabase(root, peer).insertLetter(letter));
+            new Request.Insert(letter),
+            () -> new LetterDatabase(root, peer).insertLetters(List.of(letter)));
       }
     }
     return NetworkDirectory.scanDirectory(root);
@@ -132,6 +177,27 @@ public final class CheckNetwork {
         }
       }
     }
+  }
+
+  /** Returns the URL of a new database with a unique name. */
+  private static String createDatabase(String serverUrl, History history) throws SQLException {
+    Matcher parts = SERVER_URL.matcher(serverUrl);
+    if (!parts.matches()) {
+      throw new PeerQueryException(
+          ErrorCode.INVALID_CONFIGURATION,
+          "--server must have the form jdbc:postgresql://HOST/DATABASE?user=NAME, or jdbc:mariadb:");
+    }
+    String name = "history_" + history.createUniqueText();
+    try (Connection connection = DriverManager.getConnection(serverUrl);
+        Statement statement = connection.createStatement()) {
+      statement.execute("CREATE DATABASE " + name);
+    }
+    return parts.group(1) + name + parts.group(2);
+  }
+
+  /** Returns a sender of whom {@code peer} keeps a letter, if it is among the first peers. */
+  static String getStoredSender(String peer) {
+    return formatSender(parsePeerIndex(peer) % SENDER_COUNT);
   }
 
   /** Most letters reply to their sender's first one, which is usually at another peer. */
@@ -164,13 +230,17 @@ public final class CheckNetwork {
         + Math.abs(shift)
         + ", l.reply_to, "
         + (random.nextInt(4) == 0 ? "'" + revision + "'" : "l.stamp")
-        + ", l.note FROM "
+        + ", l.note, l.bundle_code FROM "
         + link.source()
         + ".letter l"
         + (random.nextInt(5) == 0
             ? " WHERE l.year >= " + (getYearOffset(link.source()) + 1710 + 10L * random.nextInt(3))
             : "")
-        + ";\n";
+        + ";\nINSERT INTO "
+        + link.target()
+        + ".bundle (code, label) SELECT b.code, b.label FROM "
+        + link.source()
+        + ".bundle b;\n";
   }
 
   private static String formatPeer(int index) {
@@ -178,6 +248,10 @@ public final class CheckNetwork {
   }
 
   static long getYearOffset(String peer) {
-    return 1000L * Integer.parseInt(peer.substring(1));
+    return 1000L * parsePeerIndex(peer);
+  }
+
+  static int parsePeerIndex(String peer) {
+    return Integer.parseInt(peer.substring(1));
   }
 }

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.peerquery.cluster.Cluster;
 import org.peerquery.cluster.ClusterFile;
@@ -27,6 +29,8 @@ import org.peerquery.registry.state.DurableFiles;
  * one fault at a time. Thread-safe.
  */
 final class FaultInjector implements AutoCloseable {
+  static final long STOP_TIMEOUT_MILLIS = 15_000;
+
   private static final int MAX_OUTAGE_MILLIS = 3000;
 
   private enum Kind {
@@ -40,13 +44,16 @@ final class FaultInjector implements AutoCloseable {
     OLD_DISK,
     LEAVE,
     REORDER_COLUMNS,
-    RENAME_COLUMN
+    RENAME_COLUMN,
+    /** Has a rate of its own. */
+    DELAY_CHANGES
   }
 
   private final RecordingClient client;
   private final Path stateDirectory;
   private final Cluster cluster;
   private final boolean votersChange;
+  private final List<String> initialVoters;
   private final Set<String> busyPeers = new HashSet<>();
 
   /** The files of each local peer's registry directory when recording began. */
@@ -57,6 +64,7 @@ final class FaultInjector implements AutoCloseable {
     this.client = client;
     this.votersChange = votersChange;
     this.stateDirectory = stateDirectory;
+    initialVoters = listRoleHolders(RoleChanger.VOTER, ClusterFile.Peer::voter);
     cluster = new Cluster(stateDirectory, _ -> {});
     for (ClusterFile.Peer peer : client.listLocalPeers()) {
       Map<Path, byte[]> backup = new HashMap<>();
@@ -78,10 +86,18 @@ final class FaultInjector implements AutoCloseable {
   }
 
   void injectFault(Random random) throws InterruptedException {
-    Kind kind = Recorder.pickElement(List.of(Kind.values()), random);
-    List<String> voters = listVoters(kind);
+    List<Kind> kinds = List.copyOf(EnumSet.complementOf(EnumSet.of(Kind.DELAY_CHANGES)));
+    injectFault(Recorder.pickElement(kinds, random), random);
+  }
+
+  void delayChanges(Random random) throws InterruptedException {
+    injectFault(Kind.DELAY_CHANGES, random);
+  }
+
+  private void injectFault(Kind kind, Random random) throws InterruptedException {
+    Request.Roles roles = readRoles();
     List<ClusterFile.Peer> candidates =
-        client.listLocalPeers().stream().filter(peer -> isCandidate(kind, peer, voters)).toList();
+        client.listLocalPeers().stream().filter(peer -> isCandidate(kind, peer, roles)).toList();
     if (candidates.isEmpty()) {
       return;
     }
@@ -100,8 +116,8 @@ final class FaultInjector implements AutoCloseable {
           changeLayout(names.getFirst(), kind == Kind.RENAME_COLUMN, outageMillis, random);
       default ->
           client.history.recordOperation(
-              new Request.Fault(kind.name().toLowerCase(Locale.ROOT), names),
-              () -> applyFault(kind, names, outageMillis));
+              new Request.Fault(kind.name().toLowerCase(Locale.ROOT), names, roles),
+              () -> applyFault(kind, names, outageMillis, random));
     }
     synchronized (busyPeers) {
       names.forEach(busyPeers::remove);
@@ -113,26 +129,47 @@ final class FaultInjector implements AutoCloseable {
     cluster.close();
   }
 
-  private List<String> listVoters(Kind kind) {
-    return votersChange
-            && Set.of(Kind.KILL_VOTERS, Kind.KILL_LEADER, Kind.PAUSE_LEADER).contains(kind)
-        ? client.listRoleHolders(RoleChanger.VOTER)
-        : client.cluster.peers().stream()
-            .filter(ClusterFile.Peer::voter)
+  /** Without role changes, or while no peer confirms them, the roles are those of the start. */
+  private Request.Roles readRoles() {
+    List<String> voters = listRoleHolders(RoleChanger.VOTER, ClusterFile.Peer::voter);
+    List<String> leaders =
+        client.listLocalPeers().stream()
+            .filter(peer -> voters.contains(peer.name()) && !isBusy(peer.name()) && isLeader(peer))
             .map(ClusterFile.Peer::name)
             .toList();
+    return new Request.Roles(
+        voters,
+        leaders.isEmpty() ? voters : leaders,
+        listRoleHolders("coordinator", ClusterFile.Peer::coordinator));
   }
 
-  private boolean isCandidate(Kind kind, ClusterFile.Peer peer, List<String> voters) {
+  private List<String> listRoleHolders(String role, Predicate<ClusterFile.Peer> hadRole) {
+    List<String> holders = votersChange ? client.listRoleHolders(role) : List.of();
+    return holders.isEmpty()
+        ? client.cluster.peers().stream().filter(hadRole).map(ClusterFile.Peer::name).toList()
+        : holders;
+  }
+
+  private boolean isBusy(String name) {
+    synchronized (busyPeers) {
+      return busyPeers.contains(name);
+    }
+  }
+
+  private boolean isLeader(ClusterFile.Peer peer) {
+    return client.readResource(peer, "/metrics").body().contains("\npeerquery_registry_leader 1");
+  }
+
+  private boolean isCandidate(Kind kind, ClusterFile.Peer peer, Request.Roles roles) {
+    List<String> voters = roles.voters();
     return switch (kind) {
       case KILL, STOP, PAUSE, REORDER_COLUMNS, RENAME_COLUMN -> true;
       case KILL_VOTERS -> voters.contains(peer.name());
-      case KILL_LEADER, PAUSE_LEADER ->
-          voters.contains(peer.name())
-              && client
-                  .readResource(peer, "/metrics")
-                  .body()
-                  .contains("\npeerquery_registry_leader 1");
+      case KILL_LEADER, PAUSE_LEADER -> roles.possibleLeaders().equals(List.of(peer.name()));
+      case DELAY_CHANGES ->
+          !voters.contains(peer.name())
+              && !roles.coordinators().contains(peer.name())
+              && !peer.relay();
       // Recorders do not coordinate, so all of them spare the same majority of the voters.
       // If any peer can become a voter, they spare all but the first peers.
       case EMPTY_DISK, OLD_DISK ->
@@ -145,7 +182,7 @@ final class FaultInjector implements AutoCloseable {
     };
   }
 
-  private Response applyFault(Kind kind, List<String> names, int outageMillis)
+  private Response applyFault(Kind kind, List<String> names, int outageMillis, Random random)
       throws IOException, InterruptedException {
     ClusterFile current = ClusterFile.readFile(stateDirectory);
     ClusterFile.Peer peer = current.getPeer(names.getFirst());
@@ -167,7 +204,7 @@ final class FaultInjector implements AutoCloseable {
     if (kind != Kind.STOP) {
       processes.forEach(ProcessHandle::destroyForcibly);
     }
-    PeerProcesses.stopAll(processes, 15_000);
+    PeerProcesses.stopAll(processes, STOP_TIMEOUT_MILLIS);
     if (kind == Kind.EMPTY_DISK) {
       Path logFile = Path.of(peer.stateDir(), "peer.log");
       try (Stream<Path> entries = Files.list(Path.of(peer.stateDir()))) {
@@ -175,6 +212,9 @@ final class FaultInjector implements AutoCloseable {
           DemoNetwork.deleteTree(entry);
         }
       }
+    } else if (kind == Kind.DELAY_CHANGES) {
+      new ChangeDelayer(client, stateDirectory)
+          .delayChanges(client.cluster.getPeer(peer.name()), random);
     } else if (kind == Kind.OLD_DISK) {
       for (Map.Entry<Path, byte[]> file :
           Objects.requireNonNull(backups.get(peer.name())).entrySet()) {
@@ -210,6 +250,7 @@ final class FaultInjector implements AutoCloseable {
    * the others.
    */
   private Response startPeers(List<String> names) {
+    Request.Roles roles = new Request.Roles(initialVoters, List.of(), List.of());
     List<CompletableFuture<Response>> starts =
         names.stream()
             .map(
@@ -217,7 +258,7 @@ final class FaultInjector implements AutoCloseable {
                     CompletableFuture.supplyAsync(
                         () ->
                             client.history.recordOperation(
-                                new Request.Fault("start", List.of(name)),
+                                new Request.Fault("start", List.of(name), roles),
                                 () -> {
                                   cluster.startPeer(name);
                                   return Response.SUCCESS;
@@ -248,6 +289,6 @@ final class FaultInjector implements AutoCloseable {
   private void recordLayoutChange(String peer, List<String> columns) {
     client.history.recordOperation(
         new Request.ChangeLayout(peer, columns),
-        () -> new LetterDatabase(client.network.root(), peer).changeLayout(columns));
+        () -> client.getDatabase(peer).changeLayout(columns));
   }
 }

@@ -19,35 +19,25 @@ import org.peerquery.sql.MappingParser;
 /**
  * One version of the graph, as the registry reports it after the run.
  *
- * @param columnsByPeer the columns of each member's table; none while it has published no layout
+ * @param tablesByPeer the columns of each member's tables; none while it has published no layout
  */
 record GraphSnapshot(
-    long version, Map<String, List<String>> columnsByPeer, Map<String, String> sqlByMapping) {
+    long version,
+    Map<String, Map<String, List<String>>> tablesByPeer,
+    Map<String, String> sqlByMapping) {
   /** Compiles this version. {@code parsedMappings} is a cache that versions share. */
   MappingGraph compileGraph(Map<List<?>, Mapping> parsedMappings) {
     NavigableMap<String, Layout> layouts = new TreeMap<>();
-    columnsByPeer.forEach(
-        (peer, columns) -> {
-          if (!columns.isEmpty()) {
+    tablesByPeer.forEach(
+        (peer, tables) -> {
+          if (!tables.isEmpty()) {
             layouts.put(
                 peer,
                 new Layout(
-                    List.of(
-                        new Table(
-                            "letter",
-                            columns.stream()
-                                .map(
-                                    name ->
-                                        new Column(
-                                            name,
-                                            name.equals("year")
-                                                ? ValueType.INTEGER
-                                                : ValueType.TEXT,
-                                            false,
-                                            false,
-                                            false,
-                                            null))
-                                .toList()))));
+                    new TreeMap<>(tables)
+                        .entrySet().stream()
+                            .map(table -> createTable(table.getKey(), table.getValue()))
+                            .toList()));
           }
         });
     SortedMap<String, Mapping> mappings = new TreeMap<>();
@@ -68,5 +58,23 @@ record GraphSnapshot(
           }
         });
     return new MappingGraph(version, layouts, mappings, brokenMappings);
+  }
+
+  private static Table createTable(String name, List<String> columnNames) {
+    return new Table(
+        name,
+        columnNames.stream()
+            .map(
+                column ->
+                    new Column(
+                        column,
+                        CheckNetwork.INTEGER_COLUMNS.contains(column)
+                            ? ValueType.INTEGER
+                            : ValueType.TEXT,
+                        false,
+                        false,
+                        false,
+                        null))
+            .toList());
   }
 }

@@ -28,7 +28,7 @@ import org.peerquery.model.PeerQueryException;
  */
 final class History implements AutoCloseable {
   /** The suffix carries the format version. */
-  private static final String FILE_SUFFIX = ".v1.jsonl";
+  private static final String FILE_SUFFIX = ".v2.jsonl";
 
   private final String recorder = UUID.randomUUID().toString().substring(0, 8);
   private final long originMicros =

@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -34,8 +33,8 @@ public final class Recorder {
   /**
    * The mean rates, for each second and for this host. A rate of 0 turns that activity off.
    *
-   * <p>{@code cacheProbes} and {@code queryVariants} are off by default, so that a seed keeps its
-   * workload. Turn them on to test the caches and the wide plans; see journal/history-checker.md.
+   * <p>Those from {@code roleChanges} on are off by default, because each aims at one mechanism and
+   * disturbs the others. bench/check-history combines them; see journal/history-checker.md.
    */
   public record Rates(
       double queries,
@@ -44,7 +43,9 @@ public final class Recorder {
       double faults,
       double roleChanges,
       double cacheProbes,
-      double queryVariants) {}
+      double queryVariants,
+      double maintenance,
+      double delayedChanges) {}
 
   private interface Step {
     void runStep(Random random) throws Exception;
@@ -83,6 +84,13 @@ public final class Recorder {
     try (RecordingClient client =
             new RecordingClient(stateDirectory, historyDirectory, queryTimeoutMillis);
         FaultInjector faults = new FaultInjector(client, stateDirectory, rates.roleChanges() > 0)) {
+      if (rates.delayedChanges() > 0
+          && !client.cluster.peers().stream()
+              .allMatch(peer -> peer.host().equals(ChangeDelayer.HOST_NAME))) {
+        throw new PeerQueryException(
+            ErrorCode.INVALID_CONFIGURATION,
+            "--delayed-changes needs a cluster from 'cluster init' whose only host is localhost");
+      }
       faults.restoreAll();
       try (ExecutorService executor = Executors.newCachedThreadPool()) {
         Recorder recorder = new Recorder(client, executor);
@@ -103,7 +111,13 @@ public final class Recorder {
                 recorder.startLoop(
                     rates.cacheProbes(), deadline, seeds, new CacheProber(client)::probeCaches),
                 recorder.startLoop(
-                    rates.queryVariants(), deadline, seeds, recorder::startQueryVariant));
+                    rates.queryVariants(), deadline, seeds, recorder::startQueryVariant),
+                recorder.startLoop(
+                    rates.maintenance(),
+                    deadline,
+                    seeds,
+                    new DatabaseMaintainer(client, executor)::maintainDatabase),
+                recorder.startLoop(rates.delayedChanges(), deadline, seeds, faults::delayChanges));
         for (Future<?> loop : loops) {
           loop.get();
         }
@@ -188,9 +202,7 @@ public final class Recorder {
   private void writeLetter(Random random) {
     if (insertedLetters.size() > random.nextInt(MAX_INSERTED_COUNT_PER_PEER * localPeers.size())) {
       Letter letter = insertedLetters.remove(random.nextInt(insertedLetters.size()));
-      client.history.recordOperation(
-          new Request.Delete(letter),
-          () -> new LetterDatabase(client.network.root(), letter.peer()).deleteLetter(letter));
+      client.recordDelete(letter);
       startProbe(letter.sender(), random);
       return;
     }
@@ -201,17 +213,15 @@ public final class Recorder {
             random.nextInt(CheckNetwork.SENDER_COUNT),
             client.cluster.peers().size(),
             random);
-    LetterDatabase database = new LetterDatabase(client.network.root(), letter.peer());
     if (random.nextInt(10) == 0) {
       client.history.recordOperation(
           new Request.Rollback(letter),
           () -> {
             startProbe(letter.sender(), random);
-            return database.insertAndRollBack(letter);
+            return client.getDatabase(letter.peer()).insertAndRollBack(letter);
           });
     } else {
-      client.history.recordOperation(
-          new Request.Insert(letter), () -> database.insertLetter(letter));
+      client.recordInsert(letter);
       insertedLetters.add(letter);
       startProbe(letter.sender(), random);
     }
@@ -221,7 +231,7 @@ public final class Recorder {
    * Prefers a mapping that is missing, so that deletes and leaves do not take the network apart.
    */
   private void editMapping(Random random) {
-    List<String> names = listOwnMappings();
+    List<String> names = client.listMappingsInto(localPeers);
     Response listing = client.readResource(pickElement(localPeers, random), "/v1/network");
     List<String> missingNames = new ArrayList<>();
     if (listing.status() == 200) {
@@ -232,37 +242,17 @@ public final class Recorder {
     String name =
         pickElement(
             missingNames.isEmpty() || random.nextInt(4) == 0 ? names : missingNames, random);
-    String sql =
-        random.nextInt(12) == 0
-            ? null
-            : CheckNetwork.writeMapping(
-                CheckNetwork.Link.parseName(name), client.history.createUniqueText(), random);
-    ClusterFile.Peer target = client.cluster.getPeer(CheckNetwork.Link.parseName(name).target());
+    Request.Edit edit =
+        random.nextInt(12) == 0 ? new Request.Edit(name, null) : client.createEdit(name, random);
     // Edits overlap, so that some are in flight when a fault begins.
     executor.execute(
         () -> {
-          client.history.recordOperation(
-              new Request.Edit(name, sql),
-              () ->
-                  client.sendChange(
-                      target,
-                      sql == null ? "DELETE" : "PUT",
-                      "/v1/mappings/" + name,
-                      Objects.requireNonNullElse(sql, "")));
+          client.recordEdit(edit);
           client.recordQuery(
               pickElement(client.cluster.peers(), random),
               CheckNetwork.QUERIES.getFirst(),
               CheckNetwork.formatSender(pickSenderIndex(random)),
               null);
         });
-  }
-
-  private List<String> listOwnMappings() {
-    return client.network.mappingFiles().keySet().stream()
-        .filter(
-            name ->
-                localPeers.contains(
-                    client.cluster.getPeer(CheckNetwork.Link.parseName(name).target())))
-        .toList();
   }
 }

@@ -8,6 +8,9 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.client.PeerClient;
 import org.peerquery.cluster.ClusterFile;
@@ -29,6 +32,7 @@ final class RecordingClient implements AutoCloseable {
   private final PeerClient sharedClient;
   private final long queryTimeoutMillis;
   private final Duration hangTimeout;
+  private final Map<String, LetterDatabase> databases = new ConcurrentHashMap<>();
 
   RecordingClient(Path stateDirectory, Path historyDirectory, long queryTimeoutMillis)
       throws IOException {
@@ -55,6 +59,53 @@ final class RecordingClient implements AutoCloseable {
     return history.recordOperation(
         new Request.Ask(peer.name(), sql, sender, version, queryTimeoutMillis, isLocal(peer)),
         () -> sendRequest(peer, "POST", "/v1/query", json, hangTimeout));
+  }
+
+  LetterDatabase getDatabase(String peer) {
+    return databases.computeIfAbsent(peer, _ -> new LetterDatabase(network.root(), peer));
+  }
+
+  void recordInsert(Letter letter) {
+    history.recordOperation(
+        new Request.Insert(letter),
+        () -> getDatabase(letter.peer()).insertLetters(List.of(letter)));
+  }
+
+  void recordDelete(Letter letter) {
+    history.recordOperation(
+        new Request.Delete(letter), () -> getDatabase(letter.peer()).deleteLetter(letter));
+  }
+
+  void recordMaintenance(String peer, LetterDatabase.Maintenance kind) {
+    history.recordOperation(
+        new Request.Maintain(peer, kind), () -> getDatabase(peer).runMaintenance(kind));
+  }
+
+  List<String> listMappingsInto(List<ClusterFile.Peer> targets) {
+    return network.mappingFiles().keySet().stream()
+        .filter(name -> targets.contains(getTarget(name)))
+        .toList();
+  }
+
+  Request.Edit createEdit(String mapping, Random random) {
+    return new Request.Edit(
+        mapping,
+        CheckNetwork.writeMapping(
+            CheckNetwork.Link.parseName(mapping), history.createUniqueText(), random));
+  }
+
+  Response recordEdit(Request.Edit edit) {
+    return history.recordOperation(edit, () -> sendEdit(edit));
+  }
+
+  Response sendEdit(Request.Edit edit, String... headers) throws IOException {
+    return sendRequest(
+        getTarget(edit.mapping()),
+        edit.sql() == null ? "DELETE" : "PUT",
+        "/v1/mappings/" + edit.mapping(),
+        Objects.requireNonNullElse(edit.sql(), ""),
+        CHANGE_TIMEOUT,
+        headers);
   }
 
   Response sendChange(ClusterFile.Peer peer, String method, String path, String body)
@@ -105,18 +156,27 @@ final class RecordingClient implements AutoCloseable {
     history.close();
   }
 
+  private ClusterFile.Peer getTarget(String mapping) {
+    return cluster.getPeer(CheckNetwork.Link.parseName(mapping).target());
+  }
+
   private boolean isLocal(ClusterFile.Peer peer) {
     return cluster.localHost() == null || peer.host().equals(cluster.localHost());
   }
 
   private Response sendRequest(
-      ClusterFile.Peer peer, String method, String path, String body, Duration timeout)
+      ClusterFile.Peer peer,
+      String method,
+      String path,
+      String body,
+      Duration timeout,
+      String... headers)
       throws IOException {
     HttpResponse<String> response =
         sharedClient
             .withPeer(peer.url(), peer.adminToken())
             .withTimeout(timeout)
-            .sendRequest(method, path, body);
+            .sendRequest(method, path, body, headers);
     return new Response(response.statusCode(), response.body());
   }
 }

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Request.Leave.class),
   @JsonSubTypes.Type(Request.Join.class),
   @JsonSubTypes.Type(Request.ChangeLayout.class),
-  @JsonSubTypes.Type(Request.ReplaceFile.class),
+  @JsonSubTypes.Type(Request.Maintain.class),
+  @JsonSubTypes.Type(Request.OutdatedEdit.class),
   @JsonSubTypes.Type(Request.Fault.class),
   @JsonSubTypes.Type(Request.SetRole.class),
   @JsonSubTypes.Type(Request.ReadVersion.class),
@@ -38,15 +39,33 @@ sealed interface Request {
       boolean sameHost)
       implements Request {}
 
-  record Insert(Letter letter) implements Request {}
+  /** A write to the database of {@code peer}. */
+  sealed interface Write extends Request {
+    String peer();
+  }
 
-  record Delete(Letter letter) implements Request {}
+  /** A write of one row. */
+  sealed interface LetterWrite extends Write {
+    Letter letter();
+
+    @Override
+    default String peer() {
+      return letter().peer();
+    }
+  }
+
+  record Insert(Letter letter) implements LetterWrite {}
+
+  record Delete(Letter letter) implements LetterWrite {}
 
   /** An insert in a transaction that stays open for a while and is then rolled back. */
-  record Rollback(Letter letter) implements Request {}
+  record Rollback(Letter letter) implements LetterWrite {}
 
   /** Puts a mapping whose text no other edit has, or deletes it if {@code sql} is null. */
   record Edit(String mapping, @Nullable String sql) implements Request {}
+
+  /** Repeats {@code edit} with {@code If-Match: version}, after a later edit of its mapping. */
+  record OutdatedEdit(Edit edit, long version) implements Request {}
 
   record Leave(String peer) implements Request {}
 
@@ -55,13 +74,19 @@ sealed interface Request {
 
   record SetRole(String peer, String role, boolean granted) implements Request {}
 
-  record ChangeLayout(String peer, List<String> columns) implements Request {}
+  record ChangeLayout(String peer, List<String> columns) implements Write {}
 
-  /** Renames a copy over the database file of {@code peer}. */
-  record ReplaceFile(String peer) implements Request {}
+  record Maintain(String peer, LetterDatabase.Maintenance kind) implements Write {}
 
   /** Lasts until {@code peers} serve again. */
-  record Fault(String kind, List<String> peers) implements Request {}
+  record Fault(String kind, List<String> peers, Roles roles) implements Request {}
+
+  /**
+   * The roles when a fault began.
+   *
+   * @param possibleLeaders the leader, or all voters if none on the recorder's host is the leader
+   */
+  record Roles(List<String> voters, List<String> possibleLeaders, List<String> coordinators) {}
 
   /** Its response is a {@link GraphSnapshot}. */
   record ReadVersion(long version) implements Request {}

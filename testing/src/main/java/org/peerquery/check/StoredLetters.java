@@ -7,11 +7,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Column;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.model.Row;
+import org.peerquery.model.Table;
 import org.peerquery.reference.ReferenceEvaluator;
 
 /** Tells which rows were stored during a query, and chases them. Thread-safe. */
@@ -79,16 +82,25 @@ final class StoredLetters {
         new ChaseKey(graph.version(), letters),
         _ -> {
           Map<String, List<List<Row>>> storedRows = new TreeMap<>();
-          for (Letter letter : letters) {
-            List<Column> columns = graph.getLayout(letter.peer()).tables().getFirst().columns();
-            storedRows
-                .computeIfAbsent(letter.peer(), _ -> List.of(new ArrayList<>()))
-                .getFirst()
-                .add(
-                    new Row(
-                        columns.stream().map(column -> letter.getCell(column.name())).toArray()));
+          for (String peer : letters.stream().map(Letter::peer).distinct().toList()) {
+            storedRows.put(
+                peer,
+                graph.getLayout(peer).tables().stream()
+                    .map(table -> listRows(peer, table, letters))
+                    .toList());
           }
           return ReferenceEvaluator.chaseNetwork(graph, storedRows);
         });
+  }
+
+  private static List<Row> listRows(String peer, Table table, List<Letter> letters) {
+    Stream<Function<String, Object>> rows =
+        table.name().equals("bundle")
+            ? Bundle.listBundles(peer).stream().map(bundle -> bundle::getCell)
+            : letters.stream()
+                .filter(letter -> letter.peer().equals(peer))
+                .map(letter -> letter::getCell);
+    return rows.map(row -> new Row(table.columns().stream().map(Column::name).map(row).toArray()))
+        .toList();
   }
 }

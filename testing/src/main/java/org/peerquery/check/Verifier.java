@@ -10,11 +10,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Json;
 import org.peerquery.model.Mapping;
@@ -30,17 +32,32 @@ public final class Verifier {
    */
   public record Report(List<Violation> violations, SortedMap<String, Long> counts) {}
 
+  /**
+   * What the verifier allows for.
+   *
+   * @param clockSkew how far the clocks of two recorders may differ
+   * @param deadlineSlack how long after its {@code timeout_ms} a response may reach the recorder
+   * @param recoveryTime how long after its end a fault explains refusals and unreached peers
+   * @param hasUnrecordedFaults whether those may also have causes that the history lacks
+   */
+  public record Tolerances(
+      Duration clockSkew,
+      Duration deadlineSlack,
+      Duration recoveryTime,
+      boolean hasUnrecordedFaults) {}
+
+  private final NavigableMap<Long, GraphSnapshot> snapshots = new TreeMap<>();
   private final Map<Long, MappingGraph> graphs = new HashMap<>();
   private final Map<String, Long> counts = new ConcurrentHashMap<>();
   private final List<Operation> faults;
   private final Set<String> leavingPeers = new HashSet<>();
   private final StoredLetters letters;
   private final ChangeVerifier changes;
-  private final long slackMicros;
+  private final CauseVerifier causes;
+  private final Tolerances tolerances;
 
-  private Verifier(List<Operation> operations, Duration clockSkew, Duration deadlineSlack)
-      throws IOException {
-    NavigableMap<Long, GraphSnapshot> snapshots = new TreeMap<>();
+  private Verifier(List<Operation> operations, Tolerances tolerances) throws IOException {
+    this.tolerances = tolerances;
     Map<List<?>, Mapping> parsedMappings = new HashMap<>();
     for (Operation operation : operations) {
       if (operation.request() instanceof Request.ReadVersion read) {
@@ -61,25 +78,23 @@ public final class Verifier {
         operations.stream()
             .filter(operation -> operation.request() instanceof Request.Fault)
             .toList();
-    letters = new StoredLetters(operations, clockSkew.toNanos() / 1000);
-    changes = new ChangeVerifier(operations, snapshots, clockSkew.toNanos() / 1000);
-    slackMicros = deadlineSlack.toNanos() / 1000;
+    long skewMicros = tolerances.clockSkew().toNanos() / 1000;
+    letters = new StoredLetters(operations, skewMicros);
+    changes = new ChangeVerifier(operations, snapshots, skewMicros);
+    causes =
+        new CauseVerifier(
+            operations, snapshots, skewMicros, tolerances.recoveryTime().toNanos() / 1000);
   }
 
-  /**
-   * Verifies all files of {@code historyDirectory}.
-   *
-   * @param clockSkew how far the clocks of two recorders may differ
-   * @param deadlineSlack how long after its {@code timeout_ms} a response may reach the recorder
-   */
-  public static Report verifyHistory(
-      Path historyDirectory, Duration clockSkew, Duration deadlineSlack) throws IOException {
-    return verifyOperations(History.readOperations(historyDirectory), clockSkew, deadlineSlack);
+  /** Verifies all files of {@code historyDirectory}. */
+  public static Report verifyHistory(Path historyDirectory, Tolerances tolerances)
+      throws IOException {
+    return verifyOperations(History.readOperations(historyDirectory), tolerances);
   }
 
-  static Report verifyOperations(
-      List<Operation> operations, Duration clockSkew, Duration deadlineSlack) throws IOException {
-    Verifier verifier = new Verifier(operations, clockSkew, deadlineSlack);
+  static Report verifyOperations(List<Operation> operations, Tolerances tolerances)
+      throws IOException {
+    Verifier verifier = new Verifier(operations, tolerances);
     List<Violation> violations = new ArrayList<>(verifier.changes.checkChanges());
     violations.addAll(
         operations.parallelStream()
@@ -96,7 +111,7 @@ public final class Verifier {
             : request.getClass().getSimpleName()
                 + (request instanceof Request.SetRole set
                     ? " " + set.role() + " " + set.granted()
-                    : "")
+                    : request instanceof Request.Maintain maintain ? " " + maintain.kind() : "")
                 + " status "
                 + operation.response().status());
     if (request instanceof Request.AwaitRecovery(String peer) && !operation.hasSucceeded()) {
@@ -108,9 +123,33 @@ public final class Verifier {
                   + " gives no complete answer after the last fault: "
                   + operation.response().body()));
     }
-    if (!(request instanceof Request.Ask ask) || operation.endMicros() == Operation.NEVER) {
+    if (operation.endMicros() == Operation.NEVER) {
       return List.of();
     }
+    return switch (request) {
+      case Request.Ask ask -> checkQuery(operation, ask);
+      case Request.OutdatedEdit _ when operation.hasSucceeded() ->
+          List.of(new Violation(2, operation.formatId(), "accepted the outdated " + request));
+      // A paused peer can hold a lock on the member's database.
+      case Request.Write write when !operation.hasSucceeded() ->
+          requireCause(
+              operation,
+              "Failed write",
+              causes.hasFault(operation, write.peer()) ? "fault at that peer" : null,
+              write + ": " + operation.response().body());
+      default -> List.of();
+    };
+  }
+
+  private List<Violation> requireCause(
+      Operation operation, String event, @Nullable String cause, String detail) {
+    addCount(event + ", cause: " + Objects.requireNonNullElse(cause, "none"));
+    return cause != null || tolerances.hasUnrecordedFaults()
+        ? List.of()
+        : List.of(new Violation(4, operation.formatId(), event + " without a cause: " + detail));
+  }
+
+  private List<Violation> checkQuery(Operation operation, Request.Ask ask) {
     List<Violation> violations = new ArrayList<>();
     checkTermination(operation, ask)
         .ifPresent(
@@ -118,6 +157,9 @@ public final class Verifier {
     if (operation.hasSucceeded()) {
       JsonNode answer = operation.response().parseBody();
       addCount("Answer " + answer.path("status").asText());
+      if (answer.has("excluded")) {
+        addCount("Answer with excluded");
+      }
       Set.copyOf(answer.path("unreached").findValuesAsText("reason"))
           .forEach(reason -> addCount("Answer with reason " + reason));
       counts.merge("Answer rows", (long) answer.path("rows").size(), Long::sum);
@@ -135,19 +177,42 @@ public final class Verifier {
                 operation.formatId(),
                 "version " + version + " is lost, lacks " + ask.peer() + " or was not requested"));
       } else {
-        violations.addAll(new AnswerVerifier(operation, ask, answer, graph).checkAnswer(letters));
+        violations.addAll(
+            new AnswerVerifier(operation, ask, answer, graph)
+                .checkAnswer(
+                    letters,
+                    Objects.requireNonNull(snapshots.get(version)).tablesByPeer().keySet()));
+        for (JsonNode entry : answer.path("unreached")) {
+          violations.addAll(
+              requireCause(
+                  operation,
+                  "Unreached peer",
+                  causes.findUnreachedCause(operation, ask, entry, graph),
+                  entry.path("peer").asText() + " with " + entry.path("reason").asText()));
+        }
       }
+    } else if (isRefusal(operation, ask)) {
+      violations.addAll(
+          requireCause(
+              operation,
+              "Refusal",
+              causes.findRefusalCause(operation, ask),
+              ask.peer() + " gave " + operation.response()));
     }
     return violations;
   }
 
+  /** A peer that leaves has no answer for the versions in which it is no member. */
+  private boolean isRefusal(Operation operation, Request.Ask ask) {
+    int status = operation.response().status();
+    return status == 429
+        || status == 503
+        || ((status == 403 || status == 404) && leavingPeers.contains(ask.peer()));
+  }
+
   private Optional<String> checkTermination(Operation operation, Request.Ask ask) {
     int status = operation.response().status();
-    boolean isRefusal =
-        status == 429
-            || status == 503
-            || ((status == 403 || status == 404) && leavingPeers.contains(ask.peer()));
-    if (status != 0 && status != 200 && !isRefusal) {
+    if (status != 0 && status != 200 && !isRefusal(operation, ask)) {
       return Optional.of(ask.peer() + " failed with " + operation.response());
     }
     // A peer that is stopped, or that the recorder may be cut off from, cannot meet a deadline.
@@ -163,7 +228,9 @@ public final class Verifier {
     }
     long durationMicros = operation.endMicros() - operation.startMicros();
     counts.merge("Longest wait at an undisturbed peer, ms", durationMicros / 1000, Math::max);
-    return status == 0 || durationMicros > 1000 * ask.timeoutMillis() + slackMicros
+    return status == 0
+            || durationMicros
+                > 1000 * ask.timeoutMillis() + tolerances.deadlineSlack().toNanos() / 1000
         ? Optional.of(
             ask.peer()
                 + " ended after "

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ExecutionException;
 import org.peerquery.check.Auditor;
 import org.peerquery.check.CheckNetwork;
@@ -58,6 +60,13 @@ final class HistoryCommand {
     @Option(names = "--peers", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
     int peerCount = 12;
 
+    @Option(
+        names = "--server",
+        paramLabel = "JDBC_URL",
+        description =
+            "A PostgreSQL or MariaDB test server, on which some peers get a new database. Repeatable.")
+    List<String> serverUrls = new ArrayList<>();
+
     // Off by default, so that a seed keeps its network; see journal/history-checker.md.
     @Option(
         names = "--large-results",
@@ -70,7 +79,7 @@ final class HistoryCommand {
 
     @Override
     public Integer call() throws IOException, SQLException {
-      CheckNetwork.createNetwork(networkDirectory, historyDirectory, peerCount, seed);
+      CheckNetwork.createNetwork(networkDirectory, historyDirectory, peerCount, seed, serverUrls);
       if (hasLargeResults) {
         CheckNetwork.addLargeResults(networkDirectory, historyDirectory, peerCount, seed);
       }
@@ -132,6 +141,20 @@ final class HistoryCommand {
     double queryVariantRate = 0;
 
     @Option(
+        names = "--maintenance",
+        paramLabel = "RATE",
+        description =
+            "Bursts a second of updates across two tables, reloads, table swaps or file replacements. Default: ${DEFAULT-VALUE}.")
+    double maintenanceRate = 0;
+
+    @Option(
+        names = "--delayed-changes",
+        paramLabel = "RATE",
+        description =
+            "Duplicates a second of a mapping change that arrive after a later change. Default: ${DEFAULT-VALUE}.")
+    double delayedChangeRate = 0;
+
+    @Option(
         names = "--timeout-ms",
         paramLabel = "N",
         description = "The timeout of each query. Default: ${DEFAULT-VALUE}.")
@@ -153,7 +176,9 @@ final class HistoryCommand {
               faultRate,
               roleChangeRate,
               cacheProbeRate,
-              queryVariantRate),
+              queryVariantRate,
+              maintenanceRate,
+              delayedChangeRate),
           queryTimeoutMillis,
           seed);
       return Main.EXIT_SUCCESS;
@@ -188,13 +213,29 @@ final class HistoryCommand {
         description = "How late a response may reach the recorder. Default: ${DEFAULT-VALUE}.")
     long deadlineSlackMillis = 250;
 
+    @Option(
+        names = "--recovery-ms",
+        paramLabel = "N",
+        description =
+            "How long after its end a fault explains refusals and unreached peers. Default: ${DEFAULT-VALUE}.")
+    long recoveryMillis = 2000;
+
+    @Option(
+        names = "--unrecorded-faults",
+        description =
+            "Only counts refusals and unreached peers without a cause. Use it after partitions, power losses or overload.")
+    boolean hasUnrecordedFaults;
+
     @Override
     public Integer call() throws IOException {
       Verifier.Report report =
           Verifier.verifyHistory(
               historyDirectory,
-              Duration.ofMillis(clockSkewMillis),
-              Duration.ofMillis(deadlineSlackMillis));
+              new Verifier.Tolerances(
+                  Duration.ofMillis(clockSkewMillis),
+                  Duration.ofMillis(deadlineSlackMillis),
+                  Duration.ofMillis(recoveryMillis),
+                  hasUnrecordedFaults));
       report.violations().forEach(getOut()::println);
       report.counts().forEach((name, count) -> getOut().println(name + ": " + count));
       getOut().println("violations: " + report.violations().size());

@@ -4,32 +4,45 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerquery.cluster.RoleCounts;
 import org.peerquery.cluster.TestCluster;
+import org.peerquery.storage.DatabaseServer;
+import org.peerquery.storage.DatabaseServer.Engine;
 
-/** Records real processes under seeded faults, with voters, a relay and a coordinator. */
+/** Records real processes under seeded faults, with all roles and all engines. */
 class RecordedRunTest {
   private static final long SEED = 1;
 
   /** Cold JVMs on two shared cores meet no deadline, so only a hang counts as late. */
-  private static final Duration DEADLINE_SLACK = Duration.ofSeconds(10);
+  private static final Verifier.Tolerances TOLERANCES =
+      new Verifier.Tolerances(Duration.ofMillis(1), Duration.ofSeconds(10), Duration.ZERO, true);
 
   @Test
   void keepsAllPromisesUnderFaults(@TempDir Path directory) throws Exception {
     Path history = directory.resolve("history");
     Path state = directory.resolve("state");
-    try (TestCluster _ =
-        TestCluster.startCluster(
-            CheckNetwork.createNetwork(directory.resolve("network"), history, 6, SEED),
-            state,
-            new RoleCounts(3, 1, 1))) {
+    try (DatabaseServer postgres = DatabaseServer.startServer(Engine.POSTGRESQL);
+        DatabaseServer mariadb = DatabaseServer.startServer(Engine.MARIADB);
+        TestCluster _ =
+            TestCluster.startCluster(
+                CheckNetwork.createNetwork(
+                    directory.resolve("network"),
+                    history,
+                    6,
+                    SEED,
+                    List.of(
+                        postgres.getUrl("postgres") + "?user=postgres",
+                        mariadb.getUrl("mysql") + "?user=root")),
+                state,
+                new RoleCounts(3, 1, 1))) {
       Recorder.recordHistory(
           state,
           history,
           Duration.ofSeconds(20),
-          new Recorder.Rates(15, 4, 1, 0.4, 0, 0, 0),
+          new Recorder.Rates(15, 4, 1, 0.4, 0, 0, 0, 1, 0),
           Recorder.DEFAULT_QUERY_TIMEOUT_MILLIS,
           SEED);
       Auditor.auditCluster(state, history);
@@ -37,17 +50,19 @@ class RecordedRunTest {
           state,
           history,
           Duration.ofSeconds(3),
-          new Recorder.Rates(15, 0, 1, 0, 4, 4, 5),
+          new Recorder.Rates(15, 0, 1, 0, 4, 4, 5, 0, 0),
           Recorder.DEFAULT_QUERY_TIMEOUT_MILLIS,
           SEED);
       Auditor.auditCluster(state, history);
     }
-    Verifier.Report report = Verifier.verifyHistory(history, Duration.ofMillis(1), DEADLINE_SLACK);
+    Verifier.Report report = Verifier.verifyHistory(history, TOLERANCES);
     System.out.println("seed " + SEED + ": " + report.counts());
     assertThat(report.violations()).isEmpty();
     assertThat(report.counts()).containsKeys("Answer complete", "Delete status 200");
+    assertThat(report.counts()).doesNotContainKey("Failed write, cause: none");
     assertThat(report.counts().keySet())
         .anyMatch(name -> name.startsWith("SetRole") && name.endsWith("status 200"))
+        .anyMatch(name -> name.startsWith("Maintain") && name.endsWith("status 200"))
         .anyMatch(name -> name.startsWith("Fault") && !name.equals("Fault start"));
   }
 }

@@ -10,9 +10,11 @@ import java.util.Locale;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.peerquery.model.Json;
 
-/** Plants violations in a short correct history of two peers. Times are in milliseconds. */
+/** Plants violations in a short correct history of two linked peers. Times are in milliseconds. */
 class VerifierTest {
   private static final String MAPPING = "p01_to_p00";
   private static final Letter LETTER = new Letter("p01", "p01-1", "sender 0", 2750, "lost");
@@ -20,6 +22,9 @@ class VerifierTest {
   private static final String NEW_ROW = "['p01-1', 1750, 'new']";
   private static final String SELF = "{'peer': 'p00', 'paths': [[]]}";
   private static final String OTHER = "{'peer': 'p01', 'paths': [['p01_to_p00']]}";
+
+  private static final Map<String, List<String>> TABLES =
+      Map.of("letter", CheckNetwork.COLUMNS, "bundle", Bundle.COLUMNS);
 
   private final List<Operation> operations = new ArrayList<>();
 
@@ -37,9 +42,10 @@ class VerifierTest {
     addCompleteAnswer(1050, 1, OLD_ROW);
     addCompleteAnswer(2050, 1, OLD_ROW);
     addCompleteAnswer(2050, 2, NEW_ROW);
+    addFault(2500, 2600, "p01");
     addAnswer(3000, "partial", 2, "", SELF, OTHER);
-    addQuery(3000, 3010, 503, "{}");
-    addOperation(4000, 20_000, new Request.Fault("pause", List.of("p00")), 200, "{}");
+    addQuery(4500, 4510, 503, "{}");
+    addFault(4000, 20_000, "p00");
     addQuery(5000, 17_000, 0, "timeout");
     assertThat(listViolations()).isEmpty();
   }
@@ -120,6 +126,7 @@ class VerifierTest {
 
   @Test
   void catchesCompleteStatusWithUnreachedPeer() throws IOException {
+    addFault(2500, 2600, "p01");
     addAnswer(3000, "complete", 2, "", SELF, OTHER);
     assertViolation(3, "status does not fit");
   }
@@ -132,13 +139,14 @@ class VerifierTest {
 
   @Test
   void catchesLateRefusal() throws IOException {
+    addFault(2500, 2600, "leader");
     addQuery(3000, 5300, 503, "{}");
     assertViolation(4, "after 2300 ms");
   }
 
   @Test
   void catchesHangDuringAnotherPeersFault() throws IOException {
-    addOperation(2500, 20_000, new Request.Fault("pause", List.of("p01")), 200, "{}");
+    addFault(2500, 20_000, "p01");
     addQuery(3000, 15_000, 0, "timeout");
     assertViolation(4, "timeout");
   }
@@ -149,6 +157,78 @@ class VerifierTest {
     assertViolation(4, "status=500");
   }
 
+  @Test
+  void catchesReadSkewBetweenRounds() throws IOException {
+    addAnswerTo(CheckNetwork.BUNDLE_QUERY, "'rows': [['p01-1', 'bundle 0 of p01']]");
+    assertThat(listViolations()).isEmpty();
+    addAnswerTo(CheckNetwork.BUNDLE_QUERY, "'rows': [['p01-1', 'bundle 1 of p01']]");
+    assertThat(listViolations()).extracting(Violation::promise).containsExactly(1, 3);
+  }
+
+  @Test
+  void catchesDeleteThatTookEffectTwice() throws IOException {
+    addOperation(3000, 3100, new Request.Edit(MAPPING, null), 0, "timeout");
+    addVersion(3, null);
+    addOperation(
+        4000, 4100, new Request.Edit(MAPPING, writeMapping("later")), 200, "{'version': 4}");
+    addVersion(4, "later");
+    assertThat(listViolations()).isEmpty();
+    addVersion(5, null);
+    assertViolation(2, "no request explains");
+  }
+
+  @Test
+  void catchesAcceptedOutdatedEdit() throws IOException {
+    Request request = new Request.OutdatedEdit(new Request.Edit(MAPPING, null), 1);
+    addOperation(3000, 3100, request, 412, "{}");
+    addOperation(3200, 3300, request, 200, "{'version': 2}");
+    assertViolation(2, "accepted the outdated");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"p00", "leader", "coordinator", "voter1 voter2"})
+  void acceptsRefusalWithCause(String peers) throws IOException {
+    List.of(peers.split(" ", -1)).forEach(peer -> addFault(2500, 2600, peer));
+    addQuery(3000, 3010, 503, "{}");
+    assertThat(listViolations()).isEmpty();
+  }
+
+  @Test
+  void catchesRefusalWhileMostVotersRun() throws IOException {
+    addFault(2500, 4000, "voter1");
+    addQuery(3000, 3010, 429, "{}");
+    assertViolation(4, "Refusal without a cause");
+  }
+
+  @Test
+  void catchesPeerUnreachedLongAfterItsFault() throws IOException {
+    addFault(2500, 2600, "p01");
+    addFault(4000, 6000, "p03");
+    addAnswer(5000, "partial", 2, "", SELF, OTHER);
+    assertViolation(4, "Unreached peer without a cause: p01");
+  }
+
+  @Test
+  void catchesFailedWriteOfTheMember() throws IOException {
+    addOperation(
+        3000, 3100, new Request.Maintain("p01", LetterDatabase.Maintenance.SWAP), 0, "malformed");
+    assertViolation(4, "Failed write without a cause");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "'p03', 'p03'", "'p03', 'p09'"})
+  void catchesMemberThatIsNotInExactlyOneList(String excludedPeers) throws IOException {
+    addExcluded("no_path", "'p03'");
+    addExcluded("no_path", excludedPeers);
+    assertViolation(3, "not in exactly one list");
+  }
+
+  @Test
+  void catchesWrongReasonForExclusion() throws IOException {
+    addExcluded("filtered", "'p03'");
+    assertViolation(3, "a wrong reason");
+  }
+
   private void assertViolation(int promise, String text) throws IOException {
     List<Violation> violations = listViolations();
     assertThat(violations).extracting(Violation::promise).containsExactly(promise);
@@ -156,22 +236,51 @@ class VerifierTest {
   }
 
   private List<Violation> listViolations() throws IOException {
-    return Verifier.verifyOperations(operations, Duration.ofMillis(100), Duration.ofMillis(250))
+    return Verifier.verifyOperations(
+            operations,
+            new Verifier.Tolerances(
+                Duration.ofMillis(100), Duration.ofMillis(250), Duration.ofSeconds(2), false))
         .violations();
   }
 
   private static String writeMapping(String stamp) {
-    return "INSERT INTO p00.letter (shelfmark, sender, year, stamp) SELECT l.shelfmark, l.sender, l.year - 1000, '"
+    return "INSERT INTO p00.letter (shelfmark, sender, year, stamp, bundle_code) SELECT l.shelfmark, l.sender, l.year - 1000, '"
         + stamp
-        + "' FROM p01.letter l";
+        + "', l.bundle_code FROM p01.letter l; INSERT INTO p00.bundle (code, label) SELECT b.code, b.label FROM p01.bundle b";
   }
 
+  private void addFault(long start, long end, String peer) {
+    Request.Roles roles =
+        new Request.Roles(
+            List.of("leader", "voter1", "voter2"), List.of("leader"), List.of("coordinator"));
+    addOperation(start, end, new Request.Fault("pause", List.of(peer), roles), 200, "{}");
+  }
+
+  /** {@code fields} follow the status, version and coverage of a complete answer. */
+  private void addAnswerTo(String sql, String fields) {
+    addOperation(
+        3000,
+        3010,
+        new Request.Ask("p00", sql, "sender 0", null, 2000, true),
+        200,
+        "{'status': 'complete', 'version': 2, 'covered': [%s, %s], 'sources': [['p01']], %s}"
+            .formatted(SELF, OTHER, fields));
+  }
+
+  private void addExcluded(String reason, String peers) {
+    addAnswerTo(
+        CheckNetwork.QUERIES.getFirst(),
+        "'rows': [%s], 'excluded': [{'reason': '%s', 'mapping': null, 'peers': [%s]}]"
+            .formatted(NEW_ROW, reason, peers));
+  }
+
+  /** A null {@code stamp} omits the mapping. */
   private void addVersion(long version, String stamp) throws IOException {
     GraphSnapshot snapshot =
         new GraphSnapshot(
             version,
-            Map.of("p00", CheckNetwork.COLUMNS, "p01", CheckNetwork.COLUMNS),
-            Map.of(MAPPING, writeMapping(stamp)));
+            Map.of("p00", TABLES, "p01", TABLES, "p03", TABLES),
+            stamp == null ? Map.of() : Map.of(MAPPING, writeMapping(stamp)));
     operations.add(
         new Operation(
             "auditor",

@@ -1,0 +1,160 @@
+package org.peerquery.check;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.model.MappingGraph;
+
+/**
+ * Finds the recorded event that explains a refusal, an unreached peer or a failed write. A fault
+ * explains only its own peers' absence, so that of a relay explains nobody else's. Thread-safe.
+ */
+final class CauseVerifier {
+  private static final Set<String> DATABASE_REASONS = Set.of("database_error", "layout_changed");
+
+  private final List<Operation> faults;
+  private final List<Operation> roleChanges;
+  private final Map<String, List<Operation>> writesByPeer;
+  private final NavigableMap<Long, GraphSnapshot> snapshots;
+  private final long skewMicros;
+  private final long recoveryMicros;
+
+  /** A fault explains what happens up to {@code recoveryMicros} after its end. */
+  CauseVerifier(
+      List<Operation> operations,
+      NavigableMap<Long, GraphSnapshot> snapshots,
+      long skewMicros,
+      long recoveryMicros) {
+    this.snapshots = snapshots;
+    this.skewMicros = skewMicros;
+    this.recoveryMicros = recoveryMicros;
+    faults = operations.stream().filter(event -> event.request() instanceof Request.Fault).toList();
+    roleChanges =
+        operations.stream().filter(event -> event.request() instanceof Request.SetRole).toList();
+    writesByPeer =
+        operations.stream()
+            .filter(event -> event.request() instanceof Request.Write)
+            .collect(Collectors.groupingBy(event -> ((Request.Write) event.request()).peer()));
+  }
+
+  /** Returns why the asking peer may have refused {@code query}, or null. */
+  @Nullable String findRefusalCause(Operation query, Request.Ask ask) {
+    GraphSnapshot requested = ask.version() == null ? null : snapshots.get(ask.version());
+    if (requested != null
+        && requested.tablesByPeer().getOrDefault(ask.peer(), Map.of()).isEmpty()) {
+      return "the requested version lacks the asking peer";
+    }
+    List<Request.Fault> recentFaults = listRecentFaults(query);
+    Set<String> affectedPeers = new HashSet<>();
+    recentFaults.forEach(fault -> affectedPeers.addAll(fault.peers()));
+    if (affectedPeers.contains(ask.peer())) {
+      return "fault at the asking peer";
+    }
+    for (Request.Fault fault : recentFaults) {
+      Request.Roles roles = fault.roles();
+      if (2 * roles.voters().stream().filter(affectedPeers::contains).count()
+          >= roles.voters().size()) {
+        return "faults at half of the voters";
+      }
+      if (fault.peers().stream().anyMatch(roles.coordinators()::contains)) {
+        return "fault at a coordinator";
+      }
+      if (fault.peers().stream().anyMatch(roles.possibleLeaders()::contains)) {
+        return "fault at the leader";
+      }
+    }
+    return roleChanges.stream().anyMatch(change -> overlaps(change, query, recoveryMicros))
+        ? "role change"
+        : null;
+  }
+
+  /** Returns why the peer of {@code entry}, an element of {@code unreached}, may be so, or null. */
+  @Nullable String findUnreachedCause(
+      Operation query, Request.Ask ask, JsonNode entry, MappingGraph graph) {
+    String peer = entry.path("peer").asText();
+    String reason = entry.path("reason").asText();
+    if (hasFault(query, peer)) {
+      return "fault at that peer";
+    }
+    if (reason.equals("layout_changed") && isBehindBrokenMapping(peer, graph)) {
+      return "broken mapping";
+    }
+    if (DATABASE_REASONS.contains(reason) && hasOtherLayout(query, peer, graph.version())) {
+      return "other layout";
+    }
+    if (ask.version() != null
+        && snapshots.tailMap(graph.version()).values().stream()
+            .anyMatch(snapshot -> !snapshot.tablesByPeer().containsKey(peer))) {
+      return "leave after the requested version";
+    }
+    if (reason.equals("rewriting_limit") || reason.equals("unreachable")) {
+      return null;
+    }
+    for (Operation write : writesByPeer.getOrDefault(peer, List.of())) {
+      if (overlaps(write, query, 0)) {
+        if (write.request() instanceof Request.Maintain maintain
+            && maintain.kind() != LetterDatabase.Maintenance.RENUMBER) {
+          return "concurrent " + maintain.kind();
+        }
+        // A peer that cannot hold one state for all rounds of a join must be reported.
+        if (ask.sql().contains(" JOIN ")) {
+          return "concurrent write during a join";
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether {@code peer} was under a fault during {@code operation} or shortly before. */
+  boolean hasFault(Operation operation, String peer) {
+    return listRecentFaults(operation).stream().anyMatch(fault -> fault.peers().contains(peer));
+  }
+
+  private List<Request.Fault> listRecentFaults(Operation operation) {
+    return faults.stream()
+        .filter(fault -> overlaps(fault, operation, recoveryMicros))
+        .map(fault -> (Request.Fault) fault.request())
+        .toList();
+  }
+
+  private static boolean isBehindBrokenMapping(String peer, MappingGraph graph) {
+    List<String> names =
+        Stream.concat(graph.mappings().keySet().stream(), graph.brokenMappings().keySet().stream())
+            .toList();
+    return graph.brokenMappings().values().stream()
+        .anyMatch(
+            mapping -> CheckNetwork.Link.findUpstreamPeers(mapping.source(), names).contains(peer));
+  }
+
+  /** Returns whether the database may have had other columns than {@code version} says. */
+  private boolean hasOtherLayout(Operation query, String peer, long version) {
+    List<String> storedColumns = CheckNetwork.COLUMNS;
+    for (Operation write : writesByPeer.getOrDefault(peer, List.of())) {
+      if (write.request() instanceof Request.ChangeLayout change) {
+        if (overlaps(write, query, 0)) {
+          return true;
+        }
+        if (write.hasSucceeded() && write.endsBefore(query, skewMicros)) {
+          storedColumns = change.columns();
+        }
+      }
+    }
+    return !storedColumns.equals(
+        Objects.requireNonNull(snapshots.get(version))
+            .tablesByPeer()
+            .getOrDefault(peer, Map.of())
+            .get("letter"));
+  }
+
+  private boolean overlaps(Operation event, Operation operation, long extensionMicros) {
+    return !operation.endsBefore(event, skewMicros)
+        && event.endMicros() >= operation.startMicros() - extensionMicros - skewMicros;
+  }
+}
