@@ -180,7 +180,7 @@ public final class CheckNetwork {
   }
 
   /** Returns the URL of a new database with a unique name. */
-  private static String createDatabase(String serverUrl, History history) throws SQLException {
+  private static String createDatabase(String serverUrl, History history) {
     Matcher parts = SERVER_URL.matcher(serverUrl);
     if (!parts.matches()) {
       throw new PeerQueryException(
@@ -191,6 +191,11 @@ public final class CheckNetwork {
     try (Connection connection = DriverManager.getConnection(serverUrl);
         Statement statement = connection.createStatement()) {
       statement.execute("CREATE DATABASE " + name);
+    } catch (SQLException exception) {
+      throw new PeerQueryException(
+          ErrorCode.INVALID_CONFIGURATION,
+          "cannot create a database on a --server: " + exception.getMessage(),
+          exception);
     }
     return parts.group(1) + name + parts.group(2);
   }

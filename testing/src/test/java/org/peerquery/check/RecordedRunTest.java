@@ -35,7 +35,7 @@ class RecordedRunTest {
                     SEED,
                     List.of(
                         postgres.getUrl("postgres") + "?user=postgres",
-                        mariadb.getUrl("mysql") + "?user=root")),
+                        mariadb.getUrl("mysql") + "?user=root&sslMode=disable")),
                 state,
                 new RoleCounts(3, 1, 1))) {
       Recorder.recordHistory(
