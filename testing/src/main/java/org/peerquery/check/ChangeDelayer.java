@@ -54,7 +54,10 @@ final class ChangeDelayer {
       Process process = startProcess(peer, hostsFile);
       try {
         Deadline deadline = Deadline.afterMillis(READY_TIMEOUT_MILLIS);
-        while (client.readResource(peer, "/ready").status() != 200 && !deadline.isExpired()) {
+        while (client.readResource(peer, "/ready").status() != 200) {
+          if (deadline.isExpired()) {
+            throw new IOException(peer.name() + " is not ready behind the proxy");
+          }
           Thread.sleep(POLL_MILLIS);
         }
         sendChanges(peer, proxy, random);
@@ -69,7 +72,9 @@ final class ChangeDelayer {
 
   private void sendChanges(ClusterFile.Peer peer, DelayingProxy proxy, Random random)
       throws InterruptedException {
-    String name = Recorder.pickElement(client.listMappingsInto(List.of(peer)), random);
+    String name =
+        Recorder.pickElement(
+            client.listMappingsInto(List.of(client.cluster.getPeer(peer.name()))), random);
     Request.Edit first =
         random.nextInt(3) == 0 ? client.createEdit(name, random) : new Request.Edit(name, null);
     // After this, a delayed DELETE is one that changed nothing when it was acknowledged.

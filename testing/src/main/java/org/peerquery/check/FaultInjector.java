@@ -213,8 +213,12 @@ final class FaultInjector implements AutoCloseable {
         }
       }
     } else if (kind == Kind.DELAY_CHANGES) {
-      new ChangeDelayer(client, stateDirectory)
-          .delayChanges(client.cluster.getPeer(peer.name()), random);
+      try {
+        new ChangeDelayer(client, stateDirectory).delayChanges(peer, random);
+      } finally {
+        startPeers(names);
+      }
+      return Response.SUCCESS;
     } else if (kind == Kind.OLD_DISK) {
       for (Map.Entry<Path, byte[]> file :
           Objects.requireNonNull(backups.get(peer.name())).entrySet()) {

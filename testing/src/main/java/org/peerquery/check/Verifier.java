@@ -130,6 +130,10 @@ public final class Verifier {
       case Request.Ask ask -> checkQuery(operation, ask);
       case Request.OutdatedEdit _ when operation.hasSucceeded() ->
           List.of(new Violation(2, operation.formatId(), "accepted the outdated " + request));
+      case Request.Fault fault
+          when fault.kind().equals("delay_changes") && !operation.hasSucceeded() ->
+          List.of(
+              new Violation(4, operation.formatId(), fault + " failed: " + operation.response()));
       // A paused peer can hold a lock on the member's database.
       case Request.Write write when !operation.hasSucceeded() ->
           requireCause(
