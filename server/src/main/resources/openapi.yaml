@@ -174,6 +174,27 @@ paths:
           description: The status.
           content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/layout/status:
+    get:
+      summary: Scans this peer's database, and returns what its layout does not publish.
+      x-access: query
+      parameters:
+        - name: scan_seconds
+          in: query
+          description: The time for scanning all tables. More than the default needs the admin token.
+          schema: {type: integer, minimum: 0, maximum: 3600, default: 2}
+      responses:
+        "200":
+          description: The lost values of each published table.
+          content: {application/json: {schema: {$ref: "#/components/schemas/LayoutStatus"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/layout/accept:
+    post:
+      summary: Publishes the tables and columns that are new in this peer's database. Returns them as `accepted`, with the `version`.
+      x-access: admin
+      responses:
+        "200": {$ref: "#/components/responses/Object"}
+        default: {$ref: "#/components/responses/Error"}
   /metrics:
     get:
       summary: Returns metrics in the Prometheus text format.
@@ -329,20 +350,46 @@ components:
           type: array
           items:
             type: object
-            required: [name, columns]
+            required: [name, columns, primary_key, record_columns, link, code_rows]
             properties:
               name: {type: string}
+              primary_key: {$ref: "#/components/schemas/Strings"}
+              record_columns: {$ref: "#/components/schemas/Strings"}
+              link: {type: [string, "null"], description: "The URL of a record's page, with column names in braces."}
+              code_rows: {type: [array, "null"], items: {type: array}, description: The rows of a code table. Null for any other table.}
               columns:
                 type: array
                 items:
                   type: object
-                  required: [name, type, local, indexed, references]
+                  required: [name, type, local, indexed, references, referenced_column, peer_scoped, default]
                   properties:
                     name: {type: string}
                     type: {type: string, enum: [text, integer, decimal, date, boolean]}
                     local: {type: boolean}
                     indexed: {type: boolean}
-                    references: {type: [string, "null"]}
+                    references: {type: [string, "null"], description: The table that a foreign key references.}
+                    referenced_column: {type: [string, "null"]}
+                    peer_scoped: {type: boolean}
+                    default: {type: [string, number, boolean, "null"]}
+    LayoutStatus:
+      type: object
+      required: [tables]
+      properties:
+        unaccepted: {$ref: "#/components/schemas/Strings", description: New tables and columns. Only for the admin token.}
+        problems: {$ref: "#/components/schemas/Strings", description: Why tables are withheld. Only for the admin token.}
+        tables:
+          type: array
+          items:
+            type: object
+            required: [name, row_count, truncated, lost_values]
+            properties:
+              name: {type: string}
+              row_count: {type: integer, description: The rows that were read.}
+              truncated: {type: boolean, description: Whether the scan ended before the last row.}
+              lost_values:
+                type: object
+                description: By column, the stored values that read as NULL because they are invalid for its type.
+                additionalProperties: {type: integer}
     MappingReport:
       type: object
       required: [version, source, target, warnings, rules]

@@ -1,5 +1,7 @@
 package org.peerquery.cli;
 
+import java.util.ArrayList;
+import org.peerquery.cli.query.AnswerPrinter;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
@@ -29,7 +31,7 @@ final class LayoutCommand extends ClientCommand {
   protected int callPeer(PeerClient client) throws IOException {
     String name = peer != null ? peer : client.getJson("/v1/status").path("name").asText();
     TextTable output =
-        new TextTable(List.of("table", "column", "type", "kind", "indexed", "references"));
+        new TextTable(List.of("table", "column", "type", "kind", "indexed", "references", "declarations"));
     JsonNode tables =
         client
             .getJson(
@@ -51,10 +53,46 @@ final class LayoutCommand extends ClientCommand {
                 column.path("type").asText(),
                 column.path("local").asBoolean() ? "local" : "shared",
                 column.path("indexed").asBoolean() ? "yes" : "",
-                column.path("references").asText("")));
+                column.path("references").asText("")
+                    + (column.path("referenced_column").isTextual() ? "." + column.path("referenced_column").asText() : ""),
+                describeDeclarations(table, column)));
       }
     }
     output.printTo(getOut());
+    tables.forEach(this::printTableDeclarations);
     return Main.EXIT_SUCCESS;
+  }
+
+  private static String describeDeclarations(JsonNode table, JsonNode column) {
+    String name = column.path("name").asText();
+    List<String> declarations = new ArrayList<>();
+    if (AnswerPrinter.listTexts(table.path("primary_key")).contains(name)) {
+      declarations.add("primary key");
+    }
+    if (AnswerPrinter.listTexts(table.path("record_columns")).contains(name)) {
+      declarations.add("record");
+    }
+    if (column.path("peer_scoped").asBoolean()) {
+      declarations.add("peer-scoped");
+    }
+    if (column.hasNonNull("default")) {
+      declarations.add("default " + column.path("default"));
+    }
+    return String.join(", ", declarations);
+  }
+
+  private void printTableDeclarations(JsonNode table) {
+    String name = TextTable.escapeControls(table.path("name").asText());
+    if (table.hasNonNull("link")) {
+      getOut().printf("%nLink of %s: %s%n", name, TextTable.escapeControls(table.path("link").asText()));
+    }
+    if (table.hasNonNull("code_rows")) {
+      getOut().printf("%nCode table %s:%n", name);
+      TextTable rows = new TextTable(table.path("columns").findValuesAsText("name"));
+      for (JsonNode row : table.path("code_rows")) {
+        rows.addRow(row.valueStream().map(cell -> cell.asText("")).toList());
+      }
+      rows.printTo(getOut());
+    }
   }
 }

@@ -1,5 +1,10 @@
 package org.peerquery.cli;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.time.Duration;
+import picocli.CommandLine.Option;
+import org.peerquery.model.PeerQueryException;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
@@ -9,10 +14,19 @@ import picocli.CommandLine.Command;
 
 @Command(
     name = "status",
-    description = "Prints a peer's readiness, roles and view of the registry.",
+    description = "Prints a peer's readiness, roles and view of the registry, and what its database holds that is not published.",
     footer =
         "%nExit status: 0 if the peer is ready, 3 if it runs but is not ready, 1 or 2 for an error.")
 final class StatusCommand extends ClientCommand {
+  private static final long RESPONSE_MARGIN_SECONDS = 30;
+
+  @Option(
+      names = "--scan-seconds",
+      paramLabel = "N",
+      description =
+          "How long the peer may scan its database for values that read as NULL (default: 2). More needs the admin token.")
+  int scanSeconds = 2;
+
   @Override
   protected Duration getPeerTimeout() {
     return READ_TIMEOUT;
@@ -22,13 +36,53 @@ final class StatusCommand extends ClientCommand {
   protected int callPeer(PeerClient client) throws IOException {
     JsonNode status = client.getJson("/v1/status");
     for (var field : status.properties()) {
-      JsonNode value = field.getValue();
-      String text =
-          value.isArray() ? String.join(", ", AnswerPrinter.listTexts(value)) : value.asText("");
-      getOut()
-          .printf(
-              "%-18s %s%n", field.getKey(), text.isEmpty() ? "-" : TextTable.escapeControls(text));
+      printField(field.getKey(), field.getValue());
+    }
+    try {
+      printLayoutStatus(
+          client
+              .withTimeout(Duration.ofSeconds(Math.max(0, scanSeconds) + RESPONSE_MARGIN_SECONDS))
+              .getJson("/v1/layout/status?scan_seconds=" + scanSeconds));
+    } catch (PeerQueryException e) {
+      printLine("lost_values", "unknown: " + e.getMessage());
     }
     return status.path("ready").asBoolean() ? Main.EXIT_SUCCESS : Main.EXIT_PARTIAL;
+  }
+
+  private void printLayoutStatus(JsonNode layout) {
+    if (layout.has("unaccepted")) {
+      printField("unaccepted", layout.path("unaccepted"));
+    }
+    layout.path("problems").forEach(problem -> printField("withheld", problem));
+    long totalCount = 0;
+    List<String> counts = new ArrayList<>();
+    List<String> truncatedTables = new ArrayList<>();
+    for (JsonNode table : layout.path("tables")) {
+      String name = table.path("name").asText();
+      for (var column : table.path("lost_values").properties()) {
+        totalCount += column.getValue().asLong();
+        counts.add(column.getValue() + " in " + name + "." + column.getKey());
+      }
+      if (table.path("truncated").asBoolean()) {
+        truncatedTables.add(table.path("row_count") + " rows of " + name);
+      }
+    }
+    printLine(
+        "lost_values",
+        (truncatedTables.isEmpty() ? "" : "at least ")
+            + totalCount
+            + (counts.isEmpty() ? "" : " (" + String.join(", ", counts) + ")"));
+    if (!truncatedTables.isEmpty()) {
+      printLine("scan_truncated", "after " + String.join(", ", truncatedTables) + "; raise --scan-seconds");
+    }
+  }
+
+  private void printField(String name, JsonNode value) {
+    printLine(
+        name, value.isArray() ? String.join(", ", AnswerPrinter.listTexts(value)) : value.asText(""));
+  }
+
+  private void printLine(String name, String text) {
+    getOut().printf("%-18s %s%n", name, text.isEmpty() ? "-" : TextTable.escapeControls(text));
   }
 }

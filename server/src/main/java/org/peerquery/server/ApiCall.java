@@ -51,6 +51,19 @@ public record ApiCall(
     return values == null ? null : values.getLast();
   }
 
+  /** Returns the query parameter {@code name}, or {@code defaultValue} if it is absent. */
+  public int getIntegerParameter(String name, int minimum, int maximum, int defaultValue) {
+    String text = getQueryParameter(name);
+    int value =
+        text == null ? defaultValue : text.matches("[0-9]{1,9}") ? Integer.parseInt(text) : -1;
+    if (value < minimum || value > maximum) {
+      throw new PeerQueryException(
+          ErrorCode.INVALID_REQUEST,
+          "%s must be an integer from %d to %d, but is '%s'".formatted(name, minimum, maximum, text));
+    }
+    return value;
+  }
+
   /** Returns the optional query parameter {@code version}. */
   public OptionalLong getVersion() {
     return parseVersion("parameter 'version'", getQueryParameter("version"));

@@ -29,7 +29,7 @@ final class CheckRoutes {
                 .checkMapping(
                     call.getPathParameter("name"),
                     call.getBodyText(),
-                    getRowLimit(call),
+                    call.getIntegerParameter("rows", 1, CheckService.MAX_ROW_LIMIT, DEFAULT_ROW_LIMIT),
                     call.createDeadline(CHECK_TIMEOUT_MILLIS))
                 .thenApply(CheckRoutes::createJsonResponse));
     routes.addRoute(
@@ -50,22 +50,6 @@ final class CheckRoutes {
     return ApiResponse.ofText(
         MappingDrafter.draftMapping(
             source, getLayout.apply(source), target, getLayout.apply(target)));
-  }
-
-  private static int getRowLimit(ApiCall call) {
-    String text = call.getQueryParameter("rows");
-    int rowLimit =
-        text == null ? DEFAULT_ROW_LIMIT : text.matches("[0-9]{1,9}") ? Integer.parseInt(text) : 0;
-    if (rowLimit < 1 || rowLimit > CheckService.MAX_ROW_LIMIT) {
-      throw new PeerQueryException(
-          ErrorCode.INVALID_REQUEST,
-          "rows must be an integer from 1 to "
-              + CheckService.MAX_ROW_LIMIT
-              + ", but is '"
-              + text
-              + "'");
-    }
-    return rowLimit;
   }
 
   private static ApiResponse createJsonResponse(byte[] body) {

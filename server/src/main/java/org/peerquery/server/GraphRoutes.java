@@ -38,7 +38,7 @@ final class GraphRoutes {
           String peer = call.getPathParameter("name");
           return registry
               .getLayout(peer, call.getVersion(), call.createReadDeadline())
-              .thenApply(layout -> encodeLayout(peer, layout));
+              .thenApply(layout -> LayoutJson.encodeLayout(peer, layout));
         });
     routes.addRoute(
         "DELETE",
@@ -141,32 +141,6 @@ final class GraphRoutes {
                 json.writeStringField("name", mapping.name());
                 json.writeStringField("source", mapping.source());
                 json.writeStringField("target", mapping.target());
-              });
-        });
-  }
-
-  private static ApiResponse encodeLayout(String peer, Layout layout) {
-    return ApiResponse.ofFields(
-        200,
-        json -> {
-          json.writeStringField("name", peer);
-          writeObjects(
-              json,
-              "tables",
-              layout.tables(),
-              table -> {
-                json.writeStringField("name", table.name());
-                writeObjects(
-                    json,
-                    "columns",
-                    table.columns(),
-                    column -> {
-                      json.writeStringField("name", column.name());
-                      json.writeStringField("type", column.type().getWireName());
-                      json.writeBooleanField("local", column.local());
-                      json.writeBooleanField("indexed", column.indexed());
-                      json.writeStringField("references", column.referencedTable());
-                    });
               });
         });
   }

@@ -57,16 +57,17 @@ public final class Peer implements AutoCloseable {
     try {
       components.add(state.acquireLock());
       // The database and TLS each load a native library, which takes most of the start-up time.
-      CompletableFuture<Catalog> catalogOpening =
+      CompletableFuture<LayoutSource> catalogOpening =
           CompletableFuture.supplyAsync(
-              () -> Catalog.openForServing(PeerConfig.loadFile(configFile)),
+              () -> new LayoutSource(state, configFile),
               task -> Thread.ofPlatform().daemon().start(task));
       members = MemberDirectory.loadDirectory(state.path());
       EventLoopGroup eventLoops = addEventLoops(1);
       Identity identity = Identity.loadFile(state.getIdentityFile());
       NettyTransport transport = addComponent(new NettyTransport(identity, members, eventLoops));
       registry = addComponent(new RegistryNode(members, transport, eventLoops));
-      Catalog catalog = awaitCatalog(catalogOpening);
+      LayoutSource layoutSource = awaitCatalog(catalogOpening);
+      Catalog catalog = layoutSource.getCatalog();
       DatabaseEvaluator evaluator =
           addComponent(new DatabaseEvaluator(catalog, state.getSummaryFile()));
       evaluator.runWarmUp();
@@ -80,7 +81,7 @@ public final class Peer implements AutoCloseable {
           Dispatchers.startDispatcher(dispatchMode, transport, members, evaluator);
       QueryRouter router =
           addComponent(QueryRouter.startRouter(transport, members, registry, dispatcher));
-      publisher = new RegistryPublisher(registry, settings, catalog::findLayout, eventLoops.next());
+      publisher = new RegistryPublisher(registry, settings, layoutSource, eventLoops.next());
 
       HttpCounters httpCounters = new HttpCounters();
       HeapTrimmer.scheduleChecks(eventLoops, httpCounters);
@@ -92,6 +93,7 @@ public final class Peer implements AutoCloseable {
           routes,
           registry,
           CheckService.startService(transport, members, registry, dispatcher, catalog));
+      new LayoutRoutes(catalog, publisher).addRoutes(routes);
       ConsoleRoutes.addRoutes(routes, catalog.getConfig().searches());
       new StatusRoutes(registry, transport, this::getPhase)
           .addRoutes(
@@ -193,7 +195,7 @@ public final class Peer implements AutoCloseable {
     return eventLoops;
   }
 
-  private static Catalog awaitCatalog(CompletableFuture<Catalog> opening) {
+  private static LayoutSource awaitCatalog(CompletableFuture<LayoutSource> opening) {
     try {
       return opening.join();
     } catch (CompletionException exception) {

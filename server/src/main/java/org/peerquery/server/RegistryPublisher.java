@@ -1,5 +1,6 @@
 package org.peerquery.server;
 
+import org.peerquery.registry.SavedChange;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -27,22 +28,23 @@ final class RegistryPublisher {
 
   private final Registry registry;
   private final PeerSettings settings;
-  private final Supplier<@Nullable Layout> newestLayout;
+  private final LayoutSource source;
   private final ScheduledExecutorService executor;
   private final CompletableFuture<Boolean> firstPublication = new CompletableFuture<>();
+  private CompletableFuture<SavedChange> nextPublication = new CompletableFuture<>();
+  private @Nullable Layout sentLayout;
   private boolean isPublishing;
   private long retryMillis = MIN_RETRY_MILLIS;
   private volatile @Nullable ErrorCode lastErrorCode;
 
-  /** {@code newestLayout} gives null until the database has been readable. */
   RegistryPublisher(
       Registry registry,
       PeerSettings settings,
-      Supplier<@Nullable Layout> newestLayout,
+      LayoutSource source,
       ScheduledExecutorService executor) {
     this.registry = registry;
     this.settings = settings;
-    this.newestLayout = newestLayout;
+    this.source = source;
     this.executor = executor;
   }
 
@@ -58,26 +60,44 @@ final class RegistryPublisher {
 
   /** Saves the address and the newest layout, and retries until that succeeds. */
   void publishChanges() {
-    executor.execute(
-        () -> {
-          if (!isPublishing) {
-            isPublishing = true;
-            sendChanges();
-          }
-        });
+    executor.execute(this::startPublishing);
+  }
+
+  /** Like {@link #publishChanges}, and completes once the newest layout is saved. */
+  CompletableFuture<SavedChange> awaitPublication() {
+    return CompletableFuture.completedFuture(true)
+        .thenComposeAsync(
+            _ -> {
+              startPublishing();
+              return nextPublication;
+            },
+            executor);
+  }
+
+  private void startPublishing() {
+    if (!isPublishing) {
+      isPublishing = true;
+      sendChanges();
+    }
   }
 
   private void sendChanges() {
-    Layout layout = newestLayout.get();
     Deadline deadline = Deadline.afterMillis(CHANGE_TIMEOUT_MILLIS);
     var _ =
         registry
             .publishAddress(settings.host(), settings.port(), deadline)
             .thenCompose(
                 change ->
-                    layout == null
-                        ? CompletableFuture.completedFuture(change)
-                        : registry.publishLayout(layout, deadline))
+                    source.restrictCatalog(registry, settings.name(), deadline).thenApply(_ -> change))
+            .thenComposeAsync(
+                change -> {
+                  // The layout is null until the database has been readable.
+                  sentLayout = source.getCatalog().findLayout();
+                  return sentLayout == null
+                      ? CompletableFuture.completedFuture(change)
+                      : registry.publishLayout(sentLayout, deadline);
+                },
+                executor)
             .whenCompleteAsync(
                 (change, failure) -> {
                   if (failure != null) {
@@ -89,9 +109,12 @@ final class RegistryPublisher {
                   retryMillis = MIN_RETRY_MILLIS;
                   lastErrorCode = null;
                   firstPublication.complete(true);
-                  isPublishing = !Objects.equals(layout, newestLayout.get());
+                  isPublishing = !Objects.equals(sentLayout, source.getCatalog().findLayout());
                   if (isPublishing) {
                     sendChanges();
+                  } else {
+                    nextPublication.complete(change);
+                    nextPublication = new CompletableFuture<>();
                   }
                 },
                 executor);

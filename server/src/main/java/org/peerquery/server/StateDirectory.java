@@ -89,6 +89,10 @@ public record StateDirectory(Path path) {
     return path.resolve(HTTPS_IDENTITY_FILE);
   }
 
+  AcceptedLayoutFile getAcceptedLayoutFile() {
+    return new AcceptedLayoutFile(path.resolve("accepted-layout.json"));
+  }
+
   Path getSummaryFile() {
     return path.resolve("summary.cache");
   }

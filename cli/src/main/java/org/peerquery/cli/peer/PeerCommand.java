@@ -18,6 +18,7 @@ import picocli.CommandLine.Command;
       PeerCreateCommand.class,
       PeerRunCommand.class,
       PeerInitCommand.class,
+      PeerAcceptLayoutCommand.class,
       PeerImportCommand.class,
     })
 public final class PeerCommand {}

@@ -7,6 +7,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
@@ -31,12 +32,24 @@ public final class Catalog {
     T readSnapshot(Session session, long schemaDigest) throws SQLException;
   }
 
+  /**
+   * What may be published, and where changes of that are saved.
+   *
+   * @param accepted null to accept all that the database has when it is first read
+   * @param store must have saved its argument durably when it returns
+   */
+  public record Acceptance(@Nullable AcceptedLayout accepted, Consumer<AcceptedLayout> store) {}
+
   /** The code rows of {@code schema} are those of the data that {@code dataVersion} caches. */
   private record CodeRowCheck(Schema schema, LookupCache dataVersion) {}
 
   private final PeerConfig config;
   private final List<Consumer<Layout>> listeners = new CopyOnWriteArrayList<>();
   private volatile Schema schema;
+
+  /** Guarded by {@code this}. */
+  private @Nullable Acceptance acceptance;
+
   private volatile @Nullable CodeRowCheck lastCheck;
 
   private Catalog(PeerConfig config, Schema schema) {
@@ -57,6 +70,7 @@ public final class Catalog {
                 new SchemaBuilder(
                         config,
                         session,
+                        new AcceptanceFilter(AcceptedLayout.EMPTY, /* acceptsAll= */ true),
                         error -> {
                           throw error;
                         })
@@ -68,18 +82,56 @@ public final class Catalog {
    * is in. A table that no longer fits {@code config} is withheld. While the database cannot be
    * read, {@link #findLayout} is null and subqueries report {@code database_error}; the listeners
    * get the layout once it can.
+   *
+   * @param acceptance null to publish all that {@code config} covers until {@link #restrictLayout}
    */
-  public static Catalog openForServing(PeerConfig config) {
+  public static Catalog openForServing(PeerConfig config, @Nullable Acceptance acceptance) {
     Catalog catalog = new Catalog(config, Schema.UNKNOWN);
+    catalog.acceptance = acceptance;
+    catalog.refreshIfReadable();
+    return catalog;
+  }
+
+  /** From now on, publishes only what {@code initial} accepts or {@code peer.yaml} names. */
+  public void restrictLayout(Acceptance initial) {
+    synchronized (this) {
+      acceptance = initial;
+      if (initial.accepted() == null && !schema.equals(Schema.UNKNOWN)) {
+        saveAccepted(schema);
+        return;
+      }
+      schema = Schema.UNKNOWN;
+    }
+    refreshIfReadable();
+  }
+
+  /** Accepts every table and column that the database has now, and returns the new names. */
+  public List<String> acceptLayout() {
+    return readDatabase(
+        config,
+        (session, digest) -> {
+          synchronized (this) {
+            if (acceptance == null) {
+              throw new PeerQueryException(
+                  ErrorCode.UNAVAILABLE,
+                  "the peer has not read its saved layout yet; repeat this once it is ready");
+            }
+            List<String> names = resolveSchema(session, digest).omissions().unacceptedNames();
+            replaceSchema(session, digest, /* acceptsAll= */ true);
+            return names;
+          }
+        });
+  }
+
+  private void refreshIfReadable() {
     try {
-      catalog.refreshLayout();
+      refreshLayout();
     } catch (PeerQueryException e) {
       if (e.getCode() != ErrorCode.DATABASE_ERROR) {
         throw e;
       }
       LoggerFactory.getLogger(Catalog.class).warn("{}", e.getMessage());
     }
-    return catalog;
   }
 
   /** Returns null until the database has been read once. */
@@ -124,17 +176,7 @@ public final class Catalog {
    */
   public long[] countInvalidValues(int tableIndex, long rowLimit) {
     long[] counts = new long[schema.tables().get(tableIndex).columns().size()];
-    scanStoredRows(
-        tableIndex,
-        rowLimit,
-        (table, cells) -> {
-          for (int column = 0; column < cells.length; column++) {
-            Object cell = cells[column];
-            if (cell != null && table.columns().get(column).losesValue(cell)) {
-              counts[column]++;
-            }
-          }
-        });
+    scanStoredRows(tableIndex, rowLimit, (table, cells) -> table.countLostValues(cells, counts));
     return counts;
   }
 
@@ -185,24 +227,48 @@ public final class Catalog {
   }
 
   private synchronized Schema rebuildSchema(Session session, long digest) throws SQLException {
+    return matchesSnapshot(schema, session, digest)
+        ? schema
+        : replaceSchema(session, digest, /* acceptsAll= */ false);
+  }
+
+  private synchronized Schema replaceSchema(Session session, long digest, boolean acceptsAll)
+      throws SQLException {
     Schema previous = schema;
-    if (matchesSnapshot(previous, session, digest)) {
-      return previous;
-    }
+    AcceptedLayout accepted = acceptance == null ? null : acceptance.accepted();
     Schema rebuilt =
         new SchemaBuilder(
                 config,
                 session,
+                accepted == null
+                    ? new AcceptanceFilter(AcceptedLayout.EMPTY, /* acceptsAll= */ true)
+                    : new AcceptanceFilter(accepted, acceptsAll),
                 error ->
                     LoggerFactory.getLogger(Catalog.class)
                         .warn("Withholding a table. {}", error.getMessage()))
             .buildSchema(digest);
     session.checkSnapshot();
+    saveAccepted(rebuilt);
     schema = rebuilt;
+    List<String> unacceptedNames = rebuilt.omissions().unacceptedNames();
+    if (!previous.omissions().unacceptedNames().containsAll(unacceptedNames)) {
+      LoggerFactory.getLogger(Catalog.class)
+          .warn(
+              "New in the database and not published: {}. To publish them, run `peerquery peer accept-layout`.",
+              String.join(", ", unacceptedNames));
+    }
     if (previous.equals(Schema.UNKNOWN) || !rebuilt.layout().equals(previous.layout())) {
       listeners.forEach(listener -> listener.accept(rebuilt.layout()));
     }
     return rebuilt;
+  }
+
+  private synchronized void saveAccepted(Schema built) {
+    AcceptedLayout accepted = built.omissions().accepted();
+    if (acceptance != null && !accepted.equals(acceptance.accepted())) {
+      acceptance.store().accept(accepted);
+      acceptance = new Acceptance(accepted, acceptance.store());
+    }
   }
 
   public static Session createSession(PeerConfig config) {
@@ -223,12 +289,18 @@ public final class Catalog {
   }
 
   public static <T> T readDatabase(PeerConfig config, SnapshotReader<T> reader) {
+    return readDatabase(config, () -> false, reader);
+  }
+
+  /** SQL that runs while {@code interruption} holds fails. */
+  static <T> T readDatabase(
+      PeerConfig config, BooleanSupplier interruption, SnapshotReader<T> reader) {
     Deadline lockDeadline = Deadline.afterMillis(LOCK_TIMEOUT_MILLIS);
     try (Session session = createSession(config)) {
       while (true) {
         try {
           session.preferLocks();
-          T result = reader.readSnapshot(session, session.beginSnapshot(() -> false));
+          T result = reader.readSnapshot(session, session.beginSnapshot(interruption));
           session.checkSnapshot();
           return result;
         } catch (SQLException e) {

@@ -33,6 +33,18 @@ public record PublishedTable(
     return new Row(cells);
   }
 
+  /**
+   * Adds 1 to {@code counts} at each column that loses its value in the unconverted {@code cells}.
+   */
+  void countLostValues(@Nullable Object[] cells, long[] counts) {
+    for (int column = 0; column < cells.length; column++) {
+      Object cell = cells[column];
+      if (cell != null && columns.get(column).losesValue(cell)) {
+        counts[column]++;
+      }
+    }
+  }
+
   /** Returns each column's zero-based index in the result of {@link #formatSelect}. */
   public static int[] mapResultIndexes(BitSet selectedColumns) {
     int[] indexes = new int[selectedColumns.length()];

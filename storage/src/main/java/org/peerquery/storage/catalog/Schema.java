@@ -14,7 +14,23 @@ public record Schema(
     Layout layout,
     long fingerprint,
     List<PublishedTable> tables,
-    List<PublishedTable> codeTables) {
+    List<PublishedTable> codeTables,
+    Omissions omissions) {
   public static final Schema UNKNOWN =
-      new Schema(0, new Layout(List.of()), 0, List.of(), List.of());
+      new Schema(
+          0,
+          new Layout(List.of()),
+          0,
+          List.of(),
+          List.of(),
+          new Omissions(AcceptedLayout.EMPTY, List.of(), List.of()));
+
+  /**
+   * What {@code peer.yaml} covers and the layout lacks.
+   *
+   * @param unacceptedNames the tables and columns outside {@code accepted}
+   * @param problems the reasons for which tables are withheld
+   */
+  public record Omissions(
+      AcceptedLayout accepted, List<String> unacceptedNames, List<String> problems) {}
 }

@@ -2,9 +2,11 @@ package org.peerquery.storage.catalog;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -30,17 +32,26 @@ final class SchemaBuilder {
   private final SortedMap<String, StoredTable> published = new TreeMap<>();
   private final Set<String> withheldNames = new HashSet<>();
   private final Session session;
+  private final AcceptanceFilter filter;
+  private final Map<String, String> viewDefinitions = new HashMap<>();
+  private final Map<String, List<TableColumn>> publishedColumns = new HashMap<>();
+  private final List<String> problems = new ArrayList<>();
 
   /**
    * If {@code errorHandler} returns, the table at fault is withheld. Publishing it without a
    * setting that no longer applies, as after a column was renamed, could give wrong answers.
    */
-  SchemaBuilder(PeerConfig config, Session session, Consumer<PeerQueryException> errorHandler)
+  SchemaBuilder(
+      PeerConfig config,
+      Session session,
+      AcceptanceFilter filter,
+      Consumer<PeerQueryException> errorHandler)
       throws SQLException {
     this.config = config;
     this.session = session;
     this.reader = session.createSchemaReader();
-    this.errorHandler = errorHandler;
+    this.filter = filter;
+    this.errorHandler = errorHandler.andThen(error -> problems.add(error.getMessage()));
     this.storedTables = new StoredTables(reader);
   }
 
@@ -49,6 +60,7 @@ final class SchemaBuilder {
     Settings settings =
         new SettingsResolver(storedTables, this::reportError)
             .resolveSettings(config.declarations());
+    selectColumns(settings);
     checkTypes(settings);
     // A table that is withheld while a schema is built changes the indexes and references of
     // others.
@@ -60,7 +72,7 @@ final class SchemaBuilder {
       List<PublishedTable> publishedTables = new ArrayList<>();
       for (StoredTable table : published.values()) {
         PublishedTable publishedTable =
-            publisher.publishTable(tables.size(), table, table.listColumns());
+            publisher.publishTable(tables.size(), table, getPublishedColumns(table));
         publishedTables.add(publishedTable);
         tables.add(createTable(settings, table, publishedTable));
       }
@@ -74,7 +86,9 @@ final class SchemaBuilder {
             List.copyOf(publishedTables),
             publishedTables.stream()
                 .filter(table -> tables.get(table.index()).isCodeTable())
-                .toList());
+                .toList(),
+            new Schema.Omissions(
+                filter.getAccepted(), filter.getHiddenNames(), List.copyOf(problems)));
       }
     }
   }
@@ -82,10 +96,10 @@ final class SchemaBuilder {
   private Table createTable(Settings settings, StoredTable table, PublishedTable publishedTable)
       throws SQLException {
     List<Column> columns = new ArrayList<>();
-    for (PublishedColumn publishedColumn : publishedTable.columns()) {
-      TableColumn column = new TableColumn(table, publishedColumn.stored());
+    for (TableColumn column : getPublishedColumns(table)) {
+      PublishedColumn publishedColumn = publishedTable.columns().get(columns.size());
       TableColumn parent = settings.findReference(column);
-      if (parent != null && !isPublished(parent.table())) {
+      if (parent != null && !isPublished(parent)) {
         parent = null;
       }
       columns.add(
@@ -100,11 +114,14 @@ final class SchemaBuilder {
               settings.peerScoped.containsKey(column),
               settings.defaults.get(column)));
     }
-    List<String> names = StoredTables.listColumnNames(table);
+    List<String> names = columns.stream().map(Column::name).toList();
+    List<String> primaryKey = settings.getPrimaryKey(table);
     return new Table(
         table.name(),
         columns,
-        settings.getPrimaryKey(table).stream().map(names::indexOf).toList(),
+        names.containsAll(primaryKey)
+            ? primaryKey.stream().map(names::indexOf).toList()
+            : List.of(),
         settings.records.getOrDefault(table, List.of()).stream().map(names::indexOf).toList(),
         readCodeRows(settings, table, publishedTable),
         settings.links.get(table));
@@ -124,8 +141,27 @@ final class SchemaBuilder {
     return rows;
   }
 
-  private boolean isPublished(StoredTable table) {
-    return table.equals(published.get(table.name()));
+  private boolean isPublished(TableColumn column) {
+    return published.containsKey(column.table().name())
+        && getPublishedColumns(column.table()).contains(column);
+  }
+
+  private List<TableColumn> getPublishedColumns(StoredTable table) {
+    return Objects.requireNonNull(publishedColumns.get(table.name()));
+  }
+
+  private void selectColumns(Settings settings) {
+    filter.recordTables(storedTables.getNames());
+    for (StoredTable table : published.values()) {
+      String viewSql = viewDefinitions.getOrDefault(table.name(), "");
+      List<TableColumn> columns =
+          filter.selectColumns(
+              table, config.tables() != null || !viewSql.isEmpty(), viewSql, settings);
+      publishedColumns.put(table.name(), columns);
+      if (columns.isEmpty()) {
+        withheldNames.add(table.name());
+      }
+    }
   }
 
   private void collectTables() throws SQLException {
@@ -172,6 +208,7 @@ final class SchemaBuilder {
       try {
         StoredTable table = reader.describeView(name.text(), view.getValue());
         storedTables.addView(table);
+        viewDefinitions.put(name.text(), view.getValue());
         published.put(name.text(), table);
       } catch (SQLException e) {
         reportInvalidSql(name, e, "A view is one SELECT with distinct column names.");
@@ -181,15 +218,14 @@ final class SchemaBuilder {
 
   private void checkTypes(Settings settings) {
     for (StoredTable table : published.values()) {
-      for (StoredColumn column : table.columns()) {
-        if (settings.findType(new TableColumn(table, column)) == null) {
-          String name = table.name() + "." + column.name();
+      for (TableColumn column : getPublishedColumns(table)) {
+        if (settings.findType(column) == null) {
           withheldNames.add(table.name());
           errorHandler.accept(
               new PeerQueryException(
                   ErrorCode.INVALID_CONFIGURATION,
                   "%s: the database reports no type for `%s`. Add one, as in `types: {%s: text}`."
-                      .formatted(config.file(), name, name)));
+                      .formatted(config.file(), column, column)));
         }
       }
     }
@@ -199,7 +235,7 @@ final class SchemaBuilder {
     settings.peerScoped.forEach(
         (column, name) -> {
           ColumnId id = layout.findColumn(column.table().name(), column.column().name());
-          if (id != null && isPublished(column.table()) && !layout.isNaturalKey(id)) {
+          if (id != null && isPublished(column) && !layout.isNaturalKey(id)) {
             reportError(
                 name,
                 column.table(),

@@ -3,9 +3,11 @@ package org.peerquery.storage.catalog;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ValueType;
 import org.peerquery.storage.config.PeerConfig.Name;
@@ -28,6 +30,8 @@ public final class Settings {
   final Map<StoredTable, List<String>> records = new IdentityHashMap<>();
   final Map<StoredTable, Name> codeTables = new IdentityHashMap<>();
   final Map<StoredTable, String> links = new IdentityHashMap<>();
+  final Set<String> namedTables = new HashSet<>();
+  final Set<TableColumn> namedColumns = new HashSet<>();
 
   private final StoredTables tables;
 

@@ -154,6 +154,8 @@ final class SettingsResolver {
     StoredTable table = tables.findTable(name.text());
     if (table == null) {
       reporter.reportError(name, null, "`" + name.text() + "` names no table or view.");
+    } else {
+      settings.namedTables.add(table.name());
     }
     return table;
   }
@@ -162,6 +164,8 @@ final class SettingsResolver {
     TableColumn column = StoredTables.findColumn(table, name.text());
     if (column == null) {
       reportMissingColumn(name, table, table.name() + "." + name.text());
+    } else {
+      settings.namedColumns.add(column);
     }
     return column;
   }
@@ -176,6 +180,8 @@ final class SettingsResolver {
         table = candidate;
         TableColumn column = StoredTables.findColumn(table, text.substring(dot + 1));
         if (column != null) {
+          settings.namedTables.add(table.name());
+          settings.namedColumns.add(column);
           return column;
         }
       }

@@ -2,29 +2,98 @@ package org.peerquery.storage.catalog;
 
 import java.sql.SQLException;
 import java.util.BitSet;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Deadline;
+import org.peerquery.storage.config.PeerConfig;
 import org.peerquery.storage.connector.Cursor;
 import org.peerquery.storage.connector.Probe;
 import org.peerquery.storage.connector.Session;
 
-/** Reads all columns of a table in the open snapshot of a session. */
+/** Reads the rows of a table, and passes each one's unconverted cells on by column index. */
 public final class TableScan {
+  private static final int ROWS_PER_WRITER_CHECK = 4096;
+
+  /** How many rows a scan read, and whether those were all. */
+  public record Progress(long rowCount, boolean complete) {}
+
   private TableScan() {}
 
-  /** Passes the unconverted cells of the first {@code rowLimit} rows to {@code consumer}. */
-  public static void scanCells(
+  /** Reads all columns of the first {@code rowLimit} rows in the open snapshot. */
+  static void scanCells(
       Session session, PublishedTable table, long rowLimit, Consumer<@Nullable Object[]> consumer)
       throws SQLException {
+    long[] rowCount = {0};
+    scanWhile(
+        session,
+        table,
+        selectAllColumns(table),
+        cells -> {
+          consumer.accept(cells);
+          return ++rowCount[0] < rowLimit;
+        });
+  }
+
+  /**
+   * Reads {@code columns} on a connection of its own, until {@code deadline} or until it would keep
+   * one of the member's writers waiting.
+   */
+  public static Progress scanUntil(
+      PeerConfig config,
+      PublishedTable table,
+      BitSet columns,
+      Deadline deadline,
+      Consumer<@Nullable Object[]> consumer) {
+    AtomicBoolean blocksWriter = new AtomicBoolean();
+    BooleanSupplier interruption = () -> blocksWriter.get() || deadline.isExpired();
+    return Catalog.readDatabase(
+        config,
+        interruption,
+        (session, _) -> {
+          long[] rowCount = {0};
+          try {
+            // The interruption ends the scan. Closing a cursor early would make MariaDB send the
+            // remaining rows.
+            scanWhile(
+                session,
+                table,
+                columns,
+                cells -> {
+                  consumer.accept(cells);
+                  if (++rowCount[0] % ROWS_PER_WRITER_CHECK == 0 && session.isBlockingWriter()) {
+                    blocksWriter.set(true);
+                  }
+                  return true;
+                });
+          } catch (SQLException e) {
+            if (!interruption.getAsBoolean()) {
+              throw e;
+            }
+            return new Progress(rowCount[0], false);
+          }
+          return new Progress(rowCount[0], true);
+        });
+  }
+
+  static BitSet selectAllColumns(PublishedTable table) {
     BitSet columns = new BitSet();
     columns.set(0, table.columns().size());
+    return columns;
+  }
+
+  private static void scanWhile(
+      Session session, PublishedTable table, BitSet columns, Predicate<@Nullable Object[]> consumer)
+      throws SQLException {
     try (Cursor cursor = session.openCursor(table, columns, Probe.SCAN)) {
-      for (long rowCount = 0; rowCount < rowLimit && cursor.advanceRow(); rowCount++) {
+      for (boolean continues = true; continues && cursor.advanceRow(); ) {
         @Nullable Object[] cells = new Object[table.columns().size()];
-        for (int column = 0; column < cells.length; column++) {
-          cells[column] = cursor.readValue(column);
+        for (int index = columns.nextSetBit(0); index >= 0; index = columns.nextSetBit(index + 1)) {
+          cells[index] = cursor.readValue(index);
         }
-        consumer.accept(cells);
+        continues = consumer.test(cells);
       }
     }
   }

@@ -359,7 +359,7 @@ class DatabaseEvaluatorTest {
     Files.delete(file);
     assertThat(runGoals(selectAll(), NAMES).failure()).isEqualTo(UnreachedReason.DATABASE_ERROR);
     assertThat(file).doesNotExist();
-    Catalog restarted = Catalog.openForServing(catalog.getConfig());
+    Catalog restarted = Catalog.openForServing(catalog.getConfig(), null);
     assertThat(restarted.findLayout()).isNull();
     Files.write(file, content);
     assertThat(formatRows(runGoals(selectAll(), NAMES))).containsExactly("[other]");

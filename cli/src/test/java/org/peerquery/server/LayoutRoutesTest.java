@@ -1,0 +1,81 @@
+package org.peerquery.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.peerquery.Polling.waitUntil;
+import static org.peerquery.cli.CommandResult.runCommand;
+import static org.peerquery.storage.SqliteFixture.executeSql;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.peerquery.cli.CommandResult;
+import org.peerquery.cluster.ClusterFile;
+import org.peerquery.cluster.RoleCounts;
+import org.peerquery.cluster.TestCluster;
+import org.peerquery.reference.NetworkDirectory;
+
+class LayoutRoutesTest {
+  @TempDir Path directory;
+
+  private static CommandResult runAsAdmin(TestCluster cluster, Object... arguments)
+      throws Exception {
+    ClusterFile.Peer peer = cluster.getPeer("jena");
+    return runCommand(
+        Stream.concat(Stream.of(arguments), Stream.of("--url", peer.url(), "--token", peer.adminToken()))
+            .toArray());
+  }
+
+  private static List<String> listNames(TestCluster cluster) throws Exception {
+    return cluster.getClient("jena").getJson("/v1/peers/jena").path("tables").findValuesAsText("name");
+  }
+
+  @Test
+  void publishesDeclarationsAndOnlyAcceptedColumns() throws Exception {
+    Path peerDirectory = Files.createDirectories(directory.resolve("network/peers/jena"));
+    Files.createDirectories(directory.resolve("network/mappings"));
+    executeSql(
+        peerDirectory,
+        """
+        CREATE TABLE role (label TEXT);
+        CREATE TABLE unit (code TEXT PRIMARY KEY, year INTEGER);
+        INSERT INTO role VALUES ('sender');
+        INSERT INTO unit VALUES ('A 1', 'c. 1799'), ('A 2', 1800), ('A 3', '');
+        """);
+    Files.writeString(
+        peerDirectory.resolve("peer.yaml"),
+        "tables: all\ncode_tables: [role]\npeer_scoped: [unit.code]\ndefaults: {unit.year: 0}\nlinks: {unit: 'https://example.org/{code}'}");
+    try (TestCluster cluster =
+        TestCluster.startCluster(
+            new NetworkDirectory(directory.resolve("network")), directory.resolve("state"), RoleCounts.AUTOMATIC)) {
+      OpenApiChecker checker = new OpenApiChecker(cluster.getClient("jena"));
+      checker.checkCall("GET", "/v1/peers/{name}", "jena", "", 200);
+      checker.checkCall("GET", "/v1/layout/status", "", "", 200);
+      assertThat(runAsAdmin(cluster, "layout").out())
+          .contains("primary key, peer-scoped", "default 0", "https://example.org/{code}", "sender");
+
+      executeSql(peerDirectory, "ALTER TABLE unit ADD donor TEXT; INSERT INTO role VALUES ('scribe')");
+      waitUntil("the new code row is published", () -> runAsAdmin(cluster, "layout").out().contains("scribe"));
+      assertThat(runAsAdmin(cluster, "status").out()).contains("unit.donor", "1 (1 in unit.year)");
+      assertThat(
+              cluster.getClient("jena").withPeer(cluster.getPeer("jena").url(), cluster.getPeer("jena").queryToken())
+                  .requestText("GET", "/v1/layout/status", ""))
+          .doesNotContain("donor");
+
+      // The previous release has no such file, so the layout in the registry counts as accepted.
+      cluster.stopPeer("jena");
+      Files.delete(Path.of(cluster.getPeer("jena").stateDir().toString(), "accepted-layout.json"));
+      cluster.startPeer("jena");
+      assertThat(listNames(cluster)).containsExactly("role", "label", "unit", "code", "year");
+      cluster.stopPeer("jena");
+      cluster.startPeer("jena");
+      assertThat(listNames(cluster)).doesNotContain("donor");
+
+      assertThat(runAsAdmin(cluster, "peer", "accept-layout").out()).contains("accepted unit.donor");
+      assertThat(cluster.runQuery("jena", "SELECT code, donor FROM unit", List.of()).path("rows"))
+          .hasSize(3);
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package org.peerquery.server;
+
+import static org.peerquery.server.JsonArrays.writeObjects;
+import static org.peerquery.server.JsonArrays.writeStrings;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.PeerQueryException;
+import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.catalog.LostValues;
+import org.peerquery.storage.catalog.Schema;
+
+/** The endpoints for what this peer's database holds and its layout does not publish. */
+final class LayoutRoutes {
+  private static final int DEFAULT_SCAN_SECONDS = 2;
+  private static final int MAX_SCAN_SECONDS = 3600;
+
+  private final Catalog catalog;
+  private final RegistryPublisher publisher;
+  private final AtomicBoolean isScanning = new AtomicBoolean();
+
+  LayoutRoutes(Catalog catalog, RegistryPublisher publisher) {
+    this.catalog = catalog;
+    this.publisher = publisher;
+  }
+
+  void addRoutes(Routes routes) {
+    routes.addRoute("GET", "/v1/layout/status", Access.QUERY, this::startScan);
+    routes.addWorkerRoute("POST", "/v1/layout/accept", Access.ADMIN, this::acceptLayout);
+  }
+
+  /** A scan has its own thread, since it can last an hour. */
+  private CompletableFuture<ApiResponse> startScan(ApiCall call) {
+    int scanSeconds = call.getIntegerParameter("scan_seconds", 0, MAX_SCAN_SECONDS, DEFAULT_SCAN_SECONDS);
+    if (scanSeconds > DEFAULT_SCAN_SECONDS && call.access() != Access.ADMIN) {
+      throw new PeerQueryException(
+          ErrorCode.FORBIDDEN,
+          "scan_seconds above " + DEFAULT_SCAN_SECONDS + " needs the admin token");
+    }
+    if (isScanning.getAndSet(true)) {
+      throw new PeerQueryException(
+          ErrorCode.OVERLOADED, "another request is scanning the database; repeat this one later");
+    }
+    return CompletableFuture.supplyAsync(
+            () -> encodeStatus(call, scanSeconds),
+            task -> Thread.ofPlatform().name("layout-status").daemon().start(task))
+        .whenComplete((_, _) -> isScanning.set(false));
+  }
+
+  /** Unpublished names, which the problems can list too, are for the administrator alone. */
+  private ApiResponse encodeStatus(ApiCall call, int scanSeconds) {
+    catalog.refreshLayout();
+    Schema.Omissions omissions = catalog.getSchema().omissions();
+    List<LostValues> tables =
+        LostValues.countLostValues(
+            catalog, call.createDeadline(TimeUnit.SECONDS.toMillis(scanSeconds)));
+    return ApiResponse.ofFields(
+        200,
+        json -> {
+          if (call.access() == Access.ADMIN) {
+            writeStrings(json, "unaccepted", omissions.unacceptedNames());
+            writeStrings(json, "problems", omissions.problems());
+          }
+          writeObjects(
+              json,
+              "tables",
+              tables,
+              table -> {
+                json.writeStringField("name", table.table());
+                json.writeNumberField("row_count", table.progress().rowCount());
+                json.writeBooleanField("truncated", !table.progress().complete());
+                json.writeObjectFieldStart("lost_values");
+                for (Map.Entry<String, Long> count : table.countsByColumn().entrySet()) {
+                  json.writeNumberField(count.getKey(), count.getValue());
+                }
+                json.writeEndObject();
+              });
+        });
+  }
+
+  private CompletableFuture<ApiResponse> acceptLayout(ApiCall call) {
+    List<String> acceptedNames = catalog.acceptLayout();
+    return publisher
+        .awaitPublication()
+        .thenApply(
+            change ->
+                ApiResponse.ofFields(
+                    200,
+                    json -> {
+                      json.writeNumberField("version", change.version());
+                      writeStrings(json, "accepted", acceptedNames);
+                    }))
+        .completeOnTimeout(
+            ApiResponse.ofError(
+                ErrorCode.UNAVAILABLE,
+                "the layout is accepted, and will be published once the voters can save it"),
+            call.createChangeDeadline().getRemainingMillis(),
+            TimeUnit.MILLISECONDS);
+  }
+}

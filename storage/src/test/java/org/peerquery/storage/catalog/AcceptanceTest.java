@@ -1,0 +1,85 @@
+package org.peerquery.storage.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.peerquery.storage.SqliteFixture.executeSql;
+import static org.peerquery.storage.SqliteFixture.listColumns;
+import static org.peerquery.storage.SqliteFixture.scanRows;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.peerquery.storage.config.PeerConfig;
+
+class AcceptanceTest {
+  private static final String ADDITIONS =
+      "ALTER TABLE person ADD private_note TEXT; ALTER TABLE person ADD untyped; CREATE TABLE donor (address TEXT)";
+
+  @TempDir Path directory;
+  private AcceptedLayout saved;
+
+  @BeforeEach
+  void createDatabase() throws Exception {
+    executeSql(
+        directory,
+        "CREATE TABLE person (name TEXT); CREATE TABLE place (name TEXT); INSERT INTO person VALUES ('Forster')");
+  }
+
+  private Catalog startCatalog(String peerYaml) throws Exception {
+    return Catalog.openForServing(
+        PeerConfig.loadFile(Files.writeString(directory.resolve("peer.yaml"), peerYaml)),
+        new Catalog.Acceptance(saved, accepted -> saved = accepted));
+  }
+
+  private static List<String> listPublished(Catalog catalog) {
+    catalog.refreshLayout();
+    return listColumns(catalog, _ -> true);
+  }
+
+  @Test
+  void hidesNewTablesAndColumnsAcrossRestartsUntilTheyAreAccepted() throws Exception {
+    Catalog catalog = startCatalog("tables: all");
+    executeSql(directory, ADDITIONS);
+    assertThat(listPublished(catalog)).containsExactly("person.name", "place.name");
+    assertThat(scanRows(catalog, 0)).containsExactly("[Forster]");
+    executeSql(directory, "ALTER TABLE person DROP untyped");
+    Catalog restarted = startCatalog("tables: all");
+    assertThat(listPublished(restarted)).containsExactly("person.name", "place.name");
+    assertThat(restarted.acceptLayout()).containsExactly("donor", "person.private_note");
+    assertThat(scanRows(restarted, 1)).containsExactly("[Forster, null]");
+    assertThat(listPublished(startCatalog("tables: all"))).hasSize(4);
+  }
+
+  @Test
+  void publishesWhatPeerYamlNames() throws Exception {
+    startCatalog("tables: [person]");
+    executeSql(directory, ADDITIONS);
+    assertThat(listPublished(startCatalog("tables: all")))
+        .containsExactly("person.name", "place.name");
+    assertThat(listPublished(startCatalog("tables: [person, donor]\nshared: [person.private_note]")))
+        .containsExactly("donor.address", "person.name", "person.private_note");
+  }
+
+  @Test
+  void hidesANewColumnOfAViewUntilItsDefinitionNamesIt() throws Exception {
+    Catalog catalog = startCatalog("tables: []\nviews: {v: SELECT * FROM person}");
+    executeSql(directory, ADDITIONS);
+    assertThat(listPublished(catalog)).containsExactly("v.name");
+    assertThat(listPublished(startCatalog("tables: []\nviews: {v: SELECT * FROM person LIMIT 9}")))
+        .containsExactly("v.name");
+    assertThat(listPublished(startCatalog("tables: []\nviews: {v: 'SELECT name, Private_Note FROM person'}")))
+        .containsExactly("v.name", "v.Private_Note");
+  }
+
+  @Test
+  void publishesATableAgainAfterItWasDroppedAndCreated() throws Exception {
+    Catalog catalog = startCatalog("tables: all");
+    executeSql(directory, "DROP TABLE place");
+    assertThat(listPublished(catalog)).containsExactly("person.name");
+    executeSql(directory, "CREATE TABLE place (name TEXT, id INTEGER PRIMARY KEY)");
+    assertThat(listPublished(catalog)).containsExactly("person.name", "place.name");
+    assertThat(catalog.getLayout().tables().getLast().primaryKey()).isEmpty();
+  }
+}
