@@ -370,7 +370,7 @@ components:
                     references: {type: [string, "null"], description: The table that a foreign key references.}
                     referenced_column: {type: [string, "null"]}
                     peer_scoped: {type: boolean}
-                    default: {type: [string, number, boolean, "null"]}
+                    default: {type: [string, integer, number, boolean, "null"]}
     LayoutStatus:
       type: object
       required: [tables]

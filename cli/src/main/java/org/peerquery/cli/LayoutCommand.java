@@ -1,12 +1,12 @@
 package org.peerquery.cli;
 
-import java.util.ArrayList;
-import org.peerquery.cli.query.AnswerPrinter;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.cli.query.AnswerPrinter;
 import org.peerquery.client.PeerClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,7 +31,8 @@ final class LayoutCommand extends ClientCommand {
   protected int callPeer(PeerClient client) throws IOException {
     String name = peer != null ? peer : client.getJson("/v1/status").path("name").asText();
     TextTable output =
-        new TextTable(List.of("table", "column", "type", "kind", "indexed", "references", "declarations"));
+        new TextTable(
+            List.of("table", "column", "type", "kind", "indexed", "references", "declarations"));
     JsonNode tables =
         client
             .getJson(
@@ -54,7 +55,9 @@ final class LayoutCommand extends ClientCommand {
                 column.path("local").asBoolean() ? "local" : "shared",
                 column.path("indexed").asBoolean() ? "yes" : "",
                 column.path("references").asText("")
-                    + (column.path("referenced_column").isTextual() ? "." + column.path("referenced_column").asText() : ""),
+                    + (column.path("referenced_column").isTextual()
+                        ? "." + column.path("referenced_column").asText()
+                        : ""),
                 describeDeclarations(table, column)));
       }
     }
@@ -84,7 +87,9 @@ final class LayoutCommand extends ClientCommand {
   private void printTableDeclarations(JsonNode table) {
     String name = TextTable.escapeControls(table.path("name").asText());
     if (table.hasNonNull("link")) {
-      getOut().printf("%nLink of %s: %s%n", name, TextTable.escapeControls(table.path("link").asText()));
+      getOut()
+          .printf(
+              "%nLink of %s: %s%n", name, TextTable.escapeControls(table.path("link").asText()));
     }
     if (table.hasNonNull("code_rows")) {
       getOut().printf("%nCode table %s:%n", name);

@@ -1,20 +1,20 @@
 package org.peerquery.cli;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.time.Duration;
-import picocli.CommandLine.Option;
-import org.peerquery.model.PeerQueryException;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.peerquery.cli.query.AnswerPrinter;
 import org.peerquery.client.PeerClient;
+import org.peerquery.model.PeerQueryException;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 @Command(
     name = "status",
-    description = "Prints a peer's readiness, roles and view of the registry, and what its database holds that is not published.",
+    description =
+        "Prints a peer's readiness, roles and view of the registry, and what its database holds that is not published.",
     footer =
         "%nExit status: 0 if the peer is ready, 3 if it runs but is not ready, 1 or 2 for an error.")
 final class StatusCommand extends ClientCommand {
@@ -73,13 +73,16 @@ final class StatusCommand extends ClientCommand {
             + totalCount
             + (counts.isEmpty() ? "" : " (" + String.join(", ", counts) + ")"));
     if (!truncatedTables.isEmpty()) {
-      printLine("scan_truncated", "after " + String.join(", ", truncatedTables) + "; raise --scan-seconds");
+      printLine(
+          "scan_truncated",
+          "after " + String.join(", ", truncatedTables) + "; raise --scan-seconds");
     }
   }
 
   private void printField(String name, JsonNode value) {
     printLine(
-        name, value.isArray() ? String.join(", ", AnswerPrinter.listTexts(value)) : value.asText(""));
+        name,
+        value.isArray() ? String.join(", ", AnswerPrinter.listTexts(value)) : value.asText(""));
   }
 
   private void printLine(String name, String text) {

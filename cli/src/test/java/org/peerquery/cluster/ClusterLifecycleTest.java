@@ -121,9 +121,10 @@ class ClusterLifecycleTest {
       statement.execute("PRAGMA busy_timeout = 30000");
       statement.execute("CREATE TABLE siegel (motiv TEXT)");
     }
-    waitUntil(
-        "the new table is published",
-        () -> runAt("bonn", "layout", "gotha").out().contains("motiv"));
+    assertThat(runAt("gotha", "status").out()).contains("siegel");
+    assertThat(runAt("bonn", "layout", "gotha").out()).doesNotContain("motiv");
+    assertThat(runAt("gotha", "peer", "accept-layout").exitStatus()).isZero();
+    assertThat(runAt("bonn", "layout", "gotha").out()).contains("motiv");
 
     cluster.getClient("gotha").requestJson("DELETE", "/v1/peers/gotha", "");
     assertThat(runAt("bonn", "layout", "gotha").err()).contains("not_found");

@@ -24,12 +24,17 @@ class LayoutRoutesTest {
       throws Exception {
     ClusterFile.Peer peer = cluster.getPeer("jena");
     return runCommand(
-        Stream.concat(Stream.of(arguments), Stream.of("--url", peer.url(), "--token", peer.adminToken()))
+        Stream.concat(
+                Stream.of(arguments), Stream.of("--url", peer.url(), "--token", peer.adminToken()))
             .toArray());
   }
 
   private static List<String> listNames(TestCluster cluster) throws Exception {
-    return cluster.getClient("jena").getJson("/v1/peers/jena").path("tables").findValuesAsText("name");
+    return cluster
+        .getClient("jena")
+        .getJson("/v1/peers/jena")
+        .path("tables")
+        .findValuesAsText("name");
   }
 
   @Test
@@ -49,18 +54,26 @@ class LayoutRoutesTest {
         "tables: all\ncode_tables: [role]\npeer_scoped: [unit.code]\ndefaults: {unit.year: 0}\nlinks: {unit: 'https://example.org/{code}'}");
     try (TestCluster cluster =
         TestCluster.startCluster(
-            new NetworkDirectory(directory.resolve("network")), directory.resolve("state"), RoleCounts.AUTOMATIC)) {
+            NetworkDirectory.scanDirectory(directory.resolve("network")),
+            directory.resolve("state"),
+            RoleCounts.AUTOMATIC)) {
       OpenApiChecker checker = new OpenApiChecker(cluster.getClient("jena"));
       checker.checkCall("GET", "/v1/peers/{name}", "jena", "", 200);
       checker.checkCall("GET", "/v1/layout/status", "", "", 200);
       assertThat(runAsAdmin(cluster, "layout").out())
-          .contains("primary key, peer-scoped", "default 0", "https://example.org/{code}", "sender");
+          .contains(
+              "primary key, peer-scoped", "default 0", "https://example.org/{code}", "sender");
 
-      executeSql(peerDirectory, "ALTER TABLE unit ADD donor TEXT; INSERT INTO role VALUES ('scribe')");
-      waitUntil("the new code row is published", () -> runAsAdmin(cluster, "layout").out().contains("scribe"));
+      executeSql(
+          peerDirectory, "ALTER TABLE unit ADD donor TEXT; INSERT INTO role VALUES ('scribe')");
+      waitUntil(
+          "the new code row is published",
+          () -> runAsAdmin(cluster, "layout").out().contains("scribe"));
       assertThat(runAsAdmin(cluster, "status").out()).contains("unit.donor", "1 (1 in unit.year)");
       assertThat(
-              cluster.getClient("jena").withPeer(cluster.getPeer("jena").url(), cluster.getPeer("jena").queryToken())
+              cluster
+                  .getClient("jena")
+                  .withPeer(cluster.getPeer("jena").url(), cluster.getPeer("jena").queryToken())
                   .requestText("GET", "/v1/layout/status", ""))
           .doesNotContain("donor");
 
@@ -73,7 +86,8 @@ class LayoutRoutesTest {
       cluster.startPeer("jena");
       assertThat(listNames(cluster)).doesNotContain("donor");
 
-      assertThat(runAsAdmin(cluster, "peer", "accept-layout").out()).contains("accepted unit.donor");
+      assertThat(runAsAdmin(cluster, "peer", "accept-layout").out())
+          .contains("accepted unit.donor");
       assertThat(cluster.runQuery("jena", "SELECT code, donor FROM unit", List.of()).path("rows"))
           .hasSize(3);
     }

@@ -49,7 +49,8 @@ record AcceptedLayoutFile(Path path) {
           columns.add(json.getText());
         }
         requireValid(
-            json, "view".equals(json.nextFieldName()) && json.nextToken() == JsonToken.VALUE_STRING);
+            json,
+            "view".equals(json.nextFieldName()) && json.nextToken() == JsonToken.VALUE_STRING);
         tables.put(name, new AcceptedLayout.Entry(columns, json.getText()));
         requireValid(json, json.nextToken() == JsonToken.END_OBJECT);
       }
@@ -57,7 +58,9 @@ record AcceptedLayoutFile(Path path) {
     } catch (IOException e) {
       throw new PeerQueryException(
           ErrorCode.INVALID_CONFIGURATION,
-          path + " cannot be read; delete it to keep the layout that was last published. " + e.getMessage(),
+          path
+              + " cannot be read; delete it to keep the layout that was last published. "
+              + e.getMessage(),
           e);
     }
   }
@@ -67,7 +70,8 @@ record AcceptedLayoutFile(Path path) {
     try {
       try (JsonGenerator json = JSON.createGenerator(text).useDefaultPrettyPrinter()) {
         json.writeStartObject();
-        for (Map.Entry<String, AcceptedLayout.Entry> table : new TreeMap<>(layout.tables()).entrySet()) {
+        for (Map.Entry<String, AcceptedLayout.Entry> table :
+            new TreeMap<>(layout.tables()).entrySet()) {
           json.writeObjectFieldStart(table.getKey());
           writeStrings(json, "columns", table.getValue().columns());
           json.writeStringField("view", table.getValue().viewSql());

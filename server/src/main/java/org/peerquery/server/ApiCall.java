@@ -59,7 +59,8 @@ public record ApiCall(
     if (value < minimum || value > maximum) {
       throw new PeerQueryException(
           ErrorCode.INVALID_REQUEST,
-          "%s must be an integer from %d to %d, but is '%s'".formatted(name, minimum, maximum, text));
+          "%s must be an integer from %d to %d, but is '%s'"
+              .formatted(name, minimum, maximum, text));
     }
     return value;
   }

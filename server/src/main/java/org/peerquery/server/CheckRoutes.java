@@ -5,9 +5,7 @@ import java.util.OptionalLong;
 import java.util.function.Function;
 import org.peerquery.dryrun.CheckService;
 import org.peerquery.lint.MappingDrafter;
-import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Layout;
-import org.peerquery.model.PeerQueryException;
 import org.peerquery.registry.Registry;
 
 /** The endpoints that draft and check mappings. None of them changes the graph. */
@@ -29,7 +27,8 @@ final class CheckRoutes {
                 .checkMapping(
                     call.getPathParameter("name"),
                     call.getBodyText(),
-                    call.getIntegerParameter("rows", 1, CheckService.MAX_ROW_LIMIT, DEFAULT_ROW_LIMIT),
+                    call.getIntegerParameter(
+                        "rows", 1, CheckService.MAX_ROW_LIMIT, DEFAULT_ROW_LIMIT),
                     call.createDeadline(CHECK_TIMEOUT_MILLIS))
                 .thenApply(CheckRoutes::createJsonResponse));
     routes.addRoute(

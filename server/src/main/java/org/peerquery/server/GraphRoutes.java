@@ -9,7 +9,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.peerquery.model.ErrorCode;
-import org.peerquery.model.Layout;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.registry.MappingRevision;
 import org.peerquery.registry.NetworkListing;

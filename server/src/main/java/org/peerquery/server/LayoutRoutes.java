@@ -35,7 +35,8 @@ final class LayoutRoutes {
 
   /** A scan has its own thread, since it can last an hour. */
   private CompletableFuture<ApiResponse> startScan(ApiCall call) {
-    int scanSeconds = call.getIntegerParameter("scan_seconds", 0, MAX_SCAN_SECONDS, DEFAULT_SCAN_SECONDS);
+    int scanSeconds =
+        call.getIntegerParameter("scan_seconds", 0, MAX_SCAN_SECONDS, DEFAULT_SCAN_SECONDS);
     if (scanSeconds > DEFAULT_SCAN_SECONDS && call.access() != Access.ADMIN) {
       throw new PeerQueryException(
           ErrorCode.FORBIDDEN,

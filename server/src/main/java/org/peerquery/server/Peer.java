@@ -22,7 +22,6 @@ import org.peerquery.registry.node.MemberDirectory;
 import org.peerquery.registry.node.RegistryNode;
 import org.peerquery.security.Identity;
 import org.peerquery.storage.catalog.Catalog;
-import org.peerquery.storage.config.PeerConfig;
 import org.peerquery.storage.scheduler.DatabaseEvaluator;
 import org.peerquery.storage.scheduler.EvaluatorCounters;
 import org.peerquery.transport.EventLoops;

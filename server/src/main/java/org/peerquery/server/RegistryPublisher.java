@@ -1,18 +1,17 @@
 package org.peerquery.server;
 
-import org.peerquery.registry.SavedChange;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Layout;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.registry.Registry;
+import org.peerquery.registry.SavedChange;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -88,7 +87,9 @@ final class RegistryPublisher {
             .publishAddress(settings.host(), settings.port(), deadline)
             .thenCompose(
                 change ->
-                    source.restrictCatalog(registry, settings.name(), deadline).thenApply(_ -> change))
+                    source
+                        .restrictCatalog(registry, settings.name(), deadline)
+                        .thenApply(_ -> change))
             .thenComposeAsync(
                 change -> {
                   // The layout is null until the database has been readable.

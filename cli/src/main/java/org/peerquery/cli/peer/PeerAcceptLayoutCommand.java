@@ -24,7 +24,9 @@ final class PeerAcceptLayoutCommand extends ClientCommand {
     getOut()
         .println(
             "accepted "
-                + (names.isEmpty() ? "nothing new" : TextTable.escapeControls(String.join(", ", names)))
+                + (names.isEmpty()
+                    ? "nothing new"
+                    : TextTable.escapeControls(String.join(", ", names)))
                 + "; the layout is saved in version "
                 + result.path("version").asText());
     return Main.EXIT_SUCCESS;

@@ -17,6 +17,7 @@ import org.peerquery.spreadsheet.CsvImporter;
 import org.peerquery.spreadsheet.ImportOptions;
 import org.peerquery.sql.Keywords;
 import org.peerquery.storage.config.PeerConfig;
+import org.peerquery.storage.draft.ConfigDraft;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -122,7 +123,8 @@ final class PeerImportCommand extends ReportingCommand {
       PeerInitCommand.writeDraft(
           getOut(),
           directory,
-          new PeerConfig.Database(PeerConfig.DEFAULT_DATABASE, null, null, null));
+          new PeerConfig.Database(PeerConfig.DEFAULT_DATABASE, null, null, null),
+          ConfigDraft.DEFAULT_SCAN_SECONDS);
     }
     return Main.EXIT_SUCCESS;
   }

@@ -4,13 +4,14 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.cli.Main;
 import org.peerquery.cli.ReportingCommand;
+import org.peerquery.cli.TextTable;
 import org.peerquery.model.PeerQueryException;
-import org.peerquery.storage.config.ConfigDraft;
 import org.peerquery.storage.config.PeerConfig;
+import org.peerquery.storage.draft.ConfigDraft;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -47,10 +48,22 @@ final class PeerInitCommand extends ReportingCommand {
       description = "The file that holds the password.")
   private @Nullable Path passwordFile;
 
+  @Option(
+      names = "--scan-seconds",
+      paramLabel = "N",
+      description =
+          "How long each table's rows may be scanned (default: "
+              + ConfigDraft.DEFAULT_SCAN_SECONDS
+              + ").")
+  private int scanSeconds = ConfigDraft.DEFAULT_SCAN_SECONDS;
+
   @Override
   public Integer call() throws IOException {
     if (passwordVariable != null && passwordFile != null) {
       throw createUsageError("Use only one of --password-env and --password-file.");
+    }
+    if (scanSeconds < 1) {
+      throw createUsageError("--scan-seconds must be at least 1, but is " + scanSeconds + ".");
     }
     String location =
         database == null
@@ -65,16 +78,18 @@ final class PeerInitCommand extends ReportingCommand {
             location,
             user,
             passwordVariable,
-            passwordFile == null ? null : resolvePath(passwordFile)));
+            passwordFile == null ? null : resolvePath(passwordFile)),
+        scanSeconds);
     return Main.EXIT_SUCCESS;
   }
 
-  static void writeDraft(PrintWriter out, Path directory, PeerConfig.Database database)
+  static void writeDraft(
+      PrintWriter out, Path directory, PeerConfig.Database database, int scanSeconds)
       throws IOException {
     Path file = directory.resolve(PeerConfig.FILE_NAME);
-    List<String> tableNames;
+    ConfigDraft.Summary summary;
     try {
-      tableNames = ConfigDraft.writeDraft(file, database);
+      summary = ConfigDraft.writeDraft(file, database, Duration.ofSeconds(scanSeconds));
     } catch (PeerQueryException exception) {
       throw Files.exists(file)
           ? exception
@@ -88,7 +103,13 @@ final class PeerInitCommand extends ReportingCommand {
         "Wrote "
             + file
             + ". Nothing is published until you list tables in it. The database has: "
-            + String.join(", ", tableNames));
+            + String.join(", ", summary.tableNames()));
+    if (summary.settingCount() + summary.proposalCount() > 0) {
+      out.printf(
+          "Review its %d drafted settings, and the %d proposals in comments.%n",
+          summary.settingCount(), summary.proposalCount());
+    }
+    summary.notes().forEach(note -> out.println("note: " + TextTable.escapeControls(note)));
   }
 
   /** Paths in peer.yaml are relative to its directory. */

@@ -95,6 +95,9 @@ public final class Catalog {
   /** From now on, publishes only what {@code initial} accepts or {@code peer.yaml} names. */
   public void restrictLayout(Acceptance initial) {
     synchronized (this) {
+      if (initial.accepted() != null) {
+        initial.store().accept(initial.accepted());
+      }
       acceptance = initial;
       if (initial.accepted() == null && !schema.equals(Schema.UNKNOWN)) {
         saveAccepted(schema);

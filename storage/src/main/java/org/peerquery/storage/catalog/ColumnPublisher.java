@@ -16,7 +16,7 @@ import org.peerquery.storage.connector.ProbeMethod;
  * Decides how a column is read and probed, so that the rows which a foreign key links in the
  * database have equal values (journal/foreign-key-equality.md).
  */
-final class ColumnPublisher {
+public final class ColumnPublisher {
   private final SchemaReader reader;
   private final Settings settings;
   private final Set<TableColumn> referencedColumns = new HashSet<>();
@@ -26,7 +26,7 @@ final class ColumnPublisher {
   /** The columns whose foreign key is being followed, which ends a cycle of foreign keys. */
   private final Set<TableColumn> activeColumns = new HashSet<>();
 
-  ColumnPublisher(SchemaReader reader, Settings settings, Collection<StoredTable> published)
+  public ColumnPublisher(SchemaReader reader, Settings settings, Collection<StoredTable> published)
       throws SQLException {
     this.reader = reader;
     this.settings = settings;
@@ -41,7 +41,7 @@ final class ColumnPublisher {
     }
   }
 
-  PublishedTable publishTable(int tableIndex, StoredTable table, List<TableColumn> columns)
+  public PublishedTable publishTable(int tableIndex, StoredTable table, List<TableColumn> columns)
       throws SQLException {
     List<PublishedColumn> publishedColumns = new ArrayList<>();
     for (TableColumn column : columns) {

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.PeerQueryException;
 import org.peerquery.storage.config.PeerConfig;
 import org.peerquery.storage.connector.Cursor;
 import org.peerquery.storage.connector.Probe;
@@ -49,12 +50,12 @@ public final class TableScan {
       Consumer<@Nullable Object[]> consumer) {
     AtomicBoolean blocksWriter = new AtomicBoolean();
     BooleanSupplier interruption = () -> blocksWriter.get() || deadline.isExpired();
-    return Catalog.readDatabase(
-        config,
-        interruption,
-        (session, _) -> {
-          long[] rowCount = {0};
-          try {
+    long[] rowCount = {0};
+    try {
+      return Catalog.readDatabase(
+          config,
+          interruption,
+          (session, _) -> {
             // The interruption ends the scan. Closing a cursor early would make MariaDB send the
             // remaining rows.
             scanWhile(
@@ -68,14 +69,14 @@ public final class TableScan {
                   }
                   return true;
                 });
-          } catch (SQLException e) {
-            if (!interruption.getAsBoolean()) {
-              throw e;
-            }
-            return new Progress(rowCount[0], false);
-          }
-          return new Progress(rowCount[0], true);
-        });
+            return new Progress(rowCount[0], true);
+          });
+    } catch (PeerQueryException e) {
+      if (!interruption.getAsBoolean()) {
+        throw e;
+      }
+      return new Progress(rowCount[0], false);
+    }
   }
 
   static BitSet selectAllColumns(PublishedTable table) {

@@ -9,6 +9,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.storage.catalog.Schema;
 import org.peerquery.storage.connector.sqlite.OptimisticSession;
 import org.peerquery.storage.connector.sqlite.SqliteFileWatch;
 import org.peerquery.storage.scheduler.EvaluatorCounters.Counter;
@@ -47,10 +48,10 @@ public final class QuickLane {
   /** An SQLite file, and the users of its stable versions. {@code session} is the worker's. */
   record WatchedFile(OptimisticSession session, @Nullable VersionedCache cache) {
     /** Returns false if the file has no stable version. Requires an open snapshot. */
-    boolean adoptStableVersion() {
+    boolean adoptStableVersion(Schema schema) {
       SqliteFileWatch.Version version = session.findVersion();
       if (version != null && cache != null) {
-        cache.adoptVersion(version);
+        cache.adoptVersion(version, schema);
       }
       return version != null;
     }
@@ -200,7 +201,7 @@ public final class QuickLane {
       if (closed || !worker.tryBeginBatch()) {
         return false;
       }
-      boolean isStable = file == null || file.adoptStableVersion();
+      boolean isStable = file == null || file.adoptStableVersion(worker.getSchema());
       worker.endBatch();
       return isStable;
     } finally {

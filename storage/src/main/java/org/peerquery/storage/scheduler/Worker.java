@@ -135,6 +135,11 @@ public final class Worker implements AutoCloseable {
     return inSnapshot;
   }
 
+  /** Returns the schema of the open snapshot. */
+  Schema getSchema() {
+    return Objects.requireNonNull(cache).getSchema();
+  }
+
   public void endBatch() {
     endSnapshot();
     unavailable = false;
@@ -252,14 +257,15 @@ public final class Worker implements AutoCloseable {
 
   /** If that replaces the snapshot, the new one must have the same code rows. */
   private void prepareTables(List<PublishedTable> subqueryTables) throws SQLException {
-    Schema schema = Objects.requireNonNull(cache).getSchema();
+    Schema schema = getSchema();
     List<PublishedTable> tables = new ArrayList<>(subqueryTables);
     tables.addAll(schema.codeTables());
     long stateId = session.getStateId();
     session.prepareTables(tables);
     if (session.getStateId() != stateId
         && !schema.codeTables().isEmpty()
-        && !cache.belongsTo(catalog.resolveSchema(session, schema.digest()))) {
+        && !Objects.requireNonNull(cache)
+            .belongsTo(catalog.resolveSchema(session, schema.digest()))) {
       throw new SQLException("the rows of a code table changed");
     }
   }

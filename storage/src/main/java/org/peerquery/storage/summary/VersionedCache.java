@@ -42,12 +42,11 @@ public final class VersionedCache {
     this.builder = new FilterBuilder(catalog, this::addFilter);
   }
 
-  /** Requires an open snapshot that has resolved the catalog's schema. */
-  public synchronized void adoptVersion(Version stableVersion) {
+  /** {@code schema} is that of an open snapshot of {@code stableVersion}, code rows included. */
+  public synchronized void adoptVersion(Version stableVersion, Schema schema) {
     Contents contents = findContents();
     if (contents == null || !contents.version.equals(stableVersion)) {
       builder.resetLookupCounts();
-      Schema schema = catalog.getSchema();
       DataSummary summary =
           DataSummary.createEmpty(schema, key -> builder.recordLookup(stableVersion, key));
       DataSummary saved =

@@ -58,7 +58,8 @@ class AcceptanceTest {
     executeSql(directory, ADDITIONS);
     assertThat(listPublished(startCatalog("tables: all")))
         .containsExactly("person.name", "place.name");
-    assertThat(listPublished(startCatalog("tables: [person, donor]\nshared: [person.private_note]")))
+    assertThat(
+            listPublished(startCatalog("tables: [person, donor]\nshared: [person.private_note]")))
         .containsExactly("donor.address", "person.name", "person.private_note");
   }
 
@@ -69,7 +70,9 @@ class AcceptanceTest {
     assertThat(listPublished(catalog)).containsExactly("v.name");
     assertThat(listPublished(startCatalog("tables: []\nviews: {v: SELECT * FROM person LIMIT 9}")))
         .containsExactly("v.name");
-    assertThat(listPublished(startCatalog("tables: []\nviews: {v: 'SELECT name, Private_Note FROM person'}")))
+    assertThat(
+            listPublished(
+                startCatalog("tables: []\nviews: {v: 'SELECT name, Private_Note FROM person'}")))
         .containsExactly("v.name", "v.Private_Note");
   }
 

@@ -9,7 +9,9 @@ import static org.peerquery.storage.catalog.ForeignKeyJoins.assertJoinedRows;
 import static org.peerquery.storage.catalog.ForeignKeyJoins.formatTables;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -21,6 +23,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.peerquery.storage.DatabaseServer;
 import org.peerquery.storage.DatabaseServer.Engine;
+import org.peerquery.storage.config.PeerConfig;
+import org.peerquery.storage.draft.ConfigDraft;
 
 /** Keys, privileges and encodings as the database servers report them. */
 class ServerSchemaTest {
@@ -49,6 +53,12 @@ class ServerSchemaTest {
 
     String createDatabase(String sql) throws Exception {
       return server.createDatabase("catalog" + databaseCount++, sql);
+    }
+
+    ConfigDraft.Summary writeDraft(String settings) throws Exception {
+      PeerConfig config = openCatalog(directory, settings + "tables: []").getConfig();
+      return ConfigDraft.writeDraft(
+          directory.resolve("draft.yaml"), config.database(), Duration.ofMinutes(1));
     }
 
     /** {@code fields} are the types of both keys, their literals, and the key that is read. */
@@ -113,6 +123,21 @@ class ServerSchemaTest {
   class MariaDb extends EngineCases {
     MariaDb() {
       super(Engine.MARIADB);
+    }
+
+    @Test
+    void draftsTypesThatKeepEveryValue() throws Exception {
+      writeDraft(
+          createDatabase(
+              """
+              SET sql_mode = '';
+              CREATE TABLE t (flag TINYINT(1), size BIGINT UNSIGNED, written DATE, sent DATE);
+              INSERT INTO t VALUES (1, 5, '1792-06-01', '1792-06-01'), (2, 18446744073709551615, '1792-06-00', '0000-00-00')
+              """));
+      String draft = Files.readString(directory.resolve("draft.yaml"));
+      assertThat(scanRows(openCatalog(directory, draft.replace("tables: []", "tables: all")), 0))
+          .containsExactly(
+              "[1, 5, 1792-06-01, 1792-06-01]", "[2, 18446744073709551615, 1792-06-00, null]");
     }
 
     @ParameterizedTest
@@ -187,6 +212,17 @@ class ServerSchemaTest {
       assertThat(scanRows(catalog, 0))
           .containsExactly("[" + expectedText + "]", "[null]", "[null]", "[]");
       assertThat(catalog.countInvalidValues(0, Long.MAX_VALUE)).containsExactly(1);
+    }
+
+    @Test
+    void draftNamesTablesUnderRowSecurity() throws Exception {
+      String settings =
+          createDatabase(
+              "CREATE TABLE letter (a TEXT); CREATE TABLE person (a TEXT); ALTER TABLE letter ENABLE ROW LEVEL SECURITY");
+      assertThat(writeDraft(settings).notes())
+          .singleElement()
+          .asString()
+          .startsWith("letter: row-level security");
     }
 
     /** The server listens on 127.0.0.1 alone, which {@code 127.1} names without being listed. */

@@ -1,0 +1,87 @@
+package org.peerquery.storage.draft;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** What the name of a table or column suggests. Only drafts use this, never an answer. */
+final class Names {
+  private static final Pattern SHELFMARK =
+      Pattern.compile(
+          ".*(shelf_?mark|signature?|call_?(no|num(ber)?)|ref(erence)?_?code|(accession|inventory)_?(no|num(ber)?))");
+  private static final Pattern AUTHORITY =
+      compileWords("gnd|viaf|isil|isni|orcid|wikidata|geonames|isbn|issn|doi|ur[iln]|iso\\d*");
+  private static final Pattern CODE_LIST =
+      compileWords(
+          "types?|roles?|kinds?|terms?|enum\\w*|codes?|status|propert(y|ies)|vocabular(y|ies)|class|genres?|languages?|levels?|formats?|categor(y|ies)|relators?");
+  private static final Pattern INDEPENDENT_ENTITY =
+      compileWords(
+          "persons?|people|agents?|actors?|authors?|users?|places?|repositor(y|ies)|institutions?|archives?|branch(es)?|collections?|fonds|box(es)?|series");
+  private static final Pattern TITLE = compileWords("title|titel|titre|subject|betreff");
+  private static final Pattern SHOWN_FLAG =
+      compileWords("public|publish(ed)?|visible|approved|active");
+  private static final Pattern HIDDEN_FLAG =
+      compileWords(
+          "suppress(ed)?|hidden|deleted|private|restricted|draft|embargo(ed)?|confidential|unpublished");
+  private static final Pattern KEY_SUFFIX = Pattern.compile("_?(id|ref|key|no|nr|num|number)$");
+  private static final Pattern ROW_NUMBER =
+      Pattern.compile("lft|rgt|parent|.*_(ref|key|fk)|(fk|id)_.*");
+
+  private Names() {}
+
+  static boolean isShelfmark(String column) {
+    return SHELFMARK.matcher(normalizeName(column)).matches();
+  }
+
+  static boolean isAuthorityNumber(String column) {
+    return AUTHORITY.matcher(normalizeName(column)).find();
+  }
+
+  static boolean isCodeList(String table) {
+    return CODE_LIST.matcher(normalizeName(table)).find();
+  }
+
+  /** Such a row is referenced by records, and is not the record that they are part of. */
+  static boolean isIndependentEntity(String table) {
+    return INDEPENDENT_ENTITY.matcher(normalizeName(table)).find();
+  }
+
+  static boolean isTitle(String column) {
+    return TITLE.matcher(normalizeName(column)).find() && !column.endsWith("_id");
+  }
+
+  static boolean isRowNumber(String column) {
+    return ROW_NUMBER.matcher(normalizeName(column)).matches();
+  }
+
+  /** Returns the value of a flag that means "may be shown", or null if it is no such flag. */
+  static @Nullable Long findShownValue(String column) {
+    String name = normalizeName(column);
+    return HIDDEN_FLAG.matcher(name).find()
+        ? Long.valueOf(0)
+        : SHOWN_FLAG.matcher(name).find() ? Long.valueOf(1) : null;
+  }
+
+  /** Returns whether {@code column} is the table's name, or its last words, with a key's suffix. */
+  static boolean namesTable(String column, String table) {
+    String stem = KEY_SUFFIX.matcher(normalizeName(column)).replaceFirst("");
+    return List.of(stem, stem + "s", stem + "es").stream()
+        .anyMatch(name -> ("_" + normalizeName(table)).endsWith("_" + name));
+  }
+
+  /** Returns whether the name {@code child} has the last word of {@code parent}. */
+  static boolean extendsName(String child, String parent) {
+    String lastWord = normalizeName(parent).replaceFirst(".*_", "");
+    return compileWords(Pattern.quote(lastWord)).matcher(normalizeName(child)).find();
+  }
+
+  /** Converts camel case and other separators to lower case with underscores. */
+  private static String normalizeName(String name) {
+    return name.replaceAll("(?<=\\p{Ll})(?=\\p{Lu})|[ .-]", "_").toLowerCase(Locale.ROOT);
+  }
+
+  private static Pattern compileWords(String alternatives) {
+    return Pattern.compile("(^|_)(" + alternatives + ")($|_)");
+  }
+}

@@ -1,0 +1,147 @@
+package org.peerquery.storage.draft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.peerquery.storage.SqliteFixture.executeSql;
+import static org.peerquery.storage.SqliteFixture.listColumns;
+import static org.peerquery.storage.SqliteFixture.openCatalog;
+import static org.peerquery.storage.SqliteFixture.scanRows;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.peerquery.model.Column;
+import org.peerquery.model.Deadline;
+import org.peerquery.model.Table;
+import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.catalog.LostValues;
+import org.peerquery.storage.config.PeerConfig;
+
+class ConfigDraftTest {
+  private static final String SERIES =
+      "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 100) ";
+
+  @TempDir Path directory;
+  private String draft;
+
+  private List<String> writeDraft(String sql, Duration scanTimeout) throws Exception {
+    executeSql(directory, sql);
+    Path file = directory.resolve("draft.yaml");
+    List<String> notes =
+        ConfigDraft.writeDraft(
+                file, new PeerConfig.Database("catalog.db", null, null, null), scanTimeout)
+            .notes();
+    draft = Files.readString(file).replace("tables: []", "tables: all");
+    return notes;
+  }
+
+  private List<String> writeDraft(String sql) throws Exception {
+    return writeDraft(sql, Duration.ofMinutes(1));
+  }
+
+  private static List<String> listRecordColumns(Catalog catalog) {
+    return catalog.getLayout().tables().stream()
+        .flatMap(
+            table ->
+                table.recordColumns().stream()
+                    .map(index -> table.name() + "." + table.columns().get(index).name()))
+        .toList();
+  }
+
+  @Test
+  void draftsTypesThatKeepEveryValue() throws Exception {
+    List<String> notes =
+        writeDraft(
+            """
+            CREATE TABLE t (year INTEGER, flag BOOLEAN, saved DATE, width INTEGER, blank INTEGER, untyped, code, box_id INTEGER, image BLOB);
+            INSERT INTO t VALUES (1790, 1, 1700000000, 3, 7, 1, '007', 1, NULL), ('c. 1799' || char(10) || 'tables: all', 2, 1700000001, 3.5, '', 2, 8, 'x', NULL);
+            CREATE TABLE u (size INTEGER); INSERT INTO u VALUES (x'00');
+            """);
+    Catalog catalog = openCatalog(directory, draft);
+    assertThat(scanRows(catalog, 0))
+        .containsExactly(
+            "[1790, 1, 1700000000, 3, 7, 1, 007, 1, null]",
+            "[c. 1799\ntables: all, 2, 1700000001, 3.5, null, 2, 8, x, null]");
+    assertThat(catalog.getLayout().tables().getFirst().columns())
+        .extracting(column -> column.type().getWireName())
+        .containsExactly(
+            "text", "integer", "integer", "decimal", "integer", "integer", "text", "text", "text");
+    assertThat(listColumns(catalog, Column::local)).containsExactly("t.box_id");
+    assertThat(notes).singleElement().asString().startsWith("u: 1 values of size read as NULL");
+    assertThat(LostValues.countLostValues(catalog, Deadline.afterMillis(60_000)))
+        .extracting(table -> table.countsByColumn().toString())
+        .containsExactly("{}", "{size=1}");
+  }
+
+  @Test
+  void draftsRecordsAndProposesCodeTablesDefaultsAndRowNumbers() throws Exception {
+    List<String> notes =
+        writeDraft(
+            """
+            CREATE TABLE role (id INTEGER PRIMARY KEY, label TEXT);
+            CREATE TABLE person (id INTEGER PRIMARY KEY, name TEXT);
+            CREATE TABLE letter (id INTEGER PRIMARY KEY, title TEXT, person_id INTEGER REFERENCES person, is_public BOOLEAN, suppressed INTEGER, year INTEGER, scribe INTEGER);
+            CREATE TABLE party (letter_id INTEGER REFERENCES letter, person_id INTEGER REFERENCES person, role_id INTEGER REFERENCES role);
+            CREATE TABLE note (letter_ref INTEGER, body TEXT);
+            INSERT INTO role VALUES (1, 'sender');
+            %1$s INSERT INTO person SELECT i, 'name' FROM n;
+            %1$s INSERT INTO letter SELECT i, 'title', i, i > 3, 0, 1700 + i, 101 - i FROM n;
+            %1$s INSERT INTO party SELECT i, i, 1 FROM n;
+            INSERT INTO note VALUES (7, 'torn');
+            """
+                .formatted(SERIES));
+    assertThat(notes).anyMatch(note -> note.startsWith("letter: is_public marks 3 of 100 rows"));
+    Catalog drafted = openCatalog(directory, draft);
+    assertThat(listRecordColumns(drafted)).containsExactly("party.letter_id");
+    assertThat(drafted.getLayout().tables()).noneMatch(Table::isCodeTable);
+
+    Catalog accepted = openCatalog(directory, draft.replace("\n  # ", "\n  "));
+    assertThat(accepted.getLayout().tables().stream().filter(Table::isCodeTable))
+        .extracting(Table::name)
+        .containsExactly("role");
+    assertThat(listColumns(accepted, column -> Boolean.TRUE.equals(column.defaultValue())))
+        .containsExactly("letter.is_public");
+    assertThat(listColumns(accepted, column -> Long.valueOf(0).equals(column.defaultValue())))
+        .containsExactly("letter.suppressed");
+    assertThat(listColumns(accepted, Column::local))
+        .contains("letter.scribe", "note.letter_ref")
+        .doesNotContain("letter.year");
+  }
+
+  @Test
+  void draftsTextKeysByTheirMeaning() throws Exception {
+    writeDraft(
+        """
+        CREATE TABLE box (code TEXT PRIMARY KEY);
+        CREATE TABLE person (gnd TEXT PRIMARY KEY);
+        CREATE TABLE scan (id TEXT PRIMARY KEY);
+        CREATE TABLE sheet (shelfmark TEXT, title TEXT);
+        CREATE TABLE writer (shelfmark TEXT, name TEXT);
+        INSERT INTO box VALUES ('Box 7');
+        INSERT INTO person VALUES ('118534416');
+        INSERT INTO scan VALUES ('123e4567-e89b-12d3-a456-426614174000');
+        INSERT INTO sheet VALUES ('A 1', 'x'), ('A 2', 'y');
+        INSERT INTO writer VALUES ('A 1', 'p'), ('A 1', 'q');
+        """);
+    Catalog catalog = openCatalog(directory, draft);
+    assertThat(listColumns(catalog, Column::peerScoped))
+        .containsExactly("box.code", "sheet.shelfmark");
+    assertThat(listColumns(catalog, Column::local)).containsExactly("scan.id");
+    assertThat(listRecordColumns(catalog)).containsExactly("sheet.shelfmark", "writer.shelfmark");
+    assertThat(listColumns(catalog, column -> column.referencedTable() != null))
+        .containsExactly("writer.shelfmark");
+  }
+
+  @Test
+  void notesAScanThatRanOutOfTime() throws Exception {
+    assertThat(
+            writeDraft(
+                "CREATE VIEW endless AS WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) SELECT i FROM n",
+                Duration.ofMillis(100)))
+        .singleElement()
+        .asString()
+        .startsWith("endless: only the first");
+  }
+}
