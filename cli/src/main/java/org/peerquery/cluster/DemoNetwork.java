@@ -22,6 +22,12 @@ public final class DemoNetwork {
   /** Writes the network into {@code destination}, which must not hold one. */
   public static NetworkDirectory createNetwork(Path destination) throws IOException {
     Path source = Path.of(System.getProperty("peerquery.home", "."), "examples", "demo");
+    copyWithCatalogs(source, destination);
+    return NetworkDirectory.scanDirectory(destination);
+  }
+
+  /** Copies the tree {@code source}, with a catalog.db in place of each catalog.sql. */
+  static void copyWithCatalogs(Path source, Path destination) throws IOException {
     try (Stream<Path> files = Files.walk(source)) {
       for (Path file : files.toList()) {
         Path copy = destination.resolve(source.relativize(file));
@@ -34,7 +40,6 @@ public final class DemoNetwork {
         }
       }
     }
-    return NetworkDirectory.scanDirectory(destination);
   }
 
   /** Deletes {@code directory} with its contents, without following links. */

@@ -51,7 +51,9 @@ final class SchemaCompatibilityTest {
     currentLines.addAll(committedLines);
     Files.write(UPDATED_FILE, currentLines);
     committedLines.forEach(currentLines::remove);
-    assertThat(currentLines).as("new fields; run: cp %s %s", UPDATED_FILE, COMMITTED_FILE).isEmpty();
+    assertThat(currentLines)
+        .as("new fields; run: cp %s %s", UPDATED_FILE, COMMITTED_FILE)
+        .isEmpty();
   }
 
   private static FileDescriptor loadDescriptor(Path file)
@@ -79,7 +81,8 @@ final class SchemaCompatibilityTest {
 
   private void addEnum(EnumDescriptor type) {
     reservedNumbers.put(type.getFullName(), type::isReservedNumber);
-    type.getValues().forEach(value -> addLine(type.getFullName(), value.getNumber(), value.getName()));
+    type.getValues()
+        .forEach(value -> addLine(type.getFullName(), value.getNumber(), value.getName()));
   }
 
   private void addLine(String parent, int number, String description) {

@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.security.cert.X509Certificate;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.PeerQueryException;
 import org.peerquery.security.Identity;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -155,6 +157,18 @@ abstract class Connection extends TlsChannelHandler {
   public final void exceptionCaught(ChannelHandlerContext handlerContext, Throwable error) {
     if (error instanceof IOException || !isAuthenticated) {
       LOGGER.debug("connection with {} failed", getChannel().remoteAddress(), error);
+    } else if (error instanceof PeerQueryException coded
+        && coded.getCode() == ErrorCode.MALFORMED_MESSAGE) {
+      // A peer of another release reconnects several times a second.
+      context
+          .mismatchLog()
+          .logMismatch(
+              new PeerQueryException(
+                  coded.getCode(),
+                  "closing the connection with "
+                      + getChannel().remoteAddress()
+                      + ": "
+                      + coded.getMessage()));
     } else {
       LOGGER.warn("closing the connection with {}", getChannel().remoteAddress(), error);
     }

@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.peerquery.proto.LayoutProto;
 import org.peerquery.proto.RaftProto;
 import org.peerquery.proto.RegistryProto;
@@ -142,30 +141,16 @@ final class Version1Reader {
   }
 
   private LayoutProto.Layout readLayout() throws IOException {
-    return LayoutProto.Layout.newBuilder().addAllTables(readList(this::readTable)).build();
+    var layout = LayoutProto.Layout.newBuilder().addAllTables(readList(this::readTable));
+    KeyInference.inferKeys(layout);
+    return layout.build();
   }
 
-  /**
-   * Version 1 has no primary keys. A table's only unique local column without a foreign key is
-   * taken as one, until the peer starts and publishes its layout.
-   */
   private LayoutProto.Table readTable() throws IOException {
-    String name = input.readString();
-    List<LayoutProto.Column> columns = readList(this::readColumn);
-    List<Integer> candidates =
-        IntStream.range(0, columns.size())
-            .filter(index -> isSurrogateKey(columns.get(index)))
-            .boxed()
-            .toList();
     return LayoutProto.Table.newBuilder()
-        .setName(name)
-        .addAllColumns(columns)
-        .addAllPrimaryKey(candidates.size() == 1 ? candidates : List.of())
+        .setName(input.readString())
+        .addAllColumns(readList(this::readColumn))
         .build();
-  }
-
-  private static boolean isSurrogateKey(LayoutProto.Column column) {
-    return column.getLocal() && column.getUnique() && !column.hasReferencedTable();
   }
 
   private LayoutProto.Column readColumn() throws IOException {
