@@ -3,7 +3,6 @@ package org.peerquery.spreadsheet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +33,7 @@ final class ColumnProfile {
   private final List<CellFormat> formats;
   private final List<Cell> sample = new ArrayList<>();
   private final Map<List<CellFormat>, Cell> disagreements = new HashMap<>();
-  private final Map<CellFormat, Cell> possibleIdentifiers = new IdentityHashMap<>();
+  private final Map<CellFormat, Cell> possibleIdentifiers = new HashMap<>();
   private int maxLength;
   private @Nullable Cell firstRejected;
   private @Nullable Cell firstWithNoBreakSpace;
