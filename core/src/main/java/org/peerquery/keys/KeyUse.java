@@ -19,7 +19,7 @@ import org.peerquery.model.Select;
  * @param ruleIndex the index of {@code rule} in its mapping, which tells equal rules apart
  * @param column the index of the target column
  */
-record KeyUse(int ruleIndex, Rule rule, int column) {
+public record KeyUse(int ruleIndex, Rule rule, int column) {
   Select getSelect() {
     return rule.select();
   }
@@ -32,7 +32,8 @@ record KeyUse(int ruleIndex, Rule rule, int column) {
     return getOutput() instanceof Expression.MakeKey;
   }
 
-  List<Expression> getArguments() {
+  /** Returns the arguments of the {@code MAKE_KEY}, or else the value. */
+  public List<Expression> getArguments() {
     return listKeyArguments(rule.select(), List.of(column));
   }
 
@@ -55,8 +56,8 @@ record KeyUse(int ruleIndex, Rule rule, int column) {
     return indexes.size() == 1 ? indexes.getFirst() : -1;
   }
 
-  /** Returns the index of the source table of {@link #findFromIndex}, or -1. */
-  int findTableIndex() {
+  /** Returns the index of the source table that the arguments read in one row, or -1. */
+  public int findTableIndex() {
     int fromIndex = findFromIndex();
     return fromIndex < 0 ? -1 : getTableIndex(fromIndex);
   }
@@ -110,7 +111,7 @@ record KeyUse(int ruleIndex, Rule rule, int column) {
   }
 
   /** Returns whether the rule writes this key as its row's key, and another source column. */
-  boolean isParent(Layout targetLayout) {
+  public boolean isParent(Layout targetLayout) {
     int tableIndex = rule.targetTableIndex();
     return (targetLayout.tables().get(tableIndex).primaryKey().equals(List.of(column))
             || targetLayout.isNaturalKey(new ColumnId(tableIndex, column)))

@@ -50,6 +50,10 @@ public final class MappingKey {
     return groups.getFirst().getFirst().rule().line();
   }
 
+  public List<KeyUse> getUses() {
+    return groups.stream().flatMap(List::stream).toList();
+  }
+
   /** Returns its uses, grouped by the source expressions that they make it from. */
   List<List<KeyUse>> getGroups() {
     return groups;

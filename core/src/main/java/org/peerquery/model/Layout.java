@@ -43,6 +43,13 @@ public record Layout(List<Table> tables) {
     return primaryKey.size() == 1 ? new ColumnId(tableIndex, primaryKey.getFirst()) : null;
   }
 
+  /** Returns whether a foreign key on {@code column} references a code table. */
+  public boolean referencesCodeTable(Column column) {
+    int tableIndex =
+        column.referencedTable() == null ? -1 : findTableIndex(column.referencedTable());
+    return tableIndex >= 0 && tables.get(tableIndex).isCodeTable();
+  }
+
   /**
    * Returns whether {@code id} is a shared column outside code tables that is its table's whole
    * primary key or {@code records} entry, or that a foreign key references. Visits every column.

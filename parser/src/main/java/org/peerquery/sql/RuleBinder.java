@@ -133,10 +133,7 @@ final class RuleBinder {
         value.isConstant()
             || (value.expression() instanceof Expression.Call call
                 && call.function() instanceof ValueFunction.CodeList);
-    boolean referencesCodeTable =
-        targetLayout.tables().stream()
-            .anyMatch(
-                other -> other.isCodeTable() && other.name().equals(column.referencedTable()));
+    boolean referencesCodeTable = targetLayout.referencesCodeTable(column);
     if (column.local() && !value.isNull() && !(isCode && referencesCodeTable)) {
       throw createInvalid(
           value.line(),

@@ -1,6 +1,7 @@
 package org.peerquery.sql;
 
 import java.util.Arrays;
+import java.util.List;
 import org.peerquery.model.Column;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Table;
@@ -26,6 +27,19 @@ public final class TestLayouts {
                         Arrays.stream(parts[1].split(", ", -1))
                             .map(TestLayouts::parseColumn)
                             .toList()))
+            .toList());
+  }
+
+  /** As {@link #parseLayout}, and declares a first column named id as the primary key. */
+  public static Layout parseKeyedLayout(String... tables) {
+    return new Layout(
+        parseLayout(tables).tables().stream()
+            .map(
+                table ->
+                    table.columns().getFirst().name().equals("id")
+                        ? new Table(
+                            table.name(), table.columns(), List.of(0), List.of(), null, null)
+                        : table)
             .toList());
   }
 

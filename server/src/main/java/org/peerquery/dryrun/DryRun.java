@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.dispatch.Dispatcher;
@@ -19,6 +18,7 @@ import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Expression;
 import org.peerquery.model.Expression.ColumnRef;
+import org.peerquery.model.Expressions;
 import org.peerquery.model.Fraction;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Mapping;
@@ -87,10 +87,10 @@ final class DryRun {
               + replaced.target()
               + "'; choose another name");
     }
-    List<String> warnings =
-        MappingChecker.checkMapping(
-            new MappingGraph(graph.version(), graph.layouts(), mappings, graph.brokenMappings()),
-            name);
+    MappingGraph edited =
+        new MappingGraph(graph.version(), graph.layouts(), mappings, graph.brokenMappings());
+    MappingChecker.checkKeys(edited, name, () -> replaced);
+    List<String> warnings = MappingChecker.checkMapping(edited, name);
     return new MappingReport(
         graph.version(),
         mapping.source(),
@@ -148,7 +148,7 @@ final class DryRun {
 
   private static ColumnReport countValues(
       String name, Expression output, List<Binding> bindings, @Nullable Long invalidCount) {
-    Set<ColumnRef> inputs = Selects.listColumns(List.of(output));
+    List<ColumnRef> inputs = Expressions.listColumns(List.of(output));
     int nullCount = 0;
     int lostCount = 0;
     String lostExample = null;
@@ -172,7 +172,7 @@ final class DryRun {
   private @Nullable Long sumInvalidValues(
       Expression output, Select select, String source, Layout layout) {
     long total = 0;
-    for (ColumnRef input : Selects.listColumns(List.of(output))) {
+    for (ColumnRef input : Expressions.listColumns(List.of(output))) {
       List<Long> counts =
           invalidCountsByTable.computeIfAbsent(
               select.from().get(input.fromIndex()).tableIndex(),

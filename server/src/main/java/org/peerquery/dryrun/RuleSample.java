@@ -3,6 +3,7 @@ package org.peerquery.dryrun;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,6 +24,7 @@ import org.peerquery.model.Condition;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.Expression;
 import org.peerquery.model.Expression.ColumnRef;
+import org.peerquery.model.Expressions;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Mapping;
 import org.peerquery.model.MappingGraph;
@@ -95,14 +97,14 @@ record RuleSample(List<Map<Integer, Row>> matches, @Nullable UnreachedReason fai
         .outputs()
         .forEach(
             output ->
-                Selects.visitExpressions(
-                    output,
-                    part -> {
-                      if (part instanceof Expression.WholeRow row) {
-                        wholeRows.add(row.fromIndex());
-                      }
-                    }));
-    Set<ColumnRef> inputs = Selects.listColumns(select.outputs());
+                Expressions.streamNodes(output)
+                    .forEach(
+                        part -> {
+                          if (part instanceof Expression.WholeRow row) {
+                            wholeRows.add(row.fromIndex());
+                          }
+                        }));
+    Set<ColumnRef> inputs = new LinkedHashSet<>(Expressions.listColumns(select.outputs()));
     for (int fromIndex = 0; fromIndex < select.from().size(); fromIndex++) {
       List<Column> columns = Selects.getTable(select, layout, fromIndex).columns();
       for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {

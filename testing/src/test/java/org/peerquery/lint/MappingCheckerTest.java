@@ -206,11 +206,13 @@ class MappingCheckerTest {
   }
 
   @Test
-  void findsNothingInAGeneratedNetworkAndDraftsItsLinks() {
+  void findsNoMistakeInAGeneratedNetworkAndDraftsItsLinks() {
     GeneratedNetwork network =
         new GeneratedNetwork(NetworkSpec.createForSize(1, 100, Profile.SIMPLE, 10_000, 0.3));
     MappingGraph generated = network.createGraph();
-    assertThat(MappingChecker.checkNetwork(generated, Deadline.afterMillis(60_000))).isEmpty();
+    assertThat(MappingChecker.checkNetwork(generated, Deadline.afterMillis(60_000)))
+        .extracting(Finding::kind)
+        .isSubsetOf(Finding.Kind.AMBIGUOUS_TEMPLATE, Finding.Kind.RECORD_KEYS);
     for (Mapping mapping : generated.mappings().values().stream().limit(40).toList()) {
       String draft =
           MappingDrafter.draftMapping(

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Functions;
 import org.peerquery.model.Condition;
 import org.peerquery.model.Condition.ComparisonOperator;
+import org.peerquery.model.Conditions;
 import org.peerquery.model.Expression;
 import org.peerquery.model.Expression.ColumnRef;
 import org.peerquery.model.Select;
@@ -41,7 +42,7 @@ final class CodeTransfer {
     Selects.listRequiredConjuncts(select).forEach(conjunct -> addFilter(conjunct, false));
     // The ON of a LEFT JOIN restricts only its own table.
     if (select.from().get(fromIndex).optional()) {
-      Selects.listConjuncts(select.from().get(fromIndex).on())
+      Conditions.listConjuncts(select.from().get(fromIndex).on())
           .forEach(conjunct -> addFilter(conjunct, false));
     }
     for (CodeFilter filter : filters) {

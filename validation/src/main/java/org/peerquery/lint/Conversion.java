@@ -5,9 +5,7 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.peerquery.logic.Affix;
 import org.peerquery.logic.FractionalMap;
-import org.peerquery.logic.Templates;
 import org.peerquery.model.ValueFunction;
 import org.peerquery.model.ValueFunction.FormatText;
 import org.peerquery.model.ValueFunction.ParseText;
@@ -20,14 +18,14 @@ import org.peerquery.model.ValueType;
 record Conversion(List<Conversion.Step> steps) {
   static final Conversion IDENTITY = new Conversion(List.of());
 
-  sealed interface Step {}
-
-  record Replace(Affix affix) implements Step {}
-
-  /** Makes the value placeholder {@code index} of a template with several. */
-  record Embed(List<String> segments, int index) implements Step {}
-
-  record Extract(List<String> segments, int index) implements Step {}
+  sealed interface Step
+      permits Spell,
+          Calculate,
+          Irreversible,
+          TextSteps.Wrap,
+          TextSteps.Strip,
+          TextSteps.Join,
+          TextSteps.Split {}
 
   /** A cast from or to text. Integers count as decimals, since both are spelled alike. */
   record Spell(ValueType type, boolean toText) implements Step {}
@@ -36,33 +34,25 @@ record Conversion(List<Conversion.Step> steps) {
 
   record Irreversible(ValueFunction.OneWay function) implements Step {}
 
-  /** Returns the step of {@code function} on argument {@code index}, or null if it only copies. */
-  static @Nullable Step createStep(ValueFunction function, int index) {
-    Affix affix = Affix.ofTemplate(function);
-    if (affix != null) {
-      return new Replace(affix);
-    }
+  /** Lists the steps of {@code function} on argument {@code index}; none if it only copies. */
+  static List<Step> listSteps(ValueFunction function, int index) {
     return switch (function) {
-      case FormatText(List<String> segments) -> new Embed(segments, index);
-      case ParseText(List<String> segments, int placeholder) -> new Extract(segments, placeholder);
+      case FormatText(List<String> segments) -> TextSteps.listFormatSteps(segments, index);
+      case ParseText(List<String> segments, int placeholder) ->
+          TextSteps.listParseSteps(segments, placeholder);
       case ValueFunction.Cast(ValueType from, ValueType to) -> {
         ValueType other = from == ValueType.TEXT ? to : from;
         yield from != ValueType.TEXT && to != ValueType.TEXT
-            ? null
-            : new Spell(
-                other == ValueType.INTEGER ? ValueType.DECIMAL : other, to == ValueType.TEXT);
+            ? List.of()
+            : List.of(
+                new Spell(
+                    other == ValueType.INTEGER ? ValueType.DECIMAL : other, to == ValueType.TEXT));
       }
       case ValueFunction.Arithmetic arithmetic ->
-          new Calculate(reduceFraction(FractionalMap.ofArithmetic(arithmetic)));
-      case ValueFunction.OneWay oneWay -> new Irreversible(oneWay);
-      case ValueFunction.NullIf _, ValueFunction.CodeList _ -> null;
+          List.of(new Calculate(reduceFraction(FractionalMap.ofArithmetic(arithmetic))));
+      case ValueFunction.OneWay oneWay -> List.of(new Irreversible(oneWay));
+      case ValueFunction.NullIf _, ValueFunction.CodeList _ -> List.of();
     };
-  }
-
-  /** Returns whether every value that survives comes out unchanged. */
-  boolean isIdentity() {
-    return steps.stream()
-        .allMatch(step -> step instanceof Replace(Affix affix) && affix.isIdentity());
   }
 
   /**
@@ -83,47 +73,47 @@ record Conversion(List<Conversion.Step> steps) {
   }
 
   private static boolean pushStep(List<Step> reduced, Step next) {
-    Step last = reduced.isEmpty() ? null : reduced.getLast();
-    List<String> written =
-        last instanceof Replace(Affix affix)
-            ? affix.getNewSegments()
-            : last instanceof Embed embed ? embed.segments() : null;
-    List<String> expected =
-        next instanceof Replace(Affix affix)
-            ? affix.getOldSegments()
-            : next instanceof Extract extract ? extract.segments() : null;
-    if (written != null && expected != null && Templates.areDisjoint(written, expected)) {
-      return false;
-    }
-    if (last instanceof Replace(Affix first) && next instanceof Replace(Affix second)) {
-      reduced.set(reduced.size() - 1, new Replace(first.composeWith(second)));
-    } else if (last instanceof Replace(Affix affix) && affix.isIdentity()) {
-      reduced.removeLast();
-      return pushStep(reduced, next);
-    } else if (last instanceof Embed embed
-        && next instanceof Extract extract
-        && embed.segments().equals(extract.segments())) {
-      reduced.removeLast();
-      return embed.index() == extract.index();
-    } else if (last instanceof Extract(List<String> segments, int index)
-        && next.equals(new Embed(segments, index))) {
-      reduced.removeLast();
-    } else if (last instanceof Spell first
-        && next instanceof Spell second
-        && (first.toText() || first.type() == second.type())) {
-      reduced.removeLast();
-      return first.type() == second.type();
-    } else if (next instanceof Calculate(FractionalMap outer)) {
-      FractionalMap map =
-          last instanceof Calculate
-              ? reduceFraction(outer.applyAfter(((Calculate) reduced.removeLast()).map()))
-              : outer;
-      if (!map.isIdentity()) {
-        reduced.add(new Calculate(map));
+    switch (next) {
+      case TextSteps.Strip strip -> {
+        return TextSteps.pushStrip(reduced, strip);
       }
-    } else {
-      reduced.add(next);
+      case TextSteps.Join join -> {
+        return TextSteps.pushJoin(reduced, join);
+      }
+      case TextSteps.Split split -> {
+        return TextSteps.pushSplit(reduced, split);
+      }
+      case Spell spell -> {
+        return pushSpell(reduced, spell);
+      }
+      case TextSteps.Wrap wrap -> TextSteps.pushWrap(reduced, wrap);
+      case Calculate(FractionalMap outer) -> {
+        FractionalMap map =
+            !reduced.isEmpty() && reduced.getLast() instanceof Calculate
+                ? reduceFraction(outer.applyAfter(((Calculate) reduced.removeLast()).map()))
+                : outer;
+        if (!map.isIdentity()) {
+          reduced.add(new Calculate(map));
+        }
+      }
+      case Irreversible _ -> reduced.add(next);
     }
+    return true;
+  }
+
+  private static boolean pushSpell(List<Step> reduced, Spell next) {
+    do {
+      if (!next.toText() && !TextSteps.canSpell(reduced, next.type())) {
+        return false;
+      }
+    } while (TextSteps.undoLastCut(reduced));
+    if (!reduced.isEmpty()
+        && reduced.getLast() instanceof Spell last
+        && (last.toText() || last.type() == next.type())) {
+      reduced.removeLast();
+      return last.type() == next.type();
+    }
+    reduced.add(next);
     return true;
   }
 

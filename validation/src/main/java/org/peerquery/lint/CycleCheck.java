@@ -21,12 +21,16 @@ import org.peerquery.model.ValueFunction;
  * <p>Within each strongly connected component that has a function, a breadth-first search follows a
  * value from each changed flow. Its states are a column, the codes of the row, and the {@link
  * Conversion} so far. If the states are finite, so are the values. Whenever a path returns to a
- * column in a new state, the closed walk is replayed twice, and is unbounded if it has a one-way
- * function, or neither cancels nor gives NULL. The cost is the flows times the number of distinct
- * conversions that reach a column.
+ * column in a new state, the closed walk is replayed, and is unbounded if it has a one-way
+ * function, or if its rounds neither give NULL nor repeat a conversion. The cost is the flows times
+ * the number of distinct conversions that reach a column.
  */
 final class CycleCheck {
   private static final int MAX_STATE_COUNT = 1_000_000;
+
+  /** Arithmetic that returns to its input at all does so within six rounds. */
+  private static final int MAX_ROUND_COUNT = 6;
+
   private static final int MAX_PRINTED_EDGES = 24;
 
   private record State(int node, Map<Integer, Object> codes, Conversion conversion) {}
@@ -133,11 +137,18 @@ final class CycleCheck {
     }
     List<Conversion.Step> steps =
         cycle.stream().flatMap(edge -> edge.flow().steps().stream()).toList();
-    Conversion once = Conversion.IDENTITY.appendSteps(steps);
-    return once != null
-        && !once.isIdentity()
-        && (steps.stream().anyMatch(Conversion.Irreversible.class::isInstance)
-            || once.appendSteps(steps) != null);
+    Conversion repeated = Conversion.IDENTITY.appendSteps(steps);
+    if (steps.stream().anyMatch(Conversion.Irreversible.class::isInstance)) {
+      return repeated != null;
+    }
+    Set<Conversion> earlier = new HashSet<>(List.of(Conversion.IDENTITY));
+    while (repeated != null && earlier.add(repeated)) {
+      if (earlier.size() > MAX_ROUND_COUNT) {
+        return true;
+      }
+      repeated = repeated.appendSteps(steps);
+    }
+    return false;
   }
 
   private Finding describeCycle(List<Edge> walk) {
@@ -175,7 +186,7 @@ final class CycleCheck {
         first,
         "the functions on the cycle "
             + path
-            + " neither cancel nor give NULL the second time around, so a value would change on every round; apply the inverse function on the way back, or write FROM ONLY");
+            + " neither cancel nor give NULL or the same value the second time around, so a value would change on every round; apply the inverse function on the way back, or write FROM ONLY");
   }
 
   private static Finding createFinding(Edge edge, String problem) {

@@ -5,8 +5,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.peerquery.model.Condition;
+import org.peerquery.model.Conditions;
 import org.peerquery.model.Expression;
 import org.peerquery.model.Expression.ColumnRef;
+import org.peerquery.model.Expressions;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Select;
 import org.peerquery.model.ValueFunction;
@@ -40,7 +42,9 @@ final class ExclusionCheck {
     if (!select.storedOnly() && !filledTables.isEmpty()) {
       Selects.visitComparisons(select.where(), check::checkComparison);
       select.from().forEach(from -> Selects.visitComparisons(from.on(), check::checkComparison));
-      select.outputs().forEach(output -> Selects.visitExpressions(output, check::checkCodeList));
+      select
+          .outputs()
+          .forEach(output -> Expressions.streamNodes(output).forEach(check::checkCodeList));
       for (Condition conjunct : Selects.listRequiredConjuncts(select)) {
         if (conjunct instanceof Condition.Equal(ColumnRef left, ColumnRef right)
             && (!joinsAcrossPeers || Selects.getColumn(select, layout, left).local())) {
@@ -59,9 +63,9 @@ final class ExclusionCheck {
   private void checkComparison(Condition comparison) {
     boolean acceptsKeys =
         comparison instanceof Condition.Equal || comparison instanceof Condition.NotNull;
-    for (Expression operand : Selects.listOperands(comparison)) {
+    for (Expression operand : Conditions.listOperands(comparison)) {
       if (!(acceptsKeys && operand instanceof ColumnRef)) {
-        Selects.listColumns(List.of(operand))
+        Expressions.listColumns(List.of(operand))
             .forEach(
                 column ->
                     checkLocalColumn(column, "no row of another peer satisfies the condition"));
@@ -77,7 +81,9 @@ final class ExclusionCheck {
   }
 
   private void checkLocalColumn(ColumnRef column, String effect) {
-    if (isFilled(column) && Selects.getColumn(select, layout, column).local()) {
+    if (isFilled(column)
+        && Selects.getColumn(select, layout, column).local()
+        && !holdsCodes(column)) {
       exclusions.add(
           new Exclusion(
               Finding.Kind.LOCAL_COMPARISON,
@@ -87,12 +93,22 @@ final class ExclusionCheck {
                   + Selects.formatColumn(select, layout, column)
                   + " is compared with a literal, but holds a key in rows that arrive through mappings, so "
                   + effect
-                  + "; compare a shared column, such as a code or name, or list this column under 'shared' in peer.yaml if its values are fixed codes"));
+                  + "; compare a shared column, such as a code or name, or, if its values are fixed codes, list the table that it references under 'code_tables' in peer.yaml"));
     }
+  }
+
+  private boolean isInCodeTable(ColumnRef column) {
+    return Selects.getTable(select, layout, column.fromIndex()).isCodeTable();
+  }
+
+  private boolean holdsCodes(ColumnRef column) {
+    return isInCodeTable(column)
+        || layout.referencesCodeTable(Selects.getColumn(select, layout, column));
   }
 
   private void checkLookup(ColumnRef lookup, ColumnRef other) {
     if (!isFilled(lookup)
+        && !isInCodeTable(lookup)
         && isFilled(other)
         && Selects.isLookupSide(select, layout, lookup, other)) {
       String table = peer + "." + Selects.getTable(select, layout, lookup.fromIndex()).name();
@@ -103,7 +119,7 @@ final class ExclusionCheck {
                   + table
                   + ", so the join on "
                   + Selects.formatColumn(select, layout, other)
-                  + " drops every row of another peer; use LEFT JOIN, or add a rule for "
+                  + " drops every row of another peer; use LEFT JOIN, list a small lookup table under 'code_tables' in peer.yaml, or add a rule for "
                   + table
                   + " to the incoming mappings"
                   + (Selects.getColumn(select, layout, lookup).local()

@@ -15,6 +15,8 @@ public record Finding(Kind kind, String mapping, String message) {
     ROUND_TRIP,
     AMBIGUOUS_TEMPLATE,
     SECOND_IDENTIFIER,
+    AMBIGUOUS_KEY,
+    RECORD_KEYS,
     UNBOUNDED_CYCLE,
     BROKEN_MAPPING;
 

@@ -2,17 +2,20 @@ package org.peerquery.lint;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
-import org.peerquery.model.Column;
+import org.peerquery.keys.KeyClassifier;
+import org.peerquery.keys.KeyClause;
+import org.peerquery.keys.KeyUse;
+import org.peerquery.model.ColumnId;
 import org.peerquery.model.Condition;
+import org.peerquery.model.Conditions;
 import org.peerquery.model.Expression;
 import org.peerquery.model.Expression.ColumnRef;
+import org.peerquery.model.Expressions;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Mapping;
 import org.peerquery.model.Rule;
 import org.peerquery.model.Select;
-import org.peerquery.model.Table;
 import org.peerquery.model.ValueFunction;
 
 /**
@@ -31,6 +34,12 @@ record Flow(
     boolean lookup) {
   /** Lists the flows of {@code mapping}. {@code ONLY} rules, code lists and keys start none. */
   static List<Flow> listFlows(Mapping mapping, Layout sourceLayout, Layout targetLayout) {
+    List<KeyUse> valueKeyUses =
+        KeyClassifier.classifyKeys(mapping, sourceLayout, targetLayout).stream()
+            .filter(key -> key.getClause() == KeyClause.VALUE)
+            .flatMap(key -> key.getUses().stream())
+            .filter(use -> use.isParent(targetLayout))
+            .toList();
     List<Flow> flows = new ArrayList<>();
     for (Rule rule : mapping.rules()) {
       if (!rule.select().storedOnly()) {
@@ -45,12 +54,11 @@ record Flow(
         }
         flows.addAll(valueFlows);
         addJoinLookups(rule, sourceLayout, valueFlows, flows);
-        addKeyLookups(
-            rule,
-            sourceLayout,
-            targetLayout.tables().get(rule.targetTableIndex()),
-            valueFlows,
-            flows);
+        for (KeyUse use : valueKeyUses) {
+          if (use.rule().equals(rule)) {
+            addKeyLookups(use, sourceLayout, valueFlows, flows);
+          }
+        }
       }
     }
     return List.copyOf(flows);
@@ -80,23 +88,25 @@ record Flow(
         && !(call.function() instanceof ValueFunction.CodeList)) {
       for (int index = 0; index < call.arguments().size(); index++) {
         List<Conversion.Step> steps = new ArrayList<>(outerSteps);
-        Conversion.Step step = Conversion.createStep(call.function(), index);
-        if (step != null) {
-          steps.addFirst(step);
-        }
+        steps.addAll(0, Conversion.listSteps(call.function(), index));
         addValueFlows(rule, transfers, call.arguments().get(index), targetColumn, steps, flows);
       }
     }
   }
 
-  /** A join on a shared column makes the other columns of the looked-up row depend on it. */
+  /**
+   * A join on a shared column makes the other columns of the looked-up row depend on it. For a
+   * natural key, the mapping that wrote the rows has decided that.
+   */
   private static void addJoinLookups(
       Rule rule, Layout layout, List<Flow> valueFlows, List<Flow> flows) {
     Select select = rule.select();
-    for (Condition conjunct : Selects.listAllConjuncts(select)) {
+    for (Condition conjunct : Conditions.listConjuncts(select)) {
       if (conjunct instanceof Condition.Equal(ColumnRef left, ColumnRef right)
           && left.fromIndex() != right.fromIndex()
-          && !Selects.getColumn(select, layout, left).local()) {
+          && !Selects.getColumn(select, layout, left).local()
+          && !isRowKey(select, layout, left)
+          && !isRowKey(select, layout, right)) {
         ColumnRef identifier = Selects.isLookupSide(select, layout, left, right) ? left : right;
         for (Flow flow : valueFlows) {
           if (flow.source().fromIndex() == identifier.fromIndex()
@@ -109,39 +119,39 @@ record Flow(
     }
   }
 
-  /** A primary key made from shared columns makes the other columns of its row depend on them. */
+  /** Returns whether {@code column} is a natural key, or lies in a table that every path has. */
+  private static boolean isRowKey(Select select, Layout layout, ColumnRef column) {
+    int tableIndex = select.from().get(column.fromIndex()).tableIndex();
+    return layout.tables().get(tableIndex).isCodeTable()
+        || layout.isNaturalKey(new ColumnId(tableIndex, column.columnIndex()));
+  }
+
+  /** A key that groups rows by shared values makes the other columns of its row depend on them. */
   private static void addKeyLookups(
-      Rule rule, Layout layout, Table target, List<Flow> valueFlows, List<Flow> flows) {
-    for (int columnIndex = 0; columnIndex < target.columns().size(); columnIndex++) {
-      Column column = target.columns().get(columnIndex);
-      boolean isPrimaryKey =
-          column.referencedTable() == null
-              && (column.unique()
-                  || column.name().equalsIgnoreCase("id")
-                  || (!column.local() && column.indexed()));
-      if (isPrimaryKey
-          && rule.select().outputs().get(columnIndex) instanceof Expression.MakeKey key
-          && key.arguments().stream().noneMatch(Expression.WholeRow.class::isInstance)) {
-        Set<ColumnRef> identifiers = Selects.listColumns(key.arguments());
-        if (identifiers.stream()
-            .noneMatch(
-                identifier -> Selects.getColumn(rule.select(), layout, identifier).local())) {
-          for (Flow flow : valueFlows) {
-            if (!identifiers.contains(flow.source())) {
-              identifiers.forEach(
-                  identifier ->
-                      flows.add(
-                          new Flow(
-                              rule,
-                              identifier,
-                              flow.targetColumn(),
-                              List.of(),
-                              flow.codes(),
-                              true)));
-            }
+      KeyUse use, Layout layout, List<Flow> valueFlows, List<Flow> flows) {
+    Select select = use.rule().select();
+    List<Expression> references = Expressions.listReferences(use.getArguments());
+    if (references.stream()
+        .allMatch(
+            reference ->
+                reference instanceof ColumnRef column
+                    && !Selects.getColumn(select, layout, column).local()
+                    && !isLinked(select, layout, column))) {
+      for (Flow flow : valueFlows) {
+        if (!references.contains(flow.source())) {
+          for (ColumnRef identifier : Expressions.listColumns(references)) {
+            flows.add(
+                new Flow(
+                    use.rule(), identifier, flow.targetColumn(), List.of(), flow.codes(), true));
           }
         }
       }
     }
+  }
+
+  /** A key made from a natural key, or from a foreign key to one, keeps that key's rows apart. */
+  private static boolean isLinked(Select select, Layout layout, ColumnRef column) {
+    return isRowKey(select, layout, column)
+        || Selects.getColumn(select, layout, column).referencedTable() != null;
   }
 }

@@ -32,6 +32,10 @@ final class GraphIndex {
     return INDEXES.get(graph, GraphIndex::new);
   }
 
+  List<Mapping> getIncoming(String peer) {
+    return incoming.getOrDefault(peer, List.of());
+  }
+
   List<Mapping> getOutgoing(String peer) {
     return outgoing.getOrDefault(peer, List.of());
   }

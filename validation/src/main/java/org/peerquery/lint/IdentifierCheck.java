@@ -78,12 +78,12 @@ final class IdentifierCheck {
                     + columns.formatSource(edge)
                     + " on a cycle on which "
                     + contrast
-                    + ", so rewriting cannot finish and queries that follow this join can be partial with rewriting_limit; use the same identifier everywhere, or a whole-row key such as MAKE_KEY('label', alias.*)"));
+                    + ", so rewriting cannot finish and queries that follow this join can be partial with rewriting_limit; use the same identifier everywhere, make the key from the source's primary key, or write FROM ONLY"));
       }
     }
     List<String> names = findings.stream().map(Finding::mapping).distinct().toList();
     String summary =
-        "a cycle joins one entity by two identifiers, so queries that follow that join can be partial with rewriting_limit; use the same identifier everywhere, or a whole-row key, in: "
+        "a cycle joins one entity by two identifiers, so queries that follow that join can be partial with rewriting_limit; use the same identifier everywhere, or make the key from the source's primary key, in: "
             + names.stream().limit(MAX_LISTED_MAPPINGS).collect(Collectors.joining(", "))
             + (names.size() > MAX_LISTED_MAPPINGS
                 ? " and "

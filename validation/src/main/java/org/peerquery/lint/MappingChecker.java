@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.model.BrokenMapping;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
@@ -48,6 +50,18 @@ public final class MappingChecker {
     return mappings.isEmpty()
         ? List.of()
         : CycleCheck.findUnboundedCycles(new ColumnGraph(graph), mappings::contains);
+  }
+
+  /**
+   * Refuses the mapping {@code name} in {@code graph} if it has an ambiguous key that the version
+   * from {@code previousVersion}, which gives null for a new mapping, did not have.
+   *
+   * @throws PeerQueryException {@code INVALID_MAPPING}, naming the key and the remedy
+   */
+  public static void checkKeys(
+      MappingGraph graph, String name, Supplier<@Nullable Mapping> previousVersion) {
+    KeyCheck.refuseAmbiguousKeys(
+        Objects.requireNonNull(graph.mappings().get(name), name), graph, previousVersion);
   }
 
   /**
@@ -122,6 +136,7 @@ public final class MappingChecker {
                 + " mappings passed its deadline; retry when the peer is less busy");
       }
       findings.addAll(checkRules(mapping, graph, index));
+      findings.addAll(KeyCheck.checkKeys(mapping, graph, index));
       findings.addAll(checkRoundTrips(mapping, graph, index, false));
     }
     return findings.stream().sorted(Comparator.comparing(Finding::mapping)).toList();

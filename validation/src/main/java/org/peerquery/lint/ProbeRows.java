@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Functions;
 import org.peerquery.logic.Templates;
 import org.peerquery.model.Condition;
+import org.peerquery.model.Conditions;
 import org.peerquery.model.Expression;
 import org.peerquery.model.Expression.ColumnRef;
 import org.peerquery.model.Fraction;
@@ -42,7 +43,7 @@ final class ProbeRows {
     this.select = select;
     this.layout = layout;
     this.codeIndex = codeIndex;
-    List<Condition> conjuncts = Selects.listAllConjuncts(select);
+    List<Condition> conjuncts = Conditions.listConjuncts(select);
     for (Condition conjunct : conjuncts) {
       if (conjunct instanceof Condition.Equal(ColumnRef left, ColumnRef right)) {
         Set<ColumnRef> merged = new HashSet<>(getEquatedColumns(left));

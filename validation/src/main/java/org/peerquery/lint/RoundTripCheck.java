@@ -14,8 +14,10 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Condition;
+import org.peerquery.model.Conditions;
 import org.peerquery.model.Expression;
 import org.peerquery.model.Expression.ColumnRef;
+import org.peerquery.model.Expressions;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Mapping;
 import org.peerquery.model.MappingGraph;
@@ -48,7 +50,7 @@ final class RoundTripCheck {
     for (Rule rule : cycle.getFirst().rules()) {
       Select select = rule.select();
       List<Expression> columns =
-          Selects.listColumns(select.outputs()).stream()
+          Expressions.listColumns(select.outputs()).stream()
               .filter(column -> !Selects.getColumn(select, layout, column).local())
               .map(Expression.class::cast)
               .toList();
@@ -219,7 +221,7 @@ final class RoundTripCheck {
    */
   private String describeColumn(Select select, ColumnRef column) {
     Set<String> roles = new LinkedHashSet<>();
-    for (Condition conjunct : Selects.listAllConjuncts(select)) {
+    for (Condition conjunct : Conditions.listConjuncts(select)) {
       if (conjunct instanceof Condition.Equal(ColumnRef left, ColumnRef right)
           && Math.max(left.fromIndex(), right.fromIndex()) == column.fromIndex()) {
         ColumnRef parent = left.fromIndex() < right.fromIndex() ? left : right;
@@ -234,7 +236,7 @@ final class RoundTripCheck {
 
   private List<String> listFixedCodes(Select select, int fromIndex) {
     List<String> codes = new ArrayList<>();
-    for (Condition conjunct : Selects.listAllConjuncts(select)) {
+    for (Condition conjunct : Conditions.listConjuncts(select)) {
       if (conjunct
               instanceof
               Condition.Compare(

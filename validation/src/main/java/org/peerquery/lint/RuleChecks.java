@@ -9,7 +9,9 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.peerquery.model.Column;
 import org.peerquery.model.Condition;
+import org.peerquery.model.Conditions;
 import org.peerquery.model.Expression;
+import org.peerquery.model.Expressions;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Mapping;
 import org.peerquery.model.MappingGraph;
@@ -46,10 +48,14 @@ final class RuleChecks {
                     + "; if the rule is meant for stored rows alone, write FROM ONLY"));
       }
       Predicate<Select.From> isFilled = from -> filledTables.get(from.tableIndex());
+      Predicate<Select.From> isCodeTable =
+          from -> source.tables().get(from.tableIndex()).isCodeTable();
       boolean passesRows =
           mapping.networkScope()
               ? select.from().stream().anyMatch(isFilled)
-              : select.from().stream().allMatch(isFilled.or(Select.From::optional));
+              : select.from().stream().anyMatch(isFilled)
+                  && select.from().stream()
+                      .allMatch(isFilled.or(isCodeTable).or(Select.From::optional));
       if (passesRows && !select.storedOnly()) {
         findStampedLiterals(mapping, rule, graph, findings);
       }
@@ -64,6 +70,7 @@ final class RuleChecks {
       Column column = table.columns().get(columnIndex);
       if (rule.select().outputs().get(columnIndex) instanceof Expression.Literal(Object value)
           && value != null
+          && !graph.getLayout(mapping.target()).referencesCodeTable(column)
           && !isClassifier(mapping, rule, table, columnIndex, value)) {
         String sourceTable =
             mapping.source()
@@ -139,27 +146,28 @@ final class RuleChecks {
   private static List<String> findAmbiguousTemplates(
       Select select, Set<List<String>> reportedTemplates) {
     List<Expression> expressions = new ArrayList<>(select.outputs());
-    Selects.listAllConjuncts(select)
+    Conditions.listConjuncts(select)
         .forEach(
             conjunct ->
                 Selects.visitComparisons(
-                    conjunct, comparison -> expressions.addAll(Selects.listOperands(comparison))));
+                    conjunct,
+                    comparison -> expressions.addAll(Conditions.listOperands(comparison))));
     List<String> problems = new ArrayList<>();
     for (Expression root : expressions) {
-      Selects.visitExpressions(
-          root,
-          expression -> {
-            List<String> segments =
-                expression instanceof Expression.Call call ? getTemplate(call) : List.of();
-            if (segments.size() > 2
-                && segments.subList(1, segments.size() - 1).stream().anyMatch(String::isBlank)
-                && reportedTemplates.add(segments)) {
-              problems.add(
-                  "the template "
-                      + Selects.formatLiteral(String.join("{}", segments))
-                      + " has a blank or empty separator, so ordinary values such as 'Johann Wolfgang Goethe' match it in several ways and become NULL; use a separator that the parts do not contain, as in '{}, {}', or use || or SPLIT_PART in an ONLY rule");
-            }
-          });
+      Expressions.streamNodes(root)
+          .forEach(
+              expression -> {
+                List<String> segments =
+                    expression instanceof Expression.Call call ? getTemplate(call) : List.of();
+                if (segments.size() > 2
+                    && segments.subList(1, segments.size() - 1).stream().anyMatch(String::isBlank)
+                    && reportedTemplates.add(segments)) {
+                  problems.add(
+                      "the template "
+                          + Selects.formatLiteral(String.join("{}", segments))
+                          + " has a blank or empty separator, so ordinary values such as 'Johann Wolfgang Goethe' match it in several ways and become NULL; use a separator that the parts do not contain, as in '{}, {}', or use || or SPLIT_PART in an ONLY rule");
+                }
+              });
     }
     return problems;
   }

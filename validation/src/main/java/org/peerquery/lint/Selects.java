@@ -2,14 +2,14 @@ package org.peerquery.lint;
 
 import java.time.LocalDate;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.peerquery.model.Column;
 import org.peerquery.model.Condition;
+import org.peerquery.model.Conditions;
 import org.peerquery.model.Expression;
 import org.peerquery.model.Expression.ColumnRef;
+import org.peerquery.model.Expressions;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Select;
 import org.peerquery.model.Table;
@@ -22,94 +22,35 @@ public final class Selects {
 
   /** Lists the conjuncts that hold for every row: those of {@code WHERE} and of inner joins. */
   static List<Condition> listRequiredConjuncts(Select select) {
-    List<Condition> conjuncts = new ArrayList<>(listConjuncts(select.where()));
+    List<Condition> conjuncts = new ArrayList<>(Conditions.listConjuncts(select.where()));
     for (Select.From from : select.from()) {
       if (!from.optional()) {
-        conjuncts.addAll(listConjuncts(from.on()));
+        conjuncts.addAll(Conditions.listConjuncts(from.on()));
       }
     }
     return conjuncts;
   }
 
-  static List<Condition> listAllConjuncts(Select select) {
-    List<Condition> conjuncts = new ArrayList<>(listConjuncts(select.where()));
-    select.from().forEach(from -> conjuncts.addAll(listConjuncts(from.on())));
-    return conjuncts;
-  }
-
-  static List<Condition> listConjuncts(Condition condition) {
-    if (!(condition instanceof Condition.And and)) {
-      return List.of(condition);
-    }
-    List<Condition> conjuncts = new ArrayList<>();
-    and.operands().forEach(operand -> conjuncts.addAll(listConjuncts(operand)));
-    return conjuncts;
-  }
-
   /** Passes each comparison in {@code condition} to {@code consumer}, through AND, OR and NOT. */
   static void visitComparisons(Condition condition, Consumer<Condition> consumer) {
-    switch (condition) {
-      case Condition.And and ->
-          and.operands().forEach(operand -> visitComparisons(operand, consumer));
-      case Condition.Or or -> or.operands().forEach(operand -> visitComparisons(operand, consumer));
-      case Condition.Not not -> visitComparisons(not.operand(), consumer);
-      case Condition.Equal _,
-          Condition.NotNull _,
-          Condition.Compare _,
-          Condition.In _,
-          Condition.Like _ ->
-          consumer.accept(condition);
-    }
-  }
-
-  /** Lists the expressions that a comparison reads; none for AND, OR and NOT. */
-  static List<Expression> listOperands(Condition comparison) {
-    return switch (comparison) {
-      case Condition.Equal equal -> List.of(equal.left(), equal.right());
-      case Condition.NotNull notNull -> List.of(notNull.operand());
-      case Condition.Compare compare -> List.of(compare.operand());
-      case Condition.In in -> List.of(in.operand());
-      case Condition.Like like -> List.of(like.operand());
-      case Condition.And _, Condition.Or _, Condition.Not _ -> List.of();
-    };
-  }
-
-  /** Passes {@code expression} and all expressions inside it to {@code consumer}. */
-  public static void visitExpressions(Expression expression, Consumer<Expression> consumer) {
-    consumer.accept(expression);
-    List<Expression> arguments =
-        expression instanceof Expression.Call call
-            ? call.arguments()
-            : expression instanceof Expression.MakeKey key ? key.arguments() : List.of();
-    arguments.forEach(argument -> visitExpressions(argument, consumer));
-  }
-
-  public static Set<ColumnRef> listColumns(List<Expression> expressions) {
-    Set<ColumnRef> columns = new LinkedHashSet<>();
-    for (Expression expression : expressions) {
-      visitExpressions(
-          expression,
-          part -> {
-            if (part instanceof ColumnRef column) {
-              columns.add(column);
-            }
-          });
-    }
-    return columns;
+    Conditions.mapComparisons(
+        condition,
+        comparison -> {
+          consumer.accept(comparison);
+          return comparison;
+        });
   }
 
   static List<ValueFunction.CodeList> listCodeLists(Select select) {
-    List<ValueFunction.CodeList> codeLists = new ArrayList<>();
-    for (Expression output : select.outputs()) {
-      visitExpressions(
-          output,
-          part -> {
-            if (part instanceof Expression.Call(ValueFunction.CodeList codeList, var _)) {
-              codeLists.add(codeList);
-            }
-          });
-    }
-    return codeLists;
+    return select.outputs().stream()
+        .flatMap(Expressions::streamNodes)
+        .<ValueFunction.CodeList>mapMulti(
+            (node, consumer) -> {
+              if (node instanceof Expression.Call(ValueFunction.CodeList codeList, var _)) {
+                consumer.accept(codeList);
+              }
+            })
+        .toList();
   }
 
   public static Table getTable(Select select, Layout layout, int fromIndex) {

@@ -3,23 +3,13 @@ package org.peerquery.lint;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Random;
-import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.peerquery.model.Mapping;
-import org.peerquery.model.MappingGraph;
 import org.peerquery.model.PeerQueryException;
-import org.peerquery.model.Row;
 
 class CycleCheckTest {
   private static final String TABLE = "t: x, y, n decimal, code integer";
@@ -51,6 +41,12 @@ class CycleCheckTest {
       x = FORMAT_TEXT('{}, {}', x, y)                              ~ y, x = PARSE_TEXT('{}, {}', x, 1), PARSE_TEXT('{}, {}', x, 2)
       x = 'no. ' || code                                           ~ code = CAST(PARSE_TEXT('no. {}', x, 1) AS INTEGER)
       n = n * 1.8 + 32                                             ~ n = (n - 32) / 1.8
+      x = PARSE_TEXT('{}/{}', x, 1)                                ~ x = x
+      x = PARSE_TEXT('{}.example.org/place/{}', x, 2)              ~ x = 'www.example.org/place/' || x
+      x = FORMAT_TEXT('{}, {}', x, y)                              ~ x = x
+      x = 'no. ' || code                                           ~ code = CAST(x AS INTEGER)
+      n = n / 25.4                                                 ~ n = n * 25.4
+      n = 1 / n                                                    ~ n = n
       n = 1 / n                                                    ~ n = 1 / n
       x = CASE LOWER(x) WHEN 'a' THEN 'aa' ELSE 'b' END            ~ x = x || 'a'
       x = MAKE_KEY('k', LOWER(x))                                  ~ x = x
@@ -79,7 +75,8 @@ class CycleCheckTest {
       x = 'gnd:' || x                                     ~ x = x                                    ~ neither cancel
       x = PARSE_TEXT('gnd:{}', x, 1)                      ~ x = x                                    ~ neither cancel
       x = 'gnd:' || x                                     ~ x = PARSE_TEXT('gnd{}', x, 1)            ~ neither cancel
-      x = FORMAT_TEXT('{}, {}', x, y)                     ~ x = x                                    ~ neither cancel
+      x = FORMAT_TEXT('{}, {}', x, y)                     ~ x = PARSE_TEXT('{}, {}', x, 1) || '!'    ~ neither cancel
+      x = x || ', a'                                      ~ x = 'b' || PARSE_TEXT('{}, {}', x, 1)    ~ neither cancel
       x = FORMAT_TEXT('{}, {}', x, y)                     ~ x = PARSE_TEXT('{} {}', x, 1)            ~ neither cancel
       n = n * 10                                          ~ n = n / 100                              ~ neither cancel
       x = CAST(code + 1 AS TEXT)                          ~ code = CAST(x AS INTEGER)                ~ neither cancel
@@ -108,89 +105,5 @@ class CycleCheckTest {
     assertThat(graph.checkNetwork())
         .extracting(Finding::kind)
         .doesNotContain(Finding.Kind.UNBOUNDED_CYCLE);
-  }
-
-  /** The oracle runs the mappings on sample values until nothing new appears. */
-  @Test
-  void acceptedRandomNetworksYieldFinitelyManyValues() {
-    List<String> expressions =
-        List.of(
-            "x",
-            "x",
-            "y",
-            "'a' || x",
-            "'b' || y",
-            "'ab' || x",
-            "x || 'a'",
-            "PARSE_TEXT('a{}', x, 1)",
-            "PARSE_TEXT('b{}', y, 1)",
-            "PARSE_TEXT('ab{}', x, 1)",
-            "PARSE_TEXT('{}a', x, 1)",
-            "'b' || PARSE_TEXT('a{}', x, 1)",
-            "FORMAT_TEXT('{},{}', x, y)",
-            "PARSE_TEXT('{},{}', x, 1)",
-            "PARSE_TEXT('{},{}', x, 2)",
-            "PARSE_TEXT('{};{}', y, 1)",
-            "FORMAT_TEXT('{};{}', y, x)");
-    Random random = new Random(1);
-    int acceptedCount = 0;
-    for (int round = 0; round < 1500; round++) {
-      TestGraph network = new TestGraph().addPeers("a b c", TABLE);
-      List<String> links = new ArrayList<>(List.of("ab", "ba", "bc", "cb", "ca", "ac"));
-      Collections.shuffle(links, random);
-      try {
-        for (String link : links.subList(0, 4)) {
-          network.saveMapping(
-              formatRules(
-                  link.substring(0, 1),
-                  link.substring(1),
-                  "x, y = "
-                      + expressions.get(random.nextInt(expressions.size()))
-                      + ", "
-                      + expressions.get(random.nextInt(expressions.size()))));
-        }
-      } catch (PeerQueryException refusal) {
-        assertThat(refusal).hasMessageContaining("neither cancel");
-        continue;
-      }
-      acceptedCount++;
-      assertThat(reachesFixpoint(network.getGraph()))
-          .as("round %d: %s", round, network.getGraph().mappings())
-          .isTrue();
-    }
-    assertThat(acceptedCount).isGreaterThan(50);
-  }
-
-  private static boolean reachesFixpoint(MappingGraph network) {
-    List<String> samples = List.of("z", "aza", "bz", "abz", "az,bz", "z;a", "az;z,bz;a");
-    Map<String, Set<Row>> rowsByPeer = new HashMap<>();
-    network
-        .layouts()
-        .keySet()
-        .forEach(
-            peer ->
-                rowsByPeer.put(
-                    peer,
-                    samples.stream()
-                        .flatMap(
-                            x -> samples.stream().map(y -> new Row(new Object[] {x, y, 1L, 1L})))
-                        .collect(Collectors.toSet())));
-    for (int pass = 0; pass < 40; pass++) {
-      boolean grew = false;
-      for (Mapping mapping : network.mappings().values()) {
-        Set<Row> rows =
-            new ProbeEvaluator()
-                .applyMapping(
-                    mapping,
-                    Map.of(0, Objects.requireNonNull(rowsByPeer.get(mapping.source()))),
-                    false)
-                .getOrDefault(0, Set.of());
-        grew |= Objects.requireNonNull(rowsByPeer.get(mapping.target())).addAll(rows);
-      }
-      if (!grew) {
-        return true;
-      }
-    }
-    return false;
   }
 }

@@ -18,7 +18,7 @@ final class TestGraph {
   /** Gives each of the space-separated {@code peers} the same {@code tables}. */
   TestGraph addPeers(String peers, String... tables) {
     for (String peer : peers.split(" ", -1)) {
-      layouts.put(peer, TestLayouts.parseLayout(tables));
+      layouts.put(peer, TestLayouts.parseKeyedLayout(tables));
     }
     return this;
   }
@@ -30,7 +30,8 @@ final class TestGraph {
   List<String> saveMapping(String sql) {
     MappingParser.Endpoints endpoints = MappingParser.readEndpoints(sql);
     String name = endpoints.source() + "_to_" + endpoints.target();
-    mappings.put(name, MappingParser.parseMapping(name, sql, layouts::get));
+    Mapping previous = mappings.put(name, MappingParser.parseMapping(name, sql, layouts::get));
+    MappingChecker.checkKeys(getGraph(), name, () -> previous);
     return MappingChecker.checkMapping(getGraph(), name);
   }
 

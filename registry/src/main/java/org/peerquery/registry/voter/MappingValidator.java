@@ -82,6 +82,12 @@ final class MappingValidator {
       MappingChecker.checkCycles(graph, put.sqlByName().keySet());
       return Proposal.createWithoutWarnings(changes);
     }
+    for (String name : put.sqlByName().keySet()) {
+      MappingChecker.checkKeys(
+          graph,
+          name,
+          () -> awaitCompiler().compileGraph(state, state.getVersion()).mappings().get(name));
+    }
     return new Proposal(
         changes,
         put.sqlByName().keySet().stream()

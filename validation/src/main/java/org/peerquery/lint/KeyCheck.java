@@ -1,0 +1,169 @@
+package org.peerquery.lint;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.keys.KeyClassifier;
+import org.peerquery.keys.KeyClause;
+import org.peerquery.keys.KeyUse;
+import org.peerquery.keys.MappingKey;
+import org.peerquery.model.Condition;
+import org.peerquery.model.Conditions;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.Expression;
+import org.peerquery.model.Expression.ColumnRef;
+import org.peerquery.model.Expressions;
+import org.peerquery.model.KeyMode;
+import org.peerquery.model.Layout;
+import org.peerquery.model.Mapping;
+import org.peerquery.model.MappingGraph;
+import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.Rule;
+import org.peerquery.model.Select;
+
+/** Finds the keys for which a mapping has to say, or should confirm, which rows they group. */
+final class KeyCheck {
+  private KeyCheck() {}
+
+  /** Refuses an ambiguous key of {@code mapping}, unless its previous version had that one too. */
+  static void refuseAmbiguousKeys(
+      Mapping mapping, MappingGraph graph, Supplier<@Nullable Mapping> previousVersion) {
+    List<MappingKey> keys = new ArrayList<>(listAmbiguousKeys(mapping, graph));
+    Mapping previous = keys.isEmpty() ? null : previousVersion.get();
+    if (previous != null && previous.source().equals(mapping.source())) {
+      for (MappingKey accepted : listAmbiguousKeys(previous, graph)) {
+        keys.removeIf(key -> key.getDescription().equals(accepted.getDescription()));
+      }
+    }
+    if (!keys.isEmpty()) {
+      throw new PeerQueryException(
+          ErrorCode.INVALID_MAPPING, describeAmbiguousKey(mapping, keys.getFirst()).message());
+    }
+  }
+
+  /** Returns the ambiguous keys of a saved mapping, and whether record keys change its rows. */
+  static List<Finding> checkKeys(Mapping mapping, MappingGraph graph, GraphIndex index) {
+    if (mapping.keyMode() != KeyMode.DEFAULT) {
+      return List.of();
+    }
+    List<Finding> findings = new ArrayList<>();
+    List<MappingKey> rowKeys = new ArrayList<>();
+    for (MappingKey key : classifyKeys(mapping, graph)) {
+      if (key.isAmbiguous()) {
+        findings.add(describeAmbiguousKey(mapping, key));
+      } else if (separatesEqualValues(key, mapping, graph, index)) {
+        rowKeys.add(key);
+      }
+    }
+    if (!rowKeys.isEmpty()) {
+      findings.add(
+          Finding.createAtLine(
+              Finding.Kind.RECORD_KEYS,
+              mapping.name(),
+              rowKeys.getFirst().getLine(),
+              "source rows with equal values stay separate records under the "
+                  + rowKeys.stream()
+                      .map(MappingKey::getDescription)
+                      .collect(Collectors.joining(" and the "))
+                  + ", so answers can differ from those of release 0.1.0, which merged them; begin the mapping with SET KEYS BY ROW; to confirm this, or with SET KEYS BY VALUE; if the source spreads one record over several rows"));
+    }
+    return findings;
+  }
+
+  private static List<MappingKey> classifyKeys(Mapping mapping, MappingGraph graph) {
+    return KeyClassifier.classifyKeys(
+        mapping, graph.getLayout(mapping.source()), graph.getLayout(mapping.target()));
+  }
+
+  private static List<MappingKey> listAmbiguousKeys(Mapping mapping, MappingGraph graph) {
+    return classifyKeys(mapping, graph).stream().filter(MappingKey::isAmbiguous).toList();
+  }
+
+  private static Finding describeAmbiguousKey(Mapping mapping, MappingKey key) {
+    return Finding.createAtLine(
+        Finding.Kind.AMBIGUOUS_KEY,
+        mapping.name(),
+        key.getLine(),
+        "ambiguous_key: several rules make the "
+            + key.getDescription()
+            + " from shared columns that are no key of "
+            + mapping.source()
+            + ", and it would merge all source rows that agree on them, such as two letters with one shelfmark; begin the mapping with SET KEYS BY VALUE; if those rows are one record, or with SET KEYS BY ROW; if each row is its own and all uses of the key read one table");
+  }
+
+  private static boolean separatesEqualValues(
+      MappingKey key, Mapping mapping, MappingGraph graph, GraphIndex index) {
+    if (key.getClause() != KeyClause.PRIMARY_KEY) {
+      return key.getClause() != KeyClause.VALUE;
+    }
+    // A primary key determines a stored row, so only derived rows can tell the two apart.
+    return key.getUses().stream()
+        .filter(use -> !use.rule().select().storedOnly())
+        .filter(use -> use.getArguments().stream().noneMatch(Expression.WholeRow.class::isInstance))
+        .map(KeyUse::findTableIndex)
+        .distinct()
+        .anyMatch(
+            tableIndex ->
+                index.getIncoming(mapping.source()).stream()
+                    .anyMatch(incoming -> !writesUniqueKeys(incoming, tableIndex, graph)));
+  }
+
+  /** Returns whether each row that {@code mapping} writes to a table has its own primary key. */
+  private static boolean writesUniqueKeys(Mapping mapping, int tableIndex, MappingGraph graph) {
+    Layout source = graph.getLayout(mapping.source());
+    List<Integer> primaryKey =
+        graph.getLayout(mapping.target()).tables().get(tableIndex).primaryKey();
+    Set<List<Object>> keyForms = new HashSet<>();
+    for (Rule rule : mapping.rules()) {
+      if (rule.targetTableIndex() == tableIndex) {
+        List<Expression> outputs = primaryKey.stream().map(rule.select().outputs()::get).toList();
+        List<Object> labels =
+            outputs.stream()
+                .<Object>map(output -> output instanceof Expression.MakeKey key ? key.label() : "")
+                .toList();
+        if (!keyForms.add(labels)
+            || !determinesAllRows(Expressions.listReferences(outputs), rule.select(), source)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Returns whether {@code references} lead, by joins on primary keys, to one row of each table.
+   */
+  private static boolean determinesAllRows(
+      List<Expression> references, Select select, Layout layout) {
+    Set<Expression> known = new HashSet<>(references);
+    int knownCount;
+    do {
+      knownCount = known.size();
+      for (int index = 0; index < select.from().size(); index++) {
+        int fromIndex = index;
+        List<Integer> primaryKey = Selects.getTable(select, layout, fromIndex).primaryKey();
+        if (!primaryKey.isEmpty()
+            && primaryKey.stream()
+                .allMatch(column -> known.contains(new ColumnRef(fromIndex, column)))) {
+          known.add(new Expression.WholeRow(fromIndex));
+        }
+      }
+      for (Condition conjunct : Conditions.listConjuncts(select)) {
+        if (conjunct instanceof Condition.Equal(ColumnRef left, ColumnRef right)
+            && (isKnown(left, known) || isKnown(right, known))) {
+          known.addAll(List.of(left, right));
+        }
+      }
+    } while (known.size() > knownCount);
+    return known.stream().filter(Expression.WholeRow.class::isInstance).count()
+        == select.from().size();
+  }
+
+  private static boolean isKnown(ColumnRef column, Set<Expression> known) {
+    return known.contains(column) || known.contains(new Expression.WholeRow(column.fromIndex()));
+  }
+}

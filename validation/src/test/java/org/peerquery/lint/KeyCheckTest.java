@@ -1,0 +1,75 @@
+package org.peerquery.lint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.Test;
+import org.peerquery.model.PeerQueryException;
+
+final class KeyCheckTest {
+  private static final String SPLIT_BY_SHELFMARK =
+      """
+      INSERT INTO n.item (id, title) SELECT MAKE_KEY('item', mark), title FROM a.letter %s;
+      INSERT INTO n.writer (item_id, name) SELECT MAKE_KEY('item', mark), sender FROM a.letter
+      """;
+  private static final String AMBIGUOUS = SPLIT_BY_SHELFMARK.formatted("WHERE place = 'Jena'");
+
+  private final TestGraph graph =
+      new TestGraph()
+          .addPeers("a b", "letter: id, mark, title, sender, place")
+          .addPeers("n", "item: id, title", "writer: item_id item, name");
+
+  @Test
+  void refusesAnAmbiguousKeyUntilTheMappingDecides() {
+    assertThatThrownBy(() -> graph.saveMapping(AMBIGUOUS))
+        .isInstanceOf(PeerQueryException.class)
+        .hasMessageContainingAll(
+            "line 1", "ambiguous_key", "key 'item'", "SET KEYS BY VALUE;", "SET KEYS BY ROW;");
+    assertThat(graph.saveMapping("SET KEYS BY ROW;" + AMBIGUOUS)).isEmpty();
+    assertThat(graph.saveMapping("SET KEYS BY VALUE;" + AMBIGUOUS)).isEmpty();
+    assertThat(graph.checkNetwork()).isEmpty();
+  }
+
+  @Test
+  void reportsAnAmbiguousKeyThatThePreviousVersionHad() {
+    // The refused mapping stays in the test graph, as one that was loaded without this check.
+    assertThatThrownBy(() -> graph.saveMapping(AMBIGUOUS)).hasMessageContaining("ambiguous_key");
+    assertThat(graph.saveMapping(AMBIGUOUS.replace("Jena", "Gotha"))).isEmpty();
+    assertThat(graph.checkNetwork())
+        .extracting(Finding::kind)
+        .containsExactly(Finding.Kind.AMBIGUOUS_KEY);
+    assertThatThrownBy(() -> graph.saveMapping(AMBIGUOUS.replace("'item'", "'other'")))
+        .hasMessageContaining("key 'other'");
+  }
+
+  @Test
+  void namesMappingsWhoseSharedKeysStandForRows() {
+    assertThat(graph.saveMapping(SPLIT_BY_SHELFMARK.formatted(""))).isEmpty();
+    assertThat(graph.checkNetwork())
+        .extracting(Finding::kind)
+        .containsExactly(Finding.Kind.RECORD_KEYS);
+    graph.saveMapping("SET KEYS BY ROW;" + SPLIT_BY_SHELFMARK.formatted(""));
+    assertThat(graph.checkNetwork()).isEmpty();
+  }
+
+  @Test
+  void namesAKeyFromAPrimaryKeyOnlyIfDerivedRowsCanShareIt() {
+    graph.saveMapping(SPLIT_BY_SHELFMARK.formatted("").replace("mark", "id"));
+    String titles =
+        "INSERT INTO a.letter (id, title) SELECT MAKE_KEY('l', id), title FROM b.letter;";
+    graph.saveMapping(titles);
+    assertThat(graph.checkNetwork()).isEmpty();
+    graph.saveMapping(titles + titles.replace("title", "sender"));
+    assertThat(graph.checkNetwork()).extracting(Finding::mapping).containsExactly("a_to_n");
+  }
+
+  @Test
+  void findsNoSecondIdentifierInKeysThatStandForRows() {
+    graph.saveMapping("SET KEYS BY ROW;" + SPLIT_BY_SHELFMARK.formatted(""));
+    assertThat(
+            graph.saveMapping("INSERT INTO a.letter (mark, title) SELECT title, title FROM n.item"))
+        .noneMatch(warning -> warning.contains("rewriting_limit"));
+    assertThat(graph.saveMapping("SET KEYS BY VALUE;" + SPLIT_BY_SHELFMARK.formatted("")))
+        .anyMatch(warning -> warning.contains("rewriting_limit"));
+  }
+}
