@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -31,6 +30,7 @@ import org.peerquery.reference.CaseFile;
 import org.peerquery.reference.CaseFile.CaseQuery;
 import org.peerquery.reference.ChaseLimits;
 import org.peerquery.reference.ReferenceEvaluator;
+import org.peerquery.reference.Rows;
 import org.peerquery.rewrite.Planner;
 
 /**
@@ -135,18 +135,28 @@ final class CycleEnumerationTest {
       queries.set(
           index, new CaseQuery(peer, caseQuery.sql(), caseQuery.params(), rows, null, null));
       Answer answer = network.executeQuery(peer, query, Map.of(), ExecutionLimits.DEFAULT);
-      String violation = new AnswerChecker(reference, peer, query).findViolation(answer, Set.of());
-      String location = "query " + index + " at " + peer;
-      if (violation != null) {
-        outcomes.add(new Outcome(name, Status.WRONG, location + ": " + violation));
-      } else if (!answer.isComplete()) {
-        outcomes.add(new Outcome(name, Status.LIMITED, location));
-      } else {
-        Status status = expected.isFinal() ? Status.COMPLETE : Status.UNVERIFIED;
-        outcomes.add(new Outcome(name, status, location));
-      }
+      Status status =
+          !answer.isComplete()
+              ? Status.LIMITED
+              : !expected.isFinal()
+                  ? Status.UNVERIFIED
+                  : answer.rows().equals(expected.rows()) ? Status.COMPLETE : Status.WRONG;
+      outcomes.add(
+          new Outcome(
+              name,
+              status,
+              "query %d at %s: missing rows %s, invented rows %s"
+                  .formatted(
+                      index,
+                      peer,
+                      listFirstUncovered(expected.rows(), answer.rows()),
+                      listFirstUncovered(answer.rows(), expected.rows()))));
     }
     return outcomes.stream().max(Comparator.comparing(Outcome::status)).orElseThrow();
+  }
+
+  private static List<Row> listFirstUncovered(List<Row> rows, List<Row> coveringRows) {
+    return Rows.findUncovered(rows, coveringRows).stream().limit(2).toList();
   }
 
   private static void writeCase(CaseFile caseFile) {

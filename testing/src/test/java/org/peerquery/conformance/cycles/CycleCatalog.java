@@ -14,9 +14,10 @@ import org.peerquery.conformance.cycles.Encoding.Person;
 import org.peerquery.reference.CaseFile;
 
 /**
- * Writes a peer's database and peer.yaml. All peers use the same shelfmarks and persons. The data
- * have a duplicate shelfmark, a letter with two senders, homonyms, and two names for one
- * identifier, as far as the layout can store them.
+ * Writes a peer's database and peer.yaml. Two neighbours use the same shelfmarks and identifiers;
+ * if all peers did, the wide queries' joins would be cubic in their number. The data have a
+ * duplicate shelfmark, a letter with two senders, homonyms, and two names for one identifier, as
+ * far as the layout can store them.
  */
 final class CycleCatalog {
   static final List<Person> PERSONS =
@@ -209,7 +210,10 @@ final class CycleCatalog {
     Map<String, String> cells = new HashMap<>();
     cells.put("id", id);
     cells.put("kind", "'letter'");
-    cells.put("shelf", formatLiteral(peer.shape() == Shape.SHELFMARK ? "B" + id : letter.shelf()));
+    cells.put(
+        "shelf",
+        formatLiteral(
+            getValuePrefix() + (peer.shape() == Shape.SHELFMARK ? "B" + id : letter.shelf())));
     cells.put("title", formatLiteral("Letter " + peer.name() + id));
     cells.put("suppressed", letter.id() == SUPPRESSED_LETTER_ID ? "1" : "0");
     for (String role : peer.roles()) {
@@ -241,12 +245,22 @@ final class CycleCatalog {
   }
 
   private Map<String, String> encodePerson(int index, String prefix) {
+    Person original = PERSONS.get(index);
+    Person person =
+        new Person(
+            original.name(),
+            original.gnd() == null ? null : getValuePrefix() + original.gnd(),
+            original.sex());
     Map<String, String> cells = new LinkedHashMap<>();
     for (String field : peer.listPersonFields()) {
-      cells.put(
-          prefix + field, formatLiteral(peer.encoding().encodeField(PERSONS.get(index), field)));
+      cells.put(prefix + field, formatLiteral(peer.encoding().encodeField(person, field)));
     }
     return cells;
+  }
+
+  private String getValuePrefix() {
+    int pairIndex = (peer.name().charAt(0) - 'a') / 2;
+    return pairIndex == 0 ? "" : String.valueOf(pairIndex);
   }
 
   private void insertValue(String itemId, String term, String column, String literal) {

@@ -15,6 +15,8 @@ import org.peerquery.reference.CaseFile.CaseQuery;
 
 /** A ring of peers, which {@link CycleEnumeration} can rebuild from its name. */
 public final class CycleNetwork {
+  private static final int MAX_MAPPING_COUNT_OF_SMALL_RING = 4;
+
   private record Edge(CyclePeer source, CyclePeer target, CycleMapping.Style style) {}
 
   private final String name;
@@ -69,13 +71,18 @@ public final class CycleNetwork {
    * Asks for the letters whose sender agrees with the first person on {@code filterFields}: for
    * their titles, or if {@code isWide} for all fields, through optional joins.
    */
-  private static CaseQuery generateQuery(
-      CyclePeer peer, List<String> filterFields, boolean isWide) {
+  private CaseQuery generateQuery(CyclePeer peer, List<String> filterFields, boolean isWide) {
     Map<String, String> letter = CycleBody.getLetterFields(peer);
     List<String> outputs = new ArrayList<>(List.of(letter.get("title")));
+    // In a larger ring, the reference evaluator takes minutes for both roles of all letters.
+    boolean isReduced =
+        isWide
+            && peer.shape().hasMultiplyingJoins()
+            && edges.size() > MAX_MAPPING_COUNT_OF_SMALL_RING;
+    List<String> roles = isReduced && filterFields.isEmpty() ? List.of("sender") : peer.roles();
     if (isWide) {
       outputs.add(letter.get("shelf"));
-      for (String role : peer.roles()) {
+      for (String role : roles) {
         Map<String, String> person = CycleBody.getPersonFields(peer, role);
         peer.listPersonFields().forEach(field -> outputs.add(person.get(field)));
       }
@@ -86,8 +93,11 @@ public final class CycleNetwork {
     CycleBody body = new CycleBody(peer, "", outputs + " " + filterColumns);
     body.readLetters(attributeJoin)
         .joinPersons("sender", filterFields.isEmpty() ? LEFT : INNER, attributeJoin);
-    if (isWide && peer.roles().contains("recipient")) {
+    if (isWide && roles.contains("recipient")) {
       body.joinPersons("recipient", LEFT, LEFT);
+    }
+    if (isReduced && !filterFields.isEmpty()) {
+      body.addCondition(letter.get("title") + " = 'Letter a1'");
     }
     filterColumns.forEach(column -> body.addCondition(column + " = ?"));
     return new CaseQuery(

@@ -37,6 +37,11 @@ record CyclePeer(
     /** Persons are keyed by their authority number. */
     AUTHORITY;
 
+    /** Returns whether the joins of a query can multiply a letter's row many times. */
+    boolean hasMultiplyingJoins() {
+      return this == SHEET || this == EAV || this == SHELFMARK || this == AUTHORITY;
+    }
+
     boolean hasRoleColumn() {
       return this == SHEET || this == JUNCTION || this == EAV || this == SHELFMARK;
     }
