@@ -11,14 +11,46 @@ import org.peerquery.model.SortKey;
  *
  * @param rowLimit the most rows to return; without a page, more is {@code ROW_LIMIT}
  * @param isProbe whether a result that fails with {@code ROW_LIMIT} omits its rows
+ * @param snapshot null if any snapshot that began after the query will do
  */
-public record Selection(List<Filter> filters, @Nullable Page page, int rowLimit, boolean isProbe) {
+public record Selection(
+    List<Filter> filters,
+    @Nullable Page page,
+    int rowLimit,
+    boolean isProbe,
+    @Nullable SharedSnapshot snapshot) {
   public Selection {
     filters = List.copyOf(filters);
   }
 
   public Selection(List<Filter> filters, @Nullable Page page, int rowLimit) {
     this(filters, page, rowLimit, false);
+  }
+
+  public Selection(List<Filter> filters, @Nullable Page page, int rowLimit, boolean isProbe) {
+    this(filters, page, rowLimit, isProbe, null);
+  }
+
+  public Selection withSnapshot(SharedSnapshot sharedSnapshot) {
+    return new Selection(filters, page, rowLimit, isProbe, sharedSnapshot);
+  }
+
+  /**
+   * Asks a peer to evaluate all requests with one {@code id} on one snapshot. The {@linkplain
+   * SubqueryResult#stateId results} show whether it has.
+   *
+   * @param groupSize how many requests open the snapshot together, or 0 in a later request
+   * @param isHeld whether the snapshot stays open for later requests
+   */
+  public record SharedSnapshot(long id, int groupSize, boolean isHeld) {
+    public static SharedSnapshot ofHeld(long id) {
+      return new SharedSnapshot(id, 0, true);
+    }
+
+    /** A request with this ends the held snapshot, and is not evaluated. */
+    public static SharedSnapshot ofRelease(long id) {
+      return new SharedSnapshot(id, 0, false);
+    }
   }
 
   /** Keeps the rows whose cell in {@code column} is in {@code domain}. */

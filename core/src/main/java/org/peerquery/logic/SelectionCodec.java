@@ -37,6 +37,14 @@ public final class SelectionCodec {
     if (page != null) {
       encoded.setPage(encodePage(page));
     }
+    Selection.SharedSnapshot snapshot = selection.snapshot();
+    if (snapshot != null) {
+      encoded
+          .getSnapshotBuilder()
+          .setId(snapshot.id())
+          .setGroupSize(snapshot.groupSize())
+          .setIsHeld(snapshot.isHeld());
+    }
     return encoded.build().toByteArray();
   }
 
@@ -47,12 +55,13 @@ public final class SelectionCodec {
         convertAll(selection.getFiltersList(), SelectionCodec::decodeFilter),
         selection.hasPage() ? decodePage(selection.getPage()) : null,
         checkUnsigned(selection.getRowLimit()),
-        selection.getIsProbe());
+        selection.getIsProbe(),
+        selection.hasSnapshot() ? decodeSnapshot(selection.getSnapshot()) : null);
   }
 
   public static byte[] encodeResult(SubqueryResult result) {
     SubqueryProto.Result.Builder encoded =
-        SubqueryProto.Result.newBuilder().setHasMore(result.hasMore());
+        SubqueryProto.Result.newBuilder().setHasMore(result.hasMore()).setStateId(result.stateId());
     if (!result.rows().isEmpty()) {
       encoded.setRows(PackedValues.packRows(result.rows()));
     }
@@ -71,7 +80,8 @@ public final class SelectionCodec {
         result.getFailure() == SubqueryProto.Result.Failure.NO_FAILURE
             ? null
             : Objects.requireNonNullElse(
-                FAILURES.findConstant(result.getFailure()), UnreachedReason.DATABASE_ERROR));
+                FAILURES.findConstant(result.getFailure()), UnreachedReason.DATABASE_ERROR),
+        result.getStateId());
   }
 
   private static SubqueryProto.Selection.Page encodePage(Selection.Page page) {
@@ -102,5 +112,11 @@ public final class SelectionCodec {
             key ->
                 new SortKey(checkIndex(key.getColumn(), GoalCodec.MAX_INDEX), key.getDescending())),
         page.hasAfter() ? PackedValues.unpackRow(page.getAfter()) : null);
+  }
+
+  private static Selection.SharedSnapshot decodeSnapshot(
+      SubqueryProto.Selection.SharedSnapshot snapshot) {
+    return new Selection.SharedSnapshot(
+        snapshot.getId(), checkUnsigned(snapshot.getGroupSize()), snapshot.getIsHeld());
   }
 }

@@ -1,5 +1,6 @@
 package org.peerquery.logic;
 
+import java.util.HashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Row;
@@ -11,13 +12,32 @@ import org.peerquery.model.UnreachedReason;
  * @param rows distinct rows, sorted if a page was requested; true rows even after a failure
  * @param hasMore whether rows follow the requested page
  * @param failure null only if the peer reported the end of its results or of the page
+ * @param stateId equal in two results of one peer only if they are of the same committed state
  */
-public record SubqueryResult(List<Row> rows, boolean hasMore, @Nullable UnreachedReason failure) {
+public record SubqueryResult(
+    List<Row> rows, boolean hasMore, @Nullable UnreachedReason failure, long stateId) {
   public static final SubqueryResult EMPTY = new SubqueryResult(List.of(), false, null);
 
   /** The limit on one result, of which sending makes several copies. */
   public static final int MAX_ENCODED_BYTES =
       (int) Math.min(48 << 20, Runtime.getRuntime().maxMemory() / 16);
+
+  /** Creates a result that names no state yet. */
+  public SubqueryResult(List<Row> rows, boolean hasMore, @Nullable UnreachedReason failure) {
+    this(rows, hasMore, failure, 0);
+  }
+
+  public SubqueryResult withStateId(long newStateId) {
+    return new SubqueryResult(rows, hasMore, failure, newStateId);
+  }
+
+  /** Returns whether the two differ at most in their state and in the order of their rows. */
+  public boolean hasSameRows(SubqueryResult other) {
+    return hasMore == other.hasMore
+        && failure == other.failure
+        && rows.size() == other.rows.size()
+        && new HashSet<>(rows).containsAll(other.rows);
+  }
 
   public static SubqueryResult ofFailure(UnreachedReason reason) {
     return new SubqueryResult(List.of(), false, reason);

@@ -45,6 +45,9 @@ final class EvaluationSession extends CallSession {
   @Override
   void readCall(DispatchProto.Call call) {
     if (call.getIsSummaryCheck()) {
+      if (call.getResendsSummary()) {
+        sentSummary = null;
+      }
       addReply(call.getId(), DispatchProto.Reply.newBuilder().setSummaryStatus(checkSummary()));
       return;
     }
@@ -70,7 +73,7 @@ final class EvaluationSession extends CallSession {
   private void handleCompletions(List<SubqueryEvaluator.Completion> completions) {
     byte[][] results = new byte[completions.size()][];
     for (int index = 0; index < results.length; index++) {
-      results[index] = Results.encodeResult(completions.get(index).result());
+      results[index] = Results.encodeResult(completions.get(index).getResultWithState());
     }
     if (eventLoop.inEventLoop()) {
       sendResults(completions, results);

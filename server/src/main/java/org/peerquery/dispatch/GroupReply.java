@@ -2,6 +2,7 @@ package org.peerquery.dispatch;
 
 import static org.peerquery.wire.Messages.checkIndex;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import org.peerquery.proto.DispatchProto;
 import org.peerquery.wire.Messages;
@@ -12,6 +13,7 @@ import org.peerquery.wire.Messages;
 final class GroupReply {
   private final BitSet emptyTargets = new BitSet();
   private final DispatchProto.GroupReply.Builder reply = DispatchProto.GroupReply.newBuilder();
+  private long[] stateIdsByTarget = new long[0];
   private long byteCount;
 
   /** Reads a reply to a call with {@code targetCount} targets. */
@@ -25,10 +27,18 @@ final class GroupReply {
       throw Messages.createError(
           reply.getResultsCount() + " results have " + reply.getTargetIndexesCount() + " targets");
     }
+    if (reply.getEmptyStateIdsCount() != emptyTargets.cardinality()) {
+      throw Messages.createError(
+          emptyTargets.cardinality()
+              + " empty results have "
+              + reply.getEmptyStateIdsCount()
+              + " state ids");
+    }
+    int emptyCount = 0;
     for (int index = emptyTargets.nextSetBit(0);
         index >= 0;
         index = emptyTargets.nextSetBit(index + 1)) {
-      listener.handleResult(index, Results.EMPTY);
+      listener.handleResult(index, Results.encodeEmpty(reply.getEmptyStateIds(emptyCount++)));
     }
     for (int index = 0; index < reply.getResultsCount(); index++) {
       listener.handleResult(
@@ -38,7 +48,11 @@ final class GroupReply {
   }
 
   void addResult(int targetIndex, byte[] result) {
-    if (result.length == 0) {
+    if (Results.isEmpty(result)) {
+      if (targetIndex >= stateIdsByTarget.length) {
+        stateIdsByTarget = Arrays.copyOf(stateIdsByTarget, 2 * targetIndex + 1);
+      }
+      stateIdsByTarget[targetIndex] = Results.getEmptyStateId(result);
       emptyTargets.set(targetIndex);
     } else {
       reply.addTargetIndexes(targetIndex).addResults(Messages.wrapBytes(result));
@@ -47,7 +61,7 @@ final class GroupReply {
   }
 
   boolean isEmpty() {
-    return emptyTargets.isEmpty() && byteCount == 0;
+    return emptyTargets.isEmpty() && reply.getResultsCount() == 0;
   }
 
   long getByteCount() {
@@ -55,6 +69,7 @@ final class GroupReply {
   }
 
   DispatchProto.GroupReply toProto() {
+    emptyTargets.stream().forEach(index -> reply.addEmptyStateIds(stateIdsByTarget[index]));
     return reply.setEmptyTargets(Messages.wrapBytes(emptyTargets.toByteArray())).build();
   }
 }

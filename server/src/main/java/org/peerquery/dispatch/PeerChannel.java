@@ -44,6 +44,10 @@ final class PeerChannel extends CallChannel {
   private final Consumer<PeerChannel> evictor;
   private @Nullable DataSummary summary;
   private long summaryId;
+  private byte[] emptyResult = Results.encodeEmpty(0);
+
+  /** The size of the peer's last summary if the budget had no room for it, and else 0. */
+  private long rejectedByteCount;
 
   /** Whether the last answered check confirmed {@code summary}. */
   private boolean isConfirmed;
@@ -103,6 +107,16 @@ final class PeerChannel extends CallChannel {
     dropSummary();
     summary = context.summaryBudget().tryReserve(replacement.getByteCount()) ? replacement : null;
     summaryId = context.results().createSummaryId();
+    emptyResult = Results.encodeEmpty(replacement.getStateId());
+    rejectedByteCount = summary == null ? replacement.getByteCount() : 0;
+  }
+
+  private boolean hasRoomForRejectedSummary() {
+    if (rejectedByteCount == 0 || !context.summaryBudget().tryReserve(rejectedByteCount)) {
+      return false;
+    }
+    context.summaryBudget().releaseBytes(rejectedByteCount);
+    return true;
   }
 
   /** Asks whether the summary is current. It is never cancelled. */
@@ -119,7 +133,7 @@ final class PeerChannel extends CallChannel {
     @Override
     void writeRequest(
         DispatchProto.Call.Builder request, StreamDictionary dictionary, long messageNanos) {
-      request.setIsSummaryCheck(true);
+      request.setIsSummaryCheck(true).setResendsSummary(hasRoomForRejectedSummary());
       sentNanos = messageNanos;
       closeToCalls();
       sentCheck = this;
@@ -265,7 +279,7 @@ final class PeerChannel extends CallChannel {
         return null;
       }
       if (summary.excludesRequest(subquery, selection)) {
-        return Results.EMPTY;
+        return emptyResult;
       }
       if (!summary.hasRepeatableResults()) {
         return null;

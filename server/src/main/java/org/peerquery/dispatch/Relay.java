@@ -45,6 +45,10 @@ final class Relay {
   private final FlushScheduler immediateScheduler;
 
   Relay(NettyTransport transport) {
+    this(transport, new MemoryBudget(SUMMARY_BUDGET_BYTES));
+  }
+
+  Relay(NettyTransport transport, MemoryBudget summaryBudget) {
     EventLoop eventLoop = transport.getEventLoop();
     BatchInterval interval =
         new BatchInterval(MIN_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS, INTERVAL_GAIN);
@@ -53,7 +57,7 @@ final class Relay {
             transport,
             new FlushScheduler(eventLoop, interval),
             new FlushScheduler(eventLoop, interval, URGENT_FLUSHES_PER_INTERVAL),
-            new MemoryBudget(SUMMARY_BUDGET_BYTES),
+            summaryBudget,
             new ResultCache());
     this.immediateScheduler = new FlushScheduler(eventLoop, BatchInterval.ofFixedMillis(0));
   }
@@ -97,7 +101,9 @@ final class Relay {
       PeerCall call =
           getChannel(target).new PeerCall(header, target.subquery(), calls.size(), listener);
       calls.add(call);
-      if (selection == null || !call.tryEarlierCheck(selection, startNanos)) {
+      if (selection == null
+          || selection.snapshot() != null
+          || !call.tryEarlierCheck(selection, startNanos)) {
         remainingCalls.add(call);
       }
     }

@@ -88,8 +88,8 @@ final class ResultCollector {
     if (!isPending(index)) {
       return;
     }
-    if (encodedResult.length == 0) {
-      setResult(index, SubqueryResult.EMPTY);
+    if (Results.isEmpty(encodedResult)) {
+      setResult(index, Results.decodeResult(encodedResult));
     } else if (reserveMemory((long) MIN_EXPANSION_FACTOR * encodedResult.length)) {
       SubqueryResult result = decodeOrFail(encodedResult);
       List<Row> rows = result.rows();

@@ -1,14 +1,23 @@
 package org.peerquery.dispatch;
 
+import com.google.protobuf.WireFormat;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import org.peerquery.logic.SelectionCodec;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Row;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.proto.SubqueryProto;
 import org.peerquery.wire.EncodedRows;
 
-/** Results as the bytes that relays pass on. A complete result without rows has no bytes. */
+/**
+ * Results as the bytes that relays pass on. Nearly all are complete and empty, and so hold only a
+ * state id, which is read and written without a message object.
+ */
 final class Results {
-  static final byte[] EMPTY = new byte[0];
+  private static final byte STATE_ID_TAG =
+      SubqueryProto.Result.STATE_ID_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_FIXED64;
+  private static final int EMPTY_BYTES = 1 + Long.BYTES;
 
   /** The size at which a message is sent without waiting. It holds at most one further result. */
   static final int FLUSH_BYTES = 256 << 10;
@@ -17,7 +26,7 @@ final class Results {
 
   static byte[] encodeResult(SubqueryResult result) {
     if (result.failure() == null && result.rows().isEmpty() && !result.hasMore()) {
-      return EMPTY;
+      return encodeEmpty(result.stateId());
     }
     if (computeMinByteCount(result) > SubqueryResult.MAX_ENCODED_BYTES) {
       return encodeFailure(UnreachedReason.ROW_LIMIT);
@@ -47,6 +56,25 @@ final class Results {
   }
 
   static SubqueryResult decodeResult(byte[] bytes) {
-    return bytes.length == 0 ? SubqueryResult.EMPTY : SelectionCodec.decodeResult(bytes);
+    return isEmpty(bytes)
+        ? SubqueryResult.EMPTY.withStateId(getEmptyStateId(bytes))
+        : SelectionCodec.decodeResult(bytes);
+  }
+
+  static byte[] encodeEmpty(long stateId) {
+    return ByteBuffer.allocate(EMPTY_BYTES)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .put(STATE_ID_TAG)
+        .putLong(stateId)
+        .array();
+  }
+
+  static boolean isEmpty(byte[] bytes) {
+    return bytes.length == EMPTY_BYTES && bytes[0] == STATE_ID_TAG;
+  }
+
+  /** Requires {@link #isEmpty}. */
+  static long getEmptyStateId(byte[] bytes) {
+    return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getLong(1);
   }
 }

@@ -30,7 +30,7 @@ import org.peerquery.model.UnreachedReason;
 import org.peerquery.rewrite.QueryPlan;
 
 /**
- * The dispatches of one query and the peers that they failed to reach.
+ * The dispatches of one attempt at a query and the peers that they failed to reach.
  *
  * <p>Replies arrive on any thread, but every future that this class returns completes inside {@link
  * #awaitFuture} on the query's own thread. Joins therefore overlap their round trips without locks.
@@ -52,6 +52,7 @@ final class Execution {
       Math.min(100, 25L * Runtime.getRuntime().availableProcessors());
 
   private final Dispatcher dispatcher;
+  private final ReadLog readLog;
   private final String asker;
   private final Coverage coverage;
   private final ExecutionLimits limits;
@@ -73,6 +74,7 @@ final class Execution {
 
   Execution(
       Dispatcher dispatcher,
+      ReadLog readLog,
       String asker,
       Coverage coverage,
       ExecutionLimits limits,
@@ -81,6 +83,7 @@ final class Execution {
       Deadline answerDeadline,
       boolean hasSeveralRounds) {
     this.dispatcher = dispatcher;
+    this.readLog = readLog;
     this.asker = asker;
     this.coverage = coverage;
     this.limits = limits;
@@ -103,6 +106,10 @@ final class Execution {
 
   SortedMap<String, UnreachedReason> getUnreached() {
     return unreached;
+  }
+
+  Set<String> getTimedOutPeers() {
+    return timedOutPeers;
   }
 
   boolean isExpired() {
@@ -155,14 +162,17 @@ final class Execution {
   CompletableFuture<List<SubqueryResult>> dispatchSubqueries(
       List<PeerSubquery> subqueries, Selection selection, Consumer<PeerSubquery> overflowListener) {
     dispatchedLists.add(subqueries);
+    ReadLog.Sender sender =
+        (sent, sentSelection) -> sendSubqueries(sent, sentSelection, overflowListener);
     if (timedOutPeers.isEmpty()) {
-      return sendSubqueries(subqueries, selection, overflowListener);
+      return readLog.readResults(subqueries, selection, sender);
     }
     // A peer that used up one round is unreached already, and would use up this round too.
     Set<String> skipped = Set.copyOf(timedOutPeers);
     List<PeerSubquery> sent =
         subqueries.stream().filter(subquery -> !skipped.contains(subquery.peer())).toList();
-    return sendSubqueries(sent, selection, overflowListener)
+    return readLog
+        .readResults(sent, selection, sender)
         .thenApply(
             results -> {
               Iterator<SubqueryResult> remaining = results.iterator();
@@ -281,7 +291,8 @@ final class Execution {
         : null;
   }
 
-  private CompletableFuture<List<SubqueryResult>> sendSubqueries(
+  /** Bypasses the {@link ReadLog}. */
+  CompletableFuture<List<SubqueryResult>> sendSubqueries(
       List<PeerSubquery> subqueries, Selection selection, Consumer<PeerSubquery> overflowListener) {
     List<SubqueryResult> timeouts =
         Collections.nCopies(subqueries.size(), SubqueryResult.ofFailure(UnreachedReason.TIMEOUT));

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.dispatch.Dispatcher;
 import org.peerquery.logic.RowOrder;
 import org.peerquery.model.Deadline;
@@ -67,6 +68,24 @@ public final class QueryExecutor {
       String asker, Query query, QueryPlan fullPlan, Deadline deadline, Runnable largeQueryGate) {
     QueryPlan plan = removeEmptyJoins(fullPlan);
     Coverage coverage = getCoverage(plan);
+    try (ReadLog readLog = new ReadLog(dispatcher, asker)) {
+      Answer answer = null;
+      while (answer == null) {
+        answer = attemptQuery(asker, query, plan, coverage, readLog, deadline, largeQueryGate);
+      }
+      return answer;
+    }
+  }
+
+  /** Returns null if the attempt has used several states of a peer. */
+  private @Nullable Answer attemptQuery(
+      String asker,
+      Query query,
+      QueryPlan plan,
+      Coverage coverage,
+      ReadLog readLog,
+      Deadline deadline,
+      Runnable largeQueryGate) {
     long limit = query.limit().orElse(Long.MAX_VALUE);
     long neededRowCount = limit == 0 ? 0 : limit + Math.min(query.offset(), Long.MAX_VALUE - limit);
     try (MemoryAccount memory =
@@ -74,6 +93,7 @@ public final class QueryExecutor {
       Execution execution =
           new Execution(
               dispatcher,
+              readLog,
               asker,
               coverage,
               limits,
@@ -92,6 +112,9 @@ public final class QueryExecutor {
               plan.joins(),
               !query.orderBy().isEmpty() || query.limit().isPresent() || query.offset() > 0);
       execution.confirmSkippedPeers(plan);
+      if (!readLog.confirmAttempt(execution)) {
+        return null;
+      }
       for (GoalPlan goalPlan : plan.goalPlans().values()) {
         goalPlan.unplanned().forEach(peer -> execution.markUnreached(peer.peer(), peer.reason()));
       }

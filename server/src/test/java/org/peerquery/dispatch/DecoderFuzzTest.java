@@ -74,7 +74,7 @@ class DecoderFuzzTest {
   @Test
   void mutatedReplyNamesNoOtherTarget() {
     GroupReply reply = new GroupReply();
-    reply.addResult(9, Results.EMPTY);
+    reply.addResult(9, Results.encodeEmpty(0));
     reply.addResult(
         3, Results.encodeResult(ScriptedEvaluator.createEcho("jena", "echo", "bonn", 1)));
     ByteFuzzer.fuzzMutations(

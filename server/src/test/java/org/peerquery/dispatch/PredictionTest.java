@@ -1,5 +1,8 @@
 package org.peerquery.dispatch;
 
+import org.peerquery.transport.NettyTransport;
+import org.peerquery.logic.Selection;
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerquery.Polling.waitUntil;
 
@@ -94,6 +97,39 @@ class PredictionTest {
   }
 
   @Test
+  void predictedCachedAndEvaluatedResultsNameTheirState() throws Exception {
+    startNetwork(TABLES_ONLY);
+    cacheResult("Kant");
+    Selection absent = PersonDatabase.selectName("Herder");
+    long stateId = findStateId(absent);
+    assertThat(findStateId(PersonDatabase.selectName("Kant"))).isNotZero().isEqualTo(stateId);
+    long subqueryCount = countSubqueries();
+    assertThat(findStateId(absent.withSnapshot(new Selection.SharedSnapshot(1, 1, false))))
+        .isEqualTo(stateId);
+    assertThat(countSubqueries()).isEqualTo(subqueryCount + 1);
+    database.executeSql("INSERT INTO person VALUES ('Fichte')");
+    assertThat(findStateId(absent)).isNotIn(0L, stateId);
+  }
+
+  @Test
+  void rejectedSummaryIsRequestedAgainOnceItFits() throws Exception {
+    startNetwork(TABLES_ONLY);
+    waitUntil(
+        "the summary has a filter",
+        () -> database.requestSummary() && database.getEvaluator().findCurrentSummary().getByteCount() > 0);
+    long capacityBytes = 1 << 20;
+    MemoryBudget budget = new MemoryBudget(capacityBytes);
+    assertThat(budget.tryReserve(capacityBytes)).isTrue();
+    NettyTransport transport = network.getPeer(0).getTransport();
+    Relay relay = new Relay(transport, budget);
+    for (int count = 0; count < 3; count++) {
+      assertThat(predictsAbsence(transport, relay)).isFalse();
+    }
+    budget.releaseBytes(capacityBytes);
+    waitUntil("the relay has the summary", () -> predictsAbsence(transport, relay));
+  }
+
+  @Test
   void arrivalLogNeverReturnsAnArrivalBeforeTheEvent() {
     ArrivalLog log = new ArrivalLog();
     for (int message = 1; message <= 100; message++) {
@@ -140,12 +176,42 @@ class PredictionTest {
   }
 
   private SubqueryResult findName(String name, Deadline deadline) {
+    return dispatchSelection(PersonDatabase.selectName(name), deadline).withStateId(0);
+  }
+
+  private long findStateId(Selection selection) {
+    return dispatchSelection(selection, createDeadline()).stateId();
+  }
+
+  private long countSubqueries() {
+    return database.getEvaluator().getCounters().getTotal(Counter.SUBQUERIES);
+  }
+
+  /** Returns whether {@code relay} finds that a name is absent without a subquery. */
+  private boolean predictsAbsence(NettyTransport transport, Relay relay) {
+    long subqueryCount = countSubqueries();
+    CompletableFuture<byte[]> result = new CompletableFuture<>();
+    transport
+        .getEventLoop()
+        .execute(
+            () ->
+                relay.startBatchedCalls(
+                    RequestHeader.encodeHeader(
+                        TestNetwork.ASKER, PersonDatabase.selectName("Herder"), createDeadline()),
+                    List.of(new Target("p" + PEER_INDEX, database.getSubquery())),
+                    System.nanoTime(),
+                    (_, bytes) -> result.complete(bytes)));
+    assertThat(Results.isEmpty(result.join())).isTrue();
+    return countSubqueries() == subqueryCount;
+  }
+
+  private SubqueryResult dispatchSelection(Selection selection, Deadline deadline) {
     return network
         .getDispatcher()
         .dispatchSubqueries(
             TestNetwork.ASKER,
             List.of(new PeerSubquery("p" + PEER_INDEX, database.getSubquery(), List.of())),
-            PersonDatabase.selectName(name),
+            selection,
             deadline)
         .join()
         .getFirst();

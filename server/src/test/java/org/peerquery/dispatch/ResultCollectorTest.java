@@ -39,7 +39,7 @@ class ResultCollectorTest {
   @Test
   void resultsThatOtherDispatchesLeaveNoRoomForFailWithOverloaded() {
     assertThat(budget.tryReserve(CAPACITY_BYTES)).isTrue();
-    assertThat(collectResults(List.of(Results.EMPTY, Results.encodeResult(RESULT))))
+    assertThat(collectResults(List.of(Results.encodeEmpty(0), Results.encodeResult(RESULT))))
         .containsExactly(
             SubqueryResult.EMPTY, SubqueryResult.ofFailure(UnreachedReason.OVERLOADED));
   }

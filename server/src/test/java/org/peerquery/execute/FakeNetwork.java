@@ -86,6 +86,10 @@ final class FakeNetwork implements Dispatcher {
     return new Query(List.of(), List.of(), order, limit, offset);
   }
 
+  static GoalPlan createGoalPlan(List<PeerSubquery> subqueries) {
+    return new GoalPlan(subqueries, List.of(), List.of(), List.of(), new GoalPlan.Statistics(0, 0));
+  }
+
   RootGoal addRoot(int columnCount, Map<String, List<Row>> rowsByPeer) {
     RootGoal root =
         new RootGoal(
@@ -110,9 +114,7 @@ final class FakeNetwork implements Dispatcher {
                           new MappingPath.Step(MappingPath.Empty.INSTANCE, "from_" + peer, peer))));
             });
     rowsByRoot.put(root, rowsByPeer);
-    goalPlans.put(
-        root,
-        new GoalPlan(subqueries, List.of(), List.of(), List.of(), new GoalPlan.Statistics(0, 0)));
+    goalPlans.put(root, createGoalPlan(subqueries));
     return root;
   }
 

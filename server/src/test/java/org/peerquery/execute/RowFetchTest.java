@@ -74,6 +74,7 @@ final class RowFetchTest {
       Execution execution =
           new Execution(
               repliesOnCancel,
+              new ReadLog(repliesOnCancel, "asker"),
               "asker",
               Coverage.collectCoverage(plan),
               ExecutionLimits.DEFAULT,

@@ -17,9 +17,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.peerquery.model.Layout;
 import org.peerquery.storage.DatabaseServer.Engine;
 import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.catalog.SchemaReader;
 import org.peerquery.storage.connector.Jdbc;
+import org.peerquery.storage.connector.Session;
 import org.peerquery.storage.scheduler.DatabaseEvaluator;
 import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
 
@@ -117,6 +120,23 @@ class ServerSnapshotTest extends ServerEngineFixture {
           "stored_view",
           "own_view");
     }
+  }
+
+  @Test
+  void schemaThatIsReadDuringAReloadKeepsItsKeys() throws Exception {
+    assumeTrue(isPostgres());
+    String definition = "CREATE TABLE person (code TEXT PRIMARY KEY)";
+    Catalog catalog = createCatalog("recreated", definition, "tables: all");
+    Layout layout = catalog.getLayout();
+    server.executeSql("recreated", "DROP TABLE person;" + definition);
+    try (Session session = Catalog.createSession(catalog.getConfig())) {
+      session.beginSnapshot(() -> false);
+      SchemaReader reader = session.createSchemaReader();
+      server.executeSql("recreated", "DROP TABLE person;" + definition);
+      reader.describeTable("person");
+      assertThat(session.validateSnapshot()).isFalse();
+    }
+    assertThat(catalog.refreshLayout()).isEqualTo(layout);
   }
 
   @Test

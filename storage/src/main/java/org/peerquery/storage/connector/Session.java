@@ -1,6 +1,7 @@
 package org.peerquery.storage.connector;
 
 import java.sql.SQLException;
+import java.sql.SQLTransientException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -15,6 +16,15 @@ import org.peerquery.storage.summary.LookupCache;
  * a time.
  */
 public interface Session extends AutoCloseable {
+  /** A writer has invalidated the snapshot. */
+  final class RewrittenException extends SQLTransientException {
+    private static final long serialVersionUID = 1L;
+
+    RewrittenException() {
+      super("it was rewritten during the read; repeat the request");
+    }
+  }
+
   /**
    * Starts a read transaction that sees every earlier commit, and returns a hash of the schema.
    *
@@ -43,7 +53,7 @@ public interface Session extends AutoCloseable {
   /** Throws unless {@link #validateSnapshot} holds. */
   default void checkSnapshot() throws SQLException {
     if (!validateSnapshot()) {
-      throw new SQLException("it was rewritten during the read; repeat the request");
+      throw new RewrittenException();
     }
   }
 

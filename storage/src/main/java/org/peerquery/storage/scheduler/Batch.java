@@ -19,6 +19,10 @@ record Batch(
     Consumer<List<Completion>> listener,
     List<Completion> earlyCompletions,
     long arrivalNanos) {
+  static Batch ofTasks(List<Task> tasks, Consumer<List<Completion>> listener) {
+    return new Batch(tasks, listener, List.of(), System.nanoTime());
+  }
+
   /** A failing listener must not end the thread that all tasks depend on. */
   void deliverCompletions(List<Completion> completions) {
     try {

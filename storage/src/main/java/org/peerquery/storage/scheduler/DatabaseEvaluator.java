@@ -7,6 +7,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.Selection;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.config.PeerConfig;
@@ -32,6 +33,7 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
   private final EvaluatorCounters counters = new EvaluatorCounters();
   private final @Nullable VersionedCache cache;
   private final QuickLane quickLane;
+  private final SharedSnapshots sharedSnapshots;
 
   public DatabaseEvaluator(Catalog catalog) {
     this(catalog, null);
@@ -67,6 +69,7 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
         limit.connections() > 2
             ? new SlowLane(workerFactory, counters, 1, MEDIUM_SLICE_NANOS, heavyLane)
             : heavyLane;
+    this.sharedSnapshots = new SharedSnapshots(slowLane, heavyLane);
     if (!Catalog.isEmbedded(config)) {
       this.cache = null;
       this.quickLane =
@@ -118,7 +121,19 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
   public void submitBatch(List<Task> tasks, Consumer<List<Completion>> listener) {
     counters.addCount(Counter.SUBQUERIES, tasks.size());
     quickLane.recordActivity();
-    Batch batch = createBatch(tasks, listener);
+    List<Task> independentTasks = new ArrayList<>(tasks.size());
+    for (Task task : tasks) {
+      Selection.SharedSnapshot snapshot = task.selection().snapshot();
+      if (snapshot == null) {
+        independentTasks.add(task);
+      } else {
+        sharedSnapshots.submitTask(task, snapshot, listener);
+      }
+    }
+    if (independentTasks.isEmpty()) {
+      return;
+    }
+    Batch batch = createBatch(independentTasks, listener);
     if (batch.tasks().isEmpty()) {
       batch.deliverCompletions(batch.earlyCompletions());
     } else {
@@ -152,7 +167,8 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
       Task task = tasks.get(index);
       if (contents != null
           && contents.summary().excludesRequest(task.subquery(), task.selection())) {
-        completions.add(new Completion(task.id(), SubqueryResult.EMPTY));
+        completions.add(
+            new Completion(task.id(), SubqueryResult.EMPTY, contents.summary().getStateId()));
       } else {
         remaining.add(task);
       }

@@ -7,7 +7,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
-import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.storage.catalog.Schema;
 import org.peerquery.storage.connector.sqlite.OptimisticSession;
@@ -226,15 +225,15 @@ public final class QuickLane {
         break;
       }
       boolean reduced = batch.arrivalNanos() - overrunNanos < SLICE_REDUCTION_NANOS;
-      SubqueryResult result =
-          worker.runTask(
-              task,
+      List<Completion> completed =
+          worker.runTasks(
+              List.of(task),
               /* mayWait= */ !isInline,
               file == null
                   ? SERVER_SLICE_NANOS
                   : reduced ? QUICK_SLICE_NANOS / SLICE_REDUCTION : QUICK_SLICE_NANOS);
-      if (result != null) {
-        completions.add(new Completion(task.id(), result));
+      if (completed != null) {
+        completions.addAll(completed);
       } else {
         overrunNanos = System.nanoTime();
         slowLane.submitTask(task, batch.listener());

@@ -13,27 +13,43 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.storage.scheduler.SubqueryEvaluator.Completion;
 import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
 
 /**
- * Runs single tasks that used up their time slice in the previous lane. Askers take turns, and a
- * full queue drops a task of the asker that has the most. Threads and connections exist only while
- * there is work. Thread-safe.
+ * Runs single tasks that used up their time slice in the previous lane, and groups of tasks that
+ * share a snapshot. Askers take turns, and a full queue drops a task of the asker that has the
+ * most. Threads and connections exist only while there is work. Thread-safe.
  */
 final class SlowLane {
   private static final int MAX_QUEUED_TASKS = 256;
   private static final long IDLE_TIMEOUT_MILLIS = 10_000;
+
+  /** Tasks for one snapshot, which stays open afterwards if {@code held} is not null. */
+  private record Group(Batch batch, @Nullable HeldSnapshot held) {
+    Task getFirstTask() {
+      return batch.tasks().getFirst();
+    }
+
+    void failTasks(UnreachedReason reason) {
+      if (held != null) {
+        held.releaseSnapshot();
+        for (Batch later = held.takeBatch(); later != null; later = held.takeBatch()) {
+          later.failTasks(reason);
+        }
+      }
+      batch.failTasks(reason);
+    }
+  }
 
   private final Supplier<Worker> workerFactory;
   private final EvaluatorCounters counters;
   private final int maxThreadCount;
   private final long sliceNanos;
   private final @Nullable SlowLane nextLane;
-  private final LinkedHashMap<String, ArrayDeque<Batch>> queuesByAsker = new LinkedHashMap<>();
+  private final LinkedHashMap<String, ArrayDeque<Group>> queuesByAsker = new LinkedHashMap<>();
 
   private final Set<Thread> threads = new HashSet<>();
   private int queuedCount;
@@ -54,10 +70,14 @@ final class SlowLane {
   }
 
   void submitTask(Task task, Consumer<List<Completion>> listener) {
-    List<Batch> expired = new ArrayList<>();
-    Batch refused =
-        enqueueBatch(new Batch(List.of(task), listener, List.of(), System.nanoTime()), expired);
-    expired.forEach(batch -> batch.failTasks(UnreachedReason.TIMEOUT));
+    submitGroup(Batch.ofTasks(List.of(task), listener), null);
+  }
+
+  /** Only a lane without a time slice takes a {@code held} snapshot. */
+  void submitGroup(Batch batch, @Nullable HeldSnapshot held) {
+    List<Group> expired = new ArrayList<>();
+    Group refused = enqueueGroup(new Group(batch, held), expired);
+    expired.forEach(group -> group.failTasks(UnreachedReason.TIMEOUT));
     if (refused != null) {
       counters.addCount(EvaluatorCounters.Counter.REFUSALS, 1);
       refused.failTasks(UnreachedReason.OVERLOADED);
@@ -66,32 +86,32 @@ final class SlowLane {
 
   /** Fails the queued tasks and interrupts the running ones. */
   void closeLane() {
-    List<Batch> dropped = new ArrayList<>();
+    List<Group> dropped = new ArrayList<>();
     synchronized (this) {
       closed = true;
       queuesByAsker.values().forEach(dropped::addAll);
       queuesByAsker.clear();
       threads.forEach(Thread::interrupt);
     }
-    dropped.forEach(batch -> batch.failTasks(UnreachedReason.UNREACHABLE));
+    dropped.forEach(group -> group.failTasks(UnreachedReason.UNREACHABLE));
     if (nextLane != null) {
       nextLane.closeLane();
     }
   }
 
   /**
-   * Returns the batch to refuse, if any, and moves those past their deadline to {@code expired}.
+   * Returns the group to refuse, if any, and moves those past their deadline to {@code expired}.
    */
-  private synchronized @Nullable Batch enqueueBatch(Batch batch, List<Batch> expired) {
+  private synchronized @Nullable Group enqueueGroup(Group group, List<Group> expired) {
     if (closed) {
-      return batch;
+      return group;
     }
-    for (ArrayDeque<Batch> queue : queuesByAsker.values()) {
-      queue.removeIf(queued -> getTask(queued).deadline().isExpired() && expired.add(queued));
+    for (ArrayDeque<Group> queue : queuesByAsker.values()) {
+      queue.removeIf(queued -> queued.getFirstTask().deadline().isExpired() && expired.add(queued));
     }
-    queuesByAsker.computeIfAbsent(getTask(batch).asker(), _ -> new ArrayDeque<>()).add(batch);
+    queuesByAsker.computeIfAbsent(group.getFirstTask().asker(), _ -> new ArrayDeque<>()).add(group);
     queuedCount += 1 - expired.size();
-    Batch refused = null;
+    Group refused = null;
     if (queuedCount > MAX_QUEUED_TASKS) {
       refused =
           Collections.max(queuesByAsker.values(), Comparator.comparingInt(ArrayDeque::size))
@@ -108,23 +128,40 @@ final class SlowLane {
 
   private void runTasks() {
     try (Worker worker = workerFactory.get()) {
-      for (Batch batch = takeBatch(); batch != null; batch = takeBatch()) {
-        Task task = getTask(batch);
+      for (Group group = takeGroup(); group != null; group = takeGroup()) {
         long startNanos = System.nanoTime();
-        SubqueryResult result = worker.runTask(task, /* mayWait= */ true, sliceNanos);
-        worker.endBatch();
-        if (result == null) {
-          Objects.requireNonNull(nextLane).submitTask(task, batch.listener());
+        if (group.held() == null) {
+          runBatch(worker, group.batch());
         } else {
-          batch.deliverCompletions(List.of(new Completion(task.id(), result)));
+          runHeldBatches(worker, group.batch(), group.held());
         }
         worker.throttleLoad(startNanos);
       }
     }
   }
 
+  private void runBatch(Worker worker, Batch batch) {
+    List<Completion> completions = worker.runTasks(batch.tasks(), /* mayWait= */ true, sliceNanos);
+    worker.endBatch();
+    if (completions == null) {
+      Objects.requireNonNull(nextLane).submitGroup(batch, null);
+    } else {
+      batch.deliverCompletions(completions);
+    }
+  }
+
+  private static void runHeldBatches(Worker worker, Batch first, HeldSnapshot held) {
+    worker.preferLocks();
+    for (Batch batch = first; batch != null; batch = held.takeBatch()) {
+      batch.deliverCompletions(
+          Objects.requireNonNull(
+              worker.runTasks(batch.tasks(), /* mayWait= */ true, WorkBudget.UNLIMITED)));
+    }
+    worker.endBatch();
+  }
+
   /** Returns null when the calling thread must end. */
-  private synchronized @Nullable Batch takeBatch() {
+  private synchronized @Nullable Group takeGroup() {
     Deadline idleDeadline = Deadline.afterMillis(IDLE_TIMEOUT_MILLIS);
     idleThreadCount++;
     try {
@@ -135,20 +172,16 @@ final class SlowLane {
       Thread.currentThread().interrupt();
     }
     idleThreadCount--;
-    Map.Entry<String, ArrayDeque<Batch>> first = queuesByAsker.pollFirstEntry();
+    Map.Entry<String, ArrayDeque<Group>> first = queuesByAsker.pollFirstEntry();
     if (first == null) {
       threads.remove(Thread.currentThread());
       return null;
     }
-    Batch batch = first.getValue().remove();
+    Group group = first.getValue().remove();
     if (!first.getValue().isEmpty()) {
       queuesByAsker.put(first.getKey(), first.getValue());
     }
     queuedCount--;
-    return batch;
-  }
-
-  private static Task getTask(Batch batch) {
-    return batch.tasks().get(0);
+    return group;
   }
 }

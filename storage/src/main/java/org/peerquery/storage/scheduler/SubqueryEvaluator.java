@@ -13,7 +13,7 @@ import org.peerquery.storage.summary.DataSummary;
 public interface SubqueryEvaluator {
   /**
    * Starts {@code tasks} without waiting for a lock or a server; quick ones may run in this call.
-   * Each runs on one snapshot taken after this call began.
+   * Each runs on one snapshot taken after this call began, unless it names a held one.
    *
    * <p>{@code listener} receives each task exactly once, on any thread. Quick tasks complete in one
    * call, so that their replies share a message, and a slow task does not delay them.
@@ -32,5 +32,14 @@ public interface SubqueryEvaluator {
   record Task(
       long id, String asker, EncodedSubquery subquery, Selection selection, Deadline deadline) {}
 
-  record Completion(long taskId, SubqueryResult result) {}
+  /** {@code stateId} names the committed state that {@code result} was read from, if any. */
+  record Completion(long taskId, SubqueryResult result, long stateId) {
+    public Completion(long taskId, SubqueryResult result) {
+      this(taskId, result, result.stateId());
+    }
+
+    public SubqueryResult getResultWithState() {
+      return result.withStateId(stateId);
+    }
+  }
 }

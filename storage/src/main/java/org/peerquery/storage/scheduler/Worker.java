@@ -20,6 +20,7 @@ import org.peerquery.storage.operator.CompiledSubquery;
 import org.peerquery.storage.operator.SubqueryCache;
 import org.peerquery.storage.operator.SubqueryExecution;
 import org.peerquery.storage.scheduler.EvaluatorCounters.Counter;
+import org.peerquery.storage.scheduler.SubqueryEvaluator.Completion;
 import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
 import org.peerquery.storage.summary.LookupCache;
 import org.slf4j.LoggerFactory;
@@ -42,6 +43,10 @@ public final class Worker implements AutoCloseable {
   private final BooleanSupplier interruption = this::shouldInterrupt;
   private volatile @Nullable WorkBudget budget;
   private @Nullable SubqueryCache cache;
+
+  /** Why the latest task was stopped, or null. */
+  private WorkBudget.@Nullable StopReason stopReason;
+
   private boolean inSnapshot;
   private boolean unavailable;
   private @Nullable Deadline lockDeadline;
@@ -60,33 +65,30 @@ public final class Worker implements AutoCloseable {
   }
 
   /**
-   * Runs {@code task} on the open snapshot or a new one. Returns null if it needs more than {@code
-   * sliceNanos}, or if it needs a new snapshot and {@code mayWait} is false. The caller calls
-   * {@link #endBatch} before it runs a task that arrived later.
+   * Runs {@code tasks}, which belong to one query, together on the open snapshot or a new one.
+   * Returns null if one needs more than {@code sliceNanos}, or if writers keep invalidating the
+   * snapshot. The caller calls {@link #endBatch} before it runs a task that arrived later.
+   *
+   * @param mayWait whether an invalid snapshot may be replaced, which can wait for a lock
    */
-  public @Nullable SubqueryResult runTask(Task task, boolean mayWait, long sliceNanos) {
+  public @Nullable List<Completion> runTasks(List<Task> tasks, boolean mayWait, long sliceNanos) {
+    Deadline deadline = tasks.getFirst().deadline();
+    long startNanos = System.nanoTime();
     long lockHoldNanos = FIRST_LOCK_HOLD_NANOS;
     int invalidCount = 0;
-    long startNanos = System.nanoTime();
     for (boolean retried = false; !unavailable; ) {
-      if (task.deadline().isExpired() || Thread.currentThread().isInterrupted()) {
-        return SubqueryResult.ofFailure(UnreachedReason.TIMEOUT);
+      if (deadline.isExpired() || Thread.currentThread().isInterrupted()) {
+        return failTasks(tasks, UnreachedReason.TIMEOUT);
       }
       if (invalidCount > (mayWait ? 1 : 0) && sliceNanos != WorkBudget.UNLIMITED) {
         counters.addCount(Counter.DEMOTIONS, 1);
         return null;
       }
-      WorkBudget attempt = new WorkBudget(task.deadline(), sliceNanos, lockHoldNanos, session);
+      stopReason = null;
       try {
-        SubqueryResult result = attemptTask(task, attempt);
-        boolean isValid = session.validateSnapshot();
-        if (!isValid
-            || session.isValidatedByRereading()
-            || attempt.getStopReason() == WorkBudget.StopReason.ROW_LIMIT) {
-          endSnapshot();
-        }
-        if (isValid) {
-          return result;
+        List<Completion> completions = attemptTasks(tasks, sliceNanos, lockHoldNanos);
+        if (completions != null) {
+          return completions;
         }
         invalidCount++;
       } catch (WorkBudget.StoppedException e) {
@@ -94,40 +96,38 @@ public final class Worker implements AutoCloseable {
       } catch (SQLException | RuntimeException | OutOfMemoryError e) {
         boolean hadSnapshot = inSnapshot;
         boolean isCausedByWriter =
-            session.isCausedByWriter(e)
-                || (hadSnapshot
-                    && e instanceof SQLException conflict
-                    && session.isLockConflict(conflict)
-                    && System.nanoTime() - startNanos
-                        < TimeUnit.MILLISECONDS.toNanos(MAX_LOCK_WAIT_MILLIS));
+            session.isCausedByWriter(e) || (hadSnapshot && isBriefLockConflict(e, startNanos));
         close();
         if (isCausedByWriter) {
           invalidCount++;
         } else if (!(e instanceof SQLException failure)) {
-          return reportFailure(e);
-        } else if (attempt.getStopReason() == null) {
+          return failTasks(tasks, reportFailure(e));
+        } else if (stopReason == null) {
           // A second attempt on a new connection overcomes a server's restart and notices a new
           // schema.
           if (retried || session.isLockConflict(failure)) {
             unavailable = !hadSnapshot;
-            return reportFailure(e);
+            return failTasks(tasks, reportFailure(e));
           }
           retried = true;
         }
-      } finally {
-        budget = null;
       }
-      if (attempt.getStopReason() == WorkBudget.StopReason.TIME_SLICE) {
+      if (stopReason == WorkBudget.StopReason.TIME_SLICE) {
         counters.addCount(Counter.DEMOTIONS, 1);
         return null;
       }
-      if (attempt.getStopReason() == WorkBudget.StopReason.WAITING_WRITER) {
-        waitForWriter(task.deadline(), lockHoldNanos);
+      if (stopReason == WorkBudget.StopReason.WAITING_WRITER) {
+        waitForWriter(deadline, lockHoldNanos);
         lockHoldNanos = Math.min(2 * lockHoldNanos, MAX_LOCK_HOLD_NANOS);
       }
     }
     counters.addCount(Counter.DATABASE_ERRORS, 1);
-    return SubqueryResult.ofFailure(UnreachedReason.DATABASE_ERROR);
+    return failTasks(tasks, UnreachedReason.DATABASE_ERROR);
+  }
+
+  /** See {@link Session#preferLocks}. */
+  void preferLocks() {
+    session.preferLocks();
   }
 
   /** Returns whether the next task can start without waiting for a lock. */
@@ -181,25 +181,59 @@ public final class Worker implements AutoCloseable {
     session.close();
   }
 
-  private SubqueryResult attemptTask(Task task, WorkBudget attempt) throws SQLException {
+  /** Returns null if the snapshot was invalid. */
+  private @Nullable List<Completion> attemptTasks(
+      List<Task> tasks, long sliceNanos, long lockHoldNanos) throws SQLException {
     if (!inSnapshot) {
-      waitForSnapshot(task.deadline());
+      waitForSnapshot(tasks.getFirst().deadline());
     }
+    List<CompiledSubquery> subqueries = new ArrayList<>(tasks.size());
+    for (Task task : tasks) {
+      CompiledSubquery subquery = compileSubquery(task);
+      if (subquery == null) {
+        return failTasks(tasks, UnreachedReason.LAYOUT_CHANGED);
+      }
+      subqueries.add(subquery);
+    }
+    List<Completion> completions = new ArrayList<>(tasks.size());
+    for (Task task : tasks) {
+      WorkBudget attempt = new WorkBudget(task.deadline(), sliceNanos, lockHoldNanos, session);
+      budget = attempt;
+      try {
+        if (completions.isEmpty() && !session.isEmbedded()) {
+          prepareTables(subqueries);
+        }
+        SubqueryResult result = evaluateTask(task, subqueries.get(completions.size()), attempt);
+        completions.add(new Completion(task.id(), result, session.getStateId()));
+      } finally {
+        budget = null;
+        stopReason = attempt.getStopReason();
+      }
+      if (stopReason == WorkBudget.StopReason.ROW_LIMIT) {
+        return finishTruncated(tasks, completions.getLast());
+      }
+    }
+    boolean isValid = session.validateSnapshot();
+    if (!isValid || session.isValidatedByRereading()) {
+      endSnapshot();
+    }
+    return isValid ? completions : null;
+  }
+
+  private @Nullable CompiledSubquery compileSubquery(Task task) {
     SubqueryCache subqueries = Objects.requireNonNull(cache);
     CompiledSubquery subquery = subqueries.findSubquery(task.subquery());
-    if (subquery == null) {
-      counters.addCount(Counter.COMPILATIONS, 1);
-      subquery = subqueries.compileSubquery(task.subquery());
+    if (subquery != null) {
+      return subquery;
     }
-    if (subquery == null) {
-      return SubqueryResult.ofFailure(UnreachedReason.LAYOUT_CHANGED);
-    }
+    counters.addCount(Counter.COMPILATIONS, 1);
+    return subqueries.compileSubquery(task.subquery());
+  }
+
+  private SubqueryResult evaluateTask(Task task, CompiledSubquery subquery, WorkBudget attempt)
+      throws SQLException {
     SubqueryExecution execution =
         new SubqueryExecution(subquery, task.selection(), session, attempt, memoryLimit);
-    budget = attempt;
-    if (!session.isEmbedded()) {
-      prepareTables(subquery.listTables());
-    }
     try {
       return execution.evaluateSubquery();
     } catch (WorkBudget.StoppedException e) {
@@ -210,6 +244,35 @@ public final class Worker implements AutoCloseable {
     } finally {
       counters.addCount(Counter.SQL_EXECUTIONS, execution.getExecutionCount());
     }
+  }
+
+  /**
+   * Ends the snapshot, whose connection the row limit may have aborted. The rows of {@code
+   * truncated} are kept only if they can still be validated.
+   */
+  private List<Completion> finishTruncated(List<Task> tasks, Completion truncated) {
+    boolean keepsRows;
+    try {
+      keepsRows =
+          tasks.size() == 1 && !truncated.result().rows().isEmpty() && session.validateSnapshot();
+    } catch (SQLException aborted) {
+      keepsRows = false;
+    }
+    endSnapshot();
+    return keepsRows ? List.of(truncated) : failTasks(tasks, UnreachedReason.ROW_LIMIT);
+  }
+
+  /** A server gives up on a lock early, so that it does not end the member's side of a deadlock. */
+  private boolean isBriefLockConflict(Throwable failure, long startNanos) {
+    return failure instanceof SQLException conflict
+        && session.isLockConflict(conflict)
+        && System.nanoTime() - startNanos < TimeUnit.MILLISECONDS.toNanos(MAX_LOCK_WAIT_MILLIS);
+  }
+
+  private static List<Completion> failTasks(List<Task> tasks, UnreachedReason reason) {
+    return tasks.stream()
+        .map(task -> new Completion(task.id(), SubqueryResult.ofFailure(reason)))
+        .toList();
   }
 
   /**
@@ -256,12 +319,12 @@ public final class Worker implements AutoCloseable {
   }
 
   /** If that replaces the snapshot, the new one must have the same code rows. */
-  private void prepareTables(List<PublishedTable> subqueryTables) throws SQLException {
+  private void prepareTables(List<CompiledSubquery> subqueries) throws SQLException {
     Schema schema = getSchema();
-    List<PublishedTable> tables = new ArrayList<>(subqueryTables);
-    tables.addAll(schema.codeTables());
+    List<PublishedTable> tables = new ArrayList<>(schema.codeTables());
+    subqueries.forEach(subquery -> tables.addAll(subquery.listTables()));
     long stateId = session.getStateId();
-    session.prepareTables(tables);
+    session.prepareTables(tables.stream().distinct().toList());
     if (session.getStateId() != stateId
         && !schema.codeTables().isEmpty()
         && !Objects.requireNonNull(cache)
@@ -296,7 +359,7 @@ public final class Worker implements AutoCloseable {
     return current != null && current.pollFromEngine();
   }
 
-  private SubqueryResult reportFailure(Throwable failure) {
+  private UnreachedReason reportFailure(Throwable failure) {
     counters.addCount(Counter.DATABASE_ERRORS, 1);
     if (logDeadline.isExpired()) {
       logDeadline = Deadline.afterMillis(LOG_INTERVAL_MILLIS);
@@ -309,9 +372,8 @@ public final class Worker implements AutoCloseable {
                   + failure.getMessage(),
               expected ? null : failure);
     }
-    return SubqueryResult.ofFailure(
-        failure instanceof OutOfMemoryError
-            ? UnreachedReason.OVERLOADED
-            : UnreachedReason.DATABASE_ERROR);
+    return failure instanceof OutOfMemoryError
+        ? UnreachedReason.OVERLOADED
+        : UnreachedReason.DATABASE_ERROR;
   }
 }

@@ -21,6 +21,7 @@ import org.peerquery.storage.catalog.Schema;
 public final class DataSummary {
   private static final int MAX_FILTERS = 8;
 
+  private final long stateId;
   private final long fingerprint;
   private final boolean hasRepeatableResults;
 
@@ -32,11 +33,13 @@ public final class DataSummary {
   private final OutputSources.SourceTest sourceTest = this::excludesDomain;
 
   private DataSummary(
+      long stateId,
       long fingerprint,
       boolean hasRepeatableResults,
       long[] keys,
       ValueFilter[] filters,
       LongConsumer missingFilterListener) {
+    this.stateId = stateId;
     this.fingerprint = fingerprint;
     this.hasRepeatableResults = hasRepeatableResults;
     this.keys = keys;
@@ -45,8 +48,9 @@ public final class DataSummary {
   }
 
   /** {@code missingFilterListener} receives the key of each column whose filter a test lacks. */
-  static DataSummary createEmpty(Schema schema, LongConsumer missingFilterListener) {
+  static DataSummary createEmpty(long stateId, Schema schema, LongConsumer missingFilterListener) {
     return new DataSummary(
+        stateId,
         schema.fingerprint(),
         schema.tables().stream().noneMatch(PublishedTable::view),
         new long[0],
@@ -62,12 +66,18 @@ public final class DataSummary {
       filters[index] = ValueFilter.decodeFilter(summary.getFilters(index).getBits());
     }
     return new DataSummary(
-        summary.getLayoutFingerprint(), summary.getHasRepeatableResults(), keys, filters, _ -> {});
+        summary.getStateId(),
+        summary.getLayoutFingerprint(),
+        summary.getHasRepeatableResults(),
+        keys,
+        filters,
+        _ -> {});
   }
 
   public SummaryProto.DataSummary toProto() {
     SummaryProto.DataSummary.Builder summary =
         SummaryProto.DataSummary.newBuilder()
+            .setStateId(stateId)
             .setLayoutFingerprint(fingerprint)
             .setHasRepeatableResults(hasRepeatableResults);
     for (int index = 0; index < keys.length; index++) {
@@ -85,6 +95,11 @@ public final class DataSummary {
    */
   public boolean hasRepeatableResults() {
     return hasRepeatableResults;
+  }
+
+  /** Returns the {@code SubqueryResult.stateId} of the version. */
+  public long getStateId() {
+    return stateId;
   }
 
   public long getByteCount() {
@@ -114,7 +129,12 @@ public final class DataSummary {
 
   DataSummary withFiltersOf(DataSummary other) {
     return new DataSummary(
-        fingerprint, hasRepeatableResults, other.keys, other.filters, missingFilterListener);
+        stateId,
+        fingerprint,
+        hasRepeatableResults,
+        other.keys,
+        other.filters,
+        missingFilterListener);
   }
 
   DataSummary withFilter(long key, ValueFilter filter) {
@@ -126,7 +146,7 @@ public final class DataSummary {
     newKeys[keys.length] = key;
     newFilters[keys.length] = filter;
     return new DataSummary(
-        fingerprint, hasRepeatableResults, newKeys, newFilters, missingFilterListener);
+        stateId, fingerprint, hasRepeatableResults, newKeys, newFilters, missingFilterListener);
   }
 
   private boolean excludesDomain(int tableIndex, int column, Domain domain) {

@@ -48,7 +48,8 @@ public final class VersionedCache {
     if (contents == null || !contents.version.equals(stableVersion)) {
       builder.resetLookupCounts();
       DataSummary summary =
-          DataSummary.createEmpty(schema, key -> builder.recordLookup(stableVersion, key));
+          DataSummary.createEmpty(
+              stableVersion.stateId(), schema, key -> builder.recordLookup(stableVersion, key));
       DataSummary saved =
           summaryFile == null || hasAdoptedVersion
               ? null

@@ -20,7 +20,7 @@ class DataSummaryTest {
     entries.addValue("Goethe");
     ValueFilter filter = entries.createFilter();
     byte[] payload =
-        DataSummary.createEmpty(Schema.UNKNOWN, _ -> {})
+        DataSummary.createEmpty(1, Schema.UNKNOWN, _ -> {})
             .withFilter(0, filter)
             .withFilter(1L << 32, filter)
             .toProto()

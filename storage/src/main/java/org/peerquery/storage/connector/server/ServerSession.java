@@ -130,7 +130,10 @@ public final class ServerSession implements Session {
   @Override
   public SchemaReader createSchemaReader() throws SQLException {
     restartTransaction();
+    dialect.lockTables(getConnection(), List.of());
     dialect.lockSchema(getConnection());
+    isReadingRows = true;
+    hasUnvalidatedRows = true;
     return new ServerSchemaReader(getConnection(), dialect);
   }
 
@@ -171,7 +174,8 @@ public final class ServerSession implements Session {
 
   @Override
   public boolean isCausedByWriter(Throwable failure) {
-    return failure instanceof SQLException sqlFailure && dialect.isCausedByWriter(sqlFailure);
+    return failure instanceof RewrittenException
+        || (failure instanceof SQLException sqlFailure && dialect.isCausedByWriter(sqlFailure));
   }
 
   @Override

@@ -67,9 +67,10 @@ class OptimisticSessionTest {
   }
 
   private SubqueryResult runTask(Task task) {
-    SubqueryResult result = worker.runTask(task, /* mayWait= */ false, TimeUnit.MINUTES.toNanos(1));
+    List<Completion> completions =
+        worker.runTasks(List.of(task), /* mayWait= */ false, TimeUnit.MINUTES.toNanos(1));
     worker.endBatch();
-    return result;
+    return completions == null ? null : completions.getFirst().result();
   }
 
   private SubqueryResult findPerson() {
