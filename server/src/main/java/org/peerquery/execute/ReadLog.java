@@ -72,7 +72,6 @@ final class ReadLog implements AutoCloseable {
   /** The peers that later attempts do not ask, and why. */
   private final Map<String, UnreachedReason> failedPeers = new HashMap<>();
 
-
   /** How often the repeated reads of each peer had other results. */
   private final Map<String, Integer> changeCounts = new HashMap<>();
 

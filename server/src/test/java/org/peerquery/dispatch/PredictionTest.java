@@ -1,24 +1,24 @@
 package org.peerquery.dispatch;
 
-import org.peerquery.transport.NettyTransport;
-import org.peerquery.logic.Selection;
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerquery.Polling.waitUntil;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerquery.logic.PeerSubquery;
+import org.peerquery.logic.Selection;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.Row;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.storage.PersonDatabase;
 import org.peerquery.storage.scheduler.EvaluatorCounters.Counter;
+import org.peerquery.transport.NettyTransport;
 
 /** A relay answers for a peer with a real database only while that is unchanged and readable. */
 @Timeout(60)
@@ -116,7 +116,9 @@ class PredictionTest {
     startNetwork(TABLES_ONLY);
     waitUntil(
         "the summary has a filter",
-        () -> database.requestSummary() && database.getEvaluator().findCurrentSummary().getByteCount() > 0);
+        () ->
+            database.requestSummary()
+                && database.getEvaluator().findCurrentSummary().getByteCount() > 0);
     long capacityBytes = 1 << 20;
     MemoryBudget budget = new MemoryBudget(capacityBytes);
     assertThat(budget.tryReserve(capacityBytes)).isTrue();

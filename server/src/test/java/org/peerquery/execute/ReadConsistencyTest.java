@@ -1,12 +1,14 @@
 package org.peerquery.execute;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.peerquery.Polling.waitUntil;
 import static org.peerquery.execute.FakeNetwork.createComponent;
 import static org.peerquery.execute.FakeNetwork.createFilter;
 import static org.peerquery.execute.FakeNetwork.createJoin;
 import static org.peerquery.execute.FakeNetwork.createQuery;
 import static org.peerquery.execute.FakeNetwork.createRow;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -81,6 +83,8 @@ final class ReadConsistencyTest implements Dispatcher {
     if (evaluator != null) {
       evaluator.close();
       writer.close();
+      // A held snapshot ends on its own thread.
+      waitUntil("the log is deleted", () -> Files.notExists(directory.resolve("catalog.db-wal")));
     }
     if (server != null) {
       server.close();
