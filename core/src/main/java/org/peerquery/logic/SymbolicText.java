@@ -2,6 +2,7 @@ package org.peerquery.logic;
 
 import java.util.List;
 import java.util.function.IntPredicate;
+import org.peerquery.model.ValueType;
 
 /**
  * Reasons about a text of which only parts are known. Each unknown part is one symbol, a Unicode
@@ -30,6 +31,15 @@ public final class SymbolicText {
 
   public static boolean hasSymbol(String text) {
     return text.chars().anyMatch(character -> getSymbolIndex(character) >= 0);
+  }
+
+  /** Returns false only if the spelling of no value of {@code type} contains {@code text}. */
+  public static boolean canSpell(String text, ValueType type) {
+    String alphabet = type == ValueType.BOOLEAN ? "truefals" : "0123456789-.";
+    return type == ValueType.TEXT
+        || text.chars()
+            .allMatch(
+                character -> alphabet.indexOf(character) >= 0 || getSymbolIndex(character) >= 0);
   }
 
   /** Returns whether the known parts of {@code text} match {@code segments} in several ways. */

@@ -92,7 +92,18 @@ final class TermSimplifier {
         return simplifyAffix(merged, getFirstArgument(inner), guards);
       }
     }
-    Term call = new Term.Call(function, arguments);
+    Term.Call call = new Term.Call(function, arguments);
+    if (TemplateTerms.isAlwaysNull(call)) {
+      return null;
+    }
+    Term part = function instanceof ParseText parse ? TemplateTerms.findPart(parse, first) : null;
+    if (part != null) {
+      Term simplified =
+          part instanceof Term.Call partCall
+              ? simplifyCall(partCall.function(), partCall.arguments(), guards)
+              : part;
+      return simplified == null ? null : addGuard(simplified, call, guards);
+    }
     return switch (function) {
       case NullIf _ -> addGuard(first, call, guards);
       case FormatText format when isReassembly(format, arguments) ->

@@ -215,13 +215,7 @@ final class TextSteps {
 
   /** Returns whether the known text around the value allows the spelling of a {@code type}. */
   static boolean canSpell(List<Step> stack, ValueType type) {
-    Wrap wrap = peekWrap(stack);
-    return isInAlphabet((wrap.before() + wrap.after()).replace(OTHER, ""), type);
-  }
-
-  private static boolean isInAlphabet(String text, ValueType type) {
-    String alphabet = type == ValueType.BOOLEAN ? "truefals" : "0123456789-.";
-    return text.chars().allMatch(character -> alphabet.indexOf(character) >= 0);
+    return SymbolicText.canSpell(peekWrap(stack).formatText(), type);
   }
 
   /** Returns false only if no result of the steps in {@code stack} contains {@code literal}. */
@@ -237,7 +231,7 @@ final class TextSteps {
       case Strip _ -> canContain(earlier, literal);
       case Split(List<String> segments, int index) ->
           SymbolicText.canPartContain(segments, index, literal) && canContain(earlier, literal);
-      case Conversion.Spell spell -> isInAlphabet(literal, spell.type());
+      case Conversion.Spell spell -> SymbolicText.canSpell(literal, spell.type());
       default -> true;
     };
   }
