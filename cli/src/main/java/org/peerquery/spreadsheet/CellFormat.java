@@ -37,9 +37,6 @@ record CellFormat(
   /** A double keeps this many digits, so a plain number of this length needs no further check. */
   private static final int MAX_PLAIN_NUMBER_LENGTH = 15;
 
-  /** Any other date that starts with its year may be an accession number, such as 1985-1-2. */
-  private static final Pattern ISO_DATE_PREFIX = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
-
   private static final String ISO_DATE_PATTERN = "yyyy-M-d";
   private static final List<String> DATE_PATTERNS =
       List.of(
@@ -93,20 +90,14 @@ record CellFormat(
 
   /** Refuses leading zeros, which mark an identifier, and decimals that SQLite would round. */
   private static CellFormat createNumberFormat(ValueType type, char separator, boolean isDeclared) {
-    String grouping = "[" + (separator == '.' ? ',' : '.') + "'\u00A0\u202F]";
+    char otherSeparator = separator == '.' ? ',' : '.';
+    String grouping = "[" + otherSeparator + "'\u00A0\u202F]";
     Pattern numeral =
         Pattern.compile(
             "-?(0|[1-9]\\d{0,18}|[1-9]\\d{0,2}(%s\\d{3}){1,6})%s"
                 .formatted(
                     grouping, type == ValueType.DECIMAL ? "([" + separator + "]\\d{1,30})?" : ""));
     Pattern groupSeparator = Pattern.compile(grouping);
-    // 1962.010 loses a zero. Without a fraction, 1,234 and 1.234.567 need not be grouped digits.
-    Pattern identifier =
-        Pattern.compile(
-            ".*[%s]0*[1-9]\\d*0".formatted(separator)
-                + (isDeclared
-                    ? ""
-                    : "|-?\\d+([%s]\\d{3})+".formatted(separator == '.' ? ',' : '.')));
     return new CellFormat(
         type,
         "--decimal-separator " + separator,
@@ -134,7 +125,18 @@ record CellFormat(
               ? null
               : number;
         },
-        cell -> findDigitsEnd(cell, 0) < cell.length() && identifier.matcher(cell).matches());
+        // 1962.010 loses a zero. Without a fraction, 1,234 and 1.234.567 need not be grouped
+        // digits.
+        cell ->
+            cell.indexOf(separator) >= 0
+                ? hasTrailingZero(cell, separator)
+                : !isDeclared && cell.indexOf(otherSeparator) >= 0);
+  }
+
+  /** A fraction of zeros alone, as in 1793.0, is how programs write a whole number. */
+  private static boolean hasTrailingZero(String number, char separator) {
+    return number.endsWith("0")
+        && number.chars().skip(number.indexOf(separator) + 1).anyMatch(digit -> digit != '0');
   }
 
   private static boolean isFraction(String cell, int startIndex, char separator) {
@@ -191,9 +193,11 @@ record CellFormat(
             return null;
           }
         },
-        cell ->
-            !isDeclared
-                && pattern.startsWith("yyyy")
-                && !ISO_DATE_PREFIX.matcher(cell).lookingAt());
+        // A date that starts with its year may be an accession number, such as 1985-1-2.
+        cell -> !isDeclared && pattern.startsWith("yyyy") && !hasIsoSpelling(cell));
+  }
+
+  private static boolean hasIsoSpelling(String date) {
+    return date.length() >= "yyyy-MM-dd".length() && date.charAt("yyyy-MM".length()) == '-';
   }
 }
