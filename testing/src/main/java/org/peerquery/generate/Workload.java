@@ -129,6 +129,8 @@ public final class Workload {
         outputs.set(0, orderBy);
       }
       page = new Page(orderBy, shape.nextInt(3) == 0, 25 * (1 + shape.nextInt(4)));
+    } else if (kind == QueryKind.NAME_PREFIX && shape.nextBoolean()) {
+      page = new Page(outputs.getFirst(), false, 50);
     } else if (isNew) {
       List<Field> fields =
           new ArrayList<>(FILTERED_FIELDS.stream().filter(schema::hasField).toList());
