@@ -2,17 +2,18 @@
 root=$(dirname "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")")
 peerquery=$root/bin/peerquery
 size=${SIZE:-10MB}
-function_share=${FUNCTION_SHARE:-0}
+profile=${PROFILE:-hard}
+function_share=${FUNCTION_SHARE:-}
 base_port=${BASE_PORT:-14000}
 work_directory=${WORK_DIRECTORY:-$root/target/bench}
 
 # Sets network_directory and state_directory. A network is generated once and kept for later runs.
 start_cluster() {
   local peer_count=$1 seed=$2 start_seconds
-  network_directory=$work_directory/network-$peer_count-$seed-$size-$function_share
+  network_directory=$work_directory/network-$profile-$peer_count-$seed-$size-${function_share:-default}
   if [ ! -d "$network_directory" ]; then
     "$peerquery" generate "$network_directory.partial" --peers "$peer_count" --seed "$seed" \
-      --size "$size" --function-share "$function_share" >/dev/null
+      --size "$size" --profile "$profile" ${function_share:+--function-share "$function_share"} >/dev/null
     mv "$network_directory.partial" "$network_directory"
   fi
   state_directory=$(mktemp -d "$work_directory/state-XXXXXX")

@@ -58,11 +58,12 @@ public record MappingSpec(
     if (profile.drawFeature(random, 0.12) && from.hasField(joinedField)) {
       required |= joinedField.getBit();
     }
+    // A rule that writes only the shelfmark is no parent rule, so duplicates would be merged.
+    int kept = required | Field.SENDER.getBit() | (to.isKeyedByShelfmark() ? Field.TITLE.getBit() : 0);
     int carried = (from.fieldMask() | Field.INSTITUTION.getBit()) & to.fieldMask();
     for (Field field : Field.LETTER_FIELDS) {
       if (random.nextDouble() < LOST_FIELD_SHARE
-          && field != Field.SENDER
-          && !field.isIn(required)) {
+          && !field.isIn(kept)) {
         carried &= ~field.getGroupMask();
       }
     }

@@ -120,7 +120,7 @@ final class SchemaGenerator {
       if (field.getJoinField() == field
           && !storages.containsKey(field)
           && !absentFields.contains(field)) {
-        addLetterField(field, isFlat);
+        addLetterField(field, isFlat || (keyedByShelfmark && field == Field.TITLE));
       }
     }
     builder.addColumn(letterTable, PeerSchema.REMARKS_COLUMN, ValueType.TEXT, false);
@@ -230,7 +230,7 @@ final class SchemaGenerator {
     }
   }
 
-  private void addLetterField(Field field, boolean isFlat) {
+  private void addLetterField(Field field, boolean staysInline) {
     ChildTable child = attributes.get(field);
     boolean hasCodes = field == Field.KIND || field == Field.LANGUAGE;
     if (hasCodes) {
@@ -263,11 +263,11 @@ final class SchemaGenerator {
       return;
     }
     LookupTable lookup = null;
-    if (!isFlat && field != Field.SHELFMARK && drawFeature(0.2)) {
+    if (!staysInline && field != Field.SHELFMARK && drawFeature(0.2)) {
       String table = letterTable + "_" + column;
       child = new ChildTable(table, builder.addReference(table, letterTable, letterTable), null);
     }
-    if (!isFlat && (field == Field.INSTITUTION || field == Field.PLACE) && random.nextInt(4) != 0) {
+    if (!staysInline && (field == Field.INSTITUTION || field == Field.PLACE) && random.nextInt(4) != 0) {
       String table =
           chooseName(
               field == Field.PLACE
