@@ -180,7 +180,7 @@ public final class GeneratedNetwork {
             .filter(link -> !spellings[link.first()].equals(spellings[link.second()]))
             .count()
         < spec.functionShare() * links.size()) {
-      spellings[random.nextInt(spellings.length)] = Spelling.drawSpelling(random);
+      spellings[random.nextInt(spellings.length)] = Spelling.drawSpelling(random, spec.profile());
     }
     return spellings;
   }

@@ -39,10 +39,10 @@ public record NetworkSpec(
           ErrorCode.INVALID_CONFIGURATION,
           "the peer count must be from 3 to " + MAX_PEER_COUNT + ", but is " + peerCount);
     }
-    if (!(functionShare >= 0 && functionShare <= 0.9)) {
+    if (!(functionShare >= 0 && functionShare <= profile.getMaxFunctionShare())) {
       throw new PeerQueryException(
           ErrorCode.INVALID_CONFIGURATION,
-          "the function share must be from 0 to 0.9, but is " + functionShare);
+          "the function share must be from 0 to " + profile.getMaxFunctionShare() + ", but is " + functionShare);
     }
   }
 

@@ -91,7 +91,12 @@ record Spelling(NameForm nameForm, IdentifierForm identifierForm) {
     }
   }
 
-  static Spelling drawSpelling(Random random) {
+  static Spelling drawSpelling(Random random, Profile profile) {
+    if (profile == Profile.SIMPLE) {
+      return new Spelling(
+          random.nextBoolean() ? NameForm.COMMA : NameForm.PARENTHESES,
+          random.nextBoolean() ? IdentifierForm.BARE : IdentifierForm.URI);
+    }
     return new Spelling(
         SeededHash.chooseElement(random, List.of(NameForm.values())),
         SeededHash.chooseElement(random, List.of(IdentifierForm.values())));

@@ -60,7 +60,7 @@ final class GenerateCommand extends ReportingCommand {
       names = "--function-share",
       paramLabel = "SHARE",
       description =
-          "Share of mappings that convert names or identifiers, up to 0.9. Default: 0.9, or 0 with --profile simple.")
+          "Share of mappings that convert names or identifiers, up to 0.9, which is the default. With --profile simple: up to 0.5, default 0.")
   private @Nullable Double functionShare;
 
   @Option(

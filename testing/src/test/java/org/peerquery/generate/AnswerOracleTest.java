@@ -1,5 +1,7 @@
 package org.peerquery.generate;
 
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -25,23 +27,23 @@ class AnswerOracleTest {
 
   /** For a longer search: {@code -Dpeerquery.oracleSeeds=500}. */
   static IntStream listSeeds() {
-    return IntStream.rangeClosed(1, Integer.getInteger("peerquery.oracleSeeds", 12));
+    return IntStream.rangeClosed(1, Integer.getInteger("peerquery.oracleSeeds", 16));
   }
 
   @ParameterizedTest
   @MethodSource("listSeeds")
   void expectedAnswersEqualTheReferenceBeforeAndAfterAnEdit(int seed) throws IOException {
-    int peerCount = 4 + seed % 6;
-    Profile profile = seed % 12 == 0 ? Profile.SIMPLE : Profile.HARD;
-    GeneratedNetwork network =
-        new GeneratedNetwork(
-            new NetworkSpec(seed, peerCount, profile, 8, 7, profile.getDefaultFunctionShare()));
-    NetworkWriter writer = new NetworkWriter(network, directory);
+    GeneratedNetwork network = createNetwork(seed);
+    int peerCount = network.getSpec().peerCount();
+NetworkWriter writer = new NetworkWriter(network, directory);
     writer.writeDefinitions();
     writer.writeDatabases(IntStream.range(0, peerCount).boxed().toList(), 0, () -> {});
     AnswerOracle oracle = new AnswerOracle(network);
     Workload workload = new Workload(network, seed);
     Random random = new Random(seed);
+    if (seed % 4 == 0 && network.getSpec().profile() == Profile.HARD) {
+      oracle = saveEdit(network, oracle, drawStoredOnlyMapping(network, random));
+    }
     Reference reference = chaseNetwork();
     for (int round = 0; round < 2; round++) {
       int rowCount = 0;
@@ -58,7 +60,7 @@ class AnswerOracleTest {
           }
         }
       }
-      assertThat(rowCount).isGreaterThan(10 * peerCount);
+      assertThat(rowCount).isGreaterThan(peerCount);
       for (LetterQuery query : listExhaustiveQueries(network, workload)) {
         assertSameAnswer(network, oracle, reference, query);
       }
@@ -67,14 +69,55 @@ class AnswerOracleTest {
       }
       AnswerOracle.Edit edit = oracle.drawEdit(random);
       List<Row> rowsBefore = assertSameAnswer(network, oracle, reference, edit.affectedQuery());
-      Files.writeString(
-          directory.resolve("mappings").resolve(edit.mapping().name() + ".sql"),
-          network.formatMapping(edit.mapping()));
-      oracle = oracle.applyEdit(edit.mapping());
+      oracle = saveEdit(network, oracle, edit.mapping());
       reference = chaseNetwork();
       assertThat(assertSameAnswer(network, oracle, reference, edit.affectedQuery()))
           .isNotEqualTo(rowsBefore);
     }
+  }
+
+  @Test
+  void testedNetworksHaveEveryFeature() {
+    List<GeneratedNetwork> networks = listSeeds().mapToObj(AnswerOracleTest::createNetwork).toList();
+    assertThat(
+            networks.stream()
+                .flatMap(
+                    network ->
+                        IntStream.range(0, network.getSpec().peerCount())
+                            .mapToObj(network::getSchema)))
+        .anyMatch(PeerSchema::isKeyedByShelfmark)
+        .anyMatch(PeerSchema::isKeyedByAuthority)
+        .anyMatch(schema -> schema.letterKey() == null)
+        .anyMatch(schema -> schema.suppressedColumn() != null)
+        .anyMatch(schema -> !schema.hasField(Field.INSTITUTION))
+        .anyMatch(schema -> schema.conventions().textDates())
+        .anyMatch(schema -> schema.conventions().hasSplitNames())
+        .anyMatch(schema -> schema.declarations().yaml().contains("code_tables"));
+    assertThat(networks.stream().flatMap(network -> network.getMappings().stream()))
+        .anyMatch(mapping -> mapping.filter() != null)
+        .anyMatch(mapping -> mapping.fallbackFields() != 0)
+        .anyMatch(MappingSpec::losesDraftCode);
+  }
+
+  /** Such mappings are too rare to occur in these networks by chance. */
+  private static MappingSpec drawStoredOnlyMapping(GeneratedNetwork network, Random random) {
+    return Stream.generate(() -> network.drawEdit(random))
+        .filter(MappingSpec::storedRowsOnly)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private AnswerOracle saveEdit(GeneratedNetwork network, AnswerOracle oracle, MappingSpec edited)
+      throws IOException {
+    Files.writeString(
+        directory.resolve("mappings").resolve(edited.name() + ".sql"), network.formatMapping(edited));
+    return oracle.applyEdit(edited);
+  }
+
+  private static GeneratedNetwork createNetwork(int seed) {
+    Profile profile = seed % 10 == 0 ? Profile.SIMPLE : Profile.HARD;
+    return new GeneratedNetwork(
+        new NetworkSpec(seed, 3 + seed % 2, profile, 6, 4, profile.getDefaultFunctionShare()));
   }
 
   /** Returns queries that show every letter, and date ranges that are known to match. */

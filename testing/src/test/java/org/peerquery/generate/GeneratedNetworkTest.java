@@ -59,6 +59,17 @@ class GeneratedNetworkTest {
     }
   }
 
+  /** Without a parent rule, a key from the shelfmark would merge the letters of one box. */
+  @Test
+  void everyMappingIntoALayoutKeyedByShelfmarkWritesTheTitleBesideTheKey() {
+    assertThat(LARGE_NETWORK.getMappings())
+        .filteredOn(mapping -> LARGE_NETWORK.getSchema(mapping.target()).isKeyedByShelfmark())
+        .isNotEmpty()
+        .allMatch(mapping -> Field.TITLE.isIn(mapping.carriedFields()))
+        .allMatch(
+            mapping -> LARGE_NETWORK.getSchema(mapping.target()).getStorage(Field.TITLE).isInline());
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {17, 100, 1000})
   void allPeersAreConnectedAndSomeAreElevenHopsApart(int peerCount) {
