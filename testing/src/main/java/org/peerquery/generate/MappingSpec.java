@@ -59,11 +59,11 @@ public record MappingSpec(
       required |= joinedField.getBit();
     }
     // A rule that writes only the shelfmark is no parent rule, so duplicates would be merged.
-    int kept = required | Field.SENDER.getBit() | (to.isKeyedByShelfmark() ? Field.TITLE.getBit() : 0);
+    int kept =
+        required | Field.SENDER.getBit() | (to.isKeyedByShelfmark() ? Field.TITLE.getBit() : 0);
     int carried = (from.fieldMask() | Field.INSTITUTION.getBit()) & to.fieldMask();
     for (Field field : Field.LETTER_FIELDS) {
-      if (random.nextDouble() < LOST_FIELD_SHARE
-          && !field.isIn(kept)) {
+      if (random.nextDouble() < LOST_FIELD_SHARE && !field.isIn(kept)) {
         carried &= ~field.getGroupMask();
       }
     }

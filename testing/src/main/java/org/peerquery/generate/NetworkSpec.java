@@ -42,7 +42,10 @@ public record NetworkSpec(
     if (!(functionShare >= 0 && functionShare <= profile.getMaxFunctionShare())) {
       throw new PeerQueryException(
           ErrorCode.INVALID_CONFIGURATION,
-          "the function share must be from 0 to " + profile.getMaxFunctionShare() + ", but is " + functionShare);
+          "the function share must be from 0 to "
+              + profile.getMaxFunctionShare()
+              + ", but is "
+              + functionShare);
     }
   }
 

@@ -16,8 +16,8 @@ public enum Profile {
 
   private final double maxFunctionShare;
 
- Profile(double defaultFunctionShare, double maxFunctionShare) {
- this.maxFunctionShare = maxFunctionShare;
+  Profile(double defaultFunctionShare, double maxFunctionShare) {
+    this.maxFunctionShare = maxFunctionShare;
     this.defaultFunctionShare = defaultFunctionShare;
   }
 
@@ -26,9 +26,11 @@ public enum Profile {
   }
 
   /** Returns a share that this profile has enough spellings to reach. */
- double getMaxFunctionShare() { return maxFunctionShare; }
+  double getMaxFunctionShare() {
+    return maxFunctionShare;
+  }
 
-/** Returns true with {@code probability} in the hard profile, and never in the simple one. */
+  /** Returns true with {@code probability} in the hard profile, and never in the simple one. */
   boolean drawFeature(Random random, double probability) {
     return random.nextDouble() < probability && this == HARD;
   }

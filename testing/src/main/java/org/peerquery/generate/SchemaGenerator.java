@@ -267,7 +267,9 @@ final class SchemaGenerator {
       String table = letterTable + "_" + column;
       child = new ChildTable(table, builder.addReference(table, letterTable, letterTable), null);
     }
-    if (!staysInline && (field == Field.INSTITUTION || field == Field.PLACE) && random.nextInt(4) != 0) {
+    if (!staysInline
+        && (field == Field.INSTITUTION || field == Field.PLACE)
+        && random.nextInt(4) != 0) {
       String table =
           chooseName(
               field == Field.PLACE

@@ -1,7 +1,5 @@
 package org.peerquery.generate;
 
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -12,6 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -35,7 +35,7 @@ class AnswerOracleTest {
   void expectedAnswersEqualTheReferenceBeforeAndAfterAnEdit(int seed) throws IOException {
     GeneratedNetwork network = createNetwork(seed);
     int peerCount = network.getSpec().peerCount();
-NetworkWriter writer = new NetworkWriter(network, directory);
+    NetworkWriter writer = new NetworkWriter(network, directory);
     writer.writeDefinitions();
     writer.writeDatabases(IntStream.range(0, peerCount).boxed().toList(), 0, () -> {});
     AnswerOracle oracle = new AnswerOracle(network);
@@ -78,7 +78,8 @@ NetworkWriter writer = new NetworkWriter(network, directory);
 
   @Test
   void testedNetworksHaveEveryFeature() {
-    List<GeneratedNetwork> networks = listSeeds().mapToObj(AnswerOracleTest::createNetwork).toList();
+    List<GeneratedNetwork> networks =
+        listSeeds().mapToObj(AnswerOracleTest::createNetwork).toList();
     assertThat(
             networks.stream()
                 .flatMap(
@@ -110,7 +111,8 @@ NetworkWriter writer = new NetworkWriter(network, directory);
   private AnswerOracle saveEdit(GeneratedNetwork network, AnswerOracle oracle, MappingSpec edited)
       throws IOException {
     Files.writeString(
-        directory.resolve("mappings").resolve(edited.name() + ".sql"), network.formatMapping(edited));
+        directory.resolve("mappings").resolve(edited.name() + ".sql"),
+        network.formatMapping(edited));
     return oracle.applyEdit(edited);
   }
 

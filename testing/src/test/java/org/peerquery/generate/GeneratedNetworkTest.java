@@ -67,7 +67,8 @@ class GeneratedNetworkTest {
         .isNotEmpty()
         .allMatch(mapping -> Field.TITLE.isIn(mapping.carriedFields()))
         .allMatch(
-            mapping -> LARGE_NETWORK.getSchema(mapping.target()).getStorage(Field.TITLE).isInline());
+            mapping ->
+                LARGE_NETWORK.getSchema(mapping.target()).getStorage(Field.TITLE).isInline());
   }
 
   @ParameterizedTest

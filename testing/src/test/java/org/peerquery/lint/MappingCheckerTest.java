@@ -212,8 +212,9 @@ class MappingCheckerTest {
     MappingGraph generated = network.createGraph();
     assertThat(MappingChecker.checkNetwork(generated, Deadline.afterMillis(60_000)))
         .extracting(Finding::kind)
-        .isSubsetOf(Finding.Kind.AMBIGUOUS_TEMPLATE, Finding.Kind.RECORD_KEYS);
-    for (Mapping mapping : generated.mappings().values().stream().limit(40).toList()) {
+        // A lookup table stays unfilled if the only mapping into its peer loses that field.
+        .isSubsetOf(Finding.Kind.UNFILLED_LOOKUP, Finding.Kind.RECORD_KEYS);
+    for (Mapping mapping : List.copyOf(generated.mappings().values()).subList(0, 40)) {
       String draft =
           MappingDrafter.draftMapping(
               mapping.source(),
