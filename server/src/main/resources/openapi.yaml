@@ -73,9 +73,25 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Object"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/invitations/{id}:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    delete:
+      summary: Revokes an open invitation. Its author may ask, and so may a voter.
+      x-access: admin
+      responses:
+        "200": {$ref: "#/components/responses/Change"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/invitations:
+    get:
+      summary: >-
+        Lists this member's open `invitations`, or all of them at a voter, each with `id`, `name`, `invited_by`,
+        `replace_key` and `expires_at`.
+      x-access: admin
+      responses:
+        "200": {$ref: "#/components/responses/Object"}
+        default: {$ref: "#/components/responses/Error"}
     post:
-      summary: Returns a one-time `invitation` for a new member, or for one that lost its key.
+      summary: Returns a one-time `invitation` for a new member, or for one whose key is lost or has leaked.
       x-access: admin
       requestBody:
         required: true

@@ -66,6 +66,12 @@ public interface Registry extends GraphSource {
    */
   CompletableFuture<String> invitePeer(String name, boolean replacesKey, Deadline deadline);
 
+  /** Lists this member's open invitations, or those of all members if it is a voter. */
+  CompletableFuture<List<OpenInvitation>> listInvitations(Deadline deadline);
+
+  /** Deletes one of the invitations that {@link #listInvitations} returns. */
+  CompletableFuture<SavedChange> revokeInvitation(String id, Deadline deadline);
+
   /**
    * Removes a member with its layout and the mappings from and to it. A member may remove itself,
    * and a voter may expel any member. A voter is first replaced by another member, if one is up.

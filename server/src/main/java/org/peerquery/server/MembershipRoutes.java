@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.registry.OpenInvitation;
 import org.peerquery.registry.Registry;
 import org.peerquery.transport.AddressBook;
 import org.peerquery.transport.Member;
@@ -35,6 +36,22 @@ final class MembershipRoutes {
                         encodeMembers(addressBook.listMembers(), failure == null)));
     routes.addWorkerRoute(
         "POST", "/v1/invitations", Access.ADMIN, call -> invitePeer(registry, call));
+    routes.addRoute(
+        "GET",
+        "/v1/invitations",
+        Access.ADMIN,
+        call ->
+            registry
+                .listInvitations(call.createReadDeadline())
+                .thenApply(MembershipRoutes::encodeInvitations));
+    routes.addRoute(
+        "DELETE",
+        "/v1/invitations/{id}",
+        Access.ADMIN,
+        call ->
+            registry
+                .revokeInvitation(call.getPathParameter("id"), call.createChangeDeadline())
+                .thenApply(GraphRoutes::encodeChange));
     routes.addRoute("PUT", ROLE_PATH, Access.ADMIN, call -> setRole(registry, call, true));
     routes.addRoute("DELETE", ROLE_PATH, Access.ADMIN, call -> setRole(registry, call, false));
   }
@@ -70,6 +87,23 @@ final class MembershipRoutes {
     return registry
         .setRole(call.getPathParameter("name"), role, granted, call.createChangeDeadline())
         .thenApply(GraphRoutes::encodeChange);
+  }
+
+  private static ApiResponse encodeInvitations(List<OpenInvitation> invitations) {
+    return ApiResponse.ofFields(
+        200,
+        json ->
+            writeObjects(
+                json,
+                "invitations",
+                invitations,
+                invitation -> {
+                  json.writeStringField("id", invitation.id());
+                  json.writeStringField("name", invitation.peer());
+                  json.writeStringField("invited_by", invitation.author());
+                  json.writeBooleanField("replace_key", invitation.replacesKey());
+                  json.writeStringField("expires_at", invitation.expiresAt().toString());
+                }));
   }
 
   private static ApiResponse encodeMembers(List<Member> members, boolean confirmed) {

@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       // Each class is on its own line.
       PeerInviteCommand.class,
+      PeerInvitationCommand.class,
       PeerJoinCommand.class,
       PeerListCommand.class,
       PeerRemoveCommand.class,

@@ -3,7 +3,8 @@ package org.peerquery.registry.node;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Supplier;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
@@ -29,18 +30,31 @@ final class ChangeSender {
    */
   private static final long MIN_ATTEMPT_MILLIS = 150;
 
+  /** A change waits this long for a leader before it checks whether the voters can elect one. */
+  private static final long OUTAGE_CHECK_MILLIS = 2_000;
+
   private final Transport transport;
-  private final Supplier<List<Member>> voters;
+  private final MemberDirectory directory;
+  private final Function<Deadline, CompletableFuture<?>> quorumCheck;
   private volatile @Nullable Member lastLeader;
 
-  ChangeSender(Transport transport, Supplier<List<Member>> voters) {
+  /**
+   * Creates a sender whose {@code quorumCheck} fails with the cause if no majority is available.
+   */
+  ChangeSender(
+      Transport transport,
+      MemberDirectory directory,
+      Function<Deadline, CompletableFuture<?>> quorumCheck) {
     this.transport = transport;
-    this.voters = voters;
+    this.directory = directory;
+    this.quorumCheck = quorumCheck;
   }
 
   /** Blocks until the change is saved or refused. */
   ChangeReply.Saved sendChange(ChangeCommand command, Deadline deadline) {
-    byte[] payload = new ChangeRequest(new SecureRandom().nextLong(), command).encodeRequest();
+    long requestId = new SecureRandom().nextLong();
+    Deadline checkDeadline = Deadline.afterMillis(OUTAGE_CHECK_MILLIS);
+    CompletableFuture<?> check = CompletableFuture.completedFuture(true);
     int voterIndex = Math.floorMod(transport.getLocalName().hashCode(), Short.MAX_VALUE);
     Member leader = lastLeader;
     boolean mayBeSaved = false;
@@ -49,7 +63,14 @@ final class ChangeSender {
     for (long retryMillis = 0;
         !(retryMillis == 0 ? deadline : retryDeadline).isExpired();
         retryMillis = Math.clamp(2 * retryMillis, MIN_RETRY_MILLIS, MAX_RETRY_MILLIS)) {
-      List<Member> candidates = voters.get();
+      if (check.isCompletedExceptionally()) {
+        reason = String.valueOf(Tasks.convertFailure(check.exceptionNow()).getMessage());
+        break;
+      } else if (check.isDone() && checkDeadline.isExpired()) {
+        check = quorumCheck.apply(deadline);
+      }
+      byte[] payload = new ChangeRequest(requestId, mayBeSaved, command).encodeRequest();
+      List<Member> candidates = directory.getDirectory().listVoters();
       Member voter = leader != null ? leader : candidates.get(voterIndex++ % candidates.size());
       switch (sendOnce(voter, payload, deadline)) {
         case ChangeReply.Saved saved -> {
@@ -57,7 +78,11 @@ final class ChangeSender {
           return saved;
         }
         case ChangeReply.Refused refused ->
-            throw new PeerQueryException(refused.code(), refused.message());
+            // The leader cannot log a refusal for lack of space or voters, so another attempt can
+            // succeed.
+            throw mayBeSaved && refused.code() == ErrorCode.UNAVAILABLE
+                ? createUnknownOutcomeError(refused.message())
+                : new PeerQueryException(refused.code(), refused.message());
         case ChangeReply.Retry retry -> {
           mayBeSaved |= retry.mayBeSaved();
           reason = deadline.isExpired() && retryMillis > 0 ? reason : retry.reason();
@@ -70,10 +95,14 @@ final class ChangeSender {
       }
     }
     throw mayBeSaved
-        ? new PeerQueryException(
-            ErrorCode.OUTCOME_UNKNOWN,
-            "the change may or may not be saved, and repeating it is harmless: " + reason)
+        ? createUnknownOutcomeError(reason)
         : new PeerQueryException(ErrorCode.UNAVAILABLE, "the change was not saved: " + reason);
+  }
+
+  private static PeerQueryException createUnknownOutcomeError(String reason) {
+    return new PeerQueryException(
+        ErrorCode.OUTCOME_UNKNOWN,
+        "the change may or may not be saved, and repeating it is harmless: " + reason);
   }
 
   private ChangeReply sendOnce(Member voter, byte[] payload, Deadline deadline) {

@@ -1,6 +1,7 @@
 package org.peerquery.registry.node;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -12,8 +13,10 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.ErrorCode;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.registry.protocol.NodeStatus;
 import org.peerquery.registry.protocol.Protocol;
 import org.peerquery.registry.protocol.StateReads;
 import org.peerquery.registry.protocol.Tasks;
@@ -44,6 +47,9 @@ final class GraphFollower implements AutoCloseable {
   private final AtomicBoolean following = new AtomicBoolean();
   private final Set<GraphRequest> requests = ConcurrentHashMap.newKeySet();
   private volatile @Nullable MappingGraph latestGraph;
+
+  /** A version that the voters have saved with another content than this process knows, or 0. */
+  private volatile long reusedVersion;
 
   // The compiler thread writes these. The list holds the most recently compiled graph first.
   private volatile List<MappingGraph> cachedGraphs = List.of();
@@ -105,6 +111,11 @@ final class GraphFollower implements AutoCloseable {
     return fetcher.fetchVersion(voter, version);
   }
 
+  /** Throws if {@code status}, or an earlier reply, shows that the voters have reused a version. */
+  void checkHistory(NodeStatus status) {
+    checkVersion(status.version(), status.versionHash());
+  }
+
   /** Takes {@code committedState} if it is newer. */
   void offerState(RegistryState committedState) {
     state.accumulateAndGet(
@@ -122,6 +133,23 @@ final class GraphFollower implements AutoCloseable {
 
   private RegistryState getState() {
     return state.get();
+  }
+
+  private void checkVersion(long version, OptionalLong hash) {
+    if (reusedVersion == 0 && getState().conflictsWith(version, hash)) {
+      reusedVersion = version;
+      LOGGER.error("the voters have saved version {} twice, so they have lost changes", version);
+    }
+    if (reusedVersion != 0) {
+      PeerQueryException error =
+          new PeerQueryException(
+              ErrorCode.VERSION_UNCONFIRMED,
+              "the voters have saved version "
+                  + reusedVersion
+                  + " twice, as after a restore from backups, and have lost acknowledged changes; see 'peerquery peer recover --help'");
+      requests.forEach(request -> request.result.completeExceptionally(error));
+      throw error;
+    }
   }
 
   /** Fetches the pages of the delta from {@code base} that follow those in {@code received}. */
@@ -149,6 +177,12 @@ final class GraphFollower implements AutoCloseable {
               if (!page.isLast()) {
                 return fetchPages(voter, base, delta);
               }
+              if (delta.oldestVersion() > getVersion()) {
+                // No version that this process knows can be requested any more, as after 'peer
+                // recover'.
+                reusedVersion = 0;
+              }
+              checkVersion(base.getVersion(), page.baseHash());
               if (delta.version() > base.getVersion()) {
                 offerState(
                     (delta.baseVersion() == 0 ? RegistryState.EMPTY : base).applyDelta(delta));

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.peerquery.model.Deadline;
@@ -43,7 +44,7 @@ public final class NetworkJoiner {
     EventLoopGroup eventLoops = EventLoops.createGroup(1);
     try (NettyTransport transport = new NettyTransport(identity, voters, eventLoops)) {
       ChangeReply.Saved saved =
-          new ChangeSender(transport, invitation::voters)
+          new ChangeSender(transport, voters, _ -> CompletableFuture.completedFuture(true))
               .sendChange(
                   new ChangeCommand.Join(invitation.secret(), host, port),
                   Deadline.afterMillis(TIMEOUT_MILLIS));

@@ -15,6 +15,7 @@ import org.peerquery.model.Layout;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.registry.MappingRevision;
 import org.peerquery.registry.NetworkListing;
+import org.peerquery.registry.OpenInvitation;
 import org.peerquery.registry.Registry;
 import org.peerquery.registry.RegistryStatus;
 import org.peerquery.registry.SavedChange;
@@ -77,7 +78,7 @@ public final class RegistryNode implements Registry, AutoCloseable {
     service =
         new RegistryService(directory, transport, timer, quorumReader, this::handleVoterState);
     reads = new RemoteReads(transport, directory, confirmer, highestVersion::get);
-    sender = new ChangeSender(transport, () -> directory.getDirectory().listVoters());
+    sender = new ChangeSender(transport, directory, confirmer::checkQuorum);
     memberChanges = new MemberChanges(transport.getLocalName(), directory, sender);
     service.registerHandlers();
     directory.setRefresher(this::refreshDirectory);
@@ -110,7 +111,13 @@ public final class RegistryNode implements Registry, AutoCloseable {
 
   @Override
   public CompletableFuture<Long> confirmVersion(Deadline deadline) {
-    return confirmer.confirmStatus(deadline).thenApply(reply -> reply.status().version());
+    return confirmer
+        .confirmStatus(deadline)
+        .thenApply(
+            reply -> {
+              graphFollower.checkHistory(reply.status());
+              return reply.status().version();
+            });
   }
 
   @Override
@@ -178,6 +185,16 @@ public final class RegistryNode implements Registry, AutoCloseable {
   public CompletableFuture<String> invitePeer(String name, boolean replacesKey, Deadline deadline) {
     return Tasks.submitTask(
         requestPool, () -> memberChanges.invitePeer(name, replacesKey, deadline));
+  }
+
+  @Override
+  public CompletableFuture<List<OpenInvitation>> listInvitations(Deadline deadline) {
+    return Tasks.submitTask(requestPool, () -> reads.listInvitations(deadline));
+  }
+
+  @Override
+  public CompletableFuture<SavedChange> revokeInvitation(String id, Deadline deadline) {
+    return submitChange(new ChangeCommand.RevokeInvitation(id), deadline);
   }
 
   @Override

@@ -72,6 +72,14 @@ final class RegistryService implements AutoCloseable {
     transport.registerRequestHandler(
         Protocol.LISTING, request -> getVoter().answerRead(request, StateReads::answerListing));
     transport.registerRequestHandler(
+        Protocol.INVITATIONS,
+        request ->
+            getVoter()
+                .answerRead(
+                    request,
+                    (state, payload) ->
+                        StateReads.answerInvitations(state, request.sender(), payload)));
+    transport.registerRequestHandler(
         Protocol.REPLICA_STATUS, request -> getVoter().handleReplicaStatus(request));
     transport.registerRequestHandler(
         Protocol.LOG_RANGE, request -> getVoter().handleLogRange(request));

@@ -14,6 +14,8 @@ import org.peerquery.model.Layout;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.registry.MappingRevision;
 import org.peerquery.registry.NetworkListing;
+import org.peerquery.registry.OpenInvitation;
+import org.peerquery.registry.protocol.Invitation;
 import org.peerquery.registry.protocol.Protocol;
 import org.peerquery.registry.protocol.QuorumReader;
 import org.peerquery.registry.protocol.StateReads;
@@ -80,6 +82,30 @@ final class RemoteReads {
           ErrorCode.NOT_FOUND, "mapping '" + name + "' does not exist in any retained version");
     }
     return history.stream().map(RemoteReads::convertRevision).toList();
+  }
+
+  List<OpenInvitation> listInvitations(Deadline deadline) {
+    Instant now = Instant.now();
+    return StateReads.decodeHistory(
+            readAtVersion(
+                Protocol.INVITATIONS,
+                StateReads::encodeInvitationsRequest,
+                OptionalLong.empty(),
+                deadline))
+        .stream()
+        .map(RemoteReads::convertInvitation)
+        .filter(invitation -> invitation.expiresAt().isAfter(now))
+        .toList();
+  }
+
+  private static OpenInvitation convertInvitation(Revision revision) {
+    Change.InvitationChange change = (Change.InvitationChange) revision.change();
+    return new OpenInvitation(
+        Invitation.computeId(change.secretDigest()),
+        Objects.requireNonNull(change.peer()),
+        revision.author(),
+        change.replacesKey(),
+        Instant.ofEpochMilli(revision.savedAtMillis()).plus(Invitation.LIFETIME));
   }
 
   private Revision getRevision(

@@ -55,6 +55,20 @@ final class VersionConfirmer {
     return caller;
   }
 
+  /** Fails only if no majority is available, with the cause. */
+  CompletableFuture<?> checkQuorum(Deadline deadline) {
+    return quorumReader
+        .readMajority(_ -> true, Math.min(READ_TIMEOUT_MILLIS, deadline.getRemainingMillis()))
+        .handle(
+            (_, failure) -> {
+              if (failure != null
+                  && Tasks.convertFailure(failure).getCode() == ErrorCode.UNAVAILABLE) {
+                throw Tasks.convertFailure(failure);
+              }
+              return true;
+            });
+  }
+
   private void enqueueCallers(List<CompletableFuture<QuorumReader.Reply>> newCallers) {
     List<CompletableFuture<QuorumReader.Reply>> callers;
     synchronized (this) {
@@ -88,7 +102,12 @@ final class VersionConfirmer {
     if (failure == null) {
       callers.forEach(caller -> caller.complete(reply));
     } else if (Tasks.convertFailure(failure).getCode() != ErrorCode.VERSION_UNCONFIRMED) {
-      callers.forEach(caller -> caller.completeExceptionally(failure));
+      PeerQueryException error =
+          new PeerQueryException(
+              ErrorCode.VERSION_UNCONFIRMED,
+              String.valueOf(Tasks.convertFailure(failure).getMessage()),
+              failure);
+      callers.forEach(caller -> caller.completeExceptionally(error));
     }
     enqueueCallers(callers.stream().filter(caller -> !caller.isDone()).toList());
   }

@@ -24,6 +24,8 @@ public sealed interface ChangeCommand {
 
   record Invite(String peer, String secretDigest, boolean replacesKey) implements ChangeCommand {}
 
+  record RevokeInvitation(String id) implements ChangeCommand {}
+
   record Join(String secret, String host, int port) implements ChangeCommand {
     @Override
     public String toString() {

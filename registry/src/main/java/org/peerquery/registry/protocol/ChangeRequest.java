@@ -12,8 +12,12 @@ import org.peerquery.transport.Member;
 import org.peerquery.wire.LayoutCodec;
 import org.peerquery.wire.Messages;
 
-/** A command with the random id that all its retries share. */
-public record ChangeRequest(long requestId, ChangeCommand command) {
+/**
+ * A command with the random id that all its retries share.
+ *
+ * @param hasPendingAttempt whether an earlier attempt had no known outcome, and may still arrive
+ */
+public record ChangeRequest(long requestId, boolean hasPendingAttempt, ChangeCommand command) {
   /** The limit on an encoded request, which bounds a log entry. */
   public static final int MAX_BYTES = 2 << 20;
 
@@ -21,11 +25,17 @@ public record ChangeRequest(long requestId, ChangeCommand command) {
     checkSize(payload);
     RegistryProto.ChangeRequest request =
         parseMessage(RegistryProto.ChangeRequest.parser(), payload);
-    return new ChangeRequest(request.getRequestId(), decodeCommand(request));
+    return new ChangeRequest(
+        request.getRequestId(), request.getHasPendingAttempt(), decodeCommand(request));
   }
 
   public byte[] encodeRequest() {
-    byte[] payload = encodeCommand().setRequestId(requestId).build().toByteArray();
+    byte[] payload =
+        encodeCommand()
+            .setRequestId(requestId)
+            .setHasPendingAttempt(hasPendingAttempt)
+            .build()
+            .toByteArray();
     checkSize(payload);
     return payload;
   }
@@ -65,6 +75,8 @@ public record ChangeRequest(long requestId, ChangeCommand command) {
               .setPeer(invite.peer())
               .setSecretDigest(invite.secretDigest())
               .setReplacesKey(invite.replacesKey());
+      case ChangeCommand.RevokeInvitation revoke ->
+          request.getRevokeInvitationBuilder().setId(revoke.id());
       case ChangeCommand.Join join ->
           request
               .getJoinBuilder()
@@ -112,6 +124,8 @@ public record ChangeRequest(long requestId, ChangeCommand command) {
         yield new ChangeCommand.Invite(
             invite.getPeer(), invite.getSecretDigest(), invite.getReplacesKey());
       }
+      case REVOKE_INVITATION ->
+          new ChangeCommand.RevokeInvitation(request.getRevokeInvitation().getId());
       case JOIN -> {
         var join = request.getJoin();
         yield new ChangeCommand.Join(join.getSecret(), join.getHost(), join.getPort());

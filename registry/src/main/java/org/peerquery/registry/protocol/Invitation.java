@@ -4,22 +4,29 @@ import static org.peerquery.wire.Messages.convertAll;
 import static org.peerquery.wire.Messages.parseMessage;
 
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.proto.RegistryProto;
 import org.peerquery.registry.state.RecordFile;
+import org.peerquery.registry.state.Revision;
 import org.peerquery.registry.upgrade.Version1Files;
 import org.peerquery.security.Secrets;
 import org.peerquery.transport.Member;
+import org.peerquery.transport.Role;
 
 /**
  * All that a process needs to join as {@code peer}. The voters' fingerprints in it authenticate the
  * network to the joining peer, and {@code secret} authenticates the joining peer to the network.
  */
 public record Invitation(String peer, String secret, List<Member> voters) {
+  public static final Duration LIFETIME = Duration.ofDays(7);
+
   private static final String PREFIX = "pq_";
+  private static final int ID_BYTES = 8;
 
   public Invitation {
     voters = List.copyOf(voters);
@@ -27,6 +34,16 @@ public record Invitation(String peer, String secret, List<Member> voters) {
 
   public static String computeDigest(String secret) {
     return Secrets.computeDigest(secret.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Returns the name of an invitation in listings, which is safe in a URL and as an argument. */
+  public static String computeId(String secretDigest) {
+    byte[] digest = Base64.getUrlDecoder().decode(computeDigest(secretDigest));
+    return HexFormat.of().formatHex(digest, 0, ID_BYTES);
+  }
+
+  public static boolean canRevoke(Member member, Revision invitation) {
+    return member.hasRole(Role.VOTER) || member.name().equals(invitation.author());
   }
 
   /** Parses {@code text}, ignoring the white space and the BOM that mail and editors add. */

@@ -3,6 +3,7 @@ package org.peerquery.registry.protocol;
 import static org.peerquery.wire.Messages.checkUnsigned;
 import static org.peerquery.wire.Messages.parseMessage;
 
+import java.util.OptionalLong;
 import org.peerquery.proto.RegistryProto;
 
 /**
@@ -12,6 +13,7 @@ import org.peerquery.proto.RegistryProto;
  * @param canConfirm whether the replica has applied all that it had applied before any restart
  * @param hasLeader whether the replica hears from a leader, and so learns of changes
  * @param configuration the last configuration that the replica applied
+ * @param problem why the replica is not running; empty if it is, or is about to
  */
 public record NodeStatus(
     long directoryVersion,
@@ -19,9 +21,19 @@ public record NodeStatus(
     boolean canConfirm,
     boolean hasLeader,
     int term,
-    Configuration configuration) {
+    Configuration configuration,
+    OptionalLong versionHash,
+    String problem) {
   public static NodeStatus createWithoutReplica(long directoryVersion) {
-    return new NodeStatus(directoryVersion, 0, false, false, 0, Configuration.UNKNOWN);
+    return new NodeStatus(
+        directoryVersion,
+        0,
+        false,
+        false,
+        0,
+        Configuration.UNKNOWN,
+        OptionalLong.empty(),
+        "it holds no replica");
   }
 
   public static NodeStatus decodeStatus(byte[] payload) {
@@ -32,15 +44,21 @@ public record NodeStatus(
         status.getCanConfirm(),
         status.getHasLeader(),
         checkUnsigned(status.getTerm()),
-        Configuration.fromProto(status.getConfiguration()));
+        Configuration.fromProto(status.getConfiguration()),
+        status.hasVersionHash() ? OptionalLong.of(status.getVersionHash()) : OptionalLong.empty(),
+        status.getProblem());
   }
 
   public NodeStatus replaceDirectoryVersion(long otherVersion) {
-    return new NodeStatus(otherVersion, version, canConfirm, hasLeader, term, configuration);
+    return new NodeStatus(
+        otherVersion, version, canConfirm, hasLeader, term, configuration, versionHash, problem);
   }
 
   public byte[] encodeStatus() {
-    return RegistryProto.NodeStatus.newBuilder()
+    var status = RegistryProto.NodeStatus.newBuilder();
+    versionHash.ifPresent(status::setVersionHash);
+    return status
+        .setProblem(problem)
         .setDirectoryVersion(directoryVersion)
         .setVersion(version)
         .setCanConfirm(canConfirm)

@@ -20,6 +20,8 @@ public final class Protocol {
       new MessageType(24, "registry_replica_status", true);
   public static final MessageType LOG_RANGE = new MessageType(25, "registry_log_range", true);
 
+  public static final MessageType INVITATIONS = new MessageType(26, "registry_invitations", true);
+
   /** The longest time for which a {@link #WATCH} request is held. */
   public static final long WATCH_MILLIS = 20_000;
 

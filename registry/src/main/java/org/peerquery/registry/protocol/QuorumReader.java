@@ -8,11 +8,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
@@ -26,7 +28,7 @@ import org.peerquery.transport.Transport;
  * with or without a leader.
  *
  * <p>Each reply names the voter's configuration, and a read needs a majority of the newest one
- * seen. Successive configurations differ by one voter, so their majorities intersectDomain, and the
+ * seen. Successive configurations differ by one voter, so their majorities intersect, and the
  * leader starts a configuration change only once a majority has applied the previous one. A
  * majority of an outdated configuration therefore always reveals a newer one. See
  * journal/version-confirmation.md.
@@ -38,6 +40,9 @@ public final class QuorumReader {
   private static final long LAGGING_RETRY_MILLIS = 5;
   private static final long FAILED_RETRY_MILLIS = 100;
 
+  /** A read fails with the cause once no majority has been available for this long. */
+  private static final long OUTAGE_GRACE_MILLIS = 1_000;
+
   private final Transport transport;
   private final ScheduledExecutorService timer;
   private final Supplier<List<String>> listedVoters;
@@ -45,6 +50,9 @@ public final class QuorumReader {
   private final AtomicReference<Configuration> newestConfiguration =
       new AtomicReference<>(Configuration.UNKNOWN);
   private volatile List<String> fastestVoters = List.of();
+
+  /** Until it expires, an outage is known and reads skip the grace period. */
+  private volatile Deadline knownOutage = Deadline.afterMillis(0);
 
   /** The status that {@code voter} reported. */
   public record Reply(String voter, NodeStatus status) {}
@@ -68,6 +76,8 @@ public final class QuorumReader {
 
   /**
    * Returns the reply with the highest version, once a majority's statuses meet {@code condition}.
+   * Fails with {@link ErrorCode#UNAVAILABLE} if too many voters are unreachable or cannot recover,
+   * and with {@link ErrorCode#VERSION_UNCONFIRMED} after {@code timeoutMillis}.
    */
   public CompletableFuture<Reply> readMajority(
       Predicate<NodeStatus> condition, long timeoutMillis) {
@@ -87,7 +97,7 @@ public final class QuorumReader {
   public static PeerQueryException createUnconfirmedError() {
     return new PeerQueryException(
         ErrorCode.VERSION_UNCONFIRMED,
-        "no majority of the registry's voters answered in time; retry, or name a version in the request");
+        "no majority of the registry's voters confirmed the version in time; retry later");
   }
 
   private final class Read {
@@ -96,6 +106,9 @@ public final class QuorumReader {
     private final Deadline deadline;
     private final Set<String> askedVoters = ConcurrentHashMap.newKeySet();
     private final Map<String, Reply> acceptedReplies = new ConcurrentHashMap<>();
+
+    private final Map<String, String> problemsByVoter = new ConcurrentSkipListMap<>();
+    private volatile Deadline gracePeriod = Deadline.afterMillis(OUTAGE_GRACE_MILLIS);
 
     Read(Predicate<NodeStatus> condition, Deadline deadline) {
       this.condition = condition;
@@ -109,7 +122,40 @@ public final class QuorumReader {
         return;
       }
       askVoters(listedVoters.get());
+      checkOutage();
       Tasks.scheduleUnlessDone(result, timer, FAILED_RETRY_MILLIS, this::askRemainingVoters);
+    }
+
+    private void checkOutage() {
+      List<String> voters = listedVoters.get();
+      List<String> availableVoters =
+          voters.stream().filter(voter -> !problemsByVoter.containsKey(voter)).toList();
+      if (new Configuration(0, voters).isMajorityIn(availableVoters)
+          || newestConfiguration.get().isMajorityIn(availableVoters)) {
+        gracePeriod = Deadline.afterMillis(OUTAGE_GRACE_MILLIS);
+      } else if (gracePeriod.isExpired() || !knownOutage.isExpired()) {
+        knownOutage = Deadline.afterMillis(OUTAGE_GRACE_MILLIS);
+        result.completeExceptionally(
+            new PeerQueryException(
+                ErrorCode.UNAVAILABLE,
+                "no majority of the registry's "
+                    + voters.size()
+                    + " voters can confirm the version. "
+                    + String.join(". ", problemsByVoter.values())));
+      }
+    }
+
+    private void recordProblem(
+        String voter, @Nullable NodeStatus status, @Nullable Throwable failure) {
+      if (failure != null) {
+        problemsByVoter.put(
+            voter,
+            "Voter '" + voter + "' does not answer: " + Tasks.convertFailure(failure).getMessage());
+      } else if (status != null && !status.canConfirm() && !status.problem().isEmpty()) {
+        problemsByVoter.put(voter, "Voter '" + voter + "' answers, but " + status.problem());
+      } else {
+        problemsByVoter.remove(voter);
+      }
     }
 
     void askVoters(List<String> voters) {
@@ -128,6 +174,7 @@ public final class QuorumReader {
                     if (status != null) {
                       replyListener.accept(new Reply(voter, status));
                     }
+                    recordProblem(voter, status, failure);
                     boolean canConfirm = status != null && status.canConfirm();
                     if (canConfirm && condition.test(status)) {
                       acceptReply(new Reply(voter, status));
@@ -151,6 +198,7 @@ public final class QuorumReader {
       Map<String, Reply> replies = new HashMap<>(acceptedReplies);
       Configuration configuration = newestConfiguration.get();
       if (!result.isDone() && configuration.isMajorityIn(replies.keySet())) {
+        knownOutage.cancel();
         fastestVoters = configuration.voters().stream().filter(replies::containsKey).toList();
         result.complete(
             Collections.max(

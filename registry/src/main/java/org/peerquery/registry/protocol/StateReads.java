@@ -5,6 +5,7 @@ import static org.peerquery.wire.Messages.convertAll;
 import static org.peerquery.wire.Messages.parseMessage;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -17,6 +18,7 @@ import org.peerquery.registry.state.Delta;
 import org.peerquery.registry.state.RegistryState;
 import org.peerquery.registry.state.Revision;
 import org.peerquery.registry.state.StateCodec;
+import org.peerquery.transport.Member;
 import org.peerquery.wire.EnumCodec;
 
 /** The reads that a voter answers from its applied state: request, answer and reply of each. */
@@ -30,7 +32,7 @@ public final class StateReads {
    * A part of the delta from some version. While {@code oldestVersion} stays the same, the delta
    * only grows at its end, so an offset into it remains valid.
    */
-  public record DeltaPage(Delta delta, boolean isLast) {}
+  public record DeltaPage(Delta delta, boolean isLast, OptionalLong baseHash) {}
 
   public static byte[] encodeDeltaRequest(long baseVersion, int offset) {
     return RegistryProto.DeltaRequest.newBuilder()
@@ -42,13 +44,19 @@ public final class StateReads {
 
   public static byte[] answerDelta(RegistryState state, byte[] payload) {
     var request = parseMessage(RegistryProto.DeltaRequest.parser(), payload);
-    Delta delta = state.createDelta(request.getBaseVersion());
+    long baseVersion = request.getBaseVersion();
+    OptionalLong baseHash = state.findVersionHash(baseVersion);
+    // A base that the receiver cannot verify is replaced by the whole state.
+    Delta delta =
+        state.createDelta(baseHash.isEmpty() && baseVersion < state.getVersion() ? 0 : baseVersion);
     List<Revision> revisions = delta.revisions();
     List<Revision> remaining =
         revisions.subList(
             Math.min(checkUnsigned(request.getOffset()), revisions.size()), revisions.size());
     List<Revision> page = takePage(remaining);
-    return RegistryProto.DeltaPage.newBuilder()
+    var reply = RegistryProto.DeltaPage.newBuilder();
+    baseHash.ifPresent(reply::setBaseHash);
+    return reply
         .setDelta(StateCodec.encodeDelta(delta.replaceRevisions(page)))
         .setIsLast(page.size() == remaining.size())
         .build()
@@ -57,7 +65,10 @@ public final class StateReads {
 
   public static DeltaPage decodeDeltaPage(byte[] reply) {
     var page = parseMessage(RegistryProto.DeltaPage.parser(), reply);
-    return new DeltaPage(StateCodec.decodeDelta(page.getDelta()), page.getIsLast());
+    return new DeltaPage(
+        StateCodec.decodeDelta(page.getDelta()),
+        page.getIsLast(),
+        page.hasBaseHash() ? OptionalLong.of(page.getBaseHash()) : OptionalLong.empty());
   }
 
   public static byte[] encodeHistoryRequest(Change.Key key, long version, int maxRevisionCount) {
@@ -77,8 +88,30 @@ public final class StateReads {
     List<Revision> newestFirst = state.listHistory(key, request.getVersion()).reversed();
     List<Revision> page =
         takePage(newestFirst.stream().limit(checkUnsigned(request.getMaxRevisionCount())).toList());
+    return encodeHistory(page.reversed());
+  }
+
+  public static byte[] encodeInvitationsRequest(long version) {
+    return RegistryProto.InvitationsRequest.newBuilder().setVersion(version).build().toByteArray();
+  }
+
+  /** Answers with the open invitations that {@code member} may revoke, as a history. */
+  public static byte[] answerInvitations(RegistryState state, String member, byte[] request) {
+    long version = parseMessage(RegistryProto.InvitationsRequest.parser(), request).getVersion();
+    Member reader = state.findMember(member);
+    return encodeHistory(
+        state.listRevisionsInForce(version).stream()
+            .filter(
+                revision ->
+                    revision.change() instanceof Change.InvitationChange
+                        && reader != null
+                        && Invitation.canRevoke(reader, revision))
+            .toList());
+  }
+
+  private static byte[] encodeHistory(List<Revision> revisions) {
     return RegistryProto.History.newBuilder()
-        .addAllRevisions(convertAll(page.reversed(), StateCodec::encodeRevision))
+        .addAllRevisions(convertAll(revisions, StateCodec::encodeRevision))
         .build()
         .toByteArray();
   }

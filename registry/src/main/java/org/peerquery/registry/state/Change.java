@@ -2,6 +2,7 @@ package org.peerquery.registry.state;
 
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Layout;
 import org.peerquery.transport.Member;
 
@@ -18,7 +19,8 @@ public sealed interface Change {
     LAYOUT,
     MAPPING,
     INVITATION,
-    SUSPENSION
+    SUSPENSION,
+    REQUEST
   }
 
   record Key(Kind kind, String name) {}
@@ -90,6 +92,22 @@ public sealed interface Change {
     @Override
     public boolean isDeletion() {
       return peer == null;
+    }
+  }
+
+  /**
+   * The outcome of a request that changed nothing. It is in force at no version; it only keeps a
+   * delayed attempt of that request from running on a later state.
+   */
+  record RequestRecord(@Nullable ErrorCode refusalCode, String refusalMessage) implements Change {
+    @Override
+    public Key getKey() {
+      return new Key(Kind.REQUEST, "");
+    }
+
+    @Override
+    public boolean isDeletion() {
+      return true;
     }
   }
 }

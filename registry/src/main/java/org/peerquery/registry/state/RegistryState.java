@@ -1,5 +1,6 @@
 package org.peerquery.registry.state;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Layout;
@@ -129,6 +131,11 @@ public final class RegistryState {
   public RegistryState appendVersion(
       String author, long savedAtMillis, long requestId, List<Change> changes) {
     long nextVersion = version + 1;
+    // A request's random id and its parent determine a version's content.
+    String hashInput =
+        findVersionHash(version).orElse(0) + " " + author + " " + savedAtMillis + " " + requestId;
+    long versionHash =
+        UUID.nameUUIDFromBytes(hashInput.getBytes(StandardCharsets.UTF_8)).getMostSignificantBits();
     boolean changesMember = changes.stream().anyMatch(Change.MemberChange.class::isInstance);
     return applyDelta(
         new Delta(
@@ -137,7 +144,10 @@ public final class RegistryState {
             oldestVersion,
             changesMember ? nextVersion : directory.version(),
             changes.stream()
-                .map(change -> new Revision(nextVersion, author, savedAtMillis, requestId, change))
+                .map(
+                    change ->
+                        new Revision(
+                            nextVersion, author, savedAtMillis, requestId, change, versionHash))
                 .toList()));
   }
 
@@ -192,12 +202,30 @@ public final class RegistryState {
         : null;
   }
 
-  /** Returns the version that the request {@code requestId} of {@code author} created. */
-  public OptionalLong findRequest(String author, long requestId) {
+  /** Returns a revision that the request {@code requestId} of {@code author} created. */
+  public @Nullable Revision findRequest(String author, long requestId) {
     return revisions.stream()
         .filter(revision -> revision.requestId() == requestId && revision.author().equals(author))
-        .mapToLong(Revision::version)
-        .findAny();
+        .findAny()
+        .orElse(null);
+  }
+
+  /** Returns the hash of {@code atVersion}, unless this state has none of its revisions. */
+  public OptionalLong findVersionHash(long atVersion) {
+    for (Revision revision : revisions.reversed()) {
+      if (revision.version() <= atVersion) {
+        return revision.version() == atVersion && atVersion >= oldestVersion
+            ? OptionalLong.of(revision.versionHash())
+            : OptionalLong.empty();
+      }
+    }
+    return OptionalLong.empty();
+  }
+
+  /** Returns whether this state knows {@code atVersion} under another hash than {@code hash}. */
+  public boolean conflictsWith(long atVersion, OptionalLong hash) {
+    OptionalLong knownHash = findVersionHash(atVersion);
+    return hash.isPresent() && knownHash.isPresent() && !knownHash.equals(hash);
   }
 
   /** Returns the revisions in force at {@code atVersion}, without deletions, in version order. */

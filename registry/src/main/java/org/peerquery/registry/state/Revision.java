@@ -7,10 +7,25 @@ import org.peerquery.wire.LayoutCodec;
  * A saved change. One request makes one version, which can hold several revisions.
  *
  * @param requestId the random id of the request, which makes its retries idempotent
+ * @param versionHash identifies {@code version} and all before it, so that a reused number shows
  */
 public record Revision(
-    long version, String author, long savedAtMillis, long requestId, Change change) {
+    long version,
+    String author,
+    long savedAtMillis,
+    long requestId,
+    Change change,
+    long versionHash) {
   private static final int OVERHEAD_BYTES = 256;
+
+  /** Creates a revision of a network's first version, which no request made. */
+  public static Revision createInitial(String author, long savedAtMillis, Change change) {
+    return new Revision(1, author, savedAtMillis, 0, change, 0);
+  }
+
+  public Revision replaceChange(Change otherChange) {
+    return new Revision(version, author, savedAtMillis, requestId, otherChange, versionHash);
+  }
 
   /** Estimates the encoded size, for the limits on pages, history and the whole registry. */
   public long estimateByteCount() {
@@ -19,6 +34,8 @@ public record Revision(
       byteCount += mapping.sql().getBytes(StandardCharsets.UTF_8).length;
     } else if (change instanceof Change.LayoutChange layout && layout.layout() != null) {
       byteCount += LayoutCodec.encodeLayout(layout.layout()).getSerializedSize();
+    } else if (change instanceof Change.RequestRecord request) {
+      byteCount += request.refusalMessage().length();
     }
     return byteCount;
   }

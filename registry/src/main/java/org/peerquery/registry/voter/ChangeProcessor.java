@@ -70,15 +70,14 @@ final class ChangeProcessor {
     if (leaderships.get() == null) {
       return CompletableFuture.completedFuture(redirects.apply(false));
     }
-    Member sender = applied.getState().findMember(message.sender());
-    boolean isMember = sender != null && sender.fingerprint().equals(message.senderFingerprint());
     PendingChange change =
         new PendingChange(
             message, ChangeRequest.decodeRequest(message.payload()), new CompletableFuture<>());
     int byteCount = message.payload().length;
     var _ = change.reply().whenComplete((reply, failure) -> queuedByteCount.addAndGet(-byteCount));
     if (queuedByteCount.addAndGet(byteCount) > MAX_QUEUED_BYTES
-        || (!isMember && queue.size() >= MAX_QUEUED_COUNT_FOR_NON_MEMBER)
+        || (!change.isFromMemberOf(applied.getState())
+            && queue.size() >= MAX_QUEUED_COUNT_FOR_NON_MEMBER)
         || !queue.offer(change)) {
       change
           .reply()
@@ -149,6 +148,10 @@ final class ChangeProcessor {
     List<ChangeReply> replies = new ArrayList<>();
     while (replies.size() < batch.size()) {
       ChangeValidator.Outcome outcome = validateChange(draft, batch.getLast());
+      if (!(outcome.reply() instanceof ChangeReply.Retry)) {
+        outcome =
+            ChangeValidator.recordRequest(outcome, batch.getLast(), System.currentTimeMillis());
+      }
       draft = outcome.draft();
       replies.add(outcome.reply());
       PendingChange next = queue.peek();
@@ -169,12 +172,17 @@ final class ChangeProcessor {
       if (refusal instanceof ChangeReply.Retry) {
         return Collections.nCopies(replies.size(), refusal);
       }
-      replies.replaceAll(
-          reply ->
-              reply instanceof ChangeReply.Saved earlier
-                      && earlier.change().version() <= saved.getVersion()
-                  ? reply
-                  : refusal);
+      for (int index = 0; index < replies.size(); index++) {
+        PendingChange change = batch.get(index);
+        boolean needsNoEntry =
+            replies.get(index) instanceof ChangeReply.Saved earlier
+                && earlier.change().version() <= saved.getVersion()
+                && (!change.request().hasPendingAttempt()
+                    || saved.findRequest(change.getSender(), change.request().requestId()) != null);
+        if (!needsNoEntry) {
+          replies.set(index, refusal);
+        }
+      }
     }
     // A deposed leader must not refuse a change or call it redundant on an outdated state.
     leadership.confirmState();

@@ -1,14 +1,15 @@
 package org.peerquery.registry.voter;
 
 import java.util.List;
-import java.util.OptionalLong;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.registry.SavedChange;
 import org.peerquery.registry.protocol.ChangeCommand;
 import org.peerquery.registry.protocol.ChangeReply;
+import org.peerquery.registry.state.Change;
 import org.peerquery.registry.state.Delta;
 import org.peerquery.registry.state.RegistryState;
+import org.peerquery.registry.state.Revision;
 import org.peerquery.transport.Member;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,12 +45,14 @@ final class ChangeValidator {
 
   Outcome applyRequest(RegistryState state, PendingChange change, long nowMillis) {
     try {
-      OptionalLong earlierVersion =
-          state.findRequest(change.getSender(), change.request().requestId());
-      if (earlierVersion.isPresent()) {
+      Revision earlier = state.findRequest(change.getSender(), change.request().requestId());
+      if (earlier != null) {
+        if (earlier.change() instanceof Change.RequestRecord record
+            && record.refusalCode() != null) {
+          throw new PeerQueryException(record.refusalCode(), record.refusalMessage());
+        }
         // The sender may have left by this very request, so a repeat needs no membership.
-        return createSavedOutcome(
-            state, change, new SavedChange(earlierVersion.getAsLong(), List.of()));
+        return createSavedOutcome(state, change, new SavedChange(earlier.version(), List.of()));
       }
       Proposal proposal = validateRequest(state, change, nowMillis);
       RegistryState draft =
@@ -71,6 +74,28 @@ final class ChangeValidator {
           new ChangeReply.Refused(
               ErrorCode.INTERNAL_ERROR, "the leader cannot validate the change: " + e));
     }
+  }
+
+  /**
+   * Adds a version that only holds the request's id, if the request made none and another attempt
+   * of it may still arrive. That attempt would otherwise run on a later state, and could undo a
+   * change.
+   */
+  static Outcome recordRequest(Outcome outcome, PendingChange change, long nowMillis) {
+    RegistryState state = outcome.draft();
+    long requestId = change.request().requestId();
+    if (!change.request().hasPendingAttempt()
+        || !change.isFromMemberOf(state)
+        || state.findRequest(change.getSender(), requestId) != null) {
+      return outcome;
+    }
+    Change.RequestRecord record =
+        outcome.reply() instanceof ChangeReply.Refused refused
+            ? new Change.RequestRecord(refused.code(), refused.message())
+            : new Change.RequestRecord(null, "");
+    return new Outcome(
+        state.appendVersion(change.getSender(), nowMillis, requestId, List.of(record)),
+        outcome.reply());
   }
 
   /** Refuses a {@code draft} that is past the limit and larger than {@code state}. */
@@ -144,6 +169,8 @@ final class ChangeValidator {
       case ChangeCommand.PublishAddress publish -> MemberValidator.validateAddress(author, publish);
       case ChangeCommand.Invite invite ->
           MemberValidator.validateInvite(state, author, invite, nowMillis);
+      case ChangeCommand.RevokeInvitation revoke ->
+          MemberValidator.validateRevocation(state, author, revoke.id());
       case ChangeCommand.RemoveMember remove ->
           MemberValidator.validateRemove(state, author, remove.peer());
       case ChangeCommand.SetRole set -> MemberValidator.validateRole(state, author, set);

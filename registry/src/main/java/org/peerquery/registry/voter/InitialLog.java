@@ -55,25 +55,24 @@ public final class InitialLog {
         throw new PeerQueryException(ErrorCode.NAME_TAKEN, "peer name '" + name + "' occurs twice");
       }
       revisions.add(
-          new Revision(
-              1,
+          Revision.createInitial(
               name,
               nowMillis,
-              0,
               new Change.MemberChange(
                   name,
                   MemberValidator.createMember(
                       name, member.host(), member.port(), member.roles(), member.fingerprint()))));
       if (layouts.containsKey(name)) {
         revisions.add(
-            new Revision(1, name, nowMillis, 0, new Change.LayoutChange(name, layouts.get(name))));
+            Revision.createInitial(
+                name, nowMillis, new Change.LayoutChange(name, layouts.get(name))));
       }
     }
     for (Change change :
         new MappingValidator()
             .validateFounding(RegistryState.createInitial(1, revisions), sqlByMapping)) {
       revisions.add(
-          new Revision(1, ((Change.MappingChange) change).target(), nowMillis, 0, change));
+          Revision.createInitial(((Change.MappingChange) change).target(), nowMillis, change));
     }
     RegistryState state = RegistryState.createInitial(1, revisions);
     ChangeValidator.checkSize(RegistryState.EMPTY, state);
@@ -90,13 +89,7 @@ public final class InitialLog {
       if (revision.change() instanceof Change.MemberChange change && change.member() != null) {
         Member member =
             MemberValidator.replaceRole(change.member(), Role.VOTER, change.name().equals(voter));
-        revisions.add(
-            new Revision(
-                revision.version(),
-                revision.author(),
-                revision.savedAtMillis(),
-                revision.requestId(),
-                new Change.MemberChange(change.name(), member)));
+        revisions.add(revision.replaceChange(new Change.MemberChange(change.name(), member)));
       } else {
         revisions.add(revision);
       }

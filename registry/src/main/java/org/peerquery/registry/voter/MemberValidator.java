@@ -1,6 +1,5 @@
 package org.peerquery.registry.voter;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -24,7 +23,7 @@ import org.peerquery.transport.Role;
  * granting a role, expelling) is reserved to voters, which members must trust anyway.
  */
 final class MemberValidator {
-  static final Duration INVITATION_LIFETIME = Duration.ofDays(7);
+
   static final int MAX_MEMBER_COUNT = 4_096;
   static final int MAX_OPEN_INVITATION_COUNT = 1_024;
 
@@ -85,6 +84,25 @@ final class MemberValidator {
     return Proposal.createWithoutWarnings(changes);
   }
 
+  static Proposal validateRevocation(RegistryState state, Member author, String id) {
+    List<Change> deletions =
+        deleteInvitations(
+            state,
+            revision ->
+                Invitation.canRevoke(author, revision)
+                    && Invitation.computeId(revision.change().getKey().name()).equals(id));
+    if (deletions.isEmpty()) {
+      throw new PeerQueryException(
+          ErrorCode.NOT_FOUND,
+          "no open invitation with id '"
+              + id
+              + "' can be revoked at peer '"
+              + author.name()
+              + "'; see 'peerquery peer invitation list'");
+    }
+    return Proposal.createWithoutWarnings(deletions);
+  }
+
   static Proposal validateJoin(
       RegistryState state,
       String sender,
@@ -112,7 +130,7 @@ final class MemberValidator {
         || !sender.equals(invitation.peer())) {
       throw new PeerQueryException(
           ErrorCode.FORBIDDEN,
-          "the invitation is used, expired, or not for peer '"
+          "the invitation is used, expired, revoked, or not for peer '"
               + sender
               + "'; ask a member for a new one");
     }
@@ -248,7 +266,7 @@ final class MemberValidator {
   }
 
   private static boolean isExpired(Revision invitation, long nowMillis) {
-    return nowMillis - invitation.savedAtMillis() > INVITATION_LIFETIME.toMillis();
+    return nowMillis - invitation.savedAtMillis() > Invitation.LIFETIME.toMillis();
   }
 
   private static boolean isInvitationFor(Revision revision, String peer) {

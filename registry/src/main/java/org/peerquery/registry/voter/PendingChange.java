@@ -4,6 +4,8 @@ import java.util.concurrent.CompletableFuture;
 import org.peerquery.registry.protocol.ChangeCommand;
 import org.peerquery.registry.protocol.ChangeReply;
 import org.peerquery.registry.protocol.ChangeRequest;
+import org.peerquery.registry.state.RegistryState;
+import org.peerquery.transport.Member;
 import org.peerquery.transport.Message;
 
 /** A request that waits for the leader's serial validation. */
@@ -14,5 +16,10 @@ record PendingChange(Message message, ChangeRequest request, CompletableFuture<C
 
   String getSender() {
     return message.sender();
+  }
+
+  boolean isFromMemberOf(RegistryState state) {
+    Member member = state.findMember(message.sender());
+    return member != null && member.fingerprint().equals(message.senderFingerprint());
   }
 }

@@ -51,6 +51,7 @@ public final class Voter implements AutoCloseable {
       Tasks.createPool("registry-read", 1, MAX_QUEUED_READ_COUNT);
   private final List<Thread> threads;
   private volatile @Nullable Replica replica;
+  private volatile String problem = "";
 
   /**
    * Loads the log in {@code stateDirectory}, if there is one.
@@ -114,7 +115,9 @@ public final class Voter implements AutoCloseable {
         canConfirm,
         findLeader() != null,
         image == null ? 0 : image.vote().term(),
-        applied.getConfiguration());
+        applied.getConfiguration(),
+        state.findVersionHash(state.getVersion()),
+        problem);
   }
 
   /** Answers one of the {@link StateReads} off the event loop. */
@@ -175,11 +178,11 @@ public final class Voter implements AutoCloseable {
         LOGGER.info("recovered the registry's log up to {}", store.getImage().getLastPosition());
         offerCommittedState();
         replica = started;
+        problem = "";
         started.runUntilTerminated();
         quietPeriod = Deadline.afterMillis(QUIET_RECOVERY_MILLIS);
       } catch (IOException | RuntimeException e) {
-        String problem =
-            e instanceof PeerQueryException ? String.valueOf(e.getMessage()) : e.toString();
+        problem = e instanceof PeerQueryException ? String.valueOf(e.getMessage()) : e.toString();
         if (quietPeriod.isExpired()
             && !problem.equals(lastProblem)
             && !Thread.currentThread().isInterrupted()) {
@@ -214,8 +217,10 @@ public final class Voter implements AutoCloseable {
     return new ChangeReply.Retry(
         leader == null ? null : applied.getState().findMember(leader),
         mayBeSaved,
-        leader == null
-            ? "the registry has no leader; a majority of its voters must be up"
-            : "the registry's leader '" + leader + "' has not answered");
+        !problem.isEmpty()
+            ? "voter '" + transport.getLocalName() + "' is recovering: " + problem
+            : leader == null
+                ? "the registry has no leader; a majority of its voters must be up"
+                : "the registry's leader '" + leader + "' has not answered");
   }
 }

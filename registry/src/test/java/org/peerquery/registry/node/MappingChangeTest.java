@@ -119,7 +119,9 @@ class MappingChangeTest {
   void appliesRetriedRequestAtMostOnce() {
     byte[] request =
         new ChangeRequest(
-                7, new ChangeCommand.PutMappings(Map.of("link", COPY_SQL), NO_VERSION, false))
+                7,
+                false,
+                new ChangeCommand.PutMappings(Map.of("link", COPY_SQL), NO_VERSION, false))
             .encodeRequest();
     Supplier<ChangeReply> send =
         () ->

@@ -48,7 +48,7 @@ class VoterProcessTest {
   /** Returns the voter that saves a redundant change, which only the leader does. */
   private String awaitLeader(RegistryNetwork network) {
     byte[] request =
-        new ChangeRequest(1, new ChangeCommand.PublishLayout(RegistryNetwork.LAYOUT))
+        new ChangeRequest(1, false, new ChangeCommand.PublishLayout(RegistryNetwork.LAYOUT))
             .encodeRequest();
     List<String> leaders = new ArrayList<>();
     waitUntil(

@@ -62,7 +62,7 @@ class LogStoreTest {
             index,
             1,
             index,
-            changes.stream().map(change -> new Revision(index, "bonn", 5, 6, change)).toList());
+            changes.stream().map(change -> new Revision(index, "bonn", 5, 6, change, 7)).toList());
     return LogCodec.MODELS
         .createLogEntryBuilder()
         .setIndex(index)
@@ -195,7 +195,9 @@ class LogStoreTest {
             new LogRecord.Entry(createEntry(2, 1)).encodeRecord(),
             RaftMessageCodec.encodeMessage(VOTER, append),
             new ChangeRequest(
-                    1, new ChangeCommand.PutMappings(Map.of("a", "b"), OptionalLong.of(1), true))
+                    1,
+                    false,
+                    new ChangeCommand.PutMappings(Map.of("a", "b"), OptionalLong.of(1), true))
                 .encodeRequest(),
             new ChangeReply.Saved(new SavedChange(1, List.of("w")), state.getDirectory())
                 .encodeReply(),
