@@ -64,7 +64,7 @@ public final class Peer implements AutoCloseable {
       EventLoopGroup eventLoops = addEventLoops(1);
       Identity identity = Identity.loadFile(state.getIdentityFile());
       NettyTransport transport = addComponent(new NettyTransport(identity, members, eventLoops));
-      registry = addComponent(new RegistryNode(members, transport, eventLoops));
+      registry = addComponent(new RegistryNode(members, identity, transport, eventLoops));
       LayoutSource layoutSource = awaitCatalog(catalogOpening);
       Catalog catalog = layoutSource.getCatalog();
       DatabaseEvaluator evaluator =

@@ -13,7 +13,7 @@ import picocli.CommandLine.Option;
     name = "recover",
     description = {
       "Restarts a registry whose voters can never form a majority again. This stopped voter becomes the only one.",
-      "Stop all voters first. Run it at one only: the one whose log reached the highest version. Changes that its log lacks are lost."
+      "Stop all voters first. Run it at one only: the one whose log has the highest term and, within that term, the highest index. Changes that its log lacks are lost."
     })
 final class PeerRecoverCommand extends ReportingCommand {
   @Option(
@@ -26,7 +26,7 @@ final class PeerRecoverCommand extends ReportingCommand {
   @Option(
       names = "--accept-data-loss",
       description =
-          "Rewrites the log. Without it, the command only prints the version that the log reached.")
+          "Rewrites the log. Without it, the command only prints the last term and index of the log.")
   boolean acceptsDataLoss;
 
   @Override
@@ -46,9 +46,9 @@ final class PeerRecoverCommand extends ReportingCommand {
             .println(
                 "the log of "
                     + name
-                    + " reached version "
-                    + InitialLog.readLastVersion(state.path())
-                    + "; if no other voter's is higher, repeat this with --accept-data-loss");
+                    + " reached "
+                    + InitialLog.describeLog(state.path())
+                    + "; if no other voter's log has a higher term, or the same term and a higher index, repeat this with --accept-data-loss");
       }
     }
     return Main.EXIT_SUCCESS;

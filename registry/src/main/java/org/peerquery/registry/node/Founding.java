@@ -36,6 +36,7 @@ public final class Founding {
    */
   public static long recoverNetwork(String voter, Path stateDirectory) throws IOException {
     Founding founding = new Founding(InitialLog.createForSoleVoter(stateDirectory, voter));
+    InitialLog.backUpLog(stateDirectory);
     founding.writeState(voter, stateDirectory);
     return founding.log.getState().getVersion();
   }

@@ -21,9 +21,12 @@ import org.peerquery.registry.RegistryStatus;
 import org.peerquery.registry.SavedChange;
 import org.peerquery.registry.protocol.ChangeCommand;
 import org.peerquery.registry.protocol.NodeStatus;
+import org.peerquery.registry.protocol.Protocol;
 import org.peerquery.registry.protocol.QuorumReader;
 import org.peerquery.registry.protocol.Tasks;
 import org.peerquery.registry.state.RegistryState;
+import org.peerquery.registry.witness.MarkStore;
+import org.peerquery.security.Identity;
 import org.peerquery.transport.AddressBook;
 import org.peerquery.transport.Role;
 import org.peerquery.transport.Transport;
@@ -46,6 +49,7 @@ public final class RegistryNode implements Registry, AutoCloseable {
   private final VersionConfirmer confirmer;
   private final Watcher watcher;
   private final RegistryService service;
+  private final MarkStore markStore;
   private final RemoteReads reads;
   private final ChangeSender sender;
   private final MemberChanges memberChanges;
@@ -58,7 +62,10 @@ public final class RegistryNode implements Registry, AutoCloseable {
    * @param timer runs short tasks that do not block; the transport's event loops will do
    */
   public RegistryNode(
-      MemberDirectory directory, Transport transport, ScheduledExecutorService timer) {
+      MemberDirectory directory,
+      Identity identity,
+      Transport transport,
+      ScheduledExecutorService timer) {
     this.directory = directory;
     this.transport = transport;
     graphFollower = new GraphFollower(transport);
@@ -76,10 +83,14 @@ public final class RegistryNode implements Registry, AutoCloseable {
         new VersionConfirmer(quorumReader, timer, directory::getVersion, watcher::isLockedOut);
     graphLoader = new GraphLoader(graphFollower, watcher, confirmer, timer, highestVersion::get);
     service =
-        new RegistryService(directory, transport, timer, quorumReader, this::handleVoterState);
+        new RegistryService(
+            directory, identity, transport, timer, quorumReader, this::handleVoterState);
     reads = new RemoteReads(transport, directory, confirmer, highestVersion::get);
     sender = new ChangeSender(transport, directory, confirmer::checkQuorum);
     memberChanges = new MemberChanges(transport.getLocalName(), directory, sender);
+    markStore =
+        new MarkStore(directory.getStateDirectory(), directory::getDirectory, highestVersion::get);
+    transport.registerRequestHandler(Protocol.MARK, markStore::handleRequest);
     service.registerHandlers();
     directory.setRefresher(this::refreshDirectory);
   }
@@ -95,6 +106,7 @@ public final class RegistryNode implements Registry, AutoCloseable {
     watcher.close();
     requestPool.shutdownNow();
     service.close();
+    markStore.close();
     directoryFollower.close();
     graphFollower.close();
   }

@@ -20,6 +20,7 @@ import org.peerquery.registry.protocol.StateReads;
 import org.peerquery.registry.protocol.Tasks;
 import org.peerquery.registry.state.RegistryState;
 import org.peerquery.registry.voter.Voter;
+import org.peerquery.security.Identity;
 import org.peerquery.transport.Message;
 import org.peerquery.transport.Role;
 import org.peerquery.transport.Transport;
@@ -35,6 +36,7 @@ final class RegistryService implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RegistryService.class);
 
   private final MemberDirectory directory;
+  private final Identity identity;
   private final Transport transport;
   private final ScheduledExecutorService timer;
   private final QuorumReader quorumReader;
@@ -47,11 +49,13 @@ final class RegistryService implements AutoCloseable {
 
   RegistryService(
       MemberDirectory directory,
+      Identity identity,
       Transport transport,
       ScheduledExecutorService timer,
       QuorumReader quorumReader,
       Consumer<RegistryState> stateListener) {
     this.directory = directory;
+    this.identity = identity;
     this.transport = transport;
     this.timer = timer;
     this.quorumReader = quorumReader;
@@ -106,6 +110,7 @@ final class RegistryService implements AutoCloseable {
       Voter created =
           new Voter(
               directory.getStateDirectory(),
+              identity,
               transport,
               quorumReader,
               directory::getDirectory,
@@ -115,8 +120,8 @@ final class RegistryService implements AutoCloseable {
     } else if (!hasRole && voter != null) {
       // The role is revoked only after the Raft group has dropped this member.
       stopVoter();
-      Voter.deleteLog(directory.getStateDirectory());
-      LOGGER.info("this peer is no longer a voter, and has deleted its replica of the log");
+      Voter.retireLog(directory.getStateDirectory());
+      LOGGER.info("this peer is no longer a voter, and has renamed its log to raft.log.retired");
     }
   }
 

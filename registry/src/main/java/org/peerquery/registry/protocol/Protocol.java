@@ -2,7 +2,9 @@ package org.peerquery.registry.protocol;
 
 import org.peerquery.transport.MessageType;
 
-/** The registry's message types. registry.proto and raft.proto define their payloads. */
+/**
+ * The registry's message types. registry.proto, raft.proto and witness.proto define their payloads.
+ */
 public final class Protocol {
   /** Any member answers with its {@link NodeStatus}. */
   public static final MessageType STATUS = new MessageType(16, "registry_status", true);
@@ -21,6 +23,9 @@ public final class Protocol {
   public static final MessageType LOG_RANGE = new MessageType(25, "registry_log_range", true);
 
   public static final MessageType INVITATIONS = new MessageType(26, "registry_invitations", true);
+
+  /** Reads or advances the mark that any member holds for the sender. */
+  public static final MessageType MARK = new MessageType(27, "registry_mark", true);
 
   /** The longest time for which a {@link #WATCH} request is held. */
   public static final long WATCH_MILLIS = 20_000;

@@ -1,8 +1,13 @@
 package org.peerquery.registry.state;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.wire.Checksums;
@@ -13,13 +18,28 @@ import org.peerquery.wire.Checksums;
  * a Protocol Buffers message from format version 2 on.
  *
  * @param records the payloads before the first record that is incomplete or fails a checksum
- * @param damaged whether data follows that record, which an interrupted append does not explain
+ * @param damaged whether that record had been synced, so that no interrupted append explains it
  */
 public record RecordFile(List<byte[]> records, boolean damaged, int formatVersion) {
   private static final int MAGIC = 0x50515247;
   private static final int FORMAT_VERSION = 2;
   private static final int FILE_HEADER_BYTES = 2 * Integer.BYTES;
   private static final int RECORD_HEADER_BYTES = 3 * Integer.BYTES;
+
+  /**
+   * Returns the payload of a sync marker, which says that all before it had been synced when it was
+   * written. A power loss can keep any pages of the later records.
+   */
+  public static byte[] createSyncMarker() {
+    return new byte[0];
+  }
+
+  /** Returns the intact records of {@code file}, which are none if it does not exist. */
+  public static List<byte[]> readRecords(Path file) throws IOException {
+    return Files.exists(file)
+        ? decodeFile(Files.readAllBytes(file), file.toString()).records()
+        : List.of();
+  }
 
   /** Returns the length of a file that holds {@code payloads}. */
   public static int countBytes(List<byte[]> payloads) {
@@ -63,7 +83,7 @@ public record RecordFile(List<byte[]> records, boolean damaged, int formatVersio
       int lengthChecksum = file.getInt();
       int payloadChecksum = file.getInt();
       if (length < 0 || lengthChecksum != computeLengthChecksum(length)) {
-        return new RecordFile(payloads, hasNonZeroByte(file), formatVersion);
+        return new RecordFile(payloads, wasSynced(file, formatVersion), formatVersion);
       }
       if (length > file.remaining()) {
         break;
@@ -71,7 +91,7 @@ public record RecordFile(List<byte[]> records, boolean damaged, int formatVersio
       byte[] payload = new byte[length];
       file.get(payload);
       if (payloadChecksum != Checksums.computeChecksum(payload)) {
-        return new RecordFile(payloads, hasNonZeroByte(file), formatVersion);
+        return new RecordFile(payloads, wasSynced(file, formatVersion), formatVersion);
       }
       payloads.add(payload);
     }
@@ -91,13 +111,25 @@ public record RecordFile(List<byte[]> records, boolean damaged, int formatVersio
         .put(payload);
   }
 
-  private static boolean hasNonZeroByte(ByteBuffer buffer) {
-    while (buffer.hasRemaining()) {
-      if (buffer.get() != 0) {
-        return true;
-      }
-    }
-    return false;
+  /**
+   * Searches the rest of {@code file} for a sync marker, or in format 1, which has none, for any
+   * data.
+   */
+  private static boolean wasSynced(ByteBuffer file, int formatVersion) {
+    byte[] marker = encodeRecord(createSyncMarker());
+    byte[] content = file.array();
+    return IntStream.range(file.position(), content.length)
+        .anyMatch(
+            offset ->
+                formatVersion == 1
+                    ? content[offset] != 0
+                    : Arrays.equals(
+                        content,
+                        offset,
+                        Math.min(content.length, offset + marker.length),
+                        marker,
+                        0,
+                        marker.length));
   }
 
   private static int computeLengthChecksum(int length) {

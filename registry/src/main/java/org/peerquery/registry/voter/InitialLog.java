@@ -2,6 +2,7 @@ package org.peerquery.registry.voter;
 
 import io.microraft.RaftEndpoint;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -113,9 +114,20 @@ public final class InitialLog {
         && image.getLastMembers().getLogIndex() == index;
   }
 
-  /** Returns the version that all entries in a voter's log make, committed or not. */
-  public static long readLastVersion(Path stateDirectory) throws IOException {
-    return loadImage(stateDirectory).computeState(Long.MAX_VALUE).getVersion();
+  /** Names the last term and index of a voter's log, and the version that all its entries make. */
+  public static String describeLog(Path stateDirectory) throws IOException {
+    LogImage image = loadImage(stateDirectory);
+    return image.getLastPosition()
+        + " (version "
+        + image.computeState(Long.MAX_VALUE).getVersion()
+        + ")";
+  }
+
+  /** Keeps a copy of a voter's log as {@code raft.log.retired}, before it is replaced. */
+  public static void backUpLog(Path stateDirectory) throws IOException {
+    DurableFiles.replaceFile(
+        LogStore.resolveRetiredFile(stateDirectory),
+        Files.readAllBytes(LogStore.resolveFile(stateDirectory)));
   }
 
   private static LogImage loadImage(Path stateDirectory) throws IOException {

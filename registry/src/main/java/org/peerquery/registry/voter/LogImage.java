@@ -7,31 +7,50 @@ import io.microraft.model.log.RaftGroupMembersView;
 import io.microraft.model.log.SnapshotChunk;
 import io.microraft.persistence.RestoredRaftState;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.registry.protocol.LogPosition;
 import org.peerquery.registry.state.Delta;
 import org.peerquery.registry.state.RecordFile;
 import org.peerquery.registry.state.RegistryState;
 import org.peerquery.registry.upgrade.Version1Files;
 
-/** The content of a log file: a snapshot, the consecutive entries after it, and the last vote. */
+/**
+ * The content of a log file: a snapshot, the consecutive entries after it, and the last vote.
+ *
+ * @param highestPosition the highest position that the log has held, which no truncation lowers
+ */
 record LogImage(
-    SnapshotChunk snapshot, List<LogEntry> entries, LogRecord.Vote vote, long commitIndex) {
+    SnapshotChunk snapshot,
+    List<LogEntry> entries,
+    LogRecord.Vote vote,
+    long commitIndex,
+    LogPosition highestPosition) {
   LogImage {
     entries = List.copyOf(entries);
+    highestPosition = highestPosition.selectHigher(getLastPosition(snapshot, entries));
   }
 
   static LogImage createFromSnapshot(SnapshotChunk snapshot) {
     return new LogImage(
-        snapshot, List.of(), new LogRecord.Vote(snapshot.getTerm(), null), snapshot.getIndex());
+        snapshot,
+        List.of(),
+        new LogRecord.Vote(snapshot.getTerm(), null),
+        snapshot.getIndex(),
+        LogPosition.NONE);
   }
 
   /** Returns null if {@code file} does not start with an intact snapshot. */
   static @Nullable LogImage replayFile(RecordFile file) {
     LogImage image = null;
     for (byte[] payload : Version1Files.upgradeLog(file)) {
+      if (Arrays.equals(payload, RecordFile.createSyncMarker())) {
+        continue;
+      }
       LogRecord record = LogRecord.decodeRecord(payload);
       if (image != null) {
         image = image.applyRecord(record);
@@ -48,26 +67,40 @@ record LogImage(
     List<LogRecord> records = new ArrayList<>(List.of(new LogRecord.Snapshot(snapshot), vote));
     entries.forEach(entry -> records.add(new LogRecord.Entry(entry)));
     records.add(new LogRecord.Commit(commitIndex));
-    return RecordFile.encodeFile(records.stream().map(LogRecord::encodeRecord).toList());
+    records.add(new LogRecord.HighestPosition(highestPosition));
+    return RecordFile.encodeFile(
+        Stream.concat(
+                records.stream().map(LogRecord::encodeRecord),
+                Stream.of(RecordFile.createSyncMarker()))
+            .toList());
   }
 
   LogImage applyRecord(LogRecord record) {
     return switch (record) {
       case LogRecord.Snapshot next -> replaceSnapshot(next.chunk());
       case LogRecord.Entry next -> appendEntry(next.entry());
-      case LogRecord.Vote next -> new LogImage(snapshot, entries, next, commitIndex);
+      case LogRecord.Vote next ->
+          new LogImage(snapshot, entries, next, commitIndex, highestPosition);
       case LogRecord.Truncation truncation ->
           new LogImage(
               snapshot,
               entries.stream().filter(entry -> entry.getIndex() < truncation.firstIndex()).toList(),
               vote,
-              commitIndex);
+              commitIndex,
+              highestPosition);
       case LogRecord.Commit commit ->
-          new LogImage(snapshot, entries, vote, Math.max(commitIndex, commit.index()));
+          new LogImage(
+              snapshot, entries, vote, Math.max(commitIndex, commit.index()), highestPosition);
+      case LogRecord.HighestPosition highest ->
+          new LogImage(snapshot, entries, vote, commitIndex, highest.position());
     };
   }
 
   LogPosition getLastPosition() {
+    return getLastPosition(snapshot, entries);
+  }
+
+  private static LogPosition getLastPosition(SnapshotChunk snapshot, List<LogEntry> entries) {
     BaseLogEntry last = entries.isEmpty() ? snapshot : entries.getLast();
     return new LogPosition(last.getTerm(), last.getIndex());
   }
@@ -138,7 +171,7 @@ record LogImage(
     }
     List<LogEntry> nextEntries = new ArrayList<>(entries);
     nextEntries.add(entry);
-    return new LogImage(snapshot, nextEntries, vote, commitIndex);
+    return new LogImage(snapshot, nextEntries, vote, commitIndex, highestPosition);
   }
 
   /** Keeps later entries only if this log agrees with {@code next} at its index. */
@@ -148,6 +181,7 @@ record LogImage(
         next,
         entries.stream().filter(entry -> matchesLog && entry.getIndex() > next.getIndex()).toList(),
         vote,
-        Math.max(commitIndex, next.getIndex()));
+        Math.max(commitIndex, next.getIndex()),
+        highestPosition);
   }
 }

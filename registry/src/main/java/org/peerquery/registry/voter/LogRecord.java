@@ -8,6 +8,7 @@ import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.SnapshotChunk;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.proto.RaftProto;
+import org.peerquery.registry.protocol.LogPosition;
 import org.peerquery.wire.Messages;
 
 /** One record of a voter's log file. The first record of a file is a {@link Snapshot}. */
@@ -24,6 +25,9 @@ sealed interface LogRecord {
   /** Marks entries as committed, so that a restarted voter can serve them without a quorum. */
   record Commit(long index) implements LogRecord {}
 
+  /** Keeps the highest position that the log has held, when the file is rewritten. */
+  record HighestPosition(LogPosition position) implements LogRecord {}
+
   static LogRecord decodeRecord(byte[] payload) {
     RaftProto.LogRecord record = parseMessage(RaftProto.LogRecord.parser(), payload);
     return switch (record.getRecordCase()) {
@@ -37,6 +41,8 @@ sealed interface LogRecord {
                   : null);
       case TRUNCATION_INDEX -> new Truncation(record.getTruncationIndex());
       case COMMIT_INDEX -> new Commit(record.getCommitIndex());
+      case HIGHEST_POSITION ->
+          new HighestPosition(LogPosition.fromProto(record.getHighestPosition()));
       case RECORD_NOT_SET -> throw Messages.createUnknownError("log record");
     };
   }
@@ -53,6 +59,7 @@ sealed interface LogRecord {
         }
       }
       case Truncation truncation -> record.setTruncationIndex(truncation.firstIndex());
+      case HighestPosition highest -> record.setHighestPosition(highest.position().toProto());
       case Commit commit -> record.setCommitIndex(commit.index());
     }
     return record.build().toByteArray();

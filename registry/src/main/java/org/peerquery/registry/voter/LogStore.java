@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.registry.protocol.Protocol;
 import org.peerquery.registry.state.DurableFiles;
@@ -36,6 +37,7 @@ final class LogStore implements RaftStore, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogStore.class);
 
   private final Path file;
+  private final Consumer<LogImage> flushListener;
   private volatile @Nullable LogImage image;
   private volatile boolean damaged;
   private @Nullable FileChannel channel;
@@ -55,8 +57,18 @@ final class LogStore implements RaftStore, AutoCloseable {
   @SuppressWarnings("ArrayRecordComponent") // The bytes are handed over, never compared.
   record Range(long fileId, long fileLength, byte[] bytes) {}
 
-  /** Reads the file, if it exists, and does not change it. */
   LogStore(Path stateDirectory) throws IOException {
+    this(stateDirectory, _ -> {});
+  }
+
+  /**
+   * Reads the file, if it exists, and does not change it.
+   *
+   * @param flushListener receives the durable image before a flush returns, and may block or fail
+   *     it
+   */
+  LogStore(Path stateDirectory, Consumer<LogImage> flushListener) throws IOException {
+    this.flushListener = flushListener;
     file = resolveFile(stateDirectory);
     if (Files.exists(file)) {
       RecordFile content = RecordFile.decodeFile(Files.readAllBytes(file), file.toString());
@@ -77,6 +89,21 @@ final class LogStore implements RaftStore, AutoCloseable {
 
   static Path resolveFile(Path stateDirectory) {
     return DurableFiles.resolveRegistryDirectory(stateDirectory).resolve("raft.log");
+  }
+
+  /**
+   * Renames the log to {@code raft.log.retired}, which nothing reads. It may hold changes that
+   * 'peer recover' gave up.
+   */
+  static void retireFile(Path stateDirectory) throws IOException {
+    Path file = resolveFile(stateDirectory);
+    if (Files.exists(file)) {
+      Files.move(file, resolveRetiredFile(stateDirectory), StandardCopyOption.ATOMIC_MOVE);
+    }
+  }
+
+  static Path resolveRetiredFile(Path stateDirectory) {
+    return resolveFile(stateDirectory).resolveSibling("raft.log.retired");
   }
 
   /** Returns null if the file is missing or its snapshot is damaged. */
@@ -114,7 +141,7 @@ final class LogStore implements RaftStore, AutoCloseable {
       isResumable = false;
       channel = FileChannel.open(file, StandardOpenOption.APPEND);
       appendRecord(vote);
-      flush();
+      syncFile();
     } else {
       replaceImage(recovered.applyRecord(vote));
     }
@@ -159,7 +186,7 @@ final class LogStore implements RaftStore, AutoCloseable {
   public void persistAndFlushInitialGroupMembers(RaftGroupMembersView members) {}
 
   @Override
-  public synchronized void persistAndFlushTerm(RaftTermPersistentState term) throws IOException {
+  public void persistAndFlushTerm(RaftTermPersistentState term) throws IOException {
     appendRecord(new LogRecord.Vote(term.getTerm(), term.getVotedFor()));
     flush();
   }
@@ -190,8 +217,8 @@ final class LogStore implements RaftStore, AutoCloseable {
   public void deleteSnapshotChunks(long index, int chunkCount) {}
 
   @Override
-  public synchronized void flush() throws IOException {
-    getChannel().force(false);
+  public void flush() throws IOException {
+    flushListener.accept(syncFile());
   }
 
   @Override
@@ -203,15 +230,25 @@ final class LogStore implements RaftStore, AutoCloseable {
     }
   }
 
-  private void appendRecord(LogRecord record) throws IOException {
+  private synchronized LogImage syncFile() throws IOException {
+    getChannel().force(false);
+    appendPayload(RecordFile.createSyncMarker());
+    return getImage();
+  }
+
+  private synchronized void appendRecord(LogRecord record) throws IOException {
     LogImage nextImage = getImage().applyRecord(record);
+    appendPayload(record.encodeRecord());
+    image = nextImage;
+  }
+
+  private void appendPayload(byte[] payload) throws IOException {
     try {
-      DurableFiles.writeFully(getChannel(), RecordFile.encodeRecord(record.encodeRecord()));
+      DurableFiles.writeFully(getChannel(), RecordFile.encodeRecord(payload));
     } catch (IOException e) {
       close();
       throw e;
     }
-    image = nextImage;
   }
 
   private FileChannel getChannel() throws IOException {

@@ -21,6 +21,7 @@ import org.peerquery.proto.RaftProto.RaftMessage.Append;
 import org.peerquery.proto.RaftProto.RaftMessage.Candidacy;
 import org.peerquery.proto.RaftProto.RaftMessage.IndexResponse;
 import org.peerquery.proto.RaftProto.RaftMessage.InstallSnapshot;
+import org.peerquery.registry.protocol.LogPosition;
 import org.peerquery.wire.Messages;
 
 /**

@@ -23,6 +23,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.registry.protocol.Configuration;
+import org.peerquery.registry.protocol.LogPosition;
 import org.peerquery.registry.protocol.Protocol;
 import org.peerquery.registry.protocol.Tasks;
 import org.peerquery.registry.state.Delta;
@@ -47,12 +48,13 @@ final class Replica implements StateMachine {
   private static final Delta NEW_TERM_OPERATION = new Delta(0, 0, 0, 0, List.of());
 
   // Queries do not wait for elections, so the heartbeat timeout can outlast a stall of a loaded
-  // one-core machine. 16 entries of the largest size fit into one message.
+  // one-core machine. A vote takes three flushes, each with a round trip to the witnesses.
+  // 16 entries of the largest size fit into one message.
   private static final RaftConfig CONFIG =
       RaftConfig.newBuilder()
           .setLeaderHeartbeatPeriodSecs(1)
           .setLeaderHeartbeatTimeoutSecs(4)
-          .setLeaderElectionTimeoutMillis(1_000)
+          .setLeaderElectionTimeoutMillis(3_000)
           .setCommitCountToTakeSnapshot(SNAPSHOT_INTERVAL)
           .setMaxPendingLogEntryCount(64)
           .setAppendEntriesRequestBatchSize(15)
@@ -81,7 +83,7 @@ final class Replica implements StateMachine {
     this.applied = applied;
     commitFilter = new MajorityCommitFilter(endpoint.name());
     LogImage image = store.getImage();
-    recoveredPosition = image.getLastPosition();
+    recoveredPosition = image.highestPosition();
     node =
         RaftNode.newBuilder()
             .setGroupId(RaftMessageCodec.GROUP_ID)
@@ -222,7 +224,7 @@ final class Replica implements StateMachine {
     appliedTerm = store.getImage().findTerm(index);
     // The recovered log held every entry committed before. Its tail may be discarded, but then an
     // entry of a later term follows all the committed ones.
-    if (index >= recoveredPosition.index() || appliedTerm > recoveredPosition.term()) {
+    if (new LogPosition(appliedTerm, index).compareTo(recoveredPosition) >= 0) {
       applied.markCaughtUp();
     }
     try {

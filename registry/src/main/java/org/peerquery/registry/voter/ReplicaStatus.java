@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import org.peerquery.model.Deadline;
 import org.peerquery.proto.RaftProto;
 import org.peerquery.registry.protocol.Configuration;
+import org.peerquery.registry.protocol.LogPosition;
 import org.peerquery.registry.protocol.Protocol;
 import org.peerquery.transport.Transport;
 
@@ -27,6 +28,7 @@ record ReplicaStatus(
     boolean intact,
     int term,
     LogPosition lastPosition,
+    LogPosition highestPosition,
     Configuration configuration,
     List<String> members,
     String candidate,
@@ -52,6 +54,7 @@ record ReplicaStatus(
           false,
           0,
           LogPosition.NONE,
+          LogPosition.NONE,
           Configuration.UNKNOWN,
           List.of(),
           "",
@@ -64,6 +67,7 @@ record ReplicaStatus(
         store.isIntact(),
         image.vote().term(),
         image.getLastPosition(),
+        image.highestPosition(),
         new Configuration(members.getLogIndex(), Endpoint.listNames(members.getVotingMembers())),
         Endpoint.listNames(members.getMembers()),
         image.vote().candidate() instanceof Endpoint candidate ? candidate.name() : "",
@@ -78,6 +82,7 @@ record ReplicaStatus(
         status.getIntact(),
         checkUnsigned(status.getTerm()),
         LogPosition.fromProto(status.getLastPosition()),
+        LogPosition.fromProto(status.getHighestPosition()),
         Configuration.fromProto(status.getConfiguration()),
         List.copyOf(status.getMembersList()),
         status.getCandidate(),
@@ -95,6 +100,7 @@ record ReplicaStatus(
         .setIntact(intact)
         .setTerm(term)
         .setLastPosition(lastPosition.toProto())
+        .setHighestPosition(highestPosition.toProto())
         .setConfiguration(configuration.toProto())
         .addAllMembers(members)
         .setCandidate(candidate)

@@ -1,7 +1,6 @@
 package org.peerquery.registry.voter;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +20,9 @@ import org.peerquery.registry.protocol.StateReads;
 import org.peerquery.registry.protocol.Tasks;
 import org.peerquery.registry.state.Directory;
 import org.peerquery.registry.state.RegistryState;
+import org.peerquery.registry.witness.MarkRegister;
+import org.peerquery.registry.witness.WitnessRefresher;
+import org.peerquery.security.Identity;
 import org.peerquery.transport.Message;
 import org.peerquery.transport.Transport;
 import org.slf4j.Logger;
@@ -33,7 +35,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Voter implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Voter.class);
-  private static final long RECOVERY_RETRY_MILLIS = 100;
+  private static final long RECOVERY_RETRY_MILLIS = 200;
 
   /** Voters that start together wait for each other, which is reported only after this time. */
   private static final long QUIET_RECOVERY_MILLIS = 10_000;
@@ -44,6 +46,7 @@ public final class Voter implements AutoCloseable {
   private final Transport transport;
   private final QuorumReader quorumReader;
   private final Supplier<Directory> directories;
+  private final MarkRegister marks;
   private final LogStore store;
   private final AppliedState applied;
   private final ChangeProcessor processor;
@@ -61,6 +64,7 @@ public final class Voter implements AutoCloseable {
    */
   public Voter(
       Path stateDirectory,
+      Identity identity,
       Transport transport,
       QuorumReader quorumReader,
       Supplier<Directory> directories,
@@ -69,7 +73,11 @@ public final class Voter implements AutoCloseable {
     this.transport = transport;
     this.quorumReader = quorumReader;
     this.directories = directories;
-    store = new LogStore(stateDirectory);
+    marks = new MarkRegister(stateDirectory, identity, transport, directories);
+    store =
+        new LogStore(
+            stateDirectory,
+            image -> marks.advanceMark(image.vote().term(), image.highestPosition()));
     applied = new AppliedState(stateListener);
     processor =
         new ChangeProcessor(
@@ -82,13 +90,17 @@ public final class Voter implements AutoCloseable {
             Thread.ofPlatform().daemon().name("registry-voter").unstarted(this::superviseReplica),
             Thread.ofPlatform()
                 .daemon()
+                .name("registry-witnesses")
+                .unstarted(new WitnessRefresher(marks, directories, () -> replica != null)),
+            Thread.ofPlatform()
+                .daemon()
                 .name("registry-changes")
                 .unstarted(processor::processChanges));
   }
 
-  /** Deletes the log of a member that is no longer a voter. */
-  public static void deleteLog(Path stateDirectory) throws IOException {
-    Files.deleteIfExists(LogStore.resolveFile(stateDirectory));
+  /** Sets aside the log of a member that is no longer a voter. */
+  public static void retireLog(Path stateDirectory) throws IOException {
+    LogStore.retireFile(stateDirectory);
   }
 
   public void startThreads() {
@@ -139,7 +151,7 @@ public final class Voter implements AutoCloseable {
   }
 
   public CompletableFuture<byte[]> handleLogRange(Message request) {
-    return Tasks.submitTask(readPool, () -> Recovery.answerRange(store, request.payload()));
+    return Tasks.submitTask(readPool, () -> LogTransfer.answerRange(store, request.payload()));
   }
 
   /** Drops a message from a member that is no voter, which could otherwise pose as a leader. */
@@ -168,7 +180,7 @@ public final class Voter implements AutoCloseable {
 
   private void superviseReplica() {
     offerCommittedState();
-    Recovery recovery = new Recovery(transport, store, quorumReader, directories);
+    Recovery recovery = new Recovery(transport, store, marks, directories);
     String lastProblem = "";
     Deadline quietPeriod = Deadline.afterMillis(QUIET_RECOVERY_MILLIS);
     while (!Thread.currentThread().isInterrupted()) {
@@ -192,6 +204,7 @@ public final class Voter implements AutoCloseable {
         delayMillis = e instanceof PeerQueryException ? RECOVERY_RETRY_MILLIS : delayMillis;
       } finally {
         replica = null;
+        marks.closeRegister();
       }
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(delayMillis));
     }

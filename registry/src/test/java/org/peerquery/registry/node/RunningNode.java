@@ -27,7 +27,8 @@ public record RunningNode(
     EventLoopGroup eventLoops = EventLoops.createGroup(1);
     NettyTransport transport = new NettyTransport(identity, directory, eventLoops);
     RegistryNode registry =
-        new RegistryNode(directory, new PartitionedTransport(transport, cutLinks), eventLoops);
+        new RegistryNode(
+            directory, identity, new PartitionedTransport(transport, cutLinks), eventLoops);
     transport.bindPort(RegistryNetwork.HOST, directory.findMember(identity.getName()).port());
     registry.startRoles();
     return new RunningNode(registry, transport, eventLoops);

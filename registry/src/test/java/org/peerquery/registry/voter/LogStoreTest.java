@@ -28,6 +28,7 @@ import org.peerquery.registry.protocol.ChangeCommand;
 import org.peerquery.registry.protocol.ChangeReply;
 import org.peerquery.registry.protocol.ChangeRequest;
 import org.peerquery.registry.protocol.Configuration;
+import org.peerquery.registry.protocol.LogPosition;
 import org.peerquery.registry.protocol.NodeStatus;
 import org.peerquery.registry.protocol.StateReads;
 import org.peerquery.registry.state.Change;
@@ -206,6 +207,7 @@ class LogStoreTest {
                     false,
                     true,
                     1,
+                    LogPosition.NONE,
                     LogPosition.NONE,
                     Configuration.UNKNOWN,
                     List.of("bonn"),

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerquery.model.Deadline;
 import org.peerquery.registry.protocol.Configuration;
+import org.peerquery.registry.protocol.LogPosition;
 import org.peerquery.transport.Member;
 import org.peerquery.transport.Message;
 import org.peerquery.transport.Role;
@@ -80,7 +81,16 @@ class ReplicaElectionTest {
     int term = replica.getTerm();
     String candidate = voter.equals("b") && term == FIRST_ELECTION_TERM ? voter : CANDIDATE.name();
     return new ReplicaStatus(
-        true, false, true, term, LogPosition.NONE, Configuration.UNKNOWN, List.of(), candidate, 0);
+        true,
+        false,
+        true,
+        term,
+        LogPosition.NONE,
+        LogPosition.NONE,
+        Configuration.UNKNOWN,
+        List.of(),
+        candidate,
+        0);
   }
 
   /** Voters b and c grant every request, and the others are silent. */

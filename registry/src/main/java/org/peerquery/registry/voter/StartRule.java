@@ -1,0 +1,123 @@
+package org.peerquery.registry.voter;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.PeerQueryException;
+import org.peerquery.registry.protocol.Configuration;
+import org.peerquery.registry.protocol.LogPosition;
+
+/**
+ * Decides whose log a voter may start from, given the {@code statuses} of itself and of the voters
+ * that answered. Methods throw with what is missing.
+ *
+ * @param markPosition a position that the voter's log is known to have held
+ */
+record StartRule(String localName, Map<String, ReplicaStatus> statuses, LogPosition markPosition) {
+  static PeerQueryException createWaitError(String reason) {
+    return new PeerQueryException(ErrorCode.UNAVAILABLE, reason);
+  }
+
+  /**
+   * Chooses for a voter whose witnesses vouch for {@code markPosition}: any log that reaches it.
+   */
+  String chooseWitnessedSource() {
+    return checkSource(findMostAdvanced(this::reachesMark));
+  }
+
+  /**
+   * Chooses the most advanced log, for a voter without a quorum of witnesses. With all voters, or a
+   * running majority that includes the leader, that log holds every committed entry unless a
+   * majority lost their disks. The leader's log also covers all that this voter ever acknowledged,
+   * which MicroRaft requires of a follower.
+   *
+   * @param toleratesAbsence whether the fewest voters suffice that still share two with every
+   *     majority, such as four of five, which tolerates one lost disk
+   */
+  String chooseComparedSource(boolean toleratesAbsence) {
+    String source = findMostAdvanced(_ -> true);
+    Configuration configuration = getStatus(source).configuration();
+    List<String> absentVoters =
+        configuration.voters().stream().filter(voter -> !statuses.containsKey(voter)).toList();
+    List<String> emptyVoters =
+        selectVoters(status -> !status.intact()).stream()
+            .filter(configuration.voters()::contains)
+            .toList();
+    if (!absentVoters.isEmpty() && !hasRunningLeader()) {
+      int toleratedCount = configuration.getMajority() - 1;
+      if (absentVoters.size() >= toleratedCount
+          || absentVoters.size() + emptyVoters.size() > toleratedCount) {
+        throw createWaitError(
+            "it needs "
+                + absentVoters
+                + " to rule out an old disk; start them, or see 'peerquery peer recover --help'");
+      }
+      if (!toleratesAbsence) {
+        throw createWaitError(
+            "it waits up to " + Recovery.GRACE_MILLIS + " ms for " + absentVoters);
+      }
+    }
+    if (configuration.isMajorityIn(emptyVoters)) {
+      throw createWaitError(
+          emptyVoters
+              + " lost their logs and are a majority, so saved changes may be missing; see 'peerquery peer recover --help'");
+    }
+    return checkSource(source);
+  }
+
+  boolean hasRunningLeader() {
+    int highestTerm = findHighestTerm();
+    return statuses.values().stream()
+            .anyMatch(status -> status.leading() && status.term() == highestTerm)
+        && getStatus(findMostAdvanced(_ -> true))
+            .configuration()
+            .isMajorityIn(selectVoters(ReplicaStatus::running));
+  }
+
+  int findHighestTerm() {
+    return statuses.values().stream().mapToInt(ReplicaStatus::term).max().orElse(0);
+  }
+
+  ReplicaStatus getStatus(String voter) {
+    return Objects.requireNonNull(statuses.get(voter));
+  }
+
+  private String findMostAdvanced(Predicate<ReplicaStatus> condition) {
+    return selectVoters(condition).stream()
+        .max(
+            Comparator.comparing((String voter) -> getStatus(voter).lastPosition())
+                .thenComparing(localName::equals))
+        .orElse(localName);
+  }
+
+  private String checkSource(String source) {
+    ReplicaStatus status = getStatus(source);
+    if (!reachesMark(status)) {
+      throw createWaitError(
+          "its log once reached "
+              + markPosition
+              + ", and that of no voter that answered does; start the others, or see 'peerquery peer recover --help'");
+    }
+    if (status.configuration().voters().isEmpty()) {
+      throw createWaitError("no voter that answered has a log");
+    }
+    if (!status.members().contains(localName)) {
+      throw createWaitError("the leader has not added " + localName + " to the Raft group");
+    }
+    return source;
+  }
+
+  private boolean reachesMark(ReplicaStatus status) {
+    return status.highestPosition().compareTo(markPosition) >= 0;
+  }
+
+  private List<String> selectVoters(Predicate<ReplicaStatus> condition) {
+    return statuses.keySet().stream()
+        .filter(voter -> condition.test(getStatus(voter)))
+        .sorted()
+        .toList();
+  }
+}

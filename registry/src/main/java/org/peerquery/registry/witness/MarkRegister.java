@@ -1,0 +1,180 @@
+package org.peerquery.registry.witness;
+
+import static org.peerquery.wire.Messages.parseMessage;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.peerquery.proto.WitnessProto;
+import org.peerquery.registry.protocol.LogPosition;
+import org.peerquery.registry.state.Directory;
+import org.peerquery.registry.state.DurableFiles;
+import org.peerquery.registry.state.RecordFile;
+import org.peerquery.security.Identity;
+import org.peerquery.transport.Transport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One voter's mark, replicated at other members, so that it can tell a restart from a return with
+ * an old disk. No flush of its log returns before its mark is stored, so a log that reaches the
+ * mark holds all that the voter has promised. Thread-safe; methods block.
+ *
+ * <p>Each mark names the voter's witnesses, and a reader follows it to the latest ones. A change of
+ * witnesses first writes to the old and the new group together, like Raft's joint consensus. See
+ * journal/voter-recovery.md.
+ */
+public final class MarkRegister {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MarkRegister.class);
+
+  private final Path policyFile;
+  private final String localName;
+  private final Supplier<Directory> directories;
+  private final MarkSigner signer;
+  private final MarkClient client;
+
+  /** The newest mark that any member may hold. */
+  private Mark mark = Mark.NONE;
+
+  /** Whether a write of {@code mark} has completed. */
+  private boolean isStored;
+
+  private boolean isOpen;
+
+  public MarkRegister(
+      Path stateDirectory,
+      Identity identity,
+      Transport transport,
+      Supplier<Directory> directories) {
+    policyFile = DurableFiles.resolveRegistryDirectory(stateDirectory).resolve("witnesses");
+    localName = identity.getName();
+    this.directories = directories;
+    signer = new MarkSigner(identity);
+    client = new MarkClient(transport, signer, directories);
+  }
+
+  /**
+   * Asks the candidates, and the holders of the latest policy that this disk or any reply names.
+   */
+  public MarkReading readMarks() throws IOException {
+    Mark merged = readPolicyFile();
+    Map<String, Long> seenVersions = new HashMap<>();
+    Set<String> askedMembers = new HashSet<>();
+    Set<String> nextMembers = new HashSet<>(createSelector().listCandidates());
+    nextMembers.addAll(merged.policy().listHolders());
+    while (askedMembers.addAll(nextMembers)) {
+      for (var reply : client.readMarks(nextMembers).entrySet()) {
+        seenVersions.put(reply.getKey(), reply.getValue().getSeenVersion());
+        merged = merged.mergeMark(signer.verifyMark(reply.getValue().getMark()));
+      }
+      nextMembers = new HashSet<>(merged.policy().listHolders());
+      nextMembers.removeAll(askedMembers);
+    }
+    return new MarkReading(merged, seenVersions);
+  }
+
+  /** Stores the first mark of a run of the Raft node, under the policy of {@code reading}. */
+  public synchronized void openRegister(
+      MarkReading reading, long incarnation, int term, LogPosition position) {
+    storeMark(
+        reading
+            .getMark()
+            .mergeMark(new Mark(term, position, WitnessPolicy.createInitial(incarnation))));
+    if (mark.policy().groups().size() > 1) {
+      // An earlier run may have ended this change in the next epoch, unseen and with another group.
+      storeMark(mark.advanceEpoch(2, mark.policy().groups()));
+    }
+    isOpen = true;
+  }
+
+  /** Stops {@link #refreshWitnesses} until the next {@link #openRegister}. */
+  public synchronized void closeRegister() {
+    isOpen = false;
+  }
+
+  /** Returns once a mark with {@code term} and {@code position} is stored. */
+  public synchronized void advanceMark(int term, LogPosition position) {
+    Mark nextMark = mark.mergeMark(new Mark(term, position, mark.policy()));
+    if (!isStored || !nextMark.equals(mark)) {
+      storeMark(nextMark);
+    }
+  }
+
+  /**
+   * Replaces stopped witnesses, and sends the mark again for those that have lost it.
+   *
+   * @return whether the voter has the witnesses that it would choose if all members ran
+   */
+  public boolean refreshWitnesses() throws IOException {
+    WitnessSelector selector = createSelector();
+    if (!selector.supportsWitnesses()) {
+      return changeGroup(WitnessGroup.NONE);
+    }
+    List<String> candidates = selector.listCandidates();
+    Set<String> runningMembers = client.readMarks(candidates).keySet();
+    WitnessGroup group = selector.selectGroup(runningMembers);
+    if (!group.hasWitnessQuorum(runningMembers) || !group.hasVoterQuorum(runningMembers)) {
+      resendMark();
+      return false;
+    }
+    return changeGroup(selector.completeGroup(group))
+        && group.equals(selector.selectGroup(candidates));
+  }
+
+  private synchronized void resendMark() throws IOException {
+    if (isOpen) {
+      storeMark(mark);
+      savePolicyFile();
+    }
+  }
+
+  private synchronized boolean changeGroup(WitnessGroup group) throws IOException {
+    resendMark();
+    if (isOpen && !mark.policy().groups().equals(Set.of(group))) {
+      Set<WitnessGroup> jointGroups = new HashSet<>(mark.policy().groups());
+      jointGroups.add(group);
+      // A voter that loses its disk finds its witnesses at the other voters.
+      storeMark(mark.advanceEpoch(1, jointGroups), group::hasVoterQuorum);
+      storeMark(mark.advanceEpoch(1, Set.of(group)));
+      savePolicyFile();
+      LOGGER.info("this voter's witnesses are {}", group.witnesses());
+    }
+    return isOpen;
+  }
+
+  private void storeMark(Mark nextMark) {
+    storeMark(nextMark, _ -> true);
+  }
+
+  /** Keeps {@code nextMark} even if the write fails, since some members may have stored it. */
+  private void storeMark(Mark nextMark, Predicate<Set<String>> condition) {
+    mark = nextMark;
+    isStored = false;
+    client.writeMark(nextMark, condition);
+    isStored = true;
+  }
+
+  private Mark readPolicyFile() throws IOException {
+    List<byte[]> records = RecordFile.readRecords(policyFile);
+    return records.isEmpty()
+        ? Mark.NONE
+        : signer.verifyMark(parseMessage(WitnessProto.SignedMark.parser(), records.getFirst()));
+  }
+
+  private void savePolicyFile() throws IOException {
+    if (!mark.policy().equals(readPolicyFile().policy())) {
+      DurableFiles.replaceFile(
+          policyFile, RecordFile.encodeFile(List.of(signer.signMark(mark).toByteArray())));
+    }
+  }
+
+  private WitnessSelector createSelector() {
+    return new WitnessSelector(directories.get(), localName);
+  }
+}

@@ -1,0 +1,47 @@
+package org.peerquery.registry.witness;
+
+import com.google.protobuf.ByteString;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import org.peerquery.proto.WitnessProto;
+import org.peerquery.security.Identity;
+
+/** Signs a voter's marks, so that a witness can withhold one but not forge one. Thread-safe. */
+final class MarkSigner {
+  private static final String ALGORITHM = "HmacSHA256";
+
+  private final SecretKeySpec key;
+
+  /** Only the voter verifies its marks, so a symmetric signature under its private key suffices. */
+  MarkSigner(Identity identity) {
+    key = new SecretKeySpec(identity.getPrivateKey().getEncoded(), ALGORITHM);
+  }
+
+  WitnessProto.SignedMark signMark(Mark mark) {
+    ByteString payload = mark.encodeMark();
+    return WitnessProto.SignedMark.newBuilder()
+        .setMark(payload)
+        .setSignature(ByteString.copyFrom(computeSignature(payload)))
+        .build();
+  }
+
+  /** Returns {@link Mark#NONE} unless this key signed {@code signed}. */
+  Mark verifyMark(WitnessProto.SignedMark signed) {
+    return MessageDigest.isEqual(
+            computeSignature(signed.getMark()), signed.getSignature().toByteArray())
+        ? Mark.decodeMark(signed.getMark())
+        : Mark.NONE;
+  }
+
+  private byte[] computeSignature(ByteString payload) {
+    try {
+      Mac mac = Mac.getInstance(ALGORITHM);
+      mac.init(key);
+      return mac.doFinal(payload.toByteArray());
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("every JDK provides " + ALGORITHM, e);
+    }
+  }
+}

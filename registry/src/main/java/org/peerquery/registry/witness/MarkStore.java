@@ -1,0 +1,94 @@
+package org.peerquery.registry.witness;
+
+import static org.peerquery.wire.Messages.parseMessage;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.PeerQueryException;
+import org.peerquery.proto.WitnessProto;
+import org.peerquery.registry.protocol.Tasks;
+import org.peerquery.registry.state.Directory;
+import org.peerquery.registry.state.DurableFiles;
+import org.peerquery.registry.state.RecordFile;
+import org.peerquery.transport.Message;
+
+/** The marks that this member holds for voters, in one file each. Thread-safe. */
+public final class MarkStore implements AutoCloseable {
+  private static final int MAX_REQUEST_BYTES = 1 << 16;
+  private static final int MAX_QUEUED_REQUEST_COUNT = 64;
+
+  private final Path markDirectory;
+  private final Supplier<Directory> directories;
+  private final LongSupplier seenVersion;
+  private final ExecutorService storeThread =
+      Tasks.createPool("registry-marks", 1, MAX_QUEUED_REQUEST_COUNT);
+
+  /**
+   * Creates a store whose {@code seenVersion} gives the highest version that this process knows.
+   */
+  public MarkStore(Path stateDirectory, Supplier<Directory> directories, LongSupplier seenVersion) {
+    markDirectory = DurableFiles.resolveRegistryDirectory(stateDirectory).resolve("marks");
+    this.directories = directories;
+    this.seenVersion = seenVersion;
+  }
+
+  /** Stores the sender's mark durably if it covers the held one, and replies with the result. */
+  public CompletableFuture<byte[]> handleRequest(Message request) {
+    if (request.payload().length > MAX_REQUEST_BYTES) {
+      throw new PeerQueryException(
+          ErrorCode.TOO_LARGE, "a mark is limited to " + MAX_REQUEST_BYTES + " bytes");
+    }
+    return Tasks.submitTask(
+        storeThread,
+        () -> {
+          try {
+            return answerRequest(request).toByteArray();
+          } catch (IOException e) {
+            throw new PeerQueryException(
+                ErrorCode.UNAVAILABLE, "cannot access " + markDirectory + ": " + e, e);
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    storeThread.close();
+  }
+
+  private WitnessProto.MarkReply answerRequest(Message message) throws IOException {
+    var request = parseMessage(WitnessProto.MarkRequest.parser(), message.payload());
+    Directory directory = directories.get();
+    var reply =
+        WitnessProto.MarkReply.newBuilder()
+            .setSeenVersion(Math.max(seenVersion.getAsLong(), directory.version()))
+            .setIsFenced(
+                directory.version() > request.getDirectoryVersion()
+                    && !directory.hasVoter(message.sender()));
+    Path file = markDirectory.resolve(message.sender());
+    for (byte[] record : RecordFile.readRecords(file)) {
+      var stored = parseMessage(WitnessProto.StoredMark.parser(), record);
+      // A voter with a new key cannot verify its earlier marks, and starts without witnesses.
+      if (stored.getFingerprint().equals(message.senderFingerprint())) {
+        reply.setMark(stored.getMark());
+      }
+    }
+    if (request.hasMark()
+        && !reply.getIsFenced()
+        && Mark.decodeMark(request.getMark().getMark())
+            .covers(reply.hasMark() ? Mark.decodeMark(reply.getMark().getMark()) : Mark.NONE)) {
+      var stored =
+          WitnessProto.StoredMark.newBuilder()
+              .setFingerprint(message.senderFingerprint())
+              .setMark(request.getMark());
+      DurableFiles.replaceFile(file, RecordFile.encodeFile(List.of(stored.build().toByteArray())));
+      reply.setMark(request.getMark());
+    }
+    return reply.build();
+  }
+}

@@ -1,0 +1,62 @@
+package org.peerquery.registry.witness;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Stream;
+import org.peerquery.proto.WitnessProto;
+
+/**
+ * The members that hold one voter's marks: nine {@code witnesses}, and the other {@code voters}.
+ *
+ * <p>Six witnesses share three with any other six, so a read finds a mark although two of them have
+ * old disks. If too few witnesses answer, a write can rely on the voters instead, of which every
+ * read includes one.
+ */
+record WitnessGroup(List<String> witnesses, List<String> voters) {
+  static final int WITNESS_COUNT = 9;
+  static final int WITNESS_QUORUM = 6;
+
+  /** The group of a voter without witnesses. Every write to it succeeds, and no read does. */
+  static final WitnessGroup NONE = new WitnessGroup(List.of(), List.of());
+
+  WitnessGroup {
+    witnesses = witnesses.stream().sorted().toList();
+    voters = voters.stream().sorted().toList();
+  }
+
+  static WitnessGroup fromProto(WitnessProto.WitnessGroup group) {
+    return new WitnessGroup(group.getWitnessesList(), group.getVotersList());
+  }
+
+  WitnessProto.WitnessGroup toProto() {
+    return WitnessProto.WitnessGroup.newBuilder()
+        .addAllWitnesses(witnesses)
+        .addAllVoters(voters)
+        .build();
+  }
+
+  Stream<String> streamHolders() {
+    return Stream.concat(witnesses.stream(), voters.stream());
+  }
+
+  boolean hasWitnessQuorum(Collection<String> names) {
+    return countNames(witnesses, names) >= WITNESS_QUORUM;
+  }
+
+  boolean hasVoterQuorum(Collection<String> names) {
+    return voters.isEmpty() || countNames(voters, names) > voters.size() - getVoterReadCount();
+  }
+
+  boolean hasReadQuorum(Collection<String> members, Collection<String> replicas) {
+    return hasWitnessQuorum(members) && countNames(voters, replicas) >= getVoterReadCount();
+  }
+
+  /** Returns how many of {@code voters} complete a majority with the owner of the marks. */
+  private int getVoterReadCount() {
+    return (voters.size() + 1) / 2;
+  }
+
+  private static long countNames(List<String> holders, Collection<String> names) {
+    return holders.stream().filter(names::contains).count();
+  }
+}

@@ -1,0 +1,56 @@
+package org.peerquery.registry.witness;
+
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.peerquery.model.Deadline;
+import org.peerquery.registry.state.Directory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Refreshes a voter's witnesses after each change of the members, and at least once a minute, until
+ * its thread is interrupted.
+ */
+public record WitnessRefresher(
+    MarkRegister marks, Supplier<Directory> directories, BooleanSupplier isRunning)
+    implements Runnable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WitnessRefresher.class);
+  private static final long MIN_INTERVAL_MILLIS = 500;
+  private static final long MAX_INTERVAL_MILLIS = 60_000;
+
+  @Override
+  public void run() {
+    long directoryVersion = 0;
+    long intervalMillis = 0;
+    Deadline nextRefresh = Deadline.afterMillis(0);
+    while (!Thread.currentThread().isInterrupted()) {
+      if (!isRunning.getAsBoolean() || directoryVersion != directories.get().version()) {
+        directoryVersion = directories.get().version();
+        intervalMillis = MIN_INTERVAL_MILLIS;
+        nextRefresh.cancel();
+      }
+      if (nextRefresh.isExpired() && isRunning.getAsBoolean()) {
+        intervalMillis =
+            refreshWitnesses()
+                ? MAX_INTERVAL_MILLIS
+                : Math.min(2 * intervalMillis, MAX_INTERVAL_MILLIS);
+        nextRefresh = Deadline.afterMillis(intervalMillis);
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(MIN_INTERVAL_MILLIS));
+    }
+  }
+
+  private boolean refreshWitnesses() {
+    try {
+      return marks.refreshWitnesses();
+    } catch (IOException | RuntimeException e) {
+      if (!Thread.currentThread().isInterrupted()) {
+        LOGGER.warn("cannot refresh this voter's witnesses: {}", e.toString());
+      }
+      return false;
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package org.peerquery.registry.witness;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Stream;
+import org.peerquery.registry.protocol.Configuration;
+import org.peerquery.registry.state.Directory;
+import org.peerquery.transport.Member;
+import org.peerquery.transport.Role;
+
+/** Chooses the witnesses of {@code voter} among the members of {@code directory}. */
+record WitnessSelector(Directory directory, String voter) {
+  private static final int MAX_ORDINARY_CANDIDATE_COUNT = 32;
+
+  /** Returns whether the network has the members and voters for witnesses. */
+  boolean supportsWitnesses() {
+    return directory.members().size() > WitnessGroup.WITNESS_COUNT
+        && !new Configuration(0, directory.listVoters().stream().map(Member::name).toList())
+            .canBeRolledBack();
+  }
+
+  /** Lists the voters last, so that a restore of all of them changes the fewest witnesses. */
+  List<String> listCandidates() {
+    Stream<String> ordinaryMembers =
+        directory.rankMembers(voter).stream()
+            .filter(member -> !member.hasRole(Role.VOTER))
+            .map(Member::name)
+            .limit(MAX_ORDINARY_CANDIDATE_COUNT);
+    return Stream.concat(ordinaryMembers, listOtherVoters().stream()).toList();
+  }
+
+  /** Returns the best group among {@code runningMembers}, which has too few if they are. */
+  WitnessGroup selectGroup(Collection<String> runningMembers) {
+    return new WitnessGroup(
+        listCandidates().stream()
+            .filter(runningMembers::contains)
+            .limit(WitnessGroup.WITNESS_COUNT)
+            .toList(),
+        listOtherVoters());
+  }
+
+  /** Returns {@code group} filled up to nine witnesses with stopped candidates. */
+  WitnessGroup completeGroup(WitnessGroup group) {
+    return new WitnessGroup(
+        Stream.concat(group.witnesses().stream(), listCandidates().stream())
+            .distinct()
+            .limit(WitnessGroup.WITNESS_COUNT)
+            .toList(),
+        group.voters());
+  }
+
+  private List<String> listOtherVoters() {
+    return directory.listVoters().stream()
+        .map(Member::name)
+        .filter(name -> !name.equals(voter))
+        .toList();
+  }
+}
