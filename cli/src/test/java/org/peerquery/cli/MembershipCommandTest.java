@@ -57,6 +57,14 @@ class MembershipCommandTest {
       assertThat(callPeer("bonn", "query.token", "invite jena").err()).contains("forbidden");
       assertThat(callPeer("bonn", "admin.token", "invite Jena").err())
           .contains("peer name 'Jena' is invalid");
+      callPeer("bonn", "admin.token", "invite ulm");
+      String id =
+          callPeer("bonn", "admin.token", "invitation list")
+              .out()
+              .replaceFirst("(?s).*([0-9a-f]{16}).*ulm.*", "$1");
+      assertThat(callPeer("bonn", "admin.token", "invitation revoke " + id).out())
+          .contains(id + " is revoked");
+      assertThat(callPeer("bonn", "admin.token", "invitation list").out()).doesNotContain("ulm");
       String invitation = callPeer("bonn", "admin.token", "invite jena").out();
       Path invitationFile = Files.writeString(directory.resolve("invitation"), invitation);
       assertThat(createState("join", invitationFile.toString(), "jena").out())
@@ -88,7 +96,7 @@ class MembershipCommandTest {
     }
 
     assertThat(runCommand("peer", "recover", "--state", directory.resolve("jena")).out())
-        .contains("reached version");
+        .containsPattern("reached term \\d+, index \\d+ \\(version \\d+\\)");
     assertThat(runCommand("peer", "recover", "--state", directory.resolve("bonn")).err())
         .contains("raft.log is missing");
     assertThat(

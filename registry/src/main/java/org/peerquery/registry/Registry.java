@@ -55,7 +55,10 @@ public interface Registry extends GraphSource {
    */
   CompletableFuture<SavedChange> publishLayout(Layout layout, Deadline deadline);
 
-  /** Saves the address of this member's transport, unless it is already the saved one. */
+  /**
+   * Saves the address of this member's transport, unless it is already the saved one. Until then it
+   * announces the address directly, so that moved voters can form a majority.
+   */
   CompletableFuture<SavedChange> publishAddress(String host, int port, Deadline deadline);
 
   /**

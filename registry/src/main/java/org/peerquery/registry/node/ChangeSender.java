@@ -108,7 +108,9 @@ final class ChangeSender {
   private ChangeReply sendOnce(Member voter, byte[] payload, Deadline deadline) {
     try {
       return ChangeReply.decodeReply(
-          Tasks.awaitResult(transport.sendRequest(voter, Protocol.CHANGE, payload, deadline)));
+          Tasks.awaitResult(
+              transport.sendRequest(
+                  directory.resolveAddress(voter), Protocol.CHANGE, payload, deadline)));
     } catch (PeerQueryException e) {
       boolean wasHandled =
           Thread.currentThread().isInterrupted()

@@ -60,7 +60,11 @@ final class DirectoryFollower implements AutoCloseable {
 
   /** Fetches the directory from the voter of {@code reply}, if that reports a newer one. */
   CompletableFuture<Long> fetchReportedVersion(QuorumReader.Reply reply) {
-    return fetcher.fetchVersion(reply.voter(), reply.status().directoryVersion());
+    return fetchVersion(reply.voter(), reply.status().directoryVersion());
+  }
+
+  CompletableFuture<Long> fetchVersion(String voter, long version) {
+    return fetcher.fetchVersion(voter, version);
   }
 
   @Override

@@ -5,11 +5,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.registry.state.Directory;
@@ -25,13 +28,26 @@ import org.peerquery.transport.Role;
  * restarted peer authenticates others and serves them without asking a voter. Thread-safe.
  */
 public final class MemberDirectory implements AddressBook {
+  /** A moved member repeats its announcement until the directory has its address. */
+  private static final long OVERRIDE_LIFETIME_MILLIS = 30_000;
+
   private final Path stateDirectory;
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+  private final Map<String, AddressOverride> overrides = new ConcurrentHashMap<>();
   private volatile Index index;
   private volatile Supplier<CompletableFuture<?>> refresher =
       () ->
           CompletableFuture.failedFuture(
               new PeerQueryException(ErrorCode.UNAVAILABLE, "the registry client is not running"));
+
+  /**
+   * An address that replaces that of {@code saved} until {@code expiry}, or until that entry
+   * changes.
+   *
+   * @param isFirstHand whether the member itself announced it
+   */
+  private record AddressOverride(
+      Member saved, Member moved, boolean isFirstHand, Deadline expiry) {}
 
   private record Index(
       Directory directory, Map<String, Member> membersByName, List<String> voters) {
@@ -84,7 +100,8 @@ public final class MemberDirectory implements AddressBook {
 
   @Override
   public @Nullable Member findMember(String name) {
-    return index.membersByName.get(name);
+    AddressOverride override = findOverride(name);
+    return override == null ? findSavedMember(name) : override.moved;
   }
 
   @Override
@@ -100,6 +117,61 @@ public final class MemberDirectory implements AddressBook {
   @Override
   public CompletableFuture<?> refreshMembers() {
     return refresher.get();
+  }
+
+  @Nullable Member findSavedMember(String name) {
+    return index.membersByName.get(name);
+  }
+
+  /**
+   * Returns {@code member} at the address that it has announced, if that replaces the given one.
+   */
+  Member resolveAddress(Member member) {
+    AddressOverride override = findOverride(member.name());
+    return override != null && override.saved.equals(member) ? override.moved : member;
+  }
+
+  /**
+   * Makes the transport reach {@code name} at another address. It still requires the pinned key.
+   */
+  void overrideAddress(String name, String host, int port, boolean isFirstHand) {
+    Member saved = findSavedMember(name);
+    AddressOverride earlier = findOverride(name);
+    if (saved == null || (earlier != null && earlier.isFirstHand && !isFirstHand)) {
+      return;
+    }
+    Member moved = new Member(name, host, port, saved.roles(), saved.fingerprint());
+    boolean changesAddress = !moved.equals(findMember(name));
+    if (moved.equals(saved)) {
+      overrides.remove(name);
+    } else {
+      overrides.put(
+          name,
+          new AddressOverride(
+              saved, moved, isFirstHand, Deadline.afterMillis(OVERRIDE_LIFETIME_MILLIS)));
+    }
+    if (changesAddress) {
+      listeners.forEach(Runnable::run);
+    }
+  }
+
+  /** Lists the members that have themselves announced another address. */
+  List<Member> listMovedMembers() {
+    return overrides.keySet().stream()
+        .map(this::findOverride)
+        .filter(Objects::nonNull)
+        .filter(AddressOverride::isFirstHand)
+        .map(AddressOverride::moved)
+        .toList();
+  }
+
+  private @Nullable AddressOverride findOverride(String name) {
+    AddressOverride override = overrides.get(name);
+    return override != null
+            && !override.expiry.isExpired()
+            && override.saved.equals(findSavedMember(name))
+        ? override
+        : null;
   }
 
   Path getStateDirectory() {

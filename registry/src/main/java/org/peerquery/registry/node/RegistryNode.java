@@ -50,6 +50,7 @@ public final class RegistryNode implements Registry, AutoCloseable {
   private final Watcher watcher;
   private final RegistryService service;
   private final MarkStore markStore;
+  private final Announcer announcer;
   private final RemoteReads reads;
   private final ChangeSender sender;
   private final MemberChanges memberChanges;
@@ -91,6 +92,8 @@ public final class RegistryNode implements Registry, AutoCloseable {
     markStore =
         new MarkStore(directory.getStateDirectory(), directory::getDirectory, highestVersion::get);
     transport.registerRequestHandler(Protocol.MARK, markStore::handleRequest);
+    announcer = new Announcer(transport, timer, directory, directoryFollower);
+    transport.registerRequestHandler(Protocol.ANNOUNCE, announcer::handleAnnouncement);
     service.registerHandlers();
     directory.setRefresher(this::refreshDirectory);
   }
@@ -104,6 +107,7 @@ public final class RegistryNode implements Registry, AutoCloseable {
   @Override
   public void close() throws IOException {
     watcher.close();
+    announcer.close();
     requestPool.shutdownNow();
     service.close();
     markStore.close();
@@ -190,6 +194,7 @@ public final class RegistryNode implements Registry, AutoCloseable {
 
   @Override
   public CompletableFuture<SavedChange> publishAddress(String host, int port, Deadline deadline) {
+    announcer.startAnnouncing(host, port);
     return submitChange(new ChangeCommand.PublishAddress(host, port), deadline);
   }
 

@@ -18,6 +18,7 @@ import org.peerquery.registry.protocol.Protocol;
 import org.peerquery.registry.protocol.QuorumReader;
 import org.peerquery.registry.protocol.StateReads;
 import org.peerquery.registry.protocol.Tasks;
+import org.peerquery.registry.state.Directory;
 import org.peerquery.registry.state.RegistryState;
 import org.peerquery.registry.voter.Voter;
 import org.peerquery.security.Identity;
@@ -69,6 +70,13 @@ final class RegistryService implements AutoCloseable {
     transport.registerRequestHandler(
         Protocol.DIRECTORY,
         _ -> CompletableFuture.completedFuture(directory.getDirectory().toProto().toByteArray()));
+    transport.registerRequestHandler(
+        Protocol.VOTERS,
+        _ -> {
+          Directory known = directory.getDirectory();
+          return CompletableFuture.completedFuture(
+              new Directory(known.version(), known.listVoters()).toProto().toByteArray());
+        });
     transport.registerRequestHandler(
         Protocol.DELTA, request -> getVoter().answerRead(request, StateReads::answerDelta));
     transport.registerRequestHandler(

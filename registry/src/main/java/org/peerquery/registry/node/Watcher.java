@@ -34,6 +34,7 @@ final class Watcher implements AutoCloseable {
   private final ScheduledExecutorService timer;
   private final MemberDirectory directory;
   private final GraphFollower follower;
+  private final VoterFinder finder;
   private final Function<QuorumReader.Reply, CompletableFuture<?>> replyHandler;
   private final AtomicInteger voterIndex =
       new AtomicInteger(ThreadLocalRandom.current().nextInt(Short.MAX_VALUE));
@@ -53,6 +54,7 @@ final class Watcher implements AutoCloseable {
     this.timer = timer;
     this.directory = directory;
     this.follower = follower;
+    finder = new VoterFinder(transport, directory);
     this.replyHandler = replyHandler;
   }
 
@@ -76,6 +78,7 @@ final class Watcher implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
+    finder.close();
     runningPoll.cancel();
   }
 
@@ -116,6 +119,7 @@ final class Watcher implements AutoCloseable {
             .whenComplete(
                 (status, failure) -> {
                   recordOutcome(voter, failure);
+                  finder.recordPoll(failure == null && status.hasLeader());
                   if (failure == null && status.hasLeader()) {
                     pollVoter(MIN_RETRY_MILLIS);
                   } else {

@@ -27,6 +27,11 @@ public final class Protocol {
   /** Reads or advances the mark that any member holds for the sender. */
   public static final MessageType MARK = new MessageType(27, "registry_mark", true);
 
+  public static final MessageType ANNOUNCE = new MessageType(28, "registry_announce", true);
+
+  /** Any member answers with its directory, reduced to the voters. */
+  public static final MessageType VOTERS = new MessageType(29, "registry_voters", true);
+
   /** The longest time for which a {@link #WATCH} request is held. */
   public static final long WATCH_MILLIS = 20_000;
 

@@ -115,6 +115,34 @@ class MappingChangeTest {
     }
   }
 
+  private ChangeReply sendRequest(byte[] request) {
+    return ChangeReply.decodeReply(
+        network
+            .getTransport("jena")
+            .sendRequest("voter", Protocol.CHANGE, request, createDeadline())
+            .join());
+  }
+
+  @Test
+  void delayedAttemptOfAnsweredRequestChangesNothing() {
+    network.putEdit("jena", "bonn", 0);
+    ChangeCommand deletion = new ChangeCommand.DeleteMapping("link", NO_VERSION);
+    ChangeCommand conflictingPut =
+        new ChangeCommand.PutMappings(Map.of("jena_to_bonn", COPY_SQL), NO_VERSION, false);
+    assertThat(sendRequest(new ChangeRequest(1, true, deletion).encodeRequest()))
+        .isInstanceOf(ChangeReply.Saved.class);
+    ChangeReply refusal = sendRequest(new ChangeRequest(2, true, conflictingPut).encodeRequest());
+    assertThat(refusal).isInstanceOf(ChangeReply.Refused.class);
+    bonn.deleteMapping("jena_to_bonn", NO_VERSION, createDeadline()).join();
+    long version = putAtJena(COPY_SQL, NO_VERSION).join().version();
+
+    assertThat(sendRequest(new ChangeRequest(1, false, deletion).encodeRequest()))
+        .isInstanceOf(ChangeReply.Saved.class);
+    assertThat(sendRequest(new ChangeRequest(2, false, conflictingPut).encodeRequest()))
+        .isEqualTo(refusal);
+    assertThat(network.confirmVersion("jena")).isEqualTo(version);
+  }
+
   @Test
   void appliesRetriedRequestAtMostOnce() {
     byte[] request =
@@ -123,13 +151,7 @@ class MappingChangeTest {
                 false,
                 new ChangeCommand.PutMappings(Map.of("link", COPY_SQL), NO_VERSION, false))
             .encodeRequest();
-    Supplier<ChangeReply> send =
-        () ->
-            ChangeReply.decodeReply(
-                network
-                    .getTransport("jena")
-                    .sendRequest("voter", Protocol.CHANGE, request, createDeadline())
-                    .join());
+    Supplier<ChangeReply> send = () -> sendRequest(request);
     network.putEdit("jena", "bonn", 0);
     ChangeReply firstReply = send.get();
     putAtJena(COPY_SQL + " -- later", NO_VERSION).join();

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.registry.NetworkListing;
+import org.peerquery.registry.OpenInvitation;
 import org.peerquery.registry.Registry;
 import org.peerquery.registry.protocol.Invitation;
 import org.peerquery.security.Identity;
@@ -88,6 +89,31 @@ class MembershipTest {
       assertFails(
           network.getNode("voter").removePeer("voter", createDeadline()),
           ErrorCode.INVALID_REQUEST);
+    }
+  }
+
+  @Test
+  void onlyAuthorAndVotersSeeAndRevokeInvitation() throws IOException {
+    try (RegistryNetwork network =
+        new RegistryNetwork(directory, "voter", "bonn jena").startNodes("voter bonn jena")) {
+      Registry bonn = network.getNode("bonn");
+      Registry jena = network.getNode("jena");
+      Registry voter = network.getNode("voter");
+      String invitation = jena.invitePeer("halle", false, createDeadline()).join();
+      jena.invitePeer("ulm", false, createDeadline()).join();
+      List<OpenInvitation> invitations = jena.listInvitations(createDeadline()).join();
+      assertThat(invitations).extracting(OpenInvitation::peer).containsExactly("halle", "ulm");
+      assertThat(voter.listInvitations(createDeadline()).join()).isEqualTo(invitations);
+      assertThat(bonn.listInvitations(createDeadline()).join()).isEmpty();
+      assertFails(
+          bonn.revokeInvitation(invitations.getFirst().id(), createDeadline()),
+          ErrorCode.NOT_FOUND);
+
+      jena.revokeInvitation(invitations.getFirst().id(), createDeadline()).join();
+      voter.revokeInvitation(invitations.getLast().id(), createDeadline()).join();
+      assertThat(jena.listInvitations(createDeadline()).join()).isEmpty();
+      assertThatThrownBy(() -> network.joinPeer(invitation, Identity.generateIdentity("halle")))
+          .hasMessageContaining("revoked");
     }
   }
 
@@ -192,7 +218,8 @@ class MembershipTest {
       }
 
       assertThat(editCount.join()).isGreaterThan(1);
-      waitUntil("a has deleted its log", () -> !Files.exists(network.resolveLog("a")));
+      waitUntil("a has retired its log", () -> !Files.exists(network.resolveLog("a")));
+      assertThat(network.resolveLog("a").resolveSibling("raft.log.retired")).exists();
       // This member still lists only the former voters.
       assertThat(network.startNodes("absent").confirmVersion("absent"))
           .isGreaterThanOrEqualTo(acknowledgedVersion.get());

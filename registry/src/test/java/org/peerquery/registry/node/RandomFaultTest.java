@@ -20,8 +20,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
@@ -55,11 +56,12 @@ class RandomFaultTest {
   private RegistryNetwork network;
   private volatile boolean finished;
 
-  @Test
-  void keepsAcknowledgedChangesAndNeverConfirmsStaleVersion() throws IOException {
+  /** The second network is large enough for witnesses. */
+  @ParameterizedTest
+  @ValueSource(strings = {"f g bonn jena", "f g bonn jena m1 m2 m3 m4 m5 m6 m7"})
+  void keepsAcknowledgedChangesAndNeverConfirmsStaleVersion(String members) throws IOException {
     try (RegistryNetwork started =
-        new RegistryNetwork(directory, "a b c d e", "f g bonn jena")
-            .startNodes("a b c d e f g bonn jena")) {
+        new RegistryNetwork(directory, "a b c d e", members).startNodes(members + " a b c d e")) {
       network = started;
       List<CompletableFuture<Void>> clients =
           CLIENTS.stream()
@@ -85,6 +87,7 @@ class RandomFaultTest {
       }
       clients.forEach(CompletableFuture::join);
 
+      network.awaitConfirmation("b");
       assertThat(network.putEdit("a", "b", 0)).isGreaterThan(acknowledgedVersion.get());
       checkHistory();
       System.out.printf(

@@ -2,21 +2,27 @@ package org.peerquery.registry.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.peerquery.Polling.waitUntil;
+import static org.peerquery.wire.Messages.parseMessage;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.peerquery.model.Column;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
@@ -24,10 +30,12 @@ import org.peerquery.model.Layout;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Table;
 import org.peerquery.model.ValueType;
+import org.peerquery.proto.WitnessProto;
 import org.peerquery.registry.RegistryStatus;
 import org.peerquery.registry.protocol.NodeStatus;
 import org.peerquery.registry.protocol.Protocol;
 import org.peerquery.registry.protocol.Tasks;
+import org.peerquery.registry.state.RecordFile;
 import org.peerquery.security.Identity;
 import org.peerquery.transport.AddressBook;
 import org.peerquery.transport.Member;
@@ -132,6 +140,86 @@ public final class RegistryNetwork implements AutoCloseable {
     }
     hasStarted = true;
     return this;
+  }
+
+  void startAtNewAddress(String name) throws IOException {
+    int port = findFreePort();
+    nodes.put(
+        name,
+        RunningNode.startNode(
+            resolveKeyFile(name), resolveState(name), cutLinks, OptionalInt.of(port)));
+    var _ = getNode(name).publishAddress(HOST, port, createDeadline());
+  }
+
+  /** Publishes the unchanged address, as a peer does at each start. */
+  void publishAddress(String name) {
+    var _ =
+        getNode(name)
+            .publishAddress(
+                HOST, getNode(name).getAddressBook().findMember(name).port(), createDeadline());
+  }
+
+  void backUpState(String name) throws IOException {
+    copyTree(resolveState(name), directory.resolve(name + ".backup"));
+  }
+
+  void restoreState(String name) throws IOException {
+    Files.move(resolveState(name), Files.createTempDirectory(directory, "replaced").resolve(name));
+    copyTree(directory.resolve(name + ".backup"), resolveState(name));
+  }
+
+  private static void copyTree(Path source, Path target) throws IOException {
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, target.resolve(source.relativize(path)));
+      }
+    }
+  }
+
+  /** Returns the witnesses that {@code voter} has saved. */
+  List<String> listWitnesses(String voter) {
+    try {
+      return RecordFile.readRecords(resolveLog(voter).resolveSibling("witnesses")).stream()
+          .map(record -> parseMessage(WitnessProto.SignedMark.parser(), record).getMark())
+          .flatMap(mark -> parseMessage(WitnessProto.Mark.parser(), mark).getGroupsList().stream())
+          .flatMap(group -> group.getWitnessesList().stream())
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  void awaitWitnesses(String voter) {
+    waitUntil(voter + " has nine witnesses", () -> listWitnesses(voter).size() == 9);
+  }
+
+  /**
+   * Returns the first version that {@code name} confirms. During an outage, attempts fail at once.
+   */
+  long awaitConfirmation(String name) {
+    AtomicReference<Long> version = new AtomicReference<>();
+    waitUntil(
+        name + " confirms a version",
+        () -> {
+          version.set(Tasks.awaitResultOrNull(getNode(name).confirmVersion(createDeadline())));
+          return version.get() != null;
+        });
+    return version.get();
+  }
+
+  /** Waits for a refusal that names {@code cause}, and fails if a version is confirmed before. */
+  void awaitOutage(String name, String cause) {
+    waitUntil(
+        name + " reports: " + cause,
+        () -> {
+          PeerQueryException error =
+              catchThrowableOfType(
+                  PeerQueryException.class,
+                  () -> Tasks.awaitResult(getNode(name).confirmVersion(createDeadline())));
+          assertThat(error).as("the refusal at " + name).isNotNull();
+          assertThat(error.getCode()).isEqualTo(ErrorCode.VERSION_UNCONFIRMED);
+          return error.getMessage().contains(cause);
+        });
   }
 
   void stopNodes(String names) throws IOException {

@@ -7,6 +7,7 @@ import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.peerquery.model.Deadline;
@@ -22,6 +23,13 @@ public record RunningNode(
     implements AutoCloseable {
   static RunningNode startNode(Path keyFile, Path stateDirectory, Set<List<String>> cutLinks)
       throws IOException {
+    return startNode(keyFile, stateDirectory, cutLinks, OptionalInt.empty());
+  }
+
+  /** Listens on {@code port}, or else on the port in the member directory. */
+  static RunningNode startNode(
+      Path keyFile, Path stateDirectory, Set<List<String>> cutLinks, OptionalInt port)
+      throws IOException {
     Identity identity = Identity.loadFile(keyFile);
     MemberDirectory directory = MemberDirectory.loadDirectory(stateDirectory);
     EventLoopGroup eventLoops = EventLoops.createGroup(1);
@@ -29,7 +37,8 @@ public record RunningNode(
     RegistryNode registry =
         new RegistryNode(
             directory, identity, new PartitionedTransport(transport, cutLinks), eventLoops);
-    transport.bindPort(RegistryNetwork.HOST, directory.findMember(identity.getName()).port());
+    transport.bindPort(
+        RegistryNetwork.HOST, port.orElse(directory.findMember(identity.getName()).port()));
     registry.startRoles();
     return new RunningNode(registry, transport, eventLoops);
   }

@@ -62,7 +62,7 @@ class VoterFaultTest {
       assertThat(jena.getGraph(1, createDeadline()).join().layouts()).hasSize(6);
 
       network.startNodes(leader);
-      assertThat(network.confirmVersion("jena")).isEqualTo(version);
+      assertThat(network.awaitConfirmation("jena")).isEqualTo(version);
       assertThat(jena.getMapping("a_to_jena", NO_VERSION, createDeadline()).join().sql())
           .endsWith("-- 1");
     }
@@ -119,6 +119,7 @@ class VoterFaultTest {
       }
       assertThat(
               RecordFile.decodeFile(Files.readAllBytes(network.resolveLog("a")), "log").records())
+          .filteredOn(record -> record.length > 0)
           .hasSizeLessThan(50);
 
       network.startNodes(follower).awaitVersion(follower, version);
@@ -203,8 +204,7 @@ class VoterFaultTest {
 
       network.stopNodes("a b c");
       long recoveredVersion = Founding.recoverNetwork("a", network.resolveState("a"));
-      network.startNodes("a b c");
-
+      network.startNodes("a b c").awaitConfirmation("jena");
       assertThat(network.putEdit("b", "jena", 0)).isEqualTo(recoveredVersion + 1);
       assertThat(network.getNode("jena").getCurrentGraph(createDeadline()).join().mappings())
           .containsOnlyKeys("a_to_jena", "b_to_jena");

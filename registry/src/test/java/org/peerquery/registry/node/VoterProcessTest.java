@@ -78,7 +78,7 @@ class VoterProcessTest {
     try (RegistryNetwork network =
         new RegistryNetwork(directory, "a b c", "jena").startNodes("jena")) {
       startProcesses(network, voters);
-      long version = 0;
+      long version = network.awaitConfirmation("jena");
       for (int trial = 0; trial < PAUSE_TRIAL_COUNT; trial++) {
         long versionBeforePause = network.putEdit("a", "jena", 2 * trial);
         voters.forEach(voter -> network.awaitVersion("jena", voter, versionBeforePause));
@@ -96,7 +96,7 @@ class VoterProcessTest {
 
       killProcesses();
       startProcesses(network, voters);
-      assertThat(network.confirmVersion("jena")).isEqualTo(version);
+      assertThat(network.awaitConfirmation("jena")).isEqualTo(version);
     }
   }
 
@@ -105,6 +105,7 @@ class VoterProcessTest {
     try (RegistryNetwork network =
         new RegistryNetwork(directory, "voter", "jena").startNodes("jena")) {
       processes.put("voter", new NodeProcess(network, "voter", "true", FULL_DISK_OPTION));
+      network.awaitConfirmation("jena");
       assertThatThrownBy(() -> network.putEdit("voter", "jena", 0))
           .hasMessageContaining("is full; the change was not saved");
       assertThat(network.confirmVersion("jena")).isEqualTo(1);
@@ -137,6 +138,7 @@ class VoterProcessTest {
         new RegistryNetwork(directory, "voter", "jena").startNodes("jena")) {
       // The limit, in blocks of 512 bytes, leaves room for the native libraries that Netty unpacks.
       processes.put("voter", new NodeProcess(network, "voter", "ulimit -f 8192"));
+      network.awaitConfirmation("jena");
       Registry jena = network.getNode("jena");
       String sql =
           RegistryNetwork.createSql("voter", "jena", "l.title")

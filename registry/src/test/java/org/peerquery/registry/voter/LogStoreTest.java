@@ -153,17 +153,42 @@ class LogStoreTest {
   }
 
   @Test
-  void detectsFlippedBitBeforeLastRecord() throws IOException {
+  void treatsLostPageOfUnsyncedRecordsAsNeverWritten() throws IOException {
     byte[] content = createFileContent();
-    int lastRecordStart =
-        content.length
-            - RecordFile.encodeRecord(new LogRecord.Entry(createEntry(4, 1)).encodeRecord()).length;
-    for (int offset = 8; offset < lastRecordStart; offset++) {
+    int recordLength =
+        RecordFile.encodeRecord(new LogRecord.Entry(createEntry(4, 1)).encodeRecord()).length;
+    Arrays.fill(
+        content, content.length - 3 * recordLength, content.length - 2 * recordLength, (byte) 0);
+
+    LogStore store = reopenWith(content);
+    assertThat(store.isIntact()).isTrue();
+    assertThat(store.getImage().getLastPosition().index()).isEqualTo(1);
+  }
+
+  @Test
+  void keepsHighestPositionThroughTruncationAndRewrite() throws IOException {
+    try (LogStore store = createStore()) {
+      store.truncateLogEntriesFrom(3);
+      store.replaceImage(store.getImage());
+    }
+    assertThat(new LogStore(directory).getImage().highestPosition())
+        .isEqualTo(new LogPosition(1, 4));
+  }
+
+  @Test
+  void detectsFlippedBitInSyncedRecords() throws IOException {
+    try (LogStore store = createStore()) {
+      store.flush();
+    }
+    byte[] content = Files.readAllBytes(LogStore.resolveFile(directory));
+    int markerStart =
+        content.length - RecordFile.encodeRecord(RecordFile.createSyncMarker()).length;
+    for (int offset = 8; offset < markerStart; offset++) {
       byte[] damaged = content.clone();
       damaged[offset] ^= (byte) (1 << (offset % 8));
       assertThat(RecordFile.decodeFile(damaged, "log").damaged()).as("offset " + offset).isTrue();
     }
-    content[lastRecordStart - 1] ^= 1;
+    content[markerStart - 1] ^= 1;
     try (LogStore store = reopenWith(content)) {
       assertThat(store.isIntact()).isFalse();
       store.replaceImage(store.getImage());

@@ -1,0 +1,130 @@
+package org.peerquery.registry.node;
+
+import static org.peerquery.wire.Messages.convertAll;
+import static org.peerquery.wire.Messages.parseMessage;
+
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.peerquery.model.Deadline;
+import org.peerquery.proto.RegistryProto;
+import org.peerquery.registry.protocol.Protocol;
+import org.peerquery.registry.protocol.Tasks;
+import org.peerquery.transport.Member;
+import org.peerquery.transport.Message;
+import org.peerquery.transport.Role;
+import org.peerquery.transport.Transport;
+
+/**
+ * Tells other members what they cannot learn from the voters in their directory: that this member
+ * has moved while no majority can save its address, or that it is the only voter, as after {@code
+ * peer recover}. The latter fences the former voters, whose witnesses then refuse their marks.
+ * Thread-safe.
+ */
+final class Announcer implements AutoCloseable {
+  private static final long INTERVAL_MILLIS = 3_000;
+
+  private final Transport transport;
+  private final ScheduledExecutorService timer;
+  private final MemberDirectory directory;
+  private final DirectoryFollower follower;
+  private final AtomicBoolean hasStarted = new AtomicBoolean();
+  private final Set<String> uninformedMembers = ConcurrentHashMap.newKeySet();
+  private volatile boolean closed;
+
+  Announcer(
+      Transport transport,
+      ScheduledExecutorService timer,
+      MemberDirectory directory,
+      DirectoryFollower follower) {
+    this.transport = transport;
+    this.timer = timer;
+    this.directory = directory;
+    this.follower = follower;
+  }
+
+  /**
+   * Starts to announce this process's address, if that is necessary. Only the first call counts.
+   */
+  void startAnnouncing(String host, int port) {
+    if (hasStarted.compareAndSet(false, true)) {
+      if (directory.listVoterNames().equals(List.of(transport.getLocalName()))) {
+        directory.listMembers().forEach(member -> uninformedMembers.add(member.name()));
+      }
+      sendRound(host, port);
+    }
+  }
+
+  /** Replies with the addresses that others have announced, since two moved members share none. */
+  CompletableFuture<byte[]> handleAnnouncement(Message message) {
+    var announcement = parseMessage(RegistryProto.Announcement.parser(), message.payload());
+    directory.overrideAddress(
+        message.sender(), announcement.getHost(), announcement.getPort(), true);
+    CompletableFuture<?> fetch =
+        directory.hasRole(message.sender(), Role.VOTER)
+            ? follower.fetchVersion(message.sender(), announcement.getDirectoryVersion())
+            : CompletableFuture.completedFuture(true);
+    return fetch.handle(
+        (_, _) ->
+            RegistryProto.AnnouncementReply.newBuilder()
+                .addAllMovedMembers(convertAll(directory.listMovedMembers(), Member::toProto))
+                .setDirectoryVersion(directory.getVersion())
+                .build()
+                .toByteArray());
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+
+  private void sendRound(String host, int port) {
+    Member saved = directory.findSavedMember(transport.getLocalName());
+    if (saved == null || closed) {
+      return;
+    }
+    if (!saved.host().equals(host) || saved.port() != port) {
+      (saved.hasRole(Role.VOTER) ? directory.listMembers() : directory.getDirectory().listVoters())
+          .forEach(member -> uninformedMembers.add(member.name()));
+    }
+    uninformedMembers.removeIf(member -> directory.findMember(member) == null);
+    if (!uninformedMembers.isEmpty()) {
+      var announcement =
+          RegistryProto.Announcement.newBuilder()
+              .setHost(host)
+              .setPort(port)
+              .setDirectoryVersion(directory.getVersion())
+              .build();
+      uninformedMembers.forEach(member -> sendAnnouncement(member, announcement));
+      Tasks.scheduleUnlessDone(
+          new CompletableFuture<>(), timer, INTERVAL_MILLIS, () -> sendRound(host, port));
+    }
+  }
+
+  private void sendAnnouncement(String member, RegistryProto.Announcement announcement) {
+    var _ =
+        transport
+            .sendRequest(
+                member,
+                Protocol.ANNOUNCE,
+                announcement.toByteArray(),
+                Deadline.afterMillis(INTERVAL_MILLIS))
+            .thenAccept(
+                payload -> {
+                  var reply = parseMessage(RegistryProto.AnnouncementReply.parser(), payload);
+                  for (Member moved : convertAll(reply.getMovedMembersList(), Member::fromProto)) {
+                    if (directory.hasRole(moved.name(), Role.VOTER)
+                        && !moved.name().equals(transport.getLocalName())) {
+                      directory.overrideAddress(moved.name(), moved.host(), moved.port(), false);
+                    }
+                  }
+                  if (reply.getDirectoryVersion() >= announcement.getDirectoryVersion()
+                      || !directory.hasRole(transport.getLocalName(), Role.VOTER)) {
+                    uninformedMembers.remove(member);
+                  }
+                });
+  }
+}

@@ -1,0 +1,120 @@
+package org.peerquery.registry.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.peerquery.Polling.waitUntil;
+import static org.peerquery.registry.node.RegistryNetwork.createDeadline;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.peerquery.transport.Role;
+
+/** Faults in a network of 16 members, whose five voters have witnesses. */
+class WitnessTest {
+  private static final List<String> VOTERS = List.of("a", "b", "c", "d", "e");
+  private static final String MEMBERS = "jena m1 m2 m3 m4 m5 m6 m7 m8 m9 m10";
+
+  @TempDir Path directory;
+  private RegistryNetwork network;
+
+  @BeforeEach
+  void startNetwork() throws IOException {
+    network =
+        new RegistryNetwork(directory, "a b c d e", MEMBERS).startNodes(MEMBERS + " a b c d e");
+    VOTERS.forEach(network::awaitWitnesses);
+  }
+
+  @AfterEach
+  void stopNetwork() throws IOException {
+    network.close();
+  }
+
+  @Test
+  void majorityResumesAloneUnlessOneOfItHasAnOldDisk() throws IOException {
+    long firstVersion = network.putEdit("a", "jena", 0);
+    VOTERS.forEach(voter -> network.awaitVersion(voter, firstVersion));
+    network.stopNodes("a b c d e");
+    network.backUpState("c");
+
+    network.startNodes("a b c").awaitConfirmation("jena");
+    long version = network.putEdit("a", "jena", 1);
+    // The restart of jena makes it forget the version, so only the marks can expose the old disk.
+    network.stopNodes("a b c jena");
+    network.restoreState("c");
+    network
+        .startNodes("jena c d e")
+        .awaitOutage("jena", "Voter 'c' answers, but its log once reached");
+
+    assertThat(network.startNodes("b").awaitConfirmation("jena")).isEqualTo(version);
+    network.awaitVersion("c", version);
+  }
+
+  @Test
+  void votersThatAreAllRestoredWaitForRecovery() throws IOException {
+    network.stopNodes("a b c d e");
+    for (String voter : VOTERS) {
+      network.backUpState(voter);
+    }
+    network.startNodes("a b c d e").awaitConfirmation("jena");
+    network.putEdit("a", "jena", 0);
+    network.stopNodes("a b c d e jena");
+    for (String voter : VOTERS) {
+      network.restoreState(voter);
+    }
+
+    network.startNodes("jena a b c d e").awaitOutage("jena", "its log once reached");
+  }
+
+  @Test
+  void votersOutliveTheirWitnessesAndReplaceThem() throws IOException {
+    network.stopNodes("m1 m2 m3 m4 m5 m6");
+    network.putEdit("a", "jena", 0);
+    // A change of the members makes each voter check its witnesses at once.
+    network.getNode("a").setRole("jena", Role.RELAY, true, createDeadline()).join();
+    for (String voter : VOTERS) {
+      waitUntil(
+          voter + " has only running witnesses",
+          () ->
+              Collections.disjoint(
+                  network.listWitnesses(voter), List.of("m1", "m2", "m3", "m4", "m5", "m6")));
+    }
+    long version = network.putEdit("a", "jena", 1);
+    VOTERS.forEach(voter -> network.awaitVersion(voter, version));
+    network.stopNodes("a b c d e");
+
+    assertThat(network.startNodes("c d e").awaitConfirmation("jena")).isEqualTo(version);
+  }
+
+  @Test
+  void recoveryFencesFormerVotersAndKeepsTheirLogs() throws IOException {
+    long version = network.putEdit("a", "jena", 0);
+    VOTERS.forEach(voter -> network.awaitVersion(voter, version));
+    network.stopNodes("a b c d e");
+    long recoveredVersion = Founding.recoverNetwork("a", network.resolveState("a"));
+    network.startNodes("a").publishAddress("a");
+    for (String member : MEMBERS.split(" ", -1)) {
+      waitUntil(
+          member + " knows of the recovery",
+          () -> !network.getNode(member).getAddressBook().findMember("b").hasRole(Role.VOTER));
+    }
+    network.stopNodes("a");
+
+    network.startNodes("b c d e").awaitOutage("b", "have a later directory");
+    for (String voter : VOTERS) {
+      waitUntil(
+          voter + " keeps its log",
+          () ->
+              Files.exists(
+                  network
+                      .resolveLog(voter)
+                      .resolveSibling(voter.equals("a") ? "raft.log.retired" : "raft.log")));
+    }
+    assertThat(network.startNodes("a").awaitConfirmation("jena")).isEqualTo(recoveredVersion);
+  }
+}
