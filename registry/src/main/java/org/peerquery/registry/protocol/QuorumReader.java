@@ -148,9 +148,13 @@ public final class QuorumReader {
     private void recordProblem(
         String voter, @Nullable NodeStatus status, @Nullable Throwable failure) {
       if (failure != null) {
+        PeerQueryException error = Tasks.convertFailure(failure);
+        boolean isDown =
+            error.getCode() == ErrorCode.UNAVAILABLE
+                || error.getCode() == ErrorCode.OUTCOME_UNKNOWN;
         problemsByVoter.put(
             voter,
-            "Voter '" + voter + "' does not answer: " + Tasks.convertFailure(failure).getMessage());
+            "Voter '" + voter + "' does not answer" + (isDown ? "" : ": " + error.getMessage()));
       } else if (status != null && !status.canConfirm() && !status.problem().isEmpty()) {
         problemsByVoter.put(voter, "Voter '" + voter + "' answers, but " + status.problem());
       } else {

@@ -3,7 +3,6 @@ package org.peerquery.registry.voter;
 import static org.peerquery.wire.Messages.checkUnsigned;
 import static org.peerquery.wire.Messages.parseMessage;
 
-import org.peerquery.wire.Messages;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import org.peerquery.model.Deadline;
@@ -14,6 +13,7 @@ import org.peerquery.registry.protocol.Protocol;
 import org.peerquery.registry.protocol.Tasks;
 import org.peerquery.registry.state.RecordFile;
 import org.peerquery.transport.Transport;
+import org.peerquery.wire.Messages;
 
 /** Copies the log file of another voter, in pages. */
 record LogTransfer(Transport transport) {

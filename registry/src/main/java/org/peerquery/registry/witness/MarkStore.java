@@ -5,13 +5,16 @@ import static org.peerquery.wire.Messages.parseMessage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.proto.WitnessProto;
+import org.peerquery.registry.protocol.Configuration;
 import org.peerquery.registry.protocol.Tasks;
 import org.peerquery.registry.state.Directory;
 import org.peerquery.registry.state.DurableFiles;
@@ -26,8 +29,12 @@ public final class MarkStore implements AutoCloseable {
   private final Path markDirectory;
   private final Supplier<Directory> directories;
   private final LongSupplier seenVersion;
-  private final ExecutorService storeThread =
-      Tasks.createPool("registry-marks", 1, MAX_QUEUED_REQUEST_COUNT);
+  private final Map<String, Object> locksByVoter = new ConcurrentHashMap<>();
+
+  // All voters flush the same entry at once, and their syncs overlap.
+  private final ExecutorService storePool =
+      Tasks.createPool(
+          "registry-marks", Configuration.TARGET_VOTER_COUNT, MAX_QUEUED_REQUEST_COUNT);
 
   /**
    * Creates a store whose {@code seenVersion} gives the highest version that this process knows.
@@ -45,10 +52,12 @@ public final class MarkStore implements AutoCloseable {
           ErrorCode.TOO_LARGE, "a mark is limited to " + MAX_REQUEST_BYTES + " bytes");
     }
     return Tasks.submitTask(
-        storeThread,
+        storePool,
         () -> {
           try {
-            return answerRequest(request).toByteArray();
+            synchronized (locksByVoter.computeIfAbsent(request.sender(), _ -> new Object())) {
+              return answerRequest(request).toByteArray();
+            }
           } catch (IOException e) {
             throw new PeerQueryException(
                 ErrorCode.UNAVAILABLE, "cannot access " + markDirectory + ": " + e, e);
@@ -58,7 +67,7 @@ public final class MarkStore implements AutoCloseable {
 
   @Override
   public void close() {
-    storeThread.close();
+    storePool.close();
   }
 
   private WitnessProto.MarkReply answerRequest(Message message) throws IOException {
