@@ -1,5 +1,6 @@
 package org.peerquery.storage.draft;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,6 +24,9 @@ final class KeyAdvisor {
   private static final int MIN_DENSE_ROWS = 20;
   private static final Pattern OPAQUE_KEY = Pattern.compile("[\\p{XDigit}-]{16,}|\\d+");
   private static final Pattern URI = Pattern.compile("(https?://|urn:).*");
+
+  /** A foreign key, and the table whose rows it makes the records of its own. */
+  private record Owner(ColumnProfile key, TableProfile table) {}
 
   private final DraftSettings settings;
   private final List<TableProfile> tables;
@@ -227,21 +231,35 @@ final class KeyAdvisor {
   /** Drafts the foreign key to the row that the rows of {@code table} are details of. */
   private void draftRecord(TableProfile table) {
     boolean hasTitle = table.columns.stream().anyMatch(column -> Names.isTitle(column.getName()));
-    ColumnProfile owner = null;
-    long ownerRowCount = -1;
+    List<Owner> owners = new ArrayList<>();
     for (ColumnProfile column : table.columns) {
       TableProfile parent = findParentTable(column);
-      if (parent != null
-          && parent.getRowCount() > ownerRowCount
-          && isOwnedBy(table, column, parent, hasTitle)) {
-        owner = column;
-        ownerRowCount = parent.getRowCount();
+      if (parent != null && isOwnedBy(table, column, parent, hasTitle)) {
+        owners.add(new Owner(column, parent));
       }
     }
-    if (owner != null && owner.parent != null) {
-      settings.addSetting(
-          Key.RECORDS, table.getName(), owner.getName(), "part of " + owner.parent.table().name());
+    Owner owner =
+        owners.stream()
+            .max(
+                Comparator.comparing(
+                        (Owner other) -> !Names.isIndependentEntity(other.table().getName()))
+                    .thenComparingLong(other -> other.table().getRowCount()))
+            .orElse(null);
+    if (owner == null) {
+      return;
     }
+    String reason = "part of " + owner.table().getName();
+    // The rows of a supertype have other records than those of its subtypes.
+    if (isSupertype(owner.table()) && !table.table.primaryKey().contains(owner.key().getName())) {
+      settings.addProposal(Key.RECORDS, table.getName(), owner.key().getName(), reason);
+    } else {
+      settings.addSetting(Key.RECORDS, table.getName(), owner.key().getName(), reason);
+    }
+  }
+
+  private boolean isSupertype(TableProfile table) {
+    return streamChildren(table)
+        .anyMatch(child -> child.column.table().primaryKey().equals(List.of(child.getName())));
   }
 
   private boolean isOwnedBy(

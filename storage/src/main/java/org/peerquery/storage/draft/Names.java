@@ -1,5 +1,6 @@
 package org.peerquery.storage.draft;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -70,10 +71,11 @@ final class Names {
         .anyMatch(name -> ("_" + normalizeName(table)).endsWith("_" + name));
   }
 
-  /** Returns whether the name {@code child} has the last word of {@code parent}. */
+  /** Returns whether the name {@code child} has a word of {@code parent}. */
   static boolean extendsName(String child, String parent) {
-    String lastWord = normalizeName(parent).replaceFirst(".*_", "");
-    return compileWords(Pattern.quote(lastWord)).matcher(normalizeName(child)).find();
+    return !Collections.disjoint(
+        List.of(normalizeName(child).split("_", -1)),
+        List.of(normalizeName(parent).split("_", -1)));
   }
 
   /** Converts camel case and other separators to lower case with underscores. */

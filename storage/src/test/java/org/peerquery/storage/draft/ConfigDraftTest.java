@@ -111,6 +111,19 @@ class ConfigDraftTest {
   }
 
   @Test
+  void draftsNoRecordThatNamesAPersonOrASupertype() throws Exception {
+    writeDraft(
+        """
+        CREATE TABLE object (id INTEGER PRIMARY KEY);
+        CREATE TABLE person (id INTEGER PRIMARY KEY);
+        CREATE TABLE letter (id INTEGER PRIMARY KEY REFERENCES object, person_id INTEGER REFERENCES person);
+        CREATE TABLE letter_i18n (id INTEGER REFERENCES letter, culture TEXT, title TEXT, PRIMARY KEY (id, culture));
+        CREATE TABLE relation (subject_id INTEGER REFERENCES object, object_id INTEGER REFERENCES object);
+        """);
+    assertThat(listRecordColumns(openCatalog(directory, draft))).containsExactly("letter_i18n.id");
+  }
+
+  @Test
   void draftsTextKeysByTheirMeaning() throws Exception {
     writeDraft(
         """
