@@ -126,6 +126,13 @@ class HttpServerTest {
   }
 
   @Test
+  void acceptsARequestTargetInAbsoluteForm() throws IOException {
+    try (Socket socket = sendBytes("GET " + url + "/ready HTTP/1.1\r\nConnection: close\r\n\r\n")) {
+      assertThat(readAll(socket)).startsWith("HTTP/1.1 200");
+    }
+  }
+
+  @Test
   void answersHeadLikeGetWithoutTheBody() throws IOException {
     try (Socket socket =
         sendBytes("HEAD /ready HTTP/1.1\r\n\r\nHEAD /held HTTP/1.1\r\nConnection: close\r\n\r\n")) {
