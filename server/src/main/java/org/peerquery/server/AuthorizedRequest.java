@@ -34,7 +34,11 @@ final class AuthorizedRequest {
   /** Refuses a request without a route, with too little {@code access}, or with too long a body. */
   static AuthorizedRequest authorizeRequest(HttpRequest request, Access access, Routes routes) {
     // A server must accept a request target in absolute form too (RFC 9112, section 3.2.2).
-    QueryStringDecoder uri = new QueryStringDecoder(request.uri().startsWith("/") ? request.uri() : request.uri().replaceFirst("^(?i)https?://[^/?]*", ""));
+    QueryStringDecoder uri =
+        new QueryStringDecoder(
+            request.uri().startsWith("/")
+                ? request.uri()
+                : request.uri().replaceFirst("^(?i)https?://[^/?]*", ""));
     Routes.Match match;
     try {
       var _ = uri.parameters();
