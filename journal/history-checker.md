@@ -265,6 +265,44 @@ Those runs had about a tenth fewer complete answers than at `e7f7171`. Side by s
   [deadlines.md](deadlines.md).
 - A cold, overloaded cluster still fails with 503 in its first seconds: [admission.md](admission.md).
 
+## Databases, delayed changes and causes
+
+The checker found no wrong answer in over a million queries, yet `147c370` had several. Its peers had one SQLite table that was
+never reloaded, and it accepted every refusal.
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| Seeing read skew | A writer exchanges two codes in both tables, and no query selects the code. A mixed read pairs a letter with the other bundle, which shows in partial answers too. | A new code each time: a mixed read then only lacks rows |
+| Hitting a window of a few milliseconds | Bursts of 400 ms on one peer, with a client that asks for its rows back to back | A steady rate on all peers |
+| A duplicate that reaches the leader late | A TCP proxy that holds one member's open connections. The member is led there by a hosts file. | Pausing the leader, which deposes it |
+| A request whose outcome is unknown | It explains one change, and none that was acknowledged before it began | Any number, as before: one failed `DELETE` excused all later ones |
+
+On `147c370`, 16 peers, seed 1 and the phase `databases` for 60 s, these answers lacked rows of a covered peer:
+
+| Concurrent change | PostgreSQL | MariaDB | SQLite |
+| --- | --- | --- | --- |
+| Codes exchanged in two tables | 55 | 24 | 13 |
+| Both tables swapped | 17 | 13 | 6 |
+| `TRUNCATE` or `DELETE`, and `INSERT` | 18 | 0 | 0 |
+| `DROP` and `CREATE` | 8 | not transactional | 0 |
+
+126 of these 154 also had a row that no committed state holds. The same run had three more faults. A PostgreSQL peer took a
+recreated table for a dropped one, and withheld it for good. File replacements in WAL mode corrupted one member's database, so
+that 131 of its own writes failed. Two other peers with such files died of `SIGBUS` in SQLite.
+
+With the registry of `147c370`, the phase `changes` had four delays. One held a `DELETE` that changed nothing, and version 18
+then deleted the mapping that version 17 had saved. Restarting a peer with a newer build made it unreached in that run, so only the
+phase `databases` is meaningful across builds.
+
+The first run with causes had 464 timeouts and refusals in the first 10 s of a cold cluster, on a machine with a load of 50 to 78 on 32
+cores. That is the documented limit of a cold start, so the script now sends 20 s of unverified queries first.
+
+## The enumeration of cycles
+
+With the same shelfmarks and identifiers at all peers, a sample of 200 networks did not finish in 280 s. The time went to the
+reference evaluator's wide queries, whose two joins by value are cubic in the number of paths. Sharing values only between two
+neighbours was not enough. Larger rings now ask for both roles of one letter and for the senders of all; about one in a hundred still takes over 10 s.
+
 ## Run logs up to `147c370`
 
 None of the following runs violated a promise. The hosts were AMD EPYC virtual machines, whose speed varies, and each run began with cold JVMs.
