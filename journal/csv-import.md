@@ -35,5 +35,8 @@ A title above the header, and a price such as `12.50`, now need an option. All d
 once, so that one more run suffices. Of 69 respellings of a small file, 40 gave the same catalog and 8 were refused with
 their cause. The others differed as their content did: for example, `$1234.5` or `1.2345E+03` keeps a column text.
 
+On a busy machine, 500,000 rows of six columns took 6.4, 6.7 and 7.3 s, alternating with 6.4, 6.0 and 6.7 s at 147c370,
+without the draft of `peer.yaml`.
+
 Two cases remain that no rule can see. A file without a header whose columns are all text loses its first record to the
 column names, which the output prints. A title that fills every column becomes the header, and the real header a record.
