@@ -41,7 +41,15 @@
       <!-- Keeps the lint profile away from generated code. -->
       <plugin>
         <artifactId>maven-compiler-plugin</artifactId>
-        <configuration combine.self="override"/>
+        <executions>
+          <execution>
+            <id>default-compile</id>
+            <configuration>
+              <failOnWarning>false</failOnWarning>
+              <compilerArgs combine.self="override"/>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
     </plugins>
   </build>

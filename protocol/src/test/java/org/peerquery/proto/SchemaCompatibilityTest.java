@@ -14,7 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.SortedSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
@@ -31,7 +31,7 @@ final class SchemaCompatibilityTest {
   private static final Path UPDATED_FILE = Path.of("protocol/target/fields.txt");
   private static final Pattern OUTER_CLASS = Pattern.compile("java_outer_classname = \"(\\w+)\"");
 
-  private final SortedSet<String> currentLines = new TreeSet<>();
+  private final Set<String> currentLines = new TreeSet<>();
   private final Map<String, IntPredicate> reservedNumbers = new HashMap<>();
 
   @Test
