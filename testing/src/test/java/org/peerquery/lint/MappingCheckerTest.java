@@ -205,6 +205,16 @@ class MappingCheckerTest {
     assertThat(graph.saveMapping(fromFlat.formatted("b", "l.*"))).isEmpty();
   }
 
+  /** Its rules select attributes by the terms of code tables, and convert names on cycles. */
+  @Test
+  void refusesNoMappingOfAHardGeneratedNetwork() {
+    MappingGraph generated = new GeneratedNetwork(NetworkSpec.createDefault(1, 40)).createGraph();
+    assertThat(MappingChecker.checkNetwork(generated, Deadline.afterMillis(60_000)))
+        .extracting(Finding::kind)
+        .doesNotContain(
+            Finding.Kind.UNBOUNDED_CYCLE, Finding.Kind.AMBIGUOUS_KEY, Finding.Kind.ROUND_TRIP);
+  }
+
   @Test
   void findsNoMistakeInAGeneratedNetworkAndDraftsItsLinks() {
     GeneratedNetwork network =

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Functions;
 import org.peerquery.model.Condition;
@@ -13,7 +14,10 @@ import org.peerquery.model.Condition.ComparisonOperator;
 import org.peerquery.model.Conditions;
 import org.peerquery.model.Expression;
 import org.peerquery.model.Expression.ColumnRef;
+import org.peerquery.model.Layout;
+import org.peerquery.model.Row;
 import org.peerquery.model.Select;
+import org.peerquery.model.Table;
 import org.peerquery.model.ValueFunction;
 
 /**
@@ -28,7 +32,11 @@ final class CodeTransfer {
   }
 
   /** A conjunct that requires a column to be, or not to be, among {@code values}. */
-  private record CodeFilter(int column, List<Object> values, boolean negated) {}
+  private record CodeFilter(int column, List<Object> values, boolean negated) {
+    boolean acceptsCode(@Nullable Object code) {
+      return code != null && values.contains(code) != negated;
+    }
+  }
 
   private final int fromIndex;
   private final List<Expression> outputs;
@@ -36,7 +44,7 @@ final class CodeTransfer {
   private final Map<Integer, Object> requiredCodes = new HashMap<>();
   private final List<Object> testedCodes = new ArrayList<>();
 
-  CodeTransfer(Select select, int fromIndex) {
+  CodeTransfer(Select select, Layout layout, int fromIndex) {
     this.fromIndex = fromIndex;
     outputs = select.outputs();
     Selects.listRequiredConjuncts(select).forEach(conjunct -> addFilter(conjunct, false));
@@ -44,6 +52,12 @@ final class CodeTransfer {
     if (select.from().get(fromIndex).optional()) {
       Conditions.listConjuncts(select.from().get(fromIndex).on())
           .forEach(conjunct -> addFilter(conjunct, false));
+    }
+    for (Condition conjunct : Selects.listRequiredConjuncts(select)) {
+      if (conjunct instanceof Condition.Equal(ColumnRef left, ColumnRef right)) {
+        addCodeTableFilter(select, layout, left, right);
+        addCodeTableFilter(select, layout, right, left);
+      }
     }
     for (CodeFilter filter : filters) {
       testedCodes.addAll(filter.values());
@@ -70,7 +84,7 @@ final class CodeTransfer {
       Map<Integer, Object> codes, Set<Object> allTestedCodes) {
     for (CodeFilter filter : filters) {
       Object code = codes.get(filter.column());
-      if (code != null && filter.values().contains(code) == filter.negated()) {
+      if (code != null && !filter.acceptsCode(code)) {
         return null;
       }
     }
@@ -97,6 +111,30 @@ final class CodeTransfer {
               Functions.applyFunction(call.function(), List.of(input)), Untested.INSTANCE);
     }
     return expression instanceof Expression.Literal literal ? literal.value() : null;
+  }
+
+  /** A join to a code table admits only the codes of the rows that pass the rule's filters. */
+  private void addCodeTableFilter(Select select, Layout layout, ColumnRef column, ColumnRef key) {
+    if (column.fromIndex() != fromIndex || getTable(select, layout, fromIndex).isCodeTable()) {
+      return;
+    }
+    List<Row> codeRows = getTable(select, layout, key.fromIndex()).codeRows();
+    if (codeRows != null) {
+      List<CodeFilter> rowFilters = new CodeTransfer(select, layout, key.fromIndex()).filters;
+      List<Object> codes =
+          codeRows.stream()
+              .filter(
+                  row ->
+                      rowFilters.stream()
+                          .allMatch(filter -> filter.acceptsCode(row.get(filter.column()))))
+              .<Object>flatMap(row -> Stream.ofNullable(row.get(key.columnIndex())))
+              .toList();
+      filters.add(new CodeFilter(column.columnIndex(), codes, false));
+    }
+  }
+
+  private static Table getTable(Select select, Layout layout, int fromIndex) {
+    return layout.tables().get(select.from().get(fromIndex).tableIndex());
   }
 
   private void addFilter(Condition conjunct, boolean negated) {

@@ -45,7 +45,7 @@ record Flow(
       if (!rule.select().storedOnly()) {
         List<CodeTransfer> transfers =
             IntStream.range(0, rule.select().from().size())
-                .mapToObj(fromIndex -> new CodeTransfer(rule.select(), fromIndex))
+                .mapToObj(fromIndex -> new CodeTransfer(rule.select(), sourceLayout, fromIndex))
                 .toList();
         List<Flow> valueFlows = new ArrayList<>();
         for (int column = 0; column < rule.select().outputs().size(); column++) {
