@@ -1,6 +1,7 @@
 package org.peerquery.rewrite;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.SymbolicText;
@@ -20,6 +21,9 @@ import org.peerquery.model.Values;
 final class TemplateTerms {
   /** The term that each symbol of {@link #text} stands for. */
   private final List<Term> symbols = new ArrayList<>();
+
+  /** The symbols that stand for only a part of their term, because an affix was removed. */
+  private final BitSet shortenedSymbols = new BitSet();
 
   private final StringBuilder text = new StringBuilder();
 
@@ -43,9 +47,48 @@ final class TemplateTerms {
       }
       return appendLiteral(format.segments().getLast());
     }
+    if (term instanceof Term.Call call
+        && call.function() instanceof ParseText parse
+        && parse.segments().size() == 2
+        && call.getArgument(0) instanceof Term.Call) {
+      int start = text.length();
+      if (appendTerm(call.getArgument(0))
+          && stripAffix(start, parse.segments().getFirst(), true)
+          && stripAffix(start, parse.segments().getLast(), false)) {
+        return true;
+      }
+      text.setLength(start);
+    }
     text.append(SymbolicText.getSymbol(symbols.size()));
     symbols.add(term);
     return symbols.size() <= SymbolicText.SYMBOL_COUNT;
+  }
+
+  /**
+   * Removes {@code affix} from one end of the text after {@code start}. Returns false unless
+   * literals match it, or it ends within one symbol.
+   */
+  private boolean stripAffix(int start, String affix, boolean isPrefix) {
+    for (int count = 0; count < affix.length(); count++) {
+      if (text.length() == start) {
+        return false;
+      }
+      int position = isPrefix ? start : text.length() - 1;
+      int symbolIndex = SymbolicText.getSymbolIndex(text.charAt(position));
+      if (symbolIndex >= 0) {
+        if (text.length() == start + 1) {
+          return false;
+        }
+        char next = text.charAt(isPrefix ? position + 1 : position - 1);
+        shortenedSymbols.set(symbolIndex);
+        return SymbolicText.getSymbolIndex(next) < 0 && affix.indexOf(next) < 0;
+      }
+      if (text.charAt(position) != affix.charAt(isPrefix ? count : affix.length() - 1 - count)) {
+        return false;
+      }
+      text.deleteCharAt(position);
+    }
+    return true;
   }
 
   private boolean appendLiteral(String literal) {
@@ -133,7 +176,11 @@ final class TemplateTerms {
     if (position < 0) {
       return new Term.Constant(part);
     }
-    Term symbol = flattened.symbols.get(SymbolicText.getSymbolIndex(part.charAt(position)));
+    int symbolIndex = SymbolicText.getSymbolIndex(part.charAt(position));
+    if (flattened.shortenedSymbols.get(symbolIndex)) {
+      return null;
+    }
+    Term symbol = flattened.symbols.get(symbolIndex);
     return part.length() == 1
         ? symbol
         : new Term.Call(
