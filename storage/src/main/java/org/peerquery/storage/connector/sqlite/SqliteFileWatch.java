@@ -47,6 +47,9 @@ public final class SqliteFileWatch {
   /** A short-lived writer ends within this time, and then never meets a lock of ours. */
   private static final long WRITER_WAIT_MILLIS = 100;
 
+  /** After a wait that did not end in time, more are likely to fail. */
+  private static final long WAIT_BACKOFF_MILLIS = 1000;
+
   private static final Map<Path, SqliteFileWatch> BY_PATH = new HashMap<>();
   private static int sweepThreshold = 16;
 
@@ -121,6 +124,7 @@ public final class SqliteFileWatch {
   private @Nullable Observation last;
   private Instant lastTime = Instant.MIN;
   private @Nullable Deadline writerDeadline;
+  private Deadline backoffDeadline = Deadline.afterMillis(0);
   private int lockingSessionCount;
 
   private SqliteFileWatch(Path path) {
@@ -179,7 +183,14 @@ public final class SqliteFileWatch {
 
   /** Returns whether a writer is worth waiting for. One that stays is waited for only once. */
   synchronized boolean hasRecentWriter() {
-    return isWatchable() && writerDeadline != null && !writerDeadline.isExpired();
+    if (!isWatchable() || writerDeadline == null || !backoffDeadline.isExpired()) {
+      return false;
+    }
+    if (writerDeadline.isExpired()) {
+      backoffDeadline = Deadline.afterMillis(WAIT_BACKOFF_MILLIS);
+      return false;
+    }
+    return true;
   }
 
   private Observation readObservation(@Nullable Observation previous, Instant now)
