@@ -34,6 +34,7 @@ public final class Worker implements AutoCloseable {
   private static final long FIRST_LOCK_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long MAX_LOCK_HOLD_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long IDLE_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final int MAX_INVALID_SNAPSHOTS = 2;
   private static final long LOG_INTERVAL_MILLIS = 10_000;
 
   private final Catalog catalog;
@@ -80,7 +81,8 @@ public final class Worker implements AutoCloseable {
       if (deadline.isExpired() || Thread.currentThread().isInterrupted()) {
         return failTasks(tasks, UnreachedReason.TIMEOUT);
       }
-      if (invalidCount > (mayWait ? 1 : 0) && sliceNanos != WorkBudget.UNLIMITED) {
+      if (invalidCount > (mayWait ? MAX_INVALID_SNAPSHOTS : 0)
+          && sliceNanos != WorkBudget.UNLIMITED) {
         counters.addCount(Counter.DEMOTIONS, 1);
         return null;
       }

@@ -9,6 +9,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * The identity, size and change time of a file. Unlike the modification time, no program can set
@@ -21,6 +24,10 @@ record FileStatus(Path path, Object fileKey, long size, Instant changeTime) {
   private static final Duration TICK_MARGIN = Duration.ofMillis(20);
 
   private static final Duration WHOLE_SECOND_MARGIN = Duration.ofMillis(1100);
+
+  private static final Set<String> MULTIGRAIN_FILE_SYSTEMS =
+      Set.of("ext4", "xfs", "btrfs", "tmpfs");
+  private static final Pattern KERNEL_VERSION = Pattern.compile("(\\d{1,3})\\.(\\d{1,3})");
 
   static FileStatus readStatus(Path path) throws IOException {
     Map<String, Object> attributes =
@@ -36,12 +43,23 @@ record FileStatus(Path path, Object fileKey, long size, Instant changeTime) {
         ((FileTime) Objects.requireNonNull(attributes.get("ctime"))).toInstant());
   }
 
+  /**
+   * Returns whether the first write after a status was read always gets a later time, as the
+   * multigrain timestamps of Linux 6.13 and later ensure.
+   */
+  static boolean hasExactTimes(String fileSystem, String kernelVersion) {
+    Matcher version = KERNEL_VERSION.matcher(kernelVersion);
+    return MULTIGRAIN_FILE_SYSTEMS.contains(fileSystem)
+        && version.lookingAt()
+        && 1000 * Integer.parseInt(version.group(1)) + Integer.parseInt(version.group(2)) >= 6013;
+  }
+
   /** Returns whether every write from {@code time} on gives the file another status. */
-  boolean isStableAt(Instant time) {
-    return Duration.between(changeTime, time)
-            .abs()
-            .compareTo(changeTime.getNano() == 0 ? WHOLE_SECOND_MARGIN : TICK_MARGIN)
-        > 0;
+  boolean isStableAt(Instant time, boolean hasExactTimes) {
+    Duration age = Duration.between(changeTime, time).abs();
+    return changeTime.getNano() == 0
+        ? age.compareTo(WHOLE_SECOND_MARGIN) > 0
+        : hasExactTimes || age.compareTo(TICK_MARGIN) > 0;
   }
 
   /** Returns the path of the {@code -wal}, {@code -shm} or {@code -journal} file. */

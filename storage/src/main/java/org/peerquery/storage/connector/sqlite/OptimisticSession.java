@@ -26,6 +26,9 @@ import org.sqlite.SQLiteErrorCode;
  * which ends with it. A snapshot of the previous version opens that only once it needs a row.
  */
 public final class OptimisticSession implements Session {
+  /** After this many invalid snapshots in a row, the next takes a lock. */
+  private static final int MAX_INVALID_COUNT = 2;
+
   private final SqliteFileWatch watch;
   private final LockedAccess access;
   private final SqliteSession locking;
@@ -41,6 +44,7 @@ public final class OptimisticSession implements Session {
   private BooleanSupplier interruption = () -> false;
   private boolean requiresLock;
   private boolean isInvalid;
+  private int invalidCount;
   private long schemaDigest;
   private long stateId;
 
@@ -70,6 +74,9 @@ public final class OptimisticSession implements Session {
     this.interruption = interruption;
     endSnapshot();
     access.removeKeptLog();
+    if (isInvalid && ++invalidCount >= MAX_INVALID_COUNT) {
+      requiresLock = true;
+    }
     isInvalid = false;
     try {
       Observation observation = observeUnlockedFile();
@@ -102,7 +109,9 @@ public final class OptimisticSession implements Session {
   @Override
   public boolean validateSnapshot() {
     isInvalid = isInvalid || (reader == immutable && !isFileUnchanged());
-    requiresLock |= isInvalid;
+    if (!isInvalid) {
+      invalidCount = 0;
+    }
     return !isInvalid;
   }
 

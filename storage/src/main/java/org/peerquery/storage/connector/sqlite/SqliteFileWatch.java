@@ -99,12 +99,13 @@ public final class SqliteFileWatch {
     final Object fileKey;
     final RandomAccessFile content;
     final @Nullable FileLocks locks;
+    final boolean hasExactTimes;
     int sharedLockCount;
 
     OpenFile(FileStatus status) throws IOException {
-      boolean isWatchable =
-          FileLocks.isSupported()
-              && LOCAL_FILE_SYSTEMS.contains(Files.getFileStore(status.path()).type());
+      String fileSystem = Files.getFileStore(status.path()).type();
+      boolean isWatchable = FileLocks.isSupported() && LOCAL_FILE_SYSTEMS.contains(fileSystem);
+      hasExactTimes = FileStatus.hasExactTimes(fileSystem, System.getProperty("os.version", ""));
       fileKey = status.fileKey();
       content = new RandomAccessFile(status.path().toFile(), "r");
       locks = isWatchable ? new FileLocks(status.path()) : null;
@@ -211,7 +212,7 @@ public final class SqliteFileWatch {
     }
     opened.content.seek(READ_VERSION_OFFSET);
     boolean isWal = log != null || opened.content.read() == WAL_READ_VERSION;
-    boolean hasVersion = opened.locks != null && database.isStableAt(now);
+    boolean hasVersion = opened.locks != null && database.isStableAt(now, opened.hasExactTimes);
     return new Observation(
         database,
         hasVersion ? new Version(Session.createStateId(), database, log) : null,
