@@ -94,7 +94,7 @@ final class CauseVerifier {
             .anyMatch(snapshot -> !snapshot.tablesByPeer().containsKey(peer))) {
       return "leave after the requested version";
     }
-    if (reason.equals("rewriting_limit") || reason.equals("unreachable")) {
+    if (!DATABASE_REASONS.contains(reason)) {
       return null;
     }
     for (Operation write : writesByPeer.getOrDefault(peer, List.of())) {
