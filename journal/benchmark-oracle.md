@@ -1,5 +1,7 @@
 # How the benchmark knows the right answers
 
+This is the first design. [hard-generator.md](hard-generator.md) extends it, and lifts what it ruled out.
+
 ## Problem
 
 The benchmark checks 400 answers a second from 800 databases of 10 MB or more, for whichever graph version each

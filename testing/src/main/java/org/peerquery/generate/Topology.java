@@ -15,7 +15,7 @@ final class Topology {
 
   private Topology() {}
 
-  /** Returns {@code 2 * peerCount} links, or fewer if the core is too small (below 17 peers). */
+  /** Returns {@code 2 * peerCount} links, or fewer if the core is too small (in small networks). */
   static List<Link> drawLinks(int peerCount, Profile profile, Random random) {
     int chainLength = profile == Profile.HARD ? 10 : 5;
     int chainCount = profile == Profile.HARD ? Math.max(1, peerCount / 100) : 1;
