@@ -12,8 +12,14 @@
   <dependencies>
     <dependency>
       <groupId>org.peerquery</groupId>
+      <artifactId>peerquery-parser</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.peerquery</groupId>
       <artifactId>peerquery-validation</artifactId>
       <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>org.peerquery</groupId>

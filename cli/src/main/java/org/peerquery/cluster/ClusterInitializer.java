@@ -12,12 +12,13 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.lint.LintGraphValidator;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Json;
 import org.peerquery.model.Layout;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.reference.NetworkDirectory;
-import org.peerquery.registry.node.Founding;
+import org.peerquery.registry.node.NetworkBootstrap;
 import org.peerquery.security.CertificateAuthority;
 import org.peerquery.security.Identity;
 import org.peerquery.server.PeerSettings;
@@ -116,8 +117,9 @@ public final class ClusterInitializer {
                   Identity.loadFile(directory.getPeerState(peer.name()).getIdentityFile())
                       .getFingerprint());
             });
-    Founding founding =
-        Founding.createNetwork(members, layouts, layouts.isEmpty() ? Map.of() : mappings);
+    NetworkBootstrap bootstrap =
+        NetworkBootstrap.createNetwork(
+            new LintGraphValidator(), members, layouts, layouts.isEmpty() ? Map.of() : mappings);
     if (layouts.isEmpty()) {
       writePendingMappings(mappings);
     }
@@ -125,7 +127,7 @@ public final class ClusterInitializer {
         names,
         2 * Parallel.CORE_COUNT,
         name -> {
-          founding.writeState(name, directory.getPeerState(name).path());
+          bootstrap.writeState(name, directory.getPeerState(name).path());
           return name;
         });
     // This file is written last: its presence means that the directory is complete.

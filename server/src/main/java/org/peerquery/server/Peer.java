@@ -17,6 +17,7 @@ import org.peerquery.dispatch.Dispatcher;
 import org.peerquery.dispatch.Dispatchers;
 import org.peerquery.dispatch.LoopbackEvaluator;
 import org.peerquery.dryrun.CheckService;
+import org.peerquery.lint.LintGraphValidator;
 import org.peerquery.model.Deadline;
 import org.peerquery.registry.node.MemberDirectory;
 import org.peerquery.registry.node.RegistryNode;
@@ -64,7 +65,9 @@ public final class Peer implements AutoCloseable {
       EventLoopGroup eventLoops = addEventLoops(1);
       Identity identity = Identity.loadFile(state.getIdentityFile());
       NettyTransport transport = addComponent(new NettyTransport(identity, members, eventLoops));
-      registry = addComponent(new RegistryNode(members, identity, transport, eventLoops));
+      registry =
+          addComponent(
+              new RegistryNode(members, identity, new LintGraphValidator(), transport, eventLoops));
       LayoutSource layoutSource = awaitCatalog(catalogOpening);
       Catalog catalog = layoutSource.getCatalog();
       DatabaseEvaluator evaluator =

@@ -6,10 +6,11 @@ import java.util.Map;
 import java.util.Set;
 import org.peerquery.cli.Main;
 import org.peerquery.cli.ReportingCommand;
+import org.peerquery.lint.LintGraphValidator;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
-import org.peerquery.registry.node.Founding;
 import org.peerquery.registry.node.MemberDirectory;
+import org.peerquery.registry.node.NetworkBootstrap;
 import org.peerquery.security.Identity;
 import org.peerquery.server.PeerSettings;
 import org.peerquery.server.StateDirectory;
@@ -42,7 +43,8 @@ final class PeerCreateCommand extends ReportingCommand {
     Member founder =
         new Member(
             name, settings.host(), settings.port(), Set.of(Role.VOTER), identity.getFingerprint());
-    Founding.createNetwork(List.of(founder), Map.of(), Map.of()).writeState(name, state.path());
+    NetworkBootstrap.createNetwork(new LintGraphValidator(), List.of(founder), Map.of(), Map.of())
+        .writeState(name, state.path());
     getOut()
         .println(
             "created a network with the member "

@@ -3,7 +3,7 @@ package org.peerquery.cli.peer;
 import java.nio.file.Path;
 import org.peerquery.cli.Main;
 import org.peerquery.cli.ReportingCommand;
-import org.peerquery.registry.node.Founding;
+import org.peerquery.registry.node.NetworkBootstrap;
 import org.peerquery.registry.voter.InitialLog;
 import org.peerquery.server.StateDirectory;
 import picocli.CommandLine.Command;
@@ -39,7 +39,7 @@ final class PeerRecoverCommand extends ReportingCommand {
             .println(
                 name
                     + " is the only voter as of version "
-                    + Founding.recoverNetwork(name, state.path())
+                    + NetworkBootstrap.recoverNetwork(name, state.path())
                     + "; start it, then the other peers, and grant the voter role to four of them");
       } else {
         getOut()

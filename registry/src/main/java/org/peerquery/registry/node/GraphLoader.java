@@ -14,7 +14,7 @@ import org.peerquery.registry.protocol.Tasks;
  * follow the graph. Thread-safe.
  */
 final class GraphLoader {
-  private static final long PROBE_INTERVAL_MILLIS = 200;
+  private static final long POLL_INTERVAL_MILLIS = 200;
 
   private final GraphFollower follower;
   private final Watcher watcher;
@@ -55,8 +55,8 @@ final class GraphLoader {
     Tasks.scheduleUnlessDone(
         request,
         timer,
-        isFetchRunning ? PROBE_INTERVAL_MILLIS : 0,
-        () -> probeVersion(request, version, deadline));
+        isFetchRunning ? POLL_INTERVAL_MILLIS : 0,
+        () -> pollVersion(request, version, deadline));
     return request;
   }
 
@@ -70,7 +70,7 @@ final class GraphLoader {
   }
 
   /** Asks the voters until one can supply {@code version}, or a majority shows that none can. */
-  private void probeVersion(
+  private void pollVersion(
       CompletableFuture<MappingGraph> request, long version, Deadline deadline) {
     var _ =
         confirmer
@@ -84,8 +84,8 @@ final class GraphLoader {
                     Tasks.scheduleUnlessDone(
                         request,
                         timer,
-                        PROBE_INTERVAL_MILLIS,
-                        () -> probeVersion(request, version, deadline));
+                        POLL_INTERVAL_MILLIS,
+                        () -> pollVersion(request, version, deadline));
                   }
                 });
   }

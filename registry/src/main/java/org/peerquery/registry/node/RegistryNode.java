@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.GraphValidator;
 import org.peerquery.model.Layout;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.registry.MappingRevision;
@@ -65,6 +66,7 @@ public final class RegistryNode implements Registry, AutoCloseable {
   public RegistryNode(
       MemberDirectory directory,
       Identity identity,
+      GraphValidator graphValidator,
       Transport transport,
       ScheduledExecutorService timer) {
     this.directory = directory;
@@ -85,7 +87,13 @@ public final class RegistryNode implements Registry, AutoCloseable {
     graphLoader = new GraphLoader(graphFollower, watcher, confirmer, timer, highestVersion::get);
     service =
         new RegistryService(
-            directory, identity, transport, timer, quorumReader, this::handleVoterState);
+            directory,
+            identity,
+            graphValidator,
+            transport,
+            timer,
+            quorumReader,
+            this::handleVoterState);
     reads = new RemoteReads(transport, directory, confirmer, highestVersion::get);
     sender = new ChangeSender(transport, directory, confirmer::checkQuorum);
     memberChanges = new MemberChanges(transport.getLocalName(), directory, sender);

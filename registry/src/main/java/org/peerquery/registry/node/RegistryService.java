@@ -10,6 +10,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
+import org.peerquery.model.GraphValidator;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.proto.RegistryProto;
 import org.peerquery.registry.RegistryStatus;
@@ -38,6 +39,7 @@ final class RegistryService implements AutoCloseable {
 
   private final MemberDirectory directory;
   private final Identity identity;
+  private final GraphValidator graphValidator;
   private final Transport transport;
   private final ScheduledExecutorService timer;
   private final QuorumReader quorumReader;
@@ -51,12 +53,14 @@ final class RegistryService implements AutoCloseable {
   RegistryService(
       MemberDirectory directory,
       Identity identity,
+      GraphValidator graphValidator,
       Transport transport,
       ScheduledExecutorService timer,
       QuorumReader quorumReader,
       Consumer<RegistryState> stateListener) {
     this.directory = directory;
     this.identity = identity;
+    this.graphValidator = graphValidator;
     this.transport = transport;
     this.timer = timer;
     this.quorumReader = quorumReader;
@@ -119,6 +123,7 @@ final class RegistryService implements AutoCloseable {
           new Voter(
               directory.getStateDirectory(),
               identity,
+              graphValidator,
               transport,
               quorumReader,
               directory::getDirectory,

@@ -13,6 +13,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
+import org.peerquery.model.GraphValidator;
 import org.peerquery.registry.protocol.ChangeCommand;
 import org.peerquery.registry.protocol.ChangeReply;
 import org.peerquery.registry.protocol.ChangeRequest;
@@ -41,6 +42,7 @@ final class ChangeProcessor {
   private static final long BATCH_MILLIS = 100;
   private static final long IDLE_POLL_MILLIS = 1_000;
 
+  private final GraphValidator graphValidator;
   private final AppliedState applied;
   private final Supplier<@Nullable Leadership> leaderships;
   private final Function<Boolean, ChangeReply> redirects;
@@ -56,10 +58,12 @@ final class ChangeProcessor {
    * @param redirects creates the reply of a voter that does not lead
    */
   ChangeProcessor(
+      GraphValidator graphValidator,
       AppliedState applied,
       Supplier<@Nullable Leadership> leaderships,
       Function<Boolean, ChangeReply> redirects,
       DiskSpaceCheck diskSpaceCheck) {
+    this.graphValidator = graphValidator;
     this.applied = applied;
     this.leaderships = leaderships;
     this.redirects = redirects;
@@ -110,7 +114,7 @@ final class ChangeProcessor {
 
   private ChangeValidator prepareValidator() {
     if (validator == null) {
-      validator = new ChangeValidator(applied.getState());
+      validator = new ChangeValidator(graphValidator, applied.getState());
     }
     return validator;
   }

@@ -2,6 +2,7 @@ package org.peerquery.registry.voter;
 
 import java.util.List;
 import org.peerquery.model.ErrorCode;
+import org.peerquery.model.GraphValidator;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.registry.SavedChange;
 import org.peerquery.registry.protocol.ChangeCommand;
@@ -29,13 +30,14 @@ final class ChangeValidator {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ChangeValidator.class);
 
-  private final MappingValidator mappingValidator = new MappingValidator();
+  private final MappingValidator mappingValidator;
 
   /** The draft after a request, and the reply that is due once that draft is saved. */
   record Outcome(RegistryState draft, ChangeReply reply) {}
 
   /** Starts to compile the graph of {@code state} in the background. */
-  ChangeValidator(RegistryState state) {
+  ChangeValidator(GraphValidator graphValidator, RegistryState state) {
+    mappingValidator = new MappingValidator(graphValidator);
     mappingValidator.startWarmUp(state);
   }
 

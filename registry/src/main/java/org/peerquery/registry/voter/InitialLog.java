@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.peerquery.model.ErrorCode;
+import org.peerquery.model.GraphValidator;
 import org.peerquery.model.Layout;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.registry.state.Change;
@@ -46,7 +47,10 @@ public final class InitialLog {
 
   /** Validates version 1 of a new network. Each revision's author is the member that owns it. */
   public static InitialLog createForNewNetwork(
-      List<Member> members, Map<String, Layout> layouts, Map<String, String> sqlByMapping) {
+      GraphValidator graphValidator,
+      List<Member> members,
+      Map<String, Layout> layouts,
+      Map<String, String> sqlByMapping) {
     long nowMillis = System.currentTimeMillis();
     List<Revision> revisions = new ArrayList<>();
     Set<String> names = new HashSet<>();
@@ -70,8 +74,8 @@ public final class InitialLog {
       }
     }
     for (Change change :
-        new MappingValidator()
-            .validateFounding(RegistryState.createInitial(1, revisions), sqlByMapping)) {
+        new MappingValidator(graphValidator)
+            .validateBootstrap(RegistryState.createInitial(1, revisions), sqlByMapping)) {
       revisions.add(
           Revision.createInitial(((Change.MappingChange) change).target(), nowMillis, change));
     }

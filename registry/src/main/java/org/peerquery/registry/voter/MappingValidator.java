@@ -11,9 +11,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.peerquery.lint.Finding;
-import org.peerquery.lint.MappingChecker;
 import org.peerquery.model.ErrorCode;
+import org.peerquery.model.GraphValidator;
 import org.peerquery.model.Layout;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.model.NameCheck;
@@ -29,8 +28,13 @@ import org.peerquery.registry.state.Revision;
  * thread-safe.
  */
 final class MappingValidator {
+  private final GraphValidator graphValidator;
   private CompletableFuture<GraphCompiler> compiler =
       CompletableFuture.completedFuture(new GraphCompiler());
+
+  MappingValidator(GraphValidator graphValidator) {
+    this.graphValidator = graphValidator;
+  }
 
   /**
    * Compiles the graph on another thread, ahead of the next edit. That takes many seconds on one
@@ -79,26 +83,24 @@ final class MappingValidator {
     }
     MappingGraph graph = compileWithChanges(state, changes);
     if (!put.reportsWarnings()) {
-      MappingChecker.checkCycles(graph, put.sqlByName().keySet());
+      graphValidator.checkMappings(graph, put.sqlByName().keySet());
       return Proposal.createWithoutWarnings(changes);
     }
+    List<String> warnings = new ArrayList<>();
     for (String name : put.sqlByName().keySet()) {
-      MappingChecker.checkKeys(
-          graph,
-          name,
-          () -> awaitCompiler().compileGraph(state, state.getVersion()).mappings().get(name));
+      warnings.addAll(
+          graphValidator.checkEdit(
+              graph,
+              name,
+              () -> awaitCompiler().compileGraph(state, state.getVersion()).mappings().get(name)));
     }
-    return new Proposal(
-        changes,
-        put.sqlByName().keySet().stream()
-            .flatMap(name -> MappingChecker.checkMapping(graph, name).stream())
-            .toList());
+    return new Proposal(changes, warnings);
   }
 
   /** Validates the mappings of a new network, whatever their targets. */
-  List<Change> validateFounding(RegistryState state, Map<String, String> sqlByName) {
+  List<Change> validateBootstrap(RegistryState state, Map<String, String> sqlByName) {
     List<Change> changes = List.copyOf(parseChanges(state, sqlByName, OptionalLong.empty()));
-    MappingChecker.checkCycles(compileWithChanges(state, changes), sqlByName.keySet());
+    graphValidator.checkMappings(compileWithChanges(state, changes), sqlByName.keySet());
     return changes;
   }
 
@@ -177,16 +179,14 @@ final class MappingValidator {
     RegistryState draft = state.appendVersion("", 0, 0, List.of(layoutChange));
     // A mapping that worked is suspended only if suspending the broken ones leaves a cycle.
     for (Set<String> candidates : List.of(brokenBefore, peerMappings)) {
-      List<Finding> cycles;
+      Map<String, String> cycles;
       do {
         cycles =
-            MappingChecker.findUnboundedCycles(
+            graphValidator.findRefusals(
                 compileWithChanges(draft, List.copyOf(changesByMapping.values())), candidates);
         cycles.forEach(
-            cycle ->
-                changesByMapping.put(
-                    cycle.mapping(),
-                    new Change.SuspensionChange(cycle.mapping(), cycle.message())));
+            (mapping, problem) ->
+                changesByMapping.put(mapping, new Change.SuspensionChange(mapping, problem)));
       } while (!cycles.isEmpty());
     }
     return changesByMapping.values();

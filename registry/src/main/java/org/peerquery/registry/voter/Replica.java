@@ -5,7 +5,9 @@ import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
+import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
 import io.microraft.report.RaftGroupMembers;
 import io.microraft.report.RaftNodeReport;
@@ -21,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Deadline;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.registry.protocol.Configuration;
 import org.peerquery.registry.protocol.LogPosition;
@@ -45,6 +48,7 @@ final class Replica implements StateMachine {
   static final int SNAPSHOT_INTERVAL = 128;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
+  private static final long ELECTION_TIMEOUT_MILLIS = 3_000;
   private static final Delta NEW_TERM_OPERATION = new Delta(0, 0, 0, 0, List.of());
 
   // Queries do not wait for elections, so the heartbeat timeout can outlast a stall of a loaded
@@ -54,7 +58,7 @@ final class Replica implements StateMachine {
       RaftConfig.newBuilder()
           .setLeaderHeartbeatPeriodSecs(1)
           .setLeaderHeartbeatTimeoutSecs(4)
-          .setLeaderElectionTimeoutMillis(3_000)
+          .setLeaderElectionTimeoutMillis(ELECTION_TIMEOUT_MILLIS)
           .setCommitCountToTakeSnapshot(SNAPSHOT_INTERVAL)
           .setMaxPendingLogEntryCount(64)
           .setAppendEntriesRequestBatchSize(15)
@@ -72,6 +76,13 @@ final class Replica implements StateMachine {
   private final MajorityCommitFilter commitFilter;
   private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
   private volatile int appliedTerm;
+
+  /**
+   * MicroRaft starts a pre-vote within a second of granting a vote. An election with slow flushes
+   * then never ends, so this node takes no part in pre-votes until this expires.
+   */
+  private volatile Deadline electionInProgress = Deadline.afterMillis(0);
+
   private long appliedIndex;
 
   // This trails the shared state while the node replays entries that were applied before.
@@ -164,7 +175,7 @@ final class Replica implements StateMachine {
                         convertMembers(node.getEffectiveMembers()),
                         store.getImage().commitIndex())
                     .forEach(node::handle);
-              } else {
+              } else if (!disruptsElection(envelope.message())) {
                 node.handle(envelope.message());
               }
             } else if (envelope.targetIncarnation() > endpoint.incarnation()) {
@@ -260,9 +271,26 @@ final class Replica implements StateMachine {
     return source.withZone(ZoneOffset.UTC);
   }
 
-  private record RaftTransport(Transport transport) implements io.microraft.transport.Transport {
+  private boolean disruptsElection(RaftMessage message) {
+    return message instanceof PreVoteRequest && !electionInProgress.isExpired();
+  }
+
+  private final class RaftTransport implements io.microraft.transport.Transport {
+    private final Transport transport;
+
+    RaftTransport(Transport transport) {
+      this.transport = transport;
+    }
+
     @Override
     public void send(RaftEndpoint target, RaftMessage message) {
+      if (disruptsElection(message)) {
+        return;
+      }
+      if (message instanceof VoteRequest
+          || (message instanceof VoteResponse vote && vote.isGranted())) {
+        electionInProgress = Deadline.afterMillis(ELECTION_TIMEOUT_MILLIS);
+      }
       Endpoint destination = (Endpoint) target;
       transport.sendMessage(
           destination.name(), Protocol.RAFT, RaftMessageCodec.encodeMessage(destination, message));

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.GraphValidator;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.registry.protocol.ChangeReply;
 import org.peerquery.registry.protocol.NodeStatus;
@@ -65,6 +66,7 @@ public final class Voter implements AutoCloseable {
   public Voter(
       Path stateDirectory,
       Identity identity,
+      GraphValidator graphValidator,
       Transport transport,
       QuorumReader quorumReader,
       Supplier<Directory> directories,
@@ -81,6 +83,7 @@ public final class Voter implements AutoCloseable {
     applied = new AppliedState(stateListener);
     processor =
         new ChangeProcessor(
+            graphValidator,
             applied,
             this::findLeadership,
             this::createRedirect,

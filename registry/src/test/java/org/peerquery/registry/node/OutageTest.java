@@ -88,7 +88,8 @@ class OutageTest {
       assertFails(jena.getCurrentGraph(createDeadline()), ErrorCode.VERSION_UNCONFIRMED);
 
       network.stopNodes("voter");
-      long recoveredVersion = Founding.recoverNetwork("voter", network.resolveState("voter"));
+      long recoveredVersion =
+          NetworkBootstrap.recoverNetwork("voter", network.resolveState("voter"));
       assertThat(network.startNodes("voter").awaitConfirmation("jena")).isEqualTo(recoveredVersion);
       assertThat(jena.getCurrentGraph(createDeadline()).join().mappings())
           .containsOnlyKeys("jena_to_bonn");

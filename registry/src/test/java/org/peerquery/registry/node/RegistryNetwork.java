@@ -23,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
+import org.peerquery.lint.LintGraphValidator;
 import org.peerquery.model.Column;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
@@ -54,17 +55,17 @@ public final class RegistryNetwork implements AutoCloseable {
   private final Path directory;
   private final Set<List<String>> cutLinks = ConcurrentHashMap.newKeySet();
   private final Map<String, RunningNode> nodes = new ConcurrentHashMap<>();
-  private final List<String> foundingVoters;
+  private final List<String> initialVoters;
   private boolean hasStarted;
 
   /** Founds a network of {@code voters} and {@code others}, which are names separated by spaces. */
   RegistryNetwork(Path directory, String voters, String others) throws IOException {
     this.directory = directory;
-    foundingVoters = List.of(voters.split(" ", -1));
+    initialVoters = List.of(voters.split(" ", -1));
     List<Member> members = new ArrayList<>();
     Map<String, Layout> layouts = new HashMap<>();
     for (String name : (voters + " " + others).strip().split(" ", -1)) {
-      Set<Role> roles = foundingVoters.contains(name) ? Set.of(Role.VOTER) : Set.of();
+      Set<Role> roles = initialVoters.contains(name) ? Set.of(Role.VOTER) : Set.of();
       members.add(
           new Member(
               name,
@@ -74,9 +75,10 @@ public final class RegistryNetwork implements AutoCloseable {
               Identity.loadOrGenerate(resolveKeyFile(name), name).getFingerprint()));
       layouts.put(name, LAYOUT);
     }
-    Founding founding = Founding.createNetwork(members, layouts, Map.of());
+    NetworkBootstrap bootstrap =
+        NetworkBootstrap.createNetwork(new LintGraphValidator(), members, layouts, Map.of());
     for (Member member : members) {
-      founding.writeState(member.name(), resolveState(member.name()));
+      bootstrap.writeState(member.name(), resolveState(member.name()));
     }
   }
 
@@ -135,8 +137,8 @@ public final class RegistryNetwork implements AutoCloseable {
     for (String name : names.split(" ", -1)) {
       nodes.put(name, RunningNode.startNode(resolveKeyFile(name), resolveState(name), cutLinks));
     }
-    if (!hasStarted && nodes.keySet().containsAll(foundingVoters)) {
-      foundingVoters.forEach(voter -> awaitVersion(voter, 0));
+    if (!hasStarted && nodes.keySet().containsAll(initialVoters)) {
+      initialVoters.forEach(voter -> awaitVersion(voter, 0));
     }
     hasStarted = true;
     return this;

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.peerquery.lint.LintGraphValidator;
 import org.peerquery.model.Deadline;
 import org.peerquery.security.Identity;
 import org.peerquery.transport.EventLoops;
@@ -36,7 +37,11 @@ public record RunningNode(
     NettyTransport transport = new NettyTransport(identity, directory, eventLoops);
     RegistryNode registry =
         new RegistryNode(
-            directory, identity, new PartitionedTransport(transport, cutLinks), eventLoops);
+            directory,
+            identity,
+            new LintGraphValidator(),
+            new PartitionedTransport(transport, cutLinks),
+            eventLoops);
     transport.bindPort(
         RegistryNetwork.HOST, port.orElse(directory.findMember(identity.getName()).port()));
     registry.startRoles();

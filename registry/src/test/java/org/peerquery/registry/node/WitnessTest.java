@@ -96,7 +96,7 @@ class WitnessTest {
     long version = network.putEdit("a", "jena", 0);
     VOTERS.forEach(voter -> network.awaitVersion(voter, version));
     network.stopNodes("a b c d e");
-    long recoveredVersion = Founding.recoverNetwork("a", network.resolveState("a"));
+    long recoveredVersion = NetworkBootstrap.recoverNetwork("a", network.resolveState("a"));
     network.startNodes("a").publishAddress("a");
     for (String member : MEMBERS.split(" ", -1)) {
       waitUntil(

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.peerquery.lint.LintGraphValidator;
 import org.peerquery.model.Column;
 import org.peerquery.model.Layout;
 import org.peerquery.model.PeerQueryException;
@@ -75,6 +76,7 @@ class LogStoreTest {
   /** Returns a store with the founding snapshot at index 1 and entries 2 to 4 of term 1. */
   private LogStore createStore() throws IOException {
     InitialLog.createForNewNetwork(
+            new LintGraphValidator(),
             List.of(new Member("bonn", "localhost", 1, Set.of(Role.VOTER), "key")),
             Map.of(),
             Map.of())

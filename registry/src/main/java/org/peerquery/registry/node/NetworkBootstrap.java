@@ -5,16 +5,17 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.peerquery.model.GraphValidator;
 import org.peerquery.model.Layout;
 import org.peerquery.registry.voter.InitialLog;
 import org.peerquery.transport.Member;
 import org.peerquery.transport.Role;
 
 /** The first version of a network, to be written into the state directories of its members. */
-public final class Founding {
+public final class NetworkBootstrap {
   private final InitialLog log;
 
-  private Founding(InitialLog log) {
+  private NetworkBootstrap(InitialLog log) {
     this.log = log;
   }
 
@@ -23,9 +24,13 @@ public final class Founding {
    *
    * @param layouts the layouts that are known; the other members publish theirs when they start
    */
-  public static Founding createNetwork(
-      List<Member> members, Map<String, Layout> layouts, Map<String, String> sqlByMapping) {
-    return new Founding(InitialLog.createForNewNetwork(members, layouts, sqlByMapping));
+  public static NetworkBootstrap createNetwork(
+      GraphValidator graphValidator,
+      List<Member> members,
+      Map<String, Layout> layouts,
+      Map<String, String> sqlByMapping) {
+    return new NetworkBootstrap(
+        InitialLog.createForNewNetwork(graphValidator, members, layouts, sqlByMapping));
   }
 
   /**
@@ -35,10 +40,11 @@ public final class Founding {
    * @return the version from which the network continues
    */
   public static long recoverNetwork(String voter, Path stateDirectory) throws IOException {
-    Founding founding = new Founding(InitialLog.createForSoleVoter(stateDirectory, voter));
+    NetworkBootstrap bootstrap =
+        new NetworkBootstrap(InitialLog.createForSoleVoter(stateDirectory, voter));
     InitialLog.backUpLog(stateDirectory);
-    founding.writeState(voter, stateDirectory);
-    return founding.log.getState().getVersion();
+    bootstrap.writeState(voter, stateDirectory);
+    return bootstrap.log.getState().getVersion();
   }
 
   /** Writes the member directory, and the log if {@code peer} is a voter. Thread-safe. */
