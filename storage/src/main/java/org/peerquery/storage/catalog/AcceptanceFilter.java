@@ -32,8 +32,8 @@ final class AcceptanceFilter {
   /**
    * Returns the columns of {@code table} to publish.
    *
-   * @param isListed whether {@code tables} or {@code views} names it
-   * @param viewSql its definition under {@code views}, or else empty
+   * @param isListed whether {@code peer.yaml} lists it as a table or view
+   * @param viewSql its definition in {@code peer.yaml}, or else empty
    */
   List<TableColumn> selectColumns(
       StoredTable table, boolean isListed, String viewSql, Settings settings) {

@@ -4,7 +4,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,10 +25,10 @@ public final class Settings {
   final Map<TableColumn, List<String>> nullValues = new HashMap<>();
   final Map<TableColumn, TableColumn> references = new HashMap<>();
   final Map<TableColumn, Object> defaults = new HashMap<>();
-  final Map<StoredTable, List<String>> primaryKeys = new IdentityHashMap<>();
-  final Map<StoredTable, List<String>> records = new IdentityHashMap<>();
-  final Map<StoredTable, Name> codeTables = new IdentityHashMap<>();
-  final Map<StoredTable, String> links = new IdentityHashMap<>();
+  final Map<StoredTable, List<String>> primaryKeys = new HashMap<>();
+  final Map<StoredTable, List<String>> records = new HashMap<>();
+  final Map<StoredTable, Name> codeTables = new HashMap<>();
+  final Map<StoredTable, String> links = new HashMap<>();
   final Set<String> namedTables = new HashSet<>();
   final Set<TableColumn> namedColumns = new HashSet<>();
 

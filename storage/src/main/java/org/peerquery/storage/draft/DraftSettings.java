@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
 
 /** The settings of a draft. A proposal is written as a comment, and takes effect without its #. */
 final class DraftSettings {
-  enum Key {
+  enum Section {
     TYPES("These types keep the stored values that would read as NULL."),
     LOCAL("A local column holds row numbers, which mean nothing outside this database."),
     SHARED("These keys mean the same in every archive, so members join on them."),
@@ -21,7 +21,7 @@ final class DraftSettings {
 
     private final String explanation;
 
-    Key(String explanation) {
+    Section(String explanation) {
       this.explanation = explanation;
     }
   }
@@ -31,19 +31,19 @@ final class DraftSettings {
   private static final Pattern CONTROL =
       Pattern.compile("[\\p{Cc}\\p{Cs}\\p{Zl}\\p{Zp}\\uFFFE\\uFFFF]");
 
-  private final Map<Key, Map<String, Line>> lines = new EnumMap<>(Key.class);
+  private final Map<Section, Map<String, Line>> lines = new EnumMap<>(Section.class);
 
   /** {@code value} is empty for a key that takes a list. The first line for a name stays. */
-  void addSetting(Key key, Object name, String value, String reason) {
-    addLine(key, name.toString(), value, reason, false);
+  void addSetting(Section section, Object name, String value, String reason) {
+    addLine(section, name.toString(), value, reason, false);
   }
 
-  void addProposal(Key key, Object name, String value, String reason) {
-    addLine(key, name.toString(), value, reason, true);
+  void addProposal(Section section, Object name, String value, String reason) {
+    addLine(section, name.toString(), value, reason, true);
   }
 
-  boolean containsName(Key key, Object name) {
-    return lines.getOrDefault(key, Map.of()).containsKey(name.toString());
+  boolean containsName(Section section, Object name) {
+    return lines.getOrDefault(section, Map.of()).containsKey(name.toString());
   }
 
   long countLines(boolean proposed) {
@@ -55,10 +55,11 @@ final class DraftSettings {
 
   void appendYaml(StringBuilder draft) {
     lines.forEach(
-        (key, byName) -> {
+        (section, byName) -> {
           // A key without entries is valid, so a proposal needs only its own line changed.
           draft.append(
-              "\n# %s\n%s:\n".formatted(key.explanation, key.name().toLowerCase(Locale.ROOT)));
+              "\n# %s\n%s:\n"
+                  .formatted(section.explanation, section.name().toLowerCase(Locale.ROOT)));
           for (Line line : byName.values()) {
             draft.append(
                 "  %s%s  # %s\n"
@@ -68,11 +69,12 @@ final class DraftSettings {
         });
   }
 
-  private void addLine(Key key, String name, String value, String reason, boolean proposed) {
+  private void addLine(
+      Section section, String name, String value, String reason, boolean proposed) {
     String yaml =
         value.isEmpty() ? "- " + quoteText(name) : quoteText(name) + ": " + quoteText(value);
     lines
-        .computeIfAbsent(key, _ -> new LinkedHashMap<>())
+        .computeIfAbsent(section, _ -> new LinkedHashMap<>())
         .putIfAbsent(name, new Line(yaml, reason, proposed));
   }
 

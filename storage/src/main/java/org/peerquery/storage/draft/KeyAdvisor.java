@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ValueType;
 import org.peerquery.storage.catalog.StoredTable;
 import org.peerquery.storage.catalog.TableColumn;
-import org.peerquery.storage.draft.DraftSettings.Key;
+import org.peerquery.storage.draft.DraftSettings.Section;
 
 /** Drafts and proposes the settings about keys, records and code tables (journal/drafts.md). */
 final class KeyAdvisor {
@@ -96,7 +96,7 @@ final class KeyAdvisor {
 
   private void addCodeTable(TableProfile table, String reason) {
     codeTables.add(table);
-    settings.addProposal(Key.CODE_TABLES, table.getName(), "", reason);
+    settings.addProposal(Section.CODE_TABLES, table.getName(), "", reason);
   }
 
   /** Points out an integer column that seems to hold row numbers without declaring it. */
@@ -113,12 +113,12 @@ final class KeyAdvisor {
     ColumnProfile key = target == null ? null : target.findPrimaryKey();
     if (key != null) {
       settings.addProposal(
-          Key.REFERENCES,
+          Section.REFERENCES,
           column.column,
           key.column.toString(),
           "its name and range match that key");
     } else if (!column.local && Names.isRowNumber(column.getName())) {
-      settings.addProposal(Key.LOCAL, column.column, "", "its name suggests row numbers");
+      settings.addProposal(Section.LOCAL, column.column, "", "its name suggests row numbers");
     } else if (!column.local) {
       tables.stream()
           .filter(other -> spansKeyRange(column, other))
@@ -126,7 +126,7 @@ final class KeyAdvisor {
           .ifPresent(
               other ->
                   settings.addProposal(
-                      Key.LOCAL,
+                      Section.LOCAL,
                       column.column,
                       "",
                       "its values, %d to %d, span the row numbers of %s"
@@ -169,9 +169,9 @@ final class KeyAdvisor {
     if (!isDeclaredKey) {
       draftUndeclaredKey(table, column);
     } else if (Names.isAuthorityNumber(column.getName()) || matchesAll(column, URI)) {
-      settings.addSetting(Key.SHARED, column.column, "", "an authority number or URI");
+      settings.addSetting(Section.SHARED, column.column, "", "an authority number or URI");
     } else if (Names.isShelfmark(column.getName()) || !matchesAll(column, OPAQUE_KEY)) {
-      settings.addSetting(Key.PEER_SCOPED, column.column, "", "a text key");
+      settings.addSetting(Section.PEER_SCOPED, column.column, "", "a text key");
     }
   }
 
@@ -183,7 +183,7 @@ final class KeyAdvisor {
   private void draftUndeclaredKey(TableProfile table, ColumnProfile column) {
     if (!table.table.primaryKey().isEmpty()
         || !Names.isShelfmark(column.getName())
-        || settings.containsName(Key.RECORDS, table.getName())) {
+        || settings.containsName(Section.RECORDS, table.getName())) {
       return;
     }
     ColumnProfile parent =
@@ -195,7 +195,7 @@ final class KeyAdvisor {
             .orElse(null);
     if (parent == null) {
       settings.addProposal(
-          Key.RECORDS,
+          Section.RECORDS,
           table.getName(),
           column.getName(),
           "if the rows with one value are one record");
@@ -203,13 +203,16 @@ final class KeyAdvisor {
     }
     if (parent.equals(column)) {
       settings.addSetting(
-          Key.RECORDS, table.getName(), column.getName(), "each row has its own value");
-      settings.addSetting(Key.PEER_SCOPED, column.column, "", "a shelfmark");
+          Section.RECORDS, table.getName(), column.getName(), "each row has its own value");
+      settings.addSetting(Section.PEER_SCOPED, column.column, "", "a shelfmark");
     } else if (isRecordKey(parent)) {
       settings.addSetting(
-          Key.REFERENCES, column.column, parent.column.toString(), "each value occurs there once");
+          Section.REFERENCES,
+          column.column,
+          parent.column.toString(),
+          "each value occurs there once");
       settings.addSetting(
-          Key.RECORDS,
+          Section.RECORDS,
           table.getName(),
           column.getName(),
           "part of " + parent.column.table().name());
@@ -251,9 +254,9 @@ final class KeyAdvisor {
     String reason = "part of " + owner.table().getName();
     // The rows of a supertype have other records than those of its subtypes.
     if (isSupertype(owner.table()) && !table.table.primaryKey().contains(owner.key().getName())) {
-      settings.addProposal(Key.RECORDS, table.getName(), owner.key().getName(), reason);
+      settings.addProposal(Section.RECORDS, table.getName(), owner.key().getName(), reason);
     } else {
-      settings.addSetting(Key.RECORDS, table.getName(), owner.key().getName(), reason);
+      settings.addSetting(Section.RECORDS, table.getName(), owner.key().getName(), reason);
     }
   }
 

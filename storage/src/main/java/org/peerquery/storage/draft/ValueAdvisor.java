@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import org.peerquery.model.ValueType;
 import org.peerquery.storage.catalog.TableColumn;
-import org.peerquery.storage.draft.DraftSettings.Key;
+import org.peerquery.storage.draft.DraftSettings.Section;
 
 /** Drafts {@code types} that keep every value, and proposes {@code defaults} for flags. */
 final class ValueAdvisor {
@@ -72,9 +72,9 @@ final class ValueAdvisor {
 
   private void setType(ColumnProfile column, ValueType type, String reason) {
     draftedTypes.put(column.column, type);
-    settings.addSetting(Key.TYPES, column.column, type.getWireName(), reason);
+    settings.addSetting(Section.TYPES, column.column, type.getWireName(), reason);
     if (column.local && column.parent == null && column.getType() == ValueType.INTEGER) {
-      settings.addSetting(Key.LOCAL, column.column, "", "as it was before its type changed");
+      settings.addSetting(Section.LOCAL, column.column, "", "as it was before its type changed");
     }
   }
 
@@ -98,6 +98,9 @@ final class ValueAdvisor {
         "%s marks %d of %d rows as not public. Listing the table publishes them too; publish a view with WHERE %s instead"
             .formatted(column.getName(), hiddenCount, table.getRowCount(), condition));
     settings.addProposal(
-        Key.DEFAULTS, column.column, shownValue.toString(), "for rules with WHERE " + condition);
+        Section.DEFAULTS,
+        column.column,
+        shownValue.toString(),
+        "for rules with WHERE " + condition);
   }
 }
