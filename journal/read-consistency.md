@@ -37,6 +37,9 @@ summary carries it too, so predictions stay. Equal ids end the matter. Otherwise
 again on one snapshot, and the coordinator compares the rows. So only a commit that changes the answer's inputs repeats the
 query, and that reuses the other peers' results.
 
+Comparing the ids of 800 peers over three rounds takes 38 µs in a warm loop, and each empty result adds 8 bytes to a
+relay's reply. Neither was measured on a cluster of that size.
+
 The first version held a snapshot after one change. That put a query behind heavy subqueries for a commit that seldom
 recurs, so it now takes two.
 
