@@ -36,7 +36,9 @@ final class RuleCoverage {
     premises = collectRequirements(other);
     for (Condition premise : List.copyOf(premises.conjuncts())) {
       if (premise instanceof Condition.Equal equal) {
-        premises.conjuncts().add(new Condition.Equal(equal.right(), equal.left()));
+        premises
+            .conjuncts()
+            .add(new Condition.Equal(/* left= */ equal.right(), /* right= */ equal.left()));
       }
     }
     images = new int[parent.getSelect().from().size()];

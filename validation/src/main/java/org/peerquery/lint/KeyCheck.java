@@ -41,7 +41,8 @@ final class KeyCheck {
     }
     if (!keys.isEmpty()) {
       throw new PeerQueryException(
-          ErrorCode.INVALID_MAPPING, describeAmbiguousKey(mapping, keys.getFirst()).message());
+          ErrorCode.INVALID_MAPPING,
+          "ambiguous_key: " + describeAmbiguousKey(mapping, keys.getFirst()).message());
     }
   }
 
@@ -88,7 +89,7 @@ final class KeyCheck {
         Finding.Kind.AMBIGUOUS_KEY,
         mapping.name(),
         key.getLine(),
-        "ambiguous_key: several rules make the "
+        "several rules make the "
             + key.getDescription()
             + " from shared columns that are no key of "
             + mapping.source()

@@ -1,0 +1,53 @@
+# Accepting finite cycles, and exact fractions
+
+## Problem
+
+The [cycle check](mapping-checks.md) cancelled only a template against the same template. It refused
+`PARSE_TEXT('{}/{}', x, 1)` against a plain copy, and a template with a part that the way back fixes, although both are finite.
+
+`RandomCycleTest` measures this against a fixpoint. Its samples repeat each affix more often than the fixpoint has rounds, so a
+cycle that only shortens values counts as unbounded: no plan closes it. Of 4,000 networks of two or three peers with nested random
+templates (`-DnetworkCount=4000 -DsampleCount=200`), 2,987 reach the fixpoint. That is an upper bound on the finite ones,
+because the samples can miss the text that grows.
+
+| Check | Refused of 2,987 | Unbounded ones accepted, of 1,013 |
+| --- | --- | --- |
+| Inverse neighbours cancel | 2,626 | 0 |
+| Symbolic text | 632 | 0 |
+
+No network that the old check accepted is refused now.
+
+## Chosen: match templates against symbolic text
+
+A template gives NULL unless it matches in exactly one way. Three rules follow, for a text of literals and unknown parts:
+
+1. Two matches with the literals mean NULL.
+2. One match with the literals is the only one that can give a value.
+3. A part contains neither of the separators beside it.
+
+A closed walk is bounded if up to six rounds give NULL or repeat a conversion. A cut is cancelled against the text that restores
+it only when nothing else reduces, since cancelling forgets rule 3. Noting that an affix cannot reach past a template's argument
+took the refusals from about 490 to 393 of 1,370 in an earlier sample. For one edit at 3,200 generated mappings the check takes 315 to 335 ms,
+against 256 to 274 ms before (warm, on an overloaded machine).
+
+Accepting is not enough, since the plan has to close too. `TemplateTerms` applies the same rules to the planner's terms. Of 600
+accepted networks, 26 plans stayed limited without the rule for affixes, and 4 with it. All 600 answers equalled the reference.
+
+Not built: a case split on whether a separator lies in the value or in another argument. The shortest remaining refusals need
+it, as they build a text with one template and take it apart with another. The planner could not close those either.
+
+Wrong guesses: `FORMAT_TEXT('{}, {}', x, y)` against a copy was a test of refusal, but is NULL the second time.
+The same template against `PARSE_TEXT('{} {}', x, 1)` looks finite, but adds a comma in each round.
+
+## Exact fractions
+
+`width / 25.4` was NULL unless the quotient ended, which left 23 of 294 real works in a `complete` answer.
+
+| Option | Outcome |
+| --- | --- |
+| Round each quotient | Not built. `/ 25.4` and `* 25.4` would not cancel, so each round of a cycle could give a new value. |
+| Hold every decimal as a fraction | Not built. Stored values, probes and summaries would all pay for a rare case. |
+| A further kind of value, only for repeating quotients | Chosen. Equal numbers still have one representation, so joins and hashing are unchanged. |
+
+The answer rounds before it removes duplicates, so that no two rows look alike. A repeating quotient has no text. A rounded
+spelling would make `CAST` irreversible, and the spelling `1/3` would turn stored texts such as shelfmarks into numbers.

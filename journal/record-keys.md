@@ -1,0 +1,81 @@
+# Record keys
+
+## Problem
+
+Release 0.1.0 grouped every key by value. On networks written independently of `peerquery generate`, with members keyed by
+shelfmark or authority number, a rule for each role, and full rules beside fallback rules, that failed in two ways.
+
+- **Plans did not finish.** 58 of 60 plans at 800 peers ended as `rewriting_limit`, and 44 of 60 without any natural key.
+  Derived rows need not respect a key, so each atom unfolded into its own copy of a rule body (65 atoms after eight hops),
+  and joins on an id and on a shelfmark alternated forever.
+- **Rows were crossed.** One empty member keyed by shelfmark added 46,536 rows that no catalog records to an answer of 8,556
+  real letters. They followed from the old definition of an answer, which was wrong.
+
+The figures of the next three sections are single runs of throwaway prototypes on a busy machine.
+
+## Chosen: compile keys to records
+
+Each mapping is compiled, by itself, into ordinary rules over layouts with hidden columns. Unfolding, containment and the
+chase stay as they are. [docs/mappings.md](../docs/mappings.md#keys) has the four clauses.
+
+| Limited plans of 60 | 24 peers | 800 | 800 without natural keys |
+| --- | --- | --- | --- |
+| 0.1.0 | 43 | 58 | 44 |
+| Clause 1 alone | 17 | 56 | 0 |
+| Clauses 2 and 3 alone | 1 | 39 | 44 |
+| **All clauses** | **0** | **0** | **0** |
+| Median ms for a plan, before and after | 356, 8 | 727, 138 | 262, 105 |
+
+Crossed rows fell to 0, no true row went missing, and 2,304 of 2,304 answers equalled an independent oracle. Four simpler
+wordings of the clauses each failed 2 to 5 cases.
+
+What it loses: behind a flat layout, a letter with two senders is two letters. A later mapping no longer reunites two partial
+rows with one id. A sheet with one row for each party falls apart unless its mapping says `SET KEYS BY VALUE`, which is why
+`ambiguous_key` is a refusal. What still crosses: a filter on the parent rule only, an attribute-value relay whose subject is
+no declared key, and a table-by-table copy between two natural-key members without foreign keys.
+
+## Rejected
+
+| Option | Result |
+| --- | --- |
+| Shortest paths only | 20% of the true rows vanish or lose cells. |
+| Natural-key members relay nothing | 15% do. |
+| Paths never revisit a peer | Still crosses rows. |
+| Clause 2 without its conditions | Loses attribute-value sources, self-joins, and two letters joined through one person. |
+| Each alone: removing subsumed rules, merging fallback rules, pruning atom by atom, small goals first | 14 or 15 of 18 plans stay limited. |
+| Limits 100 times larger | Helps only without natural keys. |
+| Chasing goals with dependencies that each origin checks on its data | Closes 107 of 108 plans, but one whole-row key voids it for the whole cycle, and 22% of answers on dirty data are partial. |
+| Unchanged semantics: a widened upper bound, a merged lower bound, and probes for the difference | Closes 144 of 144 plans, but takes 0.3 to 1.3 s for one, needs nine steps, and keeps the crossed rows. |
+
+## Record keys are not enough
+
+Of 12,480 plans on 2,820 enumerated cycles of two and three peers, 1,029 stayed limited with record keys. Unifying equal
+parts of texts and one-to-one `CASE` left 793. Prefix pruning and clause 1 for `MAKE_KEY('party', l.id, 'sender')` left 621,
+all with an attribute-value member. Closing those is the planner's work.
+
+## The compiled form
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| Which columns get a hidden key? | Every shared column, if the layout has a natural key. A mapping can link any of them, and the extended layout then depends on the layout alone. | Only linked columns: the layout would change with each incoming mapping. |
+| How does a join know that two columns are linked? | `KeyLinks` of the previous mapping is an input of the compilation. | Always comparing hidden keys loses the rows of a mapping that fills two columns from different tables. |
+| Clause 3 gives a key up to eight variants. | The parent rule is expanded, and other rules get a choice for each key. | Expanding all rules: a letter with four lookups would be 4,096 rules. |
+| Defaults | A hidden copy of the column, which only comparisons with literals read | A marker value for "unlisted", which every function and join would have to know |
+| Clause 1 with further arguments | The key keeps the arguments that differ between its uses. | The whole row alone makes `MAKE_KEY('party', l.id, 'sender')` equal to the addressee's key, and crosses their rows (`key_primary_key_and_role`). |
+
+`peer_scoped` has to work on the union of all paths, whose last mappings link different columns. Within a key and its foreign
+keys, the hidden keys decide. For a join with another column, passing each path's `KeyLinks` into the query would have split every
+plan by incoming mapping. Instead the join is a disjunction: equal hidden keys, which holds if the mapping linked the columns, or
+equal path-local keys of the value, which a linked column lacks. This is inexact in two corners. Two scoped keys that no foreign key
+connects join by value within a path. A column that a mapping links to one scoped key does not join a different one.
+
+The reference evaluator shares the compiler with the planner, so it was compared with a separate Python evaluator that applies the
+clauses directly. They agreed on all 898 random networks that the latter finished, of 900: 300 letter networks with natural keys,
+code tables and defaults, 200 unstructured ones, and 400 of those with random `records`, `references` and `defaults`. That evaluator
+has no `peer_scoped`, which three case files cover, and it crosses the rows of `key_primary_key_and_role`.
+
+## Naming the mappings that change
+
+`network check` reports clauses 2 and 3 always. Clause 1 changes rows only if two derived rows of the source can share a primary
+key, so it is reported only if an incoming mapping writes that table with several rules or with a join that its key does not
+determine. That is still many: 1,341 of the 3,200 mappings of a generated network of 800 peers.
