@@ -64,6 +64,8 @@ Power loss is imitated by killing processes and by cutting files. No test here c
 
 ## A vote that is lost with its disk
 
+This section and the next describe a start without [witnesses](voter-recovery.md).
+
 A recovering voter abstains in the highest term that the others report. That misses a candidate in a later term which
 only this voter has heard. With the forgotten vote, that candidate can win although the voter has since voted again, or
 has helped to commit an entry that the candidate lacks.

@@ -64,3 +64,19 @@ coordinator back. A follower had compiled an edit 8 ms (p50) and at most 22 ms a
 | None, which breaks the guarantee | 36 ms | 64 ms | 16.8 ms | 0.6 ms |
 
 On loopback only the voters' 0.3 ms is visible. Overlapping can pay only with distant voters, which was not measured.
+
+## The registry at 800 peers, before witnesses
+
+A generated network of 800 peers and 3,200 mappings, of which 5 voter processes (C1 only, 256 MB heap) and 30 clients
+ran, over TLS on loopback. One run on a 32-core AMD EPYC machine that other work kept at a load average near 100, so
+the times are upper bounds.
+
+| Figure | Value |
+| --- | --- |
+| Confirming a version, 400 a second | p50 1.1 ms, p99 7.6 ms (the worst of three periods of 10 s) |
+| The same while the leader is paused | p50 1.4 ms, p99 11 ms, maximum 14 ms |
+| CPU of all voters for one confirmation | 1.0 ms |
+| Saving an edit, with its warnings | p50 231 ms, maximum 468 ms |
+| From the acknowledgement until a follower has compiled the version | p50 8 ms, maximum 22 ms |
+| `raft.log`; `members` | 5.7 MB; 51 kB |
+| Live heap of a voter; of the leader; for the compiled graph at a coordinator | 17 MB; 33 MB; 16 MB |

@@ -83,7 +83,8 @@ public record RecordFile(List<byte[]> records, boolean damaged, int formatVersio
       int lengthChecksum = file.getInt();
       int payloadChecksum = file.getInt();
       if (length < 0 || lengthChecksum != computeLengthChecksum(length)) {
-        return new RecordFile(payloads, wasSynced(file, formatVersion), formatVersion);
+        return new RecordFile(
+            payloads, wasSynced(content, file.position(), formatVersion), formatVersion);
       }
       if (length > file.remaining()) {
         break;
@@ -91,7 +92,8 @@ public record RecordFile(List<byte[]> records, boolean damaged, int formatVersio
       byte[] payload = new byte[length];
       file.get(payload);
       if (payloadChecksum != Checksums.computeChecksum(payload)) {
-        return new RecordFile(payloads, wasSynced(file, formatVersion), formatVersion);
+        return new RecordFile(
+            payloads, wasSynced(content, file.position(), formatVersion), formatVersion);
       }
       payloads.add(payload);
     }
@@ -112,13 +114,13 @@ public record RecordFile(List<byte[]> records, boolean damaged, int formatVersio
   }
 
   /**
-   * Searches the rest of {@code file} for a sync marker, or in format 1, which has none, for any
+   * Searches the rest of {@code content} for a sync marker, or in format 1, which has none, for any
    * data.
    */
-  private static boolean wasSynced(ByteBuffer file, int formatVersion) {
+  private static boolean wasSynced(byte[] content, int startOffset, int formatVersion) {
     byte[] marker = encodeRecord(createSyncMarker());
-    byte[] content = file.array();
-    return IntStream.range(file.position(), content.length)
+
+    return IntStream.range(startOffset, content.length)
         .anyMatch(
             offset ->
                 formatVersion == 1

@@ -1,0 +1,92 @@
+# Voters that resume by themselves
+
+## Problem
+
+At 147c370 a starting voter compared its log with a running majority that included the leader, or else with all other
+voters. With one voter down, a clean restart of two others therefore stopped all queries until the fifth returned. So did
+a power loss after which one voter was gone or had moved, or three had a torn last append. Yet five voters restored
+from one backup started at once, reused version numbers, and a coordinator gave wrong `complete` answers. Each was
+reproduced on running peers.
+
+Five voters alone cannot give both properties. If A, B and C commit and C is then restored, C, D and E look intact.
+Safety needs write quorum + read quorum > holders + restored disks.
+
+## Options
+
+The models are breadth-first searches, exhaustive within their bounds. They are not proofs, and they are not part of
+this repository.
+
+| Option | Finding |
+| --- | --- |
+| Start from the most advanced log of any majority | Unsafe in the model |
+| Ask members for the latest *acknowledged* version | Unsafe: stale reads. MicroRaft cannot undo a commit, so witnesses must come before it. |
+| Send marks asynchronously; leave out the term; vote again after a start; compare the last position instead of the highest; confirm at the last index, as before | Each is unsafe in the model |
+| Read leases instead of quorum reads | Stale reads when a suspended machine's clock stops. Hourly publishes of 800 members would revoke them every 4.5 s, and the quorum read already overlaps execution. |
+| **Marks at six of nine witnesses before each flush returns** | No violation with 3 voters, 3 terms and 3 entries (56 million states), nor with 5 voters, 2 terms and 1 entry. Seven witnesses with quorums of five are the minimum for two absent and two restored. |
+
+With one voter added or removed, the model has no violation either: 3 terms and 2 entries, 2.5 and 3.7 million states.
+Successive changes of the voters are only tested, by `RandomFaultTest`.
+
+### When witnesses are down
+
+The first design stopped a voter that reached fewer than six witnesses. By count, in a network of 16, stopping five of
+the 11 ordinary members would then stop each voter with a probability of 82%, although all five run. The released
+program survived that. A mark now also goes to the other voters, and three of those four can stand in for the
+witnesses, since every start reads two. Such a flush has the bound of a small network, one restored disk. A start without
+six witnesses falls back to comparing logs after 10 s. The models do not cover this fallback; `MarkTest` checks that its
+quorums intersect.
+
+### Changing the witnesses
+
+| Option | Finding |
+| --- | --- |
+| Fix them for an incarnation, and add the voter again to change them | Not built. Each change would copy the log and pass through four voters, and members leave daily. |
+| Save them in the registry | Not built. Each change would make a version that no user asked for. |
+| **Name them in the mark, and write to the old and new group together first** | Chosen. A network without marks is the case of an empty group, so an upgrade needs no step of its own. |
+
+The model of this step found two faults in designs that had looked right:
+
+1. Two runs of one voter can end the same joint epoch differently, one of them only on a disk that comes back later. A
+   start therefore skips two epochs if it finds a joint policy.
+2. Skipping before the adopted policy is stored lets a mark at one witness hide a live policy with a lower epoch. The
+   start now stores first and skips afterwards. This needed three groups to show, after 5 million states.
+
+The final design has no violation with two groups of three holders and seven epochs (8.4 million states). With three
+groups the search did not finish.
+Variants without a joint step, without following later policies, or that count any reply as stored, fail. A
+fence at enough witnesses to block their quorum stops a former voter (12,318 states). The product refuses the fallback
+as soon as one member reports the fence, but `peer recover` does not wait for the fence.
+
+## Cost
+
+One run with 16 processes on a shared machine at a load average above 50, so all times are upper bounds. The released
+build wrote the state.
+
+| Event | Result |
+| --- | --- |
+| An edit, p50 of 40 | 42 ms at 147c370; 138 ms with witnesses. The builds differ in more than that, and each witness still synced its marks one after another. |
+| A query while all voters are down | 503 after 1.06 s, the next two after 0.03 and 0.13 s |
+| A change | 503 after 3.7 s |
+| Three of five voters start | A complete answer after 6.9 s, including the start of the JVMs |
+| Three start, one of them restored | Refused for 25 s; complete 6.3 s after a holder of the change started |
+| Four start while eight members are down | Complete after 19 s |
+| All five restored, all members restarted | Refused for 40 s; `peer recover` then worked |
+
+A vote now takes three flushes with a round trip each, so the election timeout rose from 1 s to 3 s. That was not
+enough. MicroRaft starts a pre-vote within a second of granting a vote, and with each mark delayed by 900 ms the test
+reached term 30 and took 57 s. Ignoring pre-votes for one timeout after a vote gave term 5 and 22 s. Delays of 300 to 600
+ms had given terms 5 and 6 without it. One run each.
+
+## Smaller decisions
+
+- **Torn appends.** A power loss can keep any pages of unsynced records, so data after a bad record proves nothing. An
+  empty record after each sync does.
+- **Request ids of no-ops.** Logging all would add two entries for each start of a peer. Only a retry after an unknown
+  outcome can have a second attempt in flight, so only that is logged. Refusals had the same fault. The id lasts as long
+  as the history, 12 MiB of changes.
+- **Even numbers of voters.** MicroRaft commits with half of them. `MajorityCommitFilter` withholds acknowledgements
+  instead of forking the library.
+- **A reused version.** A peer could reload the new history, but that would hide the loss of acknowledged changes, and
+  plans are cached by version. It refuses until `peer recover` has moved past all numbers that it knows.
+- **Finding the voters.** A chain of signed directories would need no trust in ordinary members, but every voter would
+  have to keep it for ever. A majority of those who answer was chosen instead.
