@@ -3,6 +3,7 @@ package org.peerquery.lint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.peerquery.generate.GeneratedNetwork;
 import org.peerquery.generate.NetworkSpec;
@@ -224,7 +225,8 @@ class MappingCheckerTest {
         .extracting(Finding::kind)
         // A lookup table stays unfilled if the only mapping into its peer loses that field.
         .isSubsetOf(Finding.Kind.UNFILLED_LOOKUP, Finding.Kind.RECORD_KEYS);
-    for (Mapping mapping : List.copyOf(generated.mappings().values()).subList(0, 40)) {
+    Map<String, Mapping> mappings = generated.mappings();
+    for (Mapping mapping : mappings.values().stream().limit(40).toList()) {
       String draft =
           MappingDrafter.draftMapping(
               mapping.source(),
