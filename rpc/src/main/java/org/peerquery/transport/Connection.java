@@ -1,8 +1,10 @@
 package org.peerquery.transport;
 
-import io.netty.channel.Channel;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.ssl.SslContext;
+import io.netty.handler.codec.DecoderException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.security.cert.X509Certificate;
@@ -41,7 +43,7 @@ abstract class Connection extends TlsChannelHandler {
   private boolean isAuthenticated;
 
   Connection(TransportContext context) {
-    super(context.buffers());
+
     this.context = context;
   }
 
@@ -60,10 +62,6 @@ abstract class Connection extends TlsChannelHandler {
 
   abstract void handleDisconnect();
 
-  final void attachChannel(Channel channel, SslContext tlsContext) {
-    attachEngine(channel, tlsContext.newEngine(channel.alloc()));
-  }
-
   final void writeFrame(Frame frame) {
     if (isOpen()) {
       context.meter().recordSent(frame);
@@ -76,7 +74,7 @@ abstract class Connection extends TlsChannelHandler {
     byte[] bytes = Objects.requireNonNull(deferredBytes).toByteArray();
     deferredBytes = null;
     try {
-      handlePlaintext(bytes, bytes.length);
+      handlePlaintext(Unpooled.wrappedBuffer(bytes));
     } catch (RuntimeException e) {
       reportFailure(e);
     }
@@ -91,11 +89,10 @@ abstract class Connection extends TlsChannelHandler {
   }
 
   @Override
-  final void handlePlaintext(byte[] bytes, int length) {
-    int position = 0;
-    while (isOpen() && deferredBytes == null && (header != null || position < length)) {
+  final void handlePlaintext(ByteBuf plaintext) {
+    while (isOpen() && deferredBytes == null && (header != null || plaintext.isReadable())) {
       if (header == null) {
-        position += fillBytes(headerBytes, bytes, position, length);
+        fillBytes(headerBytes, plaintext);
         if (readLength < headerBytes.length) {
           return;
         }
@@ -109,7 +106,7 @@ abstract class Connection extends TlsChannelHandler {
         }
         payload = new byte[header.payloadLength()];
       }
-      position += fillBytes(payload, bytes, position, length);
+      fillBytes(payload, plaintext);
       if (readLength < payload.length) {
         handlePartialFrame();
         return;
@@ -128,12 +125,12 @@ abstract class Connection extends TlsChannelHandler {
       handleFrame(frame);
     }
     if (deferredBytes != null) {
-      deferredBytes.write(bytes, position, length - position);
+      deferredBytes.writeBytes(ByteBufUtil.getBytes(plaintext));
     }
   }
 
   @Override
-  public final void channelActive(ChannelHandlerContext handlerContext) throws IOException {
+  public final void channelActive(ChannelHandlerContext handlerContext) {
     var _ =
         context.scheduleTask(
             () -> {
@@ -155,7 +152,7 @@ abstract class Connection extends TlsChannelHandler {
 
   @Override
   public final void exceptionCaught(ChannelHandlerContext handlerContext, Throwable error) {
-    if (error instanceof IOException || !isAuthenticated) {
+    if (error instanceof IOException || error instanceof DecoderException || !isAuthenticated) {
       LOGGER.debug("connection with {} failed", getChannel().remoteAddress(), error);
     } else if (error instanceof PeerQueryException coded
         && coded.getCode() == ErrorCode.MALFORMED_MESSAGE) {
@@ -175,11 +172,10 @@ abstract class Connection extends TlsChannelHandler {
     closeChannel();
   }
 
-  /** Continues to fill {@code destination}, and returns the number of bytes copied. */
-  private int fillBytes(byte[] destination, byte[] source, int position, int limit) {
-    int length = Math.min(limit - position, destination.length - readLength);
-    System.arraycopy(source, position, destination, readLength, length);
+  /** Continues to fill {@code destination}. */
+  private void fillBytes(byte[] destination, ByteBuf source) {
+    int length = Math.min(source.readableBytes(), destination.length - readLength);
+    source.readBytes(destination, readLength, length);
     readLength += length;
-    return length;
   }
 }

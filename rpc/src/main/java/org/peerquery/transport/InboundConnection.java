@@ -1,6 +1,5 @@
 package org.peerquery.transport;
 
-import io.netty.channel.ChannelHandlerContext;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -163,7 +162,7 @@ final class InboundConnection extends Connection {
   }
 
   @Override
-  public void channelWritabilityChanged(ChannelHandlerContext handlerContext) {
+  void handleQueueSpaceChange() {
     updateReading();
   }
 
