@@ -46,7 +46,7 @@
   </dependencies>
 
   <profiles>
-    <!-- Repeats the transport's tests without each native library, unless -Dtest selects tests. -->
+    <!-- Repeats the transport's tests on its SSLEngine path, unless -Dtest selects tests. -->
     <profile>
       <id>transport-fallbacks</id>
       <activation>

@@ -1,10 +1,8 @@
 package org.peerquery.transport;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslContext;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.security.cert.X509Certificate;
@@ -43,7 +41,7 @@ abstract class Connection extends TlsChannelHandler {
   private boolean isAuthenticated;
 
   Connection(TransportContext context) {
-
+    super(context.buffers());
     this.context = context;
   }
 
@@ -62,6 +60,10 @@ abstract class Connection extends TlsChannelHandler {
 
   abstract void handleDisconnect();
 
+  final void attachChannel(Channel channel, SslContext tlsContext) {
+    attachEngine(channel, tlsContext.newEngine(channel.alloc()));
+  }
+
   final void writeFrame(Frame frame) {
     if (isOpen()) {
       context.meter().recordSent(frame);
@@ -74,7 +76,7 @@ abstract class Connection extends TlsChannelHandler {
     byte[] bytes = Objects.requireNonNull(deferredBytes).toByteArray();
     deferredBytes = null;
     try {
-      handlePlaintext(Unpooled.wrappedBuffer(bytes));
+      handlePlaintext(bytes, bytes.length);
     } catch (RuntimeException e) {
       reportFailure(e);
     }
@@ -89,10 +91,11 @@ abstract class Connection extends TlsChannelHandler {
   }
 
   @Override
-  final void handlePlaintext(ByteBuf plaintext) {
-    while (isOpen() && deferredBytes == null && (header != null || plaintext.isReadable())) {
+  final void handlePlaintext(byte[] bytes, int length) {
+    int position = 0;
+    while (isOpen() && deferredBytes == null && (header != null || position < length)) {
       if (header == null) {
-        fillBytes(headerBytes, plaintext);
+        position += fillBytes(headerBytes, bytes, position, length);
         if (readLength < headerBytes.length) {
           return;
         }
@@ -106,7 +109,7 @@ abstract class Connection extends TlsChannelHandler {
         }
         payload = new byte[header.payloadLength()];
       }
-      fillBytes(payload, plaintext);
+      position += fillBytes(payload, bytes, position, length);
       if (readLength < payload.length) {
         handlePartialFrame();
         return;
@@ -125,12 +128,12 @@ abstract class Connection extends TlsChannelHandler {
       handleFrame(frame);
     }
     if (deferredBytes != null) {
-      deferredBytes.writeBytes(ByteBufUtil.getBytes(plaintext));
+      deferredBytes.write(bytes, position, length - position);
     }
   }
 
   @Override
-  public final void channelActive(ChannelHandlerContext handlerContext) {
+  public final void channelActive(ChannelHandlerContext handlerContext) throws IOException {
     var _ =
         context.scheduleTask(
             () -> {
@@ -152,7 +155,7 @@ abstract class Connection extends TlsChannelHandler {
 
   @Override
   public final void exceptionCaught(ChannelHandlerContext handlerContext, Throwable error) {
-    if (error instanceof IOException || error instanceof DecoderException || !isAuthenticated) {
+    if (error instanceof IOException || !isAuthenticated) {
       LOGGER.debug("connection with {} failed", getChannel().remoteAddress(), error);
     } else if (error instanceof PeerQueryException coded
         && coded.getCode() == ErrorCode.MALFORMED_MESSAGE) {
@@ -172,10 +175,11 @@ abstract class Connection extends TlsChannelHandler {
     closeChannel();
   }
 
-  /** Continues to fill {@code destination}. */
-  private void fillBytes(byte[] destination, ByteBuf source) {
-    int length = Math.min(source.readableBytes(), destination.length - readLength);
-    source.readBytes(destination, readLength, length);
+  /** Continues to fill {@code destination}, and returns the number of bytes copied. */
+  private int fillBytes(byte[] destination, byte[] source, int position, int limit) {
+    int length = Math.min(limit - position, destination.length - readLength);
+    System.arraycopy(source, position, destination, readLength, length);
     readLength += length;
+    return length;
   }
 }

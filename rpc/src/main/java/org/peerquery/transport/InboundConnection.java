@@ -1,5 +1,6 @@
 package org.peerquery.transport;
 
+import io.netty.channel.ChannelHandlerContext;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -162,7 +163,7 @@ final class InboundConnection extends Connection {
   }
 
   @Override
-  void handleQueueSpaceChange() {
+  public void channelWritabilityChanged(ChannelHandlerContext handlerContext) {
     updateReading();
   }
 

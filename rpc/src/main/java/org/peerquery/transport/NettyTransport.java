@@ -42,6 +42,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
             addressBook,
             eventLoops.next(),
             new TrafficMeter(),
+            new TlsBuffers(),
             new ReplyBudget(REPLY_BUDGET_BYTES),
             new MismatchLog());
     server = new TransportServer(context, acceptor);

@@ -1,55 +1,66 @@
 package org.peerquery.transport;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
+import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.security.cert.X509Certificate;
 import java.util.ArrayDeque;
 import java.util.Objects;
+import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The lifecycle and the send queue of a channel behind Netty's {@link SslHandler}. That handler
- * encrypts all that is flushed at once, so a large message reaches it in chunks, as the socket
- * takes them. Confined to the event loop.
+ * The lifecycle and the send queue of a TLS channel, whose buffers all connections of the event
+ * loop share. An {@link EngineTlsSocket} encrypts at first. With epoll and BoringSSL, a {@link
+ * DirectTlsSocket} takes over after the handshake.
+ *
+ * <p>A peer wakes with cold CPU caches, so a message costs in proportion to the distinct code that
+ * it runs. Netty's {@code SslHandler}, buffer allocator and outbound queue were most of that code;
+ * journal/transport.md has the measurements. The outbound queue is used only when the socket is
+ * full. No close_notify alert is sent, because frames carry their length and expose truncation.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in finishClose.
 abstract class TlsChannelHandler extends ChannelInboundHandlerAdapter {
   static final int MAX_QUEUED_BYTES = 32 << 20;
 
-  private static final int CHUNK_BYTES = 64 << 10;
-  private static final int MAX_CHUNKS_PER_TURN = 16;
+  private static final int MAX_WRITES_PER_TURN = 20;
 
+  private final TlsBuffers buffers;
   private final ArrayDeque<byte[]> queuedArrays = new ArrayDeque<>();
   private @Nullable Channel channel;
+  private @Nullable EngineTlsSocket engineSocket;
+  private @Nullable DirectTlsSocket directSocket;
   private long queuedBytes;
 
-  /** The bytes of the first queued array that are already sent. */
+  /** The bytes of the first queued array that are already encrypted. */
   private int queueOffset;
 
+  /** The writes that wait for space in the socket, and the handover. Plaintext waits for them. */
+  private int pendingOperationCount;
+
   private boolean isOpen;
+
+  TlsChannelHandler(TlsBuffers buffers) {
+    this.buffers = buffers;
+  }
 
   /** Called once, before any plaintext, when the other end has proved that it holds the key. */
   abstract void handleHandshake(X509Certificate certificate);
 
-  /** Consumes {@code plaintext}, which is valid only during the call. */
-  abstract void handlePlaintext(ByteBuf plaintext);
+  /** Consumes the first {@code length} of {@code bytes}, which are valid only during the call. */
+  abstract void handlePlaintext(byte[] bytes, int length);
 
   /** Called once, in a task of its own, after an active channel has closed. */
   abstract void handleClose();
 
-  /** Called when the result of {@link #hasQueueSpace} has changed. */
-  void handleQueueSpaceChange() {}
-
-  final void attachChannel(Channel newChannel, SslContext tlsContext) {
+  final void attachEngine(Channel newChannel, SSLEngine engine) {
     channel = newChannel;
-    newChannel.pipeline().addLast(tlsContext.newHandler(newChannel.alloc()), this);
+    engineSocket = new EngineTlsSocket(this, buffers, newChannel, engine);
+    newChannel.pipeline().addLast(this);
   }
 
   final Channel getChannel() {
@@ -60,21 +71,48 @@ abstract class TlsChannelHandler extends ChannelInboundHandlerAdapter {
     return isOpen;
   }
 
-  /** Sends no close_notify alert, because frames carry their length and expose truncation. */
   final void closeChannel() {
     isOpen = false;
     if (channel != null) {
-      ChannelHandlerContext tlsContext = channel.pipeline().context(SslHandler.class);
-      (tlsContext == null ? channel : tlsContext).close();
+      channel.close();
     }
   }
 
   final void setReading(boolean isEnabled) {
-    getChannel().config().setAutoRead(isEnabled);
+    if (directSocket != null) {
+      directSocket.setReading(isEnabled);
+    } else {
+      getChannel().config().setAutoRead(isEnabled);
+    }
   }
 
   final void reportFailure(Throwable error) {
     getChannel().pipeline().fireExceptionCaught(error);
+  }
+
+  /** Passes on the first {@code length} bytes of the native plaintext buffer. */
+  final void deliverPlaintext(int length) {
+    if (length > 0) {
+      handlePlaintext(buffers.readPlaintext(length), length);
+    }
+  }
+
+  final void finishHandshake(X509Certificate certificate) {
+    beginHandover();
+    handleHandshake(certificate);
+  }
+
+  /** Holds back further plaintext until {@link #handleWriteCompletion}. */
+  final void recordPendingWrite() {
+    pendingOperationCount++;
+  }
+
+  final void handleWriteCompletion() {
+    pendingOperationCount--;
+    // The write may have completed inside sendRecords, while the shared buffers are in use.
+    if (!queuedArrays.isEmpty()) {
+      getChannel().eventLoop().execute(this::sendQueuedBytes);
+    }
   }
 
   /** Returns whether the plaintext that waits for the socket is within its bound. */
@@ -84,90 +122,141 @@ abstract class TlsChannelHandler extends ChannelInboundHandlerAdapter {
 
   /** Sends {@code header}, then {@code payload}, and owns both. A failure closes the channel. */
   final void writePlaintext(byte[] header, byte[] payload) {
-    if (isOpen) {
-      boolean wasIdle = queuedBytes == 0;
-      queuedArrays.add(header);
-      queuedArrays.add(payload);
-      addQueuedBytes(header.length + payload.length);
-      if (wasIdle) {
-        sendQueuedBytes();
-      }
+    if (!isOpen) {
+      return;
+    }
+    boolean wasIdle = queuedBytes == 0;
+    int length = header.length + payload.length;
+    if (wasIdle && pendingOperationCount == 0 && length <= TlsBuffers.TRANSFER_BYTES) {
+      buffers.writePlaintext(0, header, 0, header.length);
+      buffers.writePlaintext(header.length, payload, 0, payload.length);
+      sendPlaintext(length);
+      return;
+    }
+    queuedArrays.add(header);
+    queuedArrays.add(payload);
+    addQueuedBytes(length);
+    if (wasIdle) {
+      sendQueuedBytes();
     }
   }
 
   @Override
-  public void channelActive(ChannelHandlerContext handlerContext) {
+  public void channelActive(ChannelHandlerContext handlerContext) throws IOException {
     isOpen = true;
+    // A deregistered channel fires no channelInactive.
+    getChannel()
+        .closeFuture()
+        .addListener(_ -> getChannel().eventLoop().execute(this::finishClose));
+    getEngineSocket().startHandshake();
   }
 
   @Override
-  public final void userEventTriggered(ChannelHandlerContext handlerContext, Object event)
+  public final void channelRead(ChannelHandlerContext handlerContext, Object message)
       throws IOException {
-    if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess() && isOpen) {
-      SslHandler tls = handlerContext.pipeline().get(SslHandler.class);
-      handleHandshake((X509Certificate) tls.engine().getSession().getPeerCertificates()[0]);
-    }
+    getEngineSocket().readRecords();
   }
 
   @Override
-  public final void channelRead(ChannelHandlerContext handlerContext, Object message) {
-    ByteBuf plaintext = (ByteBuf) message;
-    try {
-      handlePlaintext(plaintext);
-    } finally {
-      plaintext.release();
-    }
+  public final void channelReadComplete(ChannelHandlerContext handlerContext) {
+    // No later handler needs the event.
   }
 
   @Override
-  public final void channelWritabilityChanged(ChannelHandlerContext handlerContext) {
-    if (getChannel().isWritable() && queuedBytes > 0) {
-      getChannel().eventLoop().execute(this::sendQueuedBytes);
-    }
+  public final void handlerRemoved(ChannelHandlerContext handlerContext) {
+    ReferenceCountUtil.release(getEngineSocket().getEngine());
   }
 
-  @Override
-  public final void channelInactive(ChannelHandlerContext handlerContext) {
+  private void finishClose() {
     isOpen = false;
     queuedArrays.clear();
+    if (getChannel().pipeline().context(this) != null) {
+      getChannel().pipeline().remove(this);
+    }
     handleClose();
+  }
+
+  private void beginHandover() {
+    if (pendingOperationCount == 0
+        && channel instanceof EpollSocketChannel epollChannel
+        && getEngineSocket().getEngine() instanceof ReferenceCountedOpenSslEngine nativeEngine) {
+      pendingOperationCount++;
+      epollChannel.deregister().addListener(_ -> finishHandover(epollChannel, nativeEngine));
+    }
+  }
+
+  private void finishHandover(
+      EpollSocketChannel epollChannel, ReferenceCountedOpenSslEngine nativeEngine) {
+    if (!epollChannel.isOpen()) {
+      return;
+    }
+    try {
+      directSocket = new DirectTlsSocket(this, buffers, epollChannel, nativeEngine);
+      directSocket.setReading(epollChannel.config().isAutoRead());
+      byte[] partialRecord = getEngineSocket().takePartialRecord();
+      if (partialRecord != null) {
+        directSocket.acceptPartialRecord(partialRecord);
+      }
+      handleWriteCompletion();
+    } catch (IOException | RuntimeException e) {
+      reportFailure(e);
+    }
   }
 
   private void addQueuedBytes(int byteCount) {
     boolean hadSpace = hasQueueSpace();
     queuedBytes += byteCount;
     if (hadSpace != hasQueueSpace()) {
-      handleQueueSpaceChange();
+      getChannel().pipeline().fireChannelWritabilityChanged();
     }
   }
 
-  /** Sends in turns, so that a large message blocks nothing else. */
+  /** Encrypts only what the socket takes, in turns, so that a large message blocks nothing else. */
   private void sendQueuedBytes() {
-    for (int chunkCount = 0; isOpen && queuedBytes > 0 && getChannel().isWritable(); chunkCount++) {
-      if (chunkCount == MAX_CHUNKS_PER_TURN) {
+    for (int writeCount = 0;
+        isOpen && pendingOperationCount == 0 && queuedBytes > 0;
+        writeCount++) {
+      if (writeCount == MAX_WRITES_PER_TURN) {
         getChannel().eventLoop().execute(this::sendQueuedBytes);
         break;
       }
-      int length = (int) Math.min(queuedBytes, CHUNK_BYTES);
-      getChannel()
-          .writeAndFlush(takeChunk(length))
-          .addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+      int length = takeQueuedBytes();
+      sendPlaintext(length);
       addQueuedBytes(-length);
     }
   }
 
-  private ByteBuf takeChunk(int length) {
-    ByteBuf chunk = getChannel().alloc().directBuffer(length, length);
+  /** Moves the start of the queue to the native plaintext buffer, and returns its length. */
+  private int takeQueuedBytes() {
+    int position = 0;
     for (byte[] bytes = queuedArrays.peek(); bytes != null; bytes = queuedArrays.peek()) {
-      int copiedLength = Math.min(chunk.writableBytes(), bytes.length - queueOffset);
-      chunk.writeBytes(bytes, queueOffset, copiedLength);
-      queueOffset += copiedLength;
+      int length = Math.min(TlsBuffers.TRANSFER_BYTES - position, bytes.length - queueOffset);
+      buffers.writePlaintext(position, bytes, queueOffset, length);
+      position += length;
+      queueOffset += length;
       if (queueOffset < bytes.length) {
         break;
       }
       queuedArrays.remove();
       queueOffset = 0;
     }
-    return chunk;
+    return position;
+  }
+
+  /** Sends the first {@code length} bytes of the native plaintext buffer. */
+  private void sendPlaintext(int length) {
+    try {
+      if (directSocket == null) {
+        getEngineSocket().sendPlaintext(length);
+      } else if (!directSocket.sendPlaintext(length)) {
+        pendingOperationCount++;
+      }
+    } catch (IOException e) {
+      reportFailure(e);
+    }
+  }
+
+  private EngineTlsSocket getEngineSocket() {
+    return Objects.requireNonNull(engineSocket);
   }
 }

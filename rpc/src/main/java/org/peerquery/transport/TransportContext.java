@@ -12,6 +12,7 @@ record TransportContext(
     AddressBook addressBook,
     EventLoop eventLoop,
     TrafficMeter meter,
+    TlsBuffers buffers,
     ReplyBudget replyBudget,
     MismatchLog mismatchLog) {
   Future<?> scheduleTask(Runnable task, long delayMillis) {
