@@ -233,7 +233,7 @@ class MappingCheckerTest {
               generated.getLayout(mapping.source()),
               mapping.target(),
               generated.getLayout(mapping.target()));
-      assertThat(MappingParser.parseMapping("draft", draft, generated.layouts()::get).rules())
+      assertThat(MappingParser.parseMapping("draft", draft, generated::getLayout).rules())
           .isNotEmpty();
     }
   }
