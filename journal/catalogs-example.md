@@ -32,3 +32,11 @@ evaluator and then in the reference evaluator.
 - `marc_name` at `koha` keeps `n.*`. It has no key, and a name does not identify a person.
 - The loader is that of the letters example. It fills temporary tables, and each member's `catalog.sql` copies from them,
   so a layout is one SQL file. 205,225 letters take 16 s and 152 MB, with the oracle.
+
+## A wrong guess
+
+At 205,225 letters, "letters of 1793" timed out at `atom` after 25 s, with and without the back edges. The cause was the
+example's own index on `lft`: for each item, the view that finds its fonds scanned all rows with a smaller `lft`. With a
+partial index on the fonds alone, the query at `koha` took 961, 985, 885 and 757 ms in the ring, and 1,553, 1,204, 848 and
+652 ms without the back edges. Each series began on a new cluster, on a machine with three times as many runnable threads
+as cores.

@@ -49,8 +49,8 @@ INSERT INTO relation SELECT 10 * id + 1006, 10 * letter_id + 1004, 10 * person_i
 
 CREATE INDEX actor_identifier ON actor (description_identifier);
 CREATE INDEX actor_i18n_name ON actor_i18n (authorized_form_of_name);
-CREATE INDEX information_object_repository ON information_object (repository_id);
-CREATE INDEX information_object_lft ON information_object (lft);
+-- With an index on lft of all rows, the view in peer.yaml would scan half of the table for each item.
+CREATE INDEX information_object_fonds ON information_object (lft, rgt, repository_id) WHERE repository_id IS NOT NULL;
 CREATE INDEX event_object ON event (object_id);
 CREATE INDEX event_actor ON event (actor_id);
 CREATE INDEX relation_subject ON relation (subject_id);
