@@ -297,6 +297,27 @@ phase `databases` is meaningful across builds.
 The first run with causes had 464 timeouts and refusals in the first 10 s of a cold cluster, on a machine with a load of 50 to 78 on 32
 cores. That is the documented limit of a cold start, so the script now sends 20 s of unverified queries first.
 
+### Runs on all engines
+
+16 peers, on 32 cores that other work kept at a load of 50 to 115. Single runs.
+
+| Commit | Seed | Phases | Queries | Wrong answers | Changes that took effect twice | Events without a cause |
+| --- | --- | --- | --- | --- | --- | --- |
+| `c7d38bb`, before one state for each query | 1 | All, 60 s each, no warm-up | 11,913 | 67 | 0 | 468 |
+| After `9f2da12`, before retried no-ops were logged | 2 | All, 70 s each | 13,857 | 0 | 2 of 5 delayed `DELETE`s | 97 |
+| `587dfee` | 3 | All, 45 s each | 8,985 | 0 | 0 of 3 | 75 |
+| `587dfee` | 4 | `faults`, 200 s | 14,299 | 0 | 0 | 526 |
+| `587dfee` | 2 | `changes`, 75 s | 1,493 | 0 | 0 of 4 | 0 |
+
+In the first two runs a concurrent write also excused a timeout, so their last column is too low. The events without a cause
+have three kinds. They have not been repeated on an idle machine.
+
+1. **Healthy peers time out in a join**, most often on servers, and often just as a voter or another peer restarts. One guess was that a
+   silent peer uses up the deadline. It does not: with a paused peer, 12 joins ended within 0.6 s and lacked only that peer. Two
+   such answers came without any fault, while lookups took 400 to 900 ms for lack of CPU.
+2. **429 outlasts a fault**, by up to 6 s, at 60 queries a second.
+3. **`rewriting_limit`** in four answers, 1.5 s after a coordinator had returned with an empty disk.
+
 ## The enumeration of cycles
 
 With the same shelfmarks and identifiers at all peers, a sample of 200 networks did not finish in 280 s. The time went to the
