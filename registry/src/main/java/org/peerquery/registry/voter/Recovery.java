@@ -53,7 +53,9 @@ final class Recovery {
     boolean hasWaited = gracePeriod.isExpired();
     long directoryVersion = directories.get().version();
     MarkReading reading = marks.readMarks();
-    seenVersionByMember.putAll(reading.getSeenVersions());
+    reading
+        .getSeenVersions()
+        .forEach((member, version) -> seenVersionByMember.merge(member, version, Math::max));
     StartRule rule = new StartRule(localName, collectStatuses(reading), reading.getPosition());
     LogImage image = findWitnessedLog(rule, reading);
     if (image == null) {
