@@ -18,12 +18,9 @@ final class BodySnapshot {
   private final int constraintCount;
   private final int requiredUnionCount;
 
-  /** Whether the goal has rows only on the empty path, where every row is a stored one. */
-  private final boolean storedOnly;
-
   /** {@code readVariables} collects what the built parts read; other positions become unused. */
   BodySnapshot(
-      Unifier unifier, boolean singlePath, ConjunctionBuilder builder, VariableSet readVariables) {
+      Unifier unifier, ConjunctionBuilder builder, VariableSet readVariables) {
     this.unifier = unifier;
     this.builder = builder;
     this.readVariables = readVariables;
@@ -31,7 +28,7 @@ final class BodySnapshot {
     atomCount = unifier.getAtomCount();
     constraintCount = unifier.getCallConstraints().size();
     requiredUnionCount = unifier.getRequiredUnionCount();
-    storedOnly = singlePath && unifier.hasStoredAtom();
+    
   }
 
   /** Returns the required part. The alternatives must be built first, and then undone. */
@@ -47,7 +44,7 @@ final class BodySnapshot {
     if (unifier.getRequiredUnionCount() > requiredUnionCount) {
       return null;
     }
-    for (int index = atomCount; index < unifier.getAtomCount() && !storedOnly; index++) {
+    for (int index = atomCount; index < unifier.getAtomCount(); index++) {
       Unifier.BodyAtom atom = unifier.getAtom(index);
       if (atom.storedOnly() && unifier.isRequired(unifier.findRoot(atom.getRowVariable()))) {
         return null;
@@ -72,14 +69,18 @@ final class BodySnapshot {
       Unifier.BodyAtom atom = unifier.getAtom(index);
       // Of the atoms that were merged into one row, the root stands for all.
       if (unifier.findRoot(atom.getRowVariable()) == atom.getRowVariable()) {
-        builder.addAtom(buildAtom(atom));
+        builder.addAtom(buildAtom(atom, outputs));
       }
     }
     return builder.buildConjunction(outputs);
   }
 
-  private Atom buildAtom(Unifier.BodyAtom atom) {
+  private Atom buildAtom(Unifier.BodyAtom atom, Output[] outputs) {
     int width = atom.width();
+    for (Output output : outputs) {
+      // The row variable follows the columns, and only an output can read it.
+      width = output.getCopiedVariable() == atom.getRowVariable() ? atom.width() + 1 : width;
+    }
     while (width > 0 && getVariable(atom, width - 1) == Atom.UNUSED) {
       width--;
     }
@@ -90,7 +91,7 @@ final class BodySnapshot {
     return new Atom(
         atom.tableIndex(),
         columns,
-        storedOnly || (unifier.hasStoredAtom() && isStoredRow(atom.getRowVariable())));
+        unifier.hasStoredAtom() && isStoredRow(atom.getRowVariable()));
   }
 
   private int getVariable(Unifier.BodyAtom atom, int column) {

@@ -47,9 +47,14 @@ final class CanonicalForm {
     for (int groupIndex = 0; groupIndex < groups.length; groupIndex++) {
       Conjunction[] group = groups[groupIndex].clone();
       for (int index = 0; index < group.length; index++) {
-        // Alternatives of one group can use the same variable for different things.
-        for (int variable = 0; index > 0 && variable < numbers.length; variable++) {
+        // Alternatives can use the same variable for different things.
+        usedVariables.clear();
+        usedVariables.addTerms(group[index]);
+        for (int variable = 0; variable < numbers.length; variable++) {
           numbers[variable] = numbers[variable] > requiredCount ? 0 : numbers[variable];
+          if (numbers[variable] > 0) {
+            usedVariables.add(variable);
+          }
         }
         group[index] = renumberConjunction(group[index]);
       }

@@ -1,15 +1,24 @@
 package org.peerquery.rewrite;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.MappingGraph;
 
 /** Compiles graph versions, and keeps the newest and one other. Thread-safe. */
 final class CompiledGraphCache {
+  /** Measuring the memos visits every mapping, so it follows only every so many searches. */
+  private static final int SEARCHES_PER_MEASUREMENT = 32;
+
+  private final long maxMemoBytes;
+  private final Consumer<CompiledGraph> newestGraphListener;
+  private final AtomicInteger searchCount = new AtomicInteger();
   private volatile @Nullable CompiledGraph newestGraph;
   private volatile @Nullable CompiledGraph earlierGraph;
 
-  @Nullable CompiledGraph getNewestGraph() {
-    return newestGraph;
+  CompiledGraphCache(long maxMemoBytes, Consumer<CompiledGraph> newestGraphListener) {
+    this.maxMemoBytes = maxMemoBytes;
+    this.newestGraphListener = newestGraphListener;
   }
 
   CompiledGraph compileGraph(MappingGraph graph) {
@@ -24,9 +33,28 @@ final class CompiledGraphCache {
         compiled = new CompiledGraph(graph, newest);
         boolean isNewest = newest == null || newest.getGraph().version() <= graph.version();
         earlierGraph = isNewest ? newest : compiled;
-        newestGraph = isNewest ? compiled : newest;
+        if (isNewest) {
+          newestGraph = compiled;
+          newestGraphListener.accept(compiled);
+        }
       }
       return compiled;
+    }
+  }
+
+  /**
+   * Starts over with empty memos once those of {@code searched} exceed their budget. Factors and
+   * their memos refer to each other, so none can go alone.
+   */
+  void limitMemos(CompiledGraph searched) {
+    if (searchCount.incrementAndGet() % SEARCHES_PER_MEASUREMENT == 0
+        && searched.measureMemoBytes() > maxMemoBytes) {
+      synchronized (this) {
+        if (searched.equals(newestGraph)) {
+          newestGraph = null;
+          earlierGraph = null;
+        }
+      }
     }
   }
 

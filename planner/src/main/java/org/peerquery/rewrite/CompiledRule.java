@@ -1,5 +1,7 @@
 package org.peerquery.rewrite;
 
+import java.util.Arrays;
+
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -18,6 +20,8 @@ import org.peerquery.logic.Term;
  * table can match only if the optional tables that its {@code ON} condition reads have matched.
  *
  * @param heads the cell for each target column, or null where that is NULL
+ * @param choiceCount the choices among the heads, whose variables follow those of the tables
+ * @param line where the rule starts in its mapping
  */
 @SuppressWarnings("ArrayRecordComponent") // Read in the planner's inner loop, and never compared.
 record CompiledRule(
@@ -26,7 +30,39 @@ record CompiledRule(
     Conditions where,
     @Nullable Head[] heads,
     int variableCount,
-    boolean storedOnly) {
+    int choiceCount,
+    boolean storedOnly,
+    int line) {
+
+  /** Returns the rule without tables that yields {@code heads}. */
+  static CompiledRule ofConstants(@Nullable Head[] heads) {
+    return new CompiledRule(
+        new SourceTable[0], 0, Conditions.ofConstraints(List.of()), heads, 0, 0, false, 0);
+  }
+
+  /** Returns this rule with one more target column, which holds {@code head}. */
+  CompiledRule appendHead(@Nullable Head head) {
+    @Nullable Head[] extended = Arrays.<@Nullable Head>copyOf(heads, heads.length + 1);
+    extended[heads.length] = head;
+    return new CompiledRule(
+        tables, requiredTables, where, extended, variableCount, choiceCount, storedOnly, line);
+  }
+
+  /** Returns the cell that stands for the row of {@code tables[index]}. */
+  Head createRowHead(int index) {
+    return Head.ofTerm(
+        Variables.getVariable(tables[index].getRowVariable()), tables[index].dependencies() & ~requiredTables);
+  }
+
+  /** Returns the index in {@code tables} of the table that {@code variable} belongs to. */
+  int findTable(int variable) {
+    int index = tables.length - 1;
+    while (tables[index].firstVariable() > variable) {
+      index--;
+    }
+    return index;
+  }
+
   /**
    * Returns whether a NULL or a literal of this rule violates a domain of {@code atom} in {@code
    * part}.
@@ -50,7 +86,8 @@ record CompiledRule(
     return false;
   }
 
-  record SourceTable(int tableIndex, int firstVariable, int width, Conditions on) {
+  /** {@code dependencies} is this table and the optional ones that {@code on} reads. */
+ record SourceTable(int tableIndex, int firstVariable, int width, Conditions on, long dependencies) {
     int getRowVariable() {
       return firstVariable + width;
     }
@@ -63,13 +100,35 @@ record CompiledRule(
    * @param variable the variable that is all of {@code terms}, or {@link Variables#NONE}
    * @param rowArguments the positions in {@code terms} that hold a row variable
    * @param tables the optional tables without which the cell is NULL
+   * @param choice if not null, the cell is any one of several keys, and the other components are
+   *     those of the first
    */
   record Head(
       @Nullable String keyLabel,
       int variable,
       List<Term> terms,
       BitSet rowArguments,
-      long tables) {}
+      long tables,
+      @Nullable Choice choice) {
+
+    /** Returns the cell that holds the value of {@code term}. */
+    static Head ofTerm(Term term, long tables) {
+      int variable = term instanceof Term.Variable sole ? sole.index() : Variables.NONE;
+      return new Head(null, variable, List.of(term), new BitSet(0), tables, null);
+    }
+
+    Head withChoice(Choice newChoice) {
+      return new Head(keyLabel, variable, terms, rowArguments, tables, newChoice);
+    }
+  }
+
+  /**
+   * Keys with distinct labels, for each of which the rule yields a row. The first is not NULL
+   * wherever another one is not.
+   *
+   * @param index the position among the rule's choices
+   */
+  record Choice(int index, List<Head> alternatives) {}
 
   /**
    * A conjunction of constraints, sorted by kind.

@@ -1,5 +1,8 @@
 package org.peerquery.rewrite;
 
+import java.util.function.IntUnaryOperator;
+import org.peerquery.logic.Term;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import org.peerquery.logic.Atom;
@@ -70,6 +73,28 @@ final class ConjunctionBuilder {
     }
     if (!otherConstraints.contains(constraint)) {
       otherConstraints.add(constraint);
+    }
+  }
+
+  /** Adds the atoms and constraints of {@code part}, with its variables renamed. */
+  void addBody(Conjunction part, IntUnaryOperator renaming) {
+    for (Atom atom : part.getAtomArray()) {
+      addAtom(Variables.renameAtom(atom, renaming));
+    }
+    for (int index = 0; index < part.getDomains().length; index++) {
+      addDomain(renaming.applyAsInt(part.getBoundedVariables()[index]), part.getDomains()[index]);
+    }
+    for (Constraint constraint : part.getOtherConstraints()) {
+      addConstraint(Variables.renameConstraint(constraint, renaming));
+    }
+  }
+
+  /** Adds a constraint of any kind. */
+  void addAnyConstraint(Constraint constraint) {
+    if (constraint instanceof Constraint.Member(Term.Variable variable, Domain domain)) {
+      addDomain(variable.index(), domain);
+    } else {
+      addConstraint(constraint);
     }
   }
 

@@ -59,6 +59,11 @@ final class Containment {
     return contains;
   }
 
+  /** Returns whether {@code output} shows the value of {@code covered} wherever that shows one. */
+  boolean coversOutput(Output output, Output covered) {
+    return cover.coversOutput(output, covered);
+  }
+
   private void assignOwners(Goal container) {
     if (owners.length != container.columnCount()) {
       owners = new int[container.columnCount()];

@@ -21,6 +21,11 @@ public record GoalPlan(
     List<UnplannedPeer> unplanned,
     List<String> warnings,
     Statistics statistics) {
+  /** Returns whether no peer can supply a row. */
+  public boolean isEmpty() {
+    return subqueries.isEmpty() && derivations.isEmpty() && unplanned.isEmpty();
+  }
+
   /** A join at the peer where {@code path} ends, whose columns are those of the root goal. */
   public record Derivation(MappingPath path, JoinPlan join) {}
 

@@ -1,216 +1,199 @@
 package org.peerquery.rewrite;
 
-import java.util.ArrayDeque;
+import com.github.benmanes.caffeine.cache.Cache;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.LinkedHashSet;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
-import org.peerquery.logic.GoalCodec;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.peerquery.logic.Goal;
 import org.peerquery.logic.PeerSubquery;
-import org.peerquery.model.BrokenMapping;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.MappingPath;
 import org.peerquery.model.UnreachedReason;
 
-/** Plans one root goal: searches within growth limits, then assembles subqueries and gaps. */
+/** Plans one root goal: searches, then assembles subqueries, derivations and gaps. Used once. */
 final class GoalPlanner {
-  /**
-   * A plan with the nodes that keep its memo alive.
-   *
-   * @param timedOut whether the deadline shaped the plan, which must then not be cached
-   */
-  record Result(GoalPlan plan, List<GoalNode> nodes, boolean timedOut) {}
-
-  /** The work that planning one goal may take, retries included, beside that for each peer. */
-  private static final long BASE_WORK_BUDGET = 5_000_000;
-
-  /** About ten times what a peer of the benchmark network needs. */
-  private static final long WORK_BUDGET_PER_PEER = 5_000;
-
-  /** For a wide search or a projection, after which a direct search may still be needed. */
-  static final long SPECULATIVE_WORK_BUDGET_PER_PEER = WORK_BUDGET_PER_PEER / 2;
-
-  private static final int MAX_RETRY_COUNT = 4;
-  private static final int SIZE_ALLOWANCE = 24;
-  private static final int MAX_NAMED_MAPPING_COUNT = 5;
+  /** A plan with the mappings at which its search stopped. It must not be cached if it timed out. */
+  record Result(GoalPlan plan, List<Stop> stops, boolean timedOut) {}
 
   private final CompiledGraph graph;
-  private final GoalTable goalTable;
-  private final Deadline deadline;
-  private final long workBudget;
+  private final RootGoal root;
+  private final Workspace workspace = new Workspace();
+  private final BitSet strictColumns;
+  private final RewritingSearch search;
+  private final SubqueryBuilder subqueryBuilder;
+  private final List<RewritingSearch.Gap> gaps = new ArrayList<>();
 
-  private GoalPlanner(
-      CompiledGraph graph, GoalTable goalTable, Deadline deadline, long workBudget) {
+  GoalPlanner(
+      CompiledGraph graph,
+      RootGoal root,
+      Cache<SubqueryBuilder.EncodingKey, SubqueryBuilder.Encoding> encodings,
+      Deadline deadline) {
     this.graph = graph;
-    this.goalTable = goalTable;
-    this.deadline = deadline;
-    this.workBudget = workBudget;
+    this.root = root;
+    strictColumns = GoalFactorizer.findStrictColumns(root.goal());
+    FactorUnfolder unfolder = new FactorUnfolder(workspace, strictColumns);
+    FactorContainment containment = new FactorContainment(workspace);
+    search = new RewritingSearch(graph, unfolder, containment, deadline);
+    subqueryBuilder = new SubqueryBuilder(workspace, unfolder, containment, strictColumns, encodings);
   }
 
-  static GoalPlanner createPlanner(CompiledGraph graph, GoalTable goalTable, Deadline deadline) {
-    return new GoalPlanner(
-        graph, goalTable, deadline, BASE_WORK_BUDGET + WORK_BUDGET_PER_PEER * graph.getPeerCount());
-  }
-
-  /** Returns a planner that gives up early, for a plan that the query can do without. */
-  static GoalPlanner createSpeculative(
-      CompiledGraph graph, GoalTable goalTable, Deadline deadline) {
-    return new GoalPlanner(
-        graph, goalTable, deadline, SPECULATIVE_WORK_BUDGET_PER_PEER * graph.getPeerCount());
-  }
-
-  Result planGoal(RootGoal root) {
-    int rootIndex = graph.getPeerIndex(root.peer());
-    GoalNode node = goalTable.internGoal(root.goal(), graph.getPeer(rootIndex));
-    long remainingWork = workBudget;
-    RewritingSearch search = runSearch(node, rootIndex, 0, remainingWork);
-    boolean timedOut = search.isTimedOut();
-    remainingWork = Math.min(remainingWork - search.getSpentWork(), BASE_WORK_BUDGET);
-    for (int retry = 1;
-        retry <= MAX_RETRY_COUNT
-            && search.hasGrowingGoals()
-            && !search.isExhausted()
-            && remainingWork > 0;
-        retry++) {
-      RewritingSearch wider = runSearch(node, rootIndex, retry, remainingWork);
-      timedOut |= wider.isTimedOut();
-      remainingWork -= wider.getSpentWork();
-      if (wider.isExhausted()) {
-        break;
-      }
-      // Larger goals cost more to evaluate, so they are used only if they complete the answer.
-      search = wider.hasGrowingGoals() ? search : wider;
+  Result planGoal() {
+    runSearch();
+    gaps.addAll(search.listGaps());
+    List<PeerSubquery> subqueries = buildSubqueries();
+    List<GoalPlan.Derivation> derivations = listDerivations();
+    PlanGaps planGaps = new PlanGaps(graph);
+    for (RewritingSearch.Gap gap : gaps) {
+      planGaps.addGap(
+          gap.edge().source().getPeerIndex(), search.extendPath(gap.parent(), gap.edge()), gap.reason());
     }
-    return new Result(assemblePlan(search), search.listNodes(), timedOut);
+    for (Rewriting rewriting : subqueryBuilder.getIncompleteRewritings()) {
+      planGaps.addPeer(rewriting.getNode().getPeerIndex(), rewriting.getPath());
+    }
+    GoalPlan plan =
+        new GoalPlan(
+            subqueries,
+            derivations,
+            planGaps.listUnplannedPeers(),
+            planGaps.listWarnings(search.getRecursions(), search.isTimedOut()),
+            search.getStatistics());
+    return new Result(plan, listStops(), search.isTimedOut());
   }
 
-  /**
-   * Returns whether a root goal from a network-scoped mapping shows that such goals keep growing.
-   */
-  boolean isOversized(RootGoal root) {
-    GoalMeasures measures =
-        GoalMeasures.measureGoal(root.goal(), graph.getPeer(graph.getPeerIndex(root.peer())));
-    return measures.size() > SIZE_ALLOWANCE / 2 || measures.selfJoinCount() > MAX_RETRY_COUNT;
+  /** Runs the search alone, and returns the cycles on which it does not close. */
+  List<Recursion> findRecursions() {
+    runSearch();
+    return search.getRecursions();
   }
 
-  /** Returns the plan that has no rows and reports every peer that could contribute one. */
-  GoalPlan abandonGoal(RootGoal root) {
-    RewritingSearch.Gap gap =
-        new RewritingSearch.Gap(
-            graph.getPeerIndex(root.peer()),
-            MappingPath.Empty.INSTANCE,
-            UnreachedReason.REWRITING_LIMIT,
-            "");
-    String warning =
-        "the network-scoped mappings that read peer '"
-            + root.peer()
-            + "' produce more joins than the planner follows; simplify their rules or remove SET JOIN SCOPE NETWORK";
-    return new GoalPlan(
-        List.of(),
-        List.of(),
-        findUnplannedPeers(List.of(gap)),
-        List.of(warning),
-        new GoalPlan.Statistics(0, 0));
+  private void runSearch() {
+    int peerIndex = graph.getPeerIndex(root.peer());
+    CompiledPeer peer = graph.getPeer(peerIndex);
+    Unfolder.Unfolding roots =
+        workspace.replaceCodeAtoms(
+            new Unfolder.Unfolding(List.of(root.goal()), true),
+            peer.getCodeRules(graph.getConstantTables(peerIndex)));
+    search.searchFrom(
+        roots.goals().stream()
+            .map(workspace::minimizeGoal)
+            .map(goal -> GoalFactorizer.factorizeRoot(goal, strictColumns, peer.getFactors(), workspace))
+            .toList(),
+        peerIndex);
   }
 
-  private RewritingSearch runSearch(GoalNode root, int rootIndex, int retry, long workBudget) {
-    GoalMeasures measures = root.getMeasures();
-    int size = Math.min(2 * measures.size() + SIZE_ALLOWANCE, GoalCodec.MAX_TERM_DEPTH / 2);
-    RewritingSearch search =
-        new RewritingSearch(
-            graph,
-            goalTable,
-            new RewritingSearch.Limits(
-                measures.selfJoinCount() + (1 << retry),
-                Math.max(size, measures.size()),
-                workBudget),
-            deadline);
-    search.searchFrom(root, rootIndex);
-    return search;
-  }
-
-  private GoalPlan assemblePlan(RewritingSearch search) {
-    SubqueryBuilder builder = new SubqueryBuilder(deadline);
+  private List<PeerSubquery> buildSubqueries() {
     List<PeerSubquery> subqueries = new ArrayList<>(graph.getPeerCount());
-    for (int index = 0; index < graph.getPeerCount(); index++) {
-      List<Rewriting> rewritings = search.getRewritings(index);
-      PeerSubquery subquery =
-          rewritings.isEmpty() ? null : builder.buildSubquery(graph.getPeer(index), rewritings);
+    List<Rewriting> rewritings = new ArrayList<>();
+    for (int peerIndex = 0; peerIndex < graph.getPeerCount(); peerIndex++) {
+      rewritings.clear();
+      // A superseded goal adds no row, but can spare an equivalent one its longer path.
+      Rewriting shortest = search.getShortestRewriting(peerIndex);
+      if (shortest != null && shortest.isSuperseded()) {
+        rewritings.add(shortest);
+      }
+      for (CompiledGraph.Node node : graph.getNodes(peerIndex)) {
+        rewritings.addAll(search.getRewritings(node));
+      }
+      PeerSubquery subquery = subqueryBuilder.buildSubquery(graph.getPeer(peerIndex), rewritings);
       if (subquery != null) {
         subqueries.add(subquery);
       }
     }
-    List<RewritingSearch.Gap> gaps = new ArrayList<>(search.getGaps());
-    List<GoalPlan.Derivation> derivations = new ArrayList<>();
-    for (RewritingSearch.NetworkGoal goal : search.getNetworkGoals()) {
-      GoalSplitter splitter =
-          new GoalSplitter(graph, graph.getPeer(goal.peerIndex()), new Workspace());
-      if (!splitter.splitGoal(goal.goal()) && goal.path() instanceof MappingPath.Step step) {
-        gaps.add(
-            new RewritingSearch.Gap(
-                goal.peerIndex(), step, UnreachedReason.REWRITING_LIMIT, step.mapping()));
-      }
-      splitter
-          .getJoins()
-          .forEach(join -> derivations.add(new GoalPlan.Derivation(goal.path(), join)));
-    }
-    return new GoalPlan(
-        List.copyOf(subqueries),
-        List.copyOf(derivations),
-        findUnplannedPeers(gaps),
-        describeGaps(gaps, search.isTimedOut()),
-        search.getStatistics());
+    return List.copyOf(subqueries);
   }
 
-  /** Returns each peer at or behind a gap, with a shortest path through one. */
-  private List<GoalPlan.UnplannedPeer> findUnplannedPeers(List<RewritingSearch.Gap> gaps) {
-    List<GoalPlan.UnplannedPeer> unplanned = new ArrayList<>();
-    BitSet seen = new BitSet();
-    for (ArrayDeque<RewritingSearch.Gap> pending = new ArrayDeque<>(gaps); !pending.isEmpty(); ) {
-      RewritingSearch.Gap gap = pending.removeFirst();
-      if (!seen.get(gap.peerIndex())) {
-        seen.set(gap.peerIndex());
-        unplanned.add(
-            new GoalPlan.UnplannedPeer(
-                graph.getPeer(gap.peerIndex()).getName(), gap.path(), gap.reason()));
-        for (CompiledGraph.Edge edge : graph.getIncomingEdges(gap.peerIndex())) {
-          pending.add(
-              new RewritingSearch.Gap(
-                  edge.source(),
-                  new MappingPath.Step(
-                      gap.path(), edge.name(), graph.getPeer(edge.source()).getName()),
-                  gap.reason(),
-                  gap.mapping()));
+  /** A network-scoped mapping reads the union of all paths, so its unfoldings split like queries. */
+  private List<GoalPlan.Derivation> listDerivations() {
+    List<GoalPlan.Derivation> derivations = new ArrayList<>();
+    Map<Integer, List<RewritingSearch.Gap>> stepsBySource = new TreeMap<>();
+    visitEdges(
+        (node, edge) -> {
+          for (Rewriting parent :
+              edge.kind() == CompiledGraph.Kind.NETWORK_SCOPE ? search.getRewritings(node) : List.<Rewriting>of()) {
+            stepsBySource
+                .computeIfAbsent(edge.source().getPeerIndex(), _ -> new ArrayList<>())
+                .add(new RewritingSearch.Gap(parent, edge, UnreachedReason.REWRITING_LIMIT));
+          }
+        });
+    stepsBySource.forEach((peerIndex, steps) -> addDerivations(graph.getPeer(peerIndex), steps, derivations));
+    return List.copyOf(derivations);
+  }
+
+  /** Each of {@code steps} becomes a gap unless all its rows are derived. */
+  private void addDerivations(
+      CompiledPeer source, List<RewritingSearch.Gap> steps, List<GoalPlan.Derivation> derivations) {
+    GoalUnion union = new GoalUnion(workspace);
+    long workLimit = workspace.getSpentWork() + Workspace.WORK_LIMIT;
+    for (int index = 0; index < steps.size(); index++) {
+      RewritingSearch.Gap step = steps.get(index);
+      Goal goal = GoalAssembler.assembleGoal(step.parent().getGoal(), strictColumns, workspace);
+      if (workspace.getSpentWork() > workLimit) {
+        gaps.add(step);
+      } else if (goal != null) {
+        Unfolder.Unfolding unfolding =
+            workspace.minimizeUnfolding(workspace.unfoldGoal(goal, Objects.requireNonNull(step.edge().transition()).getRules()));
+        for (Goal result : unfolding.goals()) {
+          // A goal without atoms read code rows alone, which the target's stored rows include.
+          if (Goals.hasAtoms(result)) {
+            union.addGoal(result, index);
+          }
+        }
+        if (!unfolding.complete()) {
+          gaps.add(step);
         }
       }
     }
-    return List.copyOf(unplanned);
+    for (GoalUnion.Member member : union.getMembers()) {
+      RewritingSearch.Gap step = steps.get(member.originIndex());
+      GoalSplitter splitter = new GoalSplitter(graph, source, workspace);
+      if (!splitter.splitGoal(member.goal())) {
+        gaps.add(step);
+      }
+      MappingPath path = search.extendPath(step.parent(), step.edge());
+      splitter.getJoins().forEach(join -> derivations.add(new GoalPlan.Derivation(path, join)));
+    }
   }
 
-  private List<String> describeGaps(List<RewritingSearch.Gap> gaps, boolean timedOut) {
-    Set<String> warnings = new LinkedHashSet<>();
-    Set<String> growing = new LinkedHashSet<>();
-    for (RewritingSearch.Gap gap : gaps) {
-      BrokenMapping broken = graph.getGraph().brokenMappings().get(gap.mapping());
-      if (broken != null) {
-        warnings.add(
-            "mapping '"
-                + broken.name()
-                + "' no longer fits the layouts of its peers: "
-                + broken.problem());
-      } else if (growing.size() < MAX_NAMED_MAPPING_COUNT) {
-        growing.add(gap.mapping());
+  private List<Stop> listStops() {
+    Map<String, Stop> stops = new LinkedHashMap<>();
+    visitEdges(
+        (node, edge) -> {
+          int sourceIndex = edge.source().getPeerIndex();
+          if (edge.transition() != null && !isRelayedThrough(sourceIndex)) {
+            // The edge with the ONLY rules comes last, and replaces the others of its mapping.
+            boolean reachesStoredRows =
+                search.getRewritings(edge.source()).stream().anyMatch(each -> edge.equals(each.getEdge()));
+            stops.put(
+                edge.mapping(),
+                new Stop(edge, Collections.min(search.getRewritings(node)).getGoal(), reachesStoredRows));
+          }
+        });
+    return List.copyOf(stops.values());
+  }
+
+  private boolean isRelayedThrough(int peerIndex) {
+    for (CompiledGraph.Node node : graph.getRelayNodes(peerIndex)) {
+      if (!search.getRewritings(node).isEmpty()) {
+        return true;
       }
     }
-    if (!growing.isEmpty()) {
-      warnings.add(
-          timedOut
-              ? "rewriting ran out of time; repeat the query with a larger timeout_ms"
-              : "rewriting reached its limit at the mappings "
-                  + String.join(", ", growing)
-                  + "; run 'peerquery network check' to find a cycle that joins one entity by two identifiers");
+    return false;
+  }
+
+  /** Visits each edge of each node that has a goal. */
+  private void visitEdges(BiConsumer<CompiledGraph.Node, CompiledGraph.Edge> visitor) {
+    for (int peerIndex = 0; peerIndex < graph.getPeerCount(); peerIndex++) {
+      for (CompiledGraph.Node node : graph.getNodes(peerIndex)) {
+        for (int index = 0; !search.getRewritings(node).isEmpty() && index < node.getEdges().size(); index++) {
+          visitor.accept(node, node.getEdges().get(index));
+        }
+      }
     }
-    return List.copyOf(warnings);
   }
 }

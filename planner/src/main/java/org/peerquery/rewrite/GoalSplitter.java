@@ -1,5 +1,13 @@
 package org.peerquery.rewrite;
 
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.peerquery.keys.KeyCompiler;
+import org.peerquery.logic.Output;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.Query;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -37,6 +45,39 @@ final class GoalSplitter {
     this.peer = peer;
   }
 
+  /** A query is a rule that reads the union of all paths, so it unfolds and splits like one. */
+  static List<JoinPlan> splitQuery(Query query, CompiledGraph graph, CompiledPeer peer) {
+    Workspace workspace = new Workspace();
+    GoalSplitter splitter = new GoalSplitter(graph, peer, workspace);
+    int columnCount = query.columnNames().size();
+    Atom resultRow = new Atom(0, IntStream.range(0, columnCount).toArray(), false);
+    List<Output> outputs =
+        IntStream.range(0, columnCount)
+            .mapToObj(column -> new Output(column, Variables.getVariable(column)))
+            .toList();
+    CompiledRule[] rules =
+        query.branches().stream()
+            .map(branch -> KeyCompiler.compileQuery(branch, peer.getPublishedLayout()))
+            .flatMap(branch -> RuleCompiler.compileSelect(branch, peer.getLayout()).stream())
+            .toArray(CompiledRule[]::new);
+    Unfolder.Unfolding unfolding =
+        workspace.unfoldGoal(
+            new Goal(
+                columnCount,
+                columnCount,
+                new Conjunction(List.of(resultRow), List.of(), outputs),
+                List.of()),
+            new RuleSet(_ -> rules, Map.of(), null));
+    if (!unfolding.complete()
+        || !unfolding.goals().stream()
+            .allMatch(goal -> splitter.splitGoal(workspace.minimizeGoal(goal)))) {
+      throw new PeerQueryException(
+          ErrorCode.TOO_LARGE,
+          "the query has too many combinations of UNION, OR and LEFT JOIN on shared columns; split it into several queries");
+    }
+    return splitter.getJoins();
+  }
+
   List<JoinPlan> getJoins() {
     return List.copyOf(joins);
   }
@@ -60,7 +101,7 @@ final class GoalSplitter {
     int[] groupComponents = new int[goal.groups().size()];
     for (int index = 0; index < groupComponents.length; index++) {
       groupComponents[index] =
-          findGroupComponent(goal.groups().get(index), atoms, componentVariables, pathVariables);
+          findGroupComponent(goal.groups().get(index), goal.required(), componentVariables);
       if (groupComponents[index] < 0) {
         return splitGroup(goal, index);
       }
@@ -118,17 +159,21 @@ final class GoalSplitter {
     return complete;
   }
 
-  /** Returns the variables whose equality confines two atoms to one path. */
+  /**
+   * Returns the variables whose equality confines two atoms to one path. One that also occurs in a
+   * code column can be an ordinary value on every path.
+   */
   private BitSet findPathVariables(Conjunction part) {
     BitSet variables = new BitSet();
+    BitSet valueVariables = new BitSet();
     for (Atom atom : part.atoms()) {
       for (int column = 0; column < atom.getWidth(); column++) {
-        if (atom.getVariable(column) != Atom.UNUSED
-            && peer.isLocalColumn(atom.getTableIndex(), column)) {
-          variables.set(atom.getVariable(column));
+        if (atom.getVariable(column) != Atom.UNUSED) {
+          (peer.isPathColumn(atom.getTableIndex(), column) ? variables : valueVariables).set(atom.getVariable(column));
         }
       }
     }
+    variables.andNot(valueVariables);
     for (Constraint constraint : part.constraints()) {
       if (constraint instanceof Constraint.Member(Term.Variable variable, Domain domain)
           && domain.intervals().isEmpty()) {
@@ -138,34 +183,48 @@ final class GoalSplitter {
     return variables;
   }
 
-  /** Numbers the connected components from 0, in order of their first atoms. */
-  static int[] findComponents(List<Atom> atoms, BitSet pathVariables) {
+  /**
+   * Numbers the connected components from 0. Every path has the rows
+   * of a constant table, so such an atom joins any one component that it shares a variable with.
+   */
+  private int[] findComponents(List<Atom> atoms, BitSet pathVariables) {
     int[] components = new int[atoms.size()];
     Arrays.fill(components, -1);
     int componentCount = 0;
-    for (int start = 0; start < atoms.size(); start++) {
-      if (components[start] < 0) {
-        BitSet reached = Variables.collectFromAtoms(List.of(atoms.get(start)));
-        components[start] = componentCount;
-        for (int index = start + 1; index < atoms.size(); index++) {
-          reached.and(pathVariables);
-          BitSet variables = Variables.collectFromAtoms(List.of(atoms.get(index)));
-          if (components[index] < 0 && variables.intersects(reached)) {
-            components[index] = componentCount;
-            reached.or(variables);
-            index = start;
-          }
+    for (boolean isConstant : new boolean[] {false, true}) {
+      for (int start = 0; start < atoms.size(); start++) {
+        if (components[start] < 0 && isConstant(atoms.get(start)) == isConstant) {
+          components[start] = componentCount++;
+          extendComponent(atoms, start, pathVariables, components);
         }
-        componentCount++;
       }
     }
     return components;
   }
 
+  private void extendComponent(List<Atom> atoms, int start, BitSet pathVariables, int[] components) {
+    BitSet reached = Variables.collectFromAtoms(List.of(atoms.get(start)));
+    for (int index = 0; index < atoms.size(); index++) {
+      BitSet variables = Variables.collectFromAtoms(List.of(atoms.get(index)));
+      BitSet shared = (BitSet) variables.clone();
+      shared.and(reached);
+      if (components[index] < 0
+          && (isConstant(atoms.get(index)) ? !shared.isEmpty() : shared.intersects(pathVariables))) {
+        components[index] = components[start];
+        reached.or(variables);
+        index = -1;
+      }
+    }
+  }
+
+  private boolean isConstant(Atom atom) {
+    return graph.getConstantTables(graph.getPeerIndex(peer.getName())).contains(atom.getTableIndex());
+  }
+
   private static List<BitSet> collectComponentVariables(List<Atom> atoms, int[] components) {
     List<BitSet> variables = new ArrayList<>();
     for (int index = 0; index < atoms.size(); index++) {
-      if (components[index] == variables.size()) {
+      while (components[index] >= variables.size()) {
         variables.add(new BitSet());
       }
       Variables.visitAtom(atoms.get(index), variables.get(components[index])::set);
@@ -176,14 +235,13 @@ final class GoalSplitter {
   /** Returns the one component on whose path each alternative of {@code group} matches, or -1. */
   private int findGroupComponent(
       List<Conjunction> group,
-      List<Atom> requiredAtoms,
-      List<BitSet> componentVariables,
-      BitSet pathVariables) {
+      Conjunction required, List<BitSet> componentVariables) {
+ List<Atom> requiredAtoms = required.atoms();
     BitSet readVariables = new BitSet();
     for (Conjunction alternative : group) {
       Variables.visitConjunction(alternative, readVariables::set);
-      BitSet connecting = findPathVariables(alternative);
-      connecting.or(pathVariables);
+      BitSet connecting =
+          findPathVariables(Goals.joinParts(required, alternative));
       int[] components =
           findComponents(Lists.concatenateLists(requiredAtoms, alternative.atoms()), connecting);
       if (Arrays.stream(components).max().orElseThrow() != componentVariables.size() - 1) {
@@ -220,7 +278,7 @@ final class GoalSplitter {
     for (Atom atom : atoms) {
       for (int column = 0; column < atom.getWidth(); column++) {
         if (atom.getVariable(column) == variable
-            && !graph.getKeyColumns().canHoldKeys(peer.getName(), atom.getTableIndex(), column)) {
+            && !peer.isPathColumn(atom.getTableIndex(), column) && !graph.getKeyColumns().canHoldKeys(peer.getName(), atom.getTableIndex(), column)) {
           return false;
         }
       }

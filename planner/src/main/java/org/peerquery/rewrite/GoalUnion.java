@@ -1,61 +1,82 @@
 package org.peerquery.rewrite;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.peerquery.logic.EncodedSubquery;
+import org.peerquery.logic.Conjunction;
 import org.peerquery.logic.Goal;
-import org.peerquery.logic.GoalCodec;
-import org.peerquery.logic.Subquery;
 
-/**
- * The goals of one subquery under construction, each with the index of the goal that it came from.
- */
+/** A union of minimal goals under construction, each with the index of the goal that it came from. */
 final class GoalUnion {
+  record Member(Goal goal, int originIndex) {}
+
+/** The most {@link Goals#countParts parts} in a goal, within what peers accept. */
+ private static final int MAX_PART_COUNT = 400;
+
   private final Workspace workspace;
-  private final List<Goal> goals = new ArrayList<>(2);
-  private final List<Integer> originIndexes = new ArrayList<>(2);
+  private final List<Member> members = new ArrayList<>(2);
 
   GoalUnion(Workspace workspace) {
     this.workspace = workspace;
-  }
-
-  void addGoal(Goal goal, int originIndex) {
-    goals.add(goal);
-    originIndexes.add(originIndex);
   }
 
   /**
    * Adds the minimal form of {@code raw} unless a goal contains it, and removes those that it
    * contains.
    */
-  void mergeGoal(Goal raw, int originIndex) {
-    for (Goal other : goals) {
-      if (workspace.containsGoal(other, raw)) {
-        return;
+  void addGoal(Goal raw, int originIndex) {
+    if (!containsGoal(raw)) {
+      Goal goal = workspace.minimizeGoal(raw);
+      members.removeIf(member -> workspace.containsGoal(goal, member.goal()));
+      members.add(new Member(goal, originIndex));
+    }
+  }
+
+  /** Merges the goals that differ only in {@link NullTests tests for NULL}. */
+  @SuppressWarnings("ReferenceEquality") // An unchanged part is the same instance.
+  void mergeNullCases() {
+    for (Member member : List.copyOf(members)) {
+      Goal goal = member.goal();
+      if (members.size() > 1 && members.contains(member)) {
+        Conjunction required =
+            NullTests.removeTests(
+                goal.required(),
+                Goals.listAlternatives(goal),
+                rest -> containsGoal(Goals.replaceRequired(goal, rest)));
+        if (required != goal.required()) {
+          addGoal(Goals.replaceRequired(goal, required), member.originIndex());
+        }
       }
     }
-    Goal goal = workspace.minimizeGoal(raw);
-    for (int index = goals.size() - 1; index >= 0; index--) {
-      if (workspace.containsGoal(goal, goals.get(index))) {
-        goals.remove(index);
-        originIndexes.remove(/* index */ index);
-      }
-    }
-    addGoal(goal, originIndex);
+  }
+
+  /** Adds {@code goal} without any test for containment. */
+  void appendGoal(Goal goal, int originIndex) {
+    members.add(new Member(workspace.canonicalizeGoal(goal), originIndex));
+  }
+
+  /** Returns whether there was one. */
+  boolean removeOversizedGoals() {
+    return members.removeIf(member -> Goals.countParts(member.goal()) > MAX_PART_COUNT);
+  }
+
+  List<Member> getMembers() {
+    return members;
+  }
+
+  List<Goal> listGoals() {
+    return members.stream().map(Member::goal).toList();
   }
 
   int[] listOriginIndexes() {
-    int[] indexes = new int[originIndexes.size()];
-    Arrays.setAll(indexes, originIndexes::get);
-    return indexes;
+    return members.stream().mapToInt(Member::originIndex).distinct().toArray();
   }
 
-  /** Returns null if there is no goal. */
-  @Nullable EncodedSubquery encodeSubquery(long layoutFingerprint) {
-    return goals.isEmpty()
-        ? null
-        : GoalCodec.encodeSubquery(new Subquery(layoutFingerprint, goals));
+  private boolean containsGoal(Goal goal) {
+    for (Member member : members) {
+      if (workspace.containsGoal(member.goal(), goal)) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -1,97 +1,47 @@
 package org.peerquery.rewrite;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.peerquery.logic.Goal;
 
-/**
- * The rewritings that one search has kept at each peer. One that a later rewriting contains stays
- * in its list, marked as superseded.
- */
+/** The rewritings of one search that no other at their node contains. Used by one thread. */
 final class KeptRewritings {
-  private final List<List<Rewriting>> keptByPeer = new ArrayList<>();
-  private final Workspace workspace;
-  private int count;
+  private final FactorContainment containment;
+  private final List<@Nullable List<Rewriting>> rewritingsByNode;
 
-  KeptRewritings(int peerCount, Workspace workspace) {
-    this.workspace = workspace;
-    for (int index = 0; index < peerCount; index++) {
-      keptByPeer.add(new ArrayList<>(2));
-    }
+  KeptRewritings(int nodeCount, FactorContainment containment) {
+    this.containment = containment;
+    rewritingsByNode = new ArrayList<>(Collections.<@Nullable List<Rewriting>>nCopies(nodeCount, null));
   }
 
-  int getCount() {
-    return count;
+  List<Rewriting> getRewritings(CompiledGraph.Node node) {
+    List<Rewriting> rewritings = rewritingsByNode.get(node.getIndex());
+    return rewritings == null ? List.of() : rewritings;
   }
 
-  List<Rewriting> getRewritings(int peerIndex) {
-    return keptByPeer.get(peerIndex);
-  }
-
-  /** Returns a new, modifiable list. */
-  List<GoalNode> listNodes() {
-    List<GoalNode> nodes = new ArrayList<>(count);
-    for (List<Rewriting> rewritings : keptByPeer) {
-      for (Rewriting rewriting : rewritings) {
-        nodes.add(rewriting.getNode());
-      }
-    }
-    return nodes;
-  }
-
-  boolean hasAnyNode(long[] nodeIds, int peerIndex) {
-    List<Rewriting> kept = keptByPeer.get(peerIndex);
-    for (int index = 0; index < kept.size(); index++) {
-      for (long nodeId : nodeIds) {
-        if (kept.get(index).getNodeId() == nodeId) {
-          return true;
-        }
+  boolean containsGoal(CompiledGraph.Node node, FactoredGoal goal) {
+    List<Rewriting> rewritings = rewritingsByNode.get(node.getIndex());
+    for (int index = 0; rewritings != null && index < rewritings.size(); index++) {
+      if (containment.containsGoal(rewritings.get(index).getGoal(), goal)) {
+        return true;
       }
     }
     return false;
   }
 
-  @Nullable Rewriting findContainer(Goal goal, int peerIndex) {
-    for (Rewriting kept : keptByPeer.get(peerIndex)) {
-      if (!kept.isSuperseded() && workspace.containsGoal(kept.getGoal(), goal)) {
-        return kept;
+  /** Adds {@code added}, and marks and removes the rewritings that it contains. */
+  void addRewriting(Rewriting added) {
+    List<Rewriting> rewritings = rewritingsByNode.get(added.getNode().getIndex());
+    if (rewritings == null) {
+      rewritings = new ArrayList<>(4);
+      rewritingsByNode.set(added.getNode().getIndex(), rewritings);
+    }
+    for (int index = rewritings.size() - 1; index >= 0; index--) {
+      if (containment.containsGoal(added.getGoal(), rewritings.get(index).getGoal())) {
+        rewritings.remove(index).markSuperseded();
       }
     }
-    return null;
-  }
-
-  /** Uses the nodes' memos of containment. */
-  @Nullable Rewriting findContainer(Rewriting rewriting) {
-    List<Rewriting> candidates = keptByPeer.get(rewriting.getPeerIndex());
-    for (Rewriting kept : candidates) {
-      if (kept.getNode().equals(rewriting.getNode())
-          || (!kept.isSuperseded()
-              && kept.containsRewriting(rewriting, candidates.size(), workspace))) {
-        return kept;
-      }
-    }
-    return null;
-  }
-
-  /** Records in the memos that no kept rewriting contains {@code rewriting}. */
-  void memoizeNotContained(Rewriting rewriting) {
-    List<Rewriting> candidates = keptByPeer.get(rewriting.getPeerIndex());
-    for (Rewriting kept : candidates) {
-      if (!kept.isSuperseded()) {
-        kept.getNode().containsNode(rewriting.getNode(), candidates.size(), () -> false);
-      }
-    }
-  }
-
-  void addRewriting(Rewriting rewriting) {
-    List<Rewriting> kept = keptByPeer.get(rewriting.getPeerIndex());
-    for (Rewriting earlier : kept) {
-      if (!earlier.isSuperseded() && rewriting.containsRewriting(earlier, kept.size(), workspace)) {
-        earlier.markSuperseded();
-      }
-    }
-    kept.add(rewriting);
-    count++;
+    rewritings.add(added);
   }
 }

@@ -17,8 +17,6 @@ final class KeyColumns {
   private record ColumnId(String peer, int tableIndex, int column) {}
 
   private final Set<ColumnId> columns = new HashSet<>();
-  private final Map<String, Integer> countsByPeer = new HashMap<>();
-
   KeyColumns(Collection<CompiledMapping> mappings) {
     ArrayDeque<CompiledMapping> pending =
         new ArrayDeque<>(mappings.stream().filter(CompiledMapping::makesSharedKeys).toList());
@@ -33,11 +31,7 @@ final class KeyColumns {
         pending.addAll(mappingsBySource.getOrDefault(mapping.getTarget().getName(), List.of()));
       }
     }
-    columns.forEach(column -> countsByPeer.merge(column.peer(), 1, Integer::sum));
-  }
-
-  int countColumns(String peer) {
-    return countsByPeer.getOrDefault(peer, 0);
+    
   }
 
   boolean canHoldKeys(String peer, int tableIndex, int column) {
@@ -57,7 +51,7 @@ final class KeyColumns {
                         mapping.source(),
                         rule.select().from().get(copied.fromIndex()).tableIndex(),
                         copied.columnIndex()));
-        if (writesKey && !compiled.getTarget().isLocalColumn(rule.targetTableIndex(), column)) {
+        if (writesKey && !compiled.getTarget().isPathColumn(rule.targetTableIndex(), column)) {
           added |= columns.add(new ColumnId(mapping.target(), rule.targetTableIndex(), column));
         }
       }

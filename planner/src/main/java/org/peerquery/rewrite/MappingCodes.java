@@ -1,5 +1,10 @@
 package org.peerquery.rewrite;
 
+import java.util.Objects;
+import org.peerquery.model.Layout;
+import org.peerquery.model.Row;
+import org.peerquery.model.Table;
+
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -8,12 +13,17 @@ import org.peerquery.model.Expression;
 import org.peerquery.model.Mapping;
 import org.peerquery.model.Rule;
 
-/** Finds the literals that mappings write into a column or compare a column with for equality. */
+/** Finds the cells of code tables, and the literals that mappings write or test for equality. */
 final class MappingCodes {
   private MappingCodes() {}
 
-  static Set<Object> collectCodes(List<Mapping> mappings) {
+  static Set<Object> collectCodes(Layout layout, List<Mapping> mappings) {
     Set<Object> codes = new HashSet<>();
+    for (Table table : layout.tables()) {
+      for (Row row : Objects.requireNonNullElse(table.codeRows(), List.<Row>of())) {
+        row.toList().stream().filter(Objects::nonNull).forEach(codes::add);
+      }
+    }
     for (Mapping mapping : mappings) {
       for (Rule rule : mapping.rules()) {
         for (Expression output : rule.select().outputs()) {

@@ -21,7 +21,7 @@ final class Minimizer {
   private final Premises premises = new Premises();
   private final ConjunctionBuilder builder = new ConjunctionBuilder();
   private final CanonicalForm canonicalForm = new CanonicalForm();
-  private final NullTests nullTests = new NullTests();
+  
   private final VariableSet remainingVariables = new VariableSet();
   private final IntConsumer pinning = this::pinVariable;
   private final Homomorphism homomorphism;
@@ -71,28 +71,45 @@ final class Minimizer {
   }
 
   private Conjunction[] minimizeGroup(Conjunction[] group, Conjunction required) {
-    if (group.length == 1) {
-      return new Conjunction[] {minimizeAlternative(group[0], required)};
-    }
     List<Conjunction> kept = new ArrayList<>(group.length);
     for (Conjunction candidate : group) {
-      Conjunction alternative = minimizeAlternative(candidate, required);
-      homomorphism.resetWorkLimit();
-      if (kept.stream().noneMatch(other -> subsumesAlternative(other, alternative))) {
-        kept.removeIf(other -> subsumesAlternative(alternative, other));
-        kept.add(alternative);
+      // A large group has many redundant alternatives, which need not be minimized.
+      if (!isSubsumed(candidate, kept)) {
+        addAlternative(minimizeConjunction(candidate), kept);
       }
     }
-    return kept.toArray(new Conjunction[kept.size()]);
+    List<Conjunction> relaxed = new ArrayList<>(kept.size());
+    for (Conjunction alternative : kept) {
+      Conjunction wider =
+          NullTests.removeTests(
+              alternative,
+              List.of(required),
+              rest -> rest.getOutputArray().length == 0 || isSubsumed(rest, kept));
+      if (!isSubsumed(wider, relaxed)) {
+        addAlternative(wider, relaxed);
+      }
+    }
+    return relaxed.toArray(new Conjunction[relaxed.size()]);
   }
 
-  private Conjunction minimizeAlternative(Conjunction alternative, Conjunction required) {
-    return nullTests.removeRedundantTests(minimizeConjunction(alternative), required);
+  private boolean isSubsumed(Conjunction alternative, List<Conjunction> others) {
+    for (Conjunction other : others) {
+      if (subsumesAlternative(other, alternative)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void addAlternative(Conjunction alternative, List<Conjunction> kept) {
+    kept.removeIf(other -> subsumesAlternative(alternative, other));
+    kept.add(alternative);
   }
 
   private boolean subsumesAlternative(Conjunction alternative, Conjunction other) {
-    premises.pushConjunction(other);
-    boolean subsumes = cover.findCoveringExtension(alternative, other.getOutputArray());
+    homomorphism.resetWorkLimit();
+ premises.pushConjunction(other);
+ boolean subsumes = cover.findCoveringExtension(alternative, other.getOutputArray());
     premises.popConjunction(other);
     return subsumes;
   }

@@ -1,75 +1,63 @@
 package org.peerquery.rewrite;
 
+import java.util.ArrayList;
 import java.util.List;
-import org.peerquery.logic.Atom;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import org.peerquery.logic.Conjunction;
 import org.peerquery.logic.Constraint;
-import org.peerquery.logic.Domain;
 import org.peerquery.logic.Output;
 import org.peerquery.logic.Term;
 import org.peerquery.logic.Terms;
 
 /**
- * Removes from an alternative each not-NULL test on a term that all its outputs need. A match that
- * fails such a test shows only NULL, as does no match. Mappings add these tests on some paths and
- * not on others, so goals that kept them would differ in every combination.
+ * Removes the tests that change no answer. If some outputs are NULL wherever a test fails, then a
+ * match that fails it yields the other outputs alone. The test can go if those rows exist anyway.
+ *
+ * <p>Mappings add such tests on some paths and not on others, and a lookup row has a variant for
+ * each subset of its columns. Goals that kept the tests would differ in every combination.
  */
 final class NullTests {
-  private final ConjunctionBuilder builder = new ConjunctionBuilder();
-  private final VariableSet seenVariables = new VariableSet();
+  private NullTests() {}
 
-  /** The variables of joins and function calls, whose domains a {@code Goal} must state. */
-  private final VariableSet constrainedVariables = new VariableSet();
-
-  Conjunction removeRedundantTests(Conjunction alternative, Conjunction required) {
-    seenVariables.clear();
-    constrainedVariables.clear();
-    for (Atom atom : required.getAtomArray()) {
-      seenVariables.addAtom(atom);
-    }
-    for (Atom atom : alternative.getAtomArray()) {
-      builder.addAtom(atom);
-      Variables.visitAtom(atom, this::countOccurrence);
-    }
-    Output[] outputs = alternative.getOutputArray();
-    for (Constraint constraint : alternative.getOtherConstraints()) {
-      if (!(constraint instanceof Constraint.Member(Term term, Domain domain)
-          && isRedundant(term, domain, outputs))) {
-        builder.addConstraint(constraint);
-        Terms.visitVariables(constraint, constrainedVariables);
+  /**
+   * @param context the other parts that share variables with {@code part}
+   * @param isRedundant tells whether the rows of a conjunction are subsumed by existing ones
+   */
+  static Conjunction removeTests(
+      Conjunction part, List<Conjunction> context, Predicate<Conjunction> isRedundant) {
+    List<Constraint> constraints = part.constraints();
+    // Tests on calls come last and are removed first, because they pin their variables' tests.
+    for (int index = constraints.size() - 1; index >= 0; index--) {
+      if (constraints.get(index) instanceof Constraint.Member test) {
+        List<Output> unaffected = new ArrayList<>(part.outputs());
+        if (unaffected.removeIf(output -> Guards.impliesTest(output, test))) {
+          List<Constraint> others = Lists.copyWithout(constraints, index);
+          if (!isStated(test, part, others, context)
+              && isRedundant.test(new Conjunction(part.atoms(), others, unaffected))) {
+            constraints = others;
+          }
+        }
       }
     }
-    int[] variables = alternative.getBoundedVariables();
-    for (int index = 0; index < variables.length; index++) {
-      Domain domain = alternative.getDomains()[index];
-      if (constrainedVariables.contains(variables[index])
-          || !isRedundant(Variables.getVariable(variables[index]), domain, outputs)) {
-        builder.addDomain(variables[index], domain);
-      }
-    }
-    return builder.buildConjunction(outputs);
+    return constraints.size() == part.getDomains().length + part.getOtherConstraints().length
+        ? part
+        : new Conjunction(part.atoms(), constraints, part.outputs());
   }
 
-  private void countOccurrence(int variable) {
-    (seenVariables.contains(variable) ? constrainedVariables : seenVariables).add(variable);
-  }
-
-  private static boolean isRedundant(Term term, Domain domain, Output[] outputs) {
-    boolean redundant = domain.containsAll(Domain.VALUES);
-    for (int index = 0; redundant && index < outputs.length; index++) {
-      redundant = needsValue(outputs[index], term);
+  /** Returns whether {@code test} bounds a variable of a join or call, which a goal must state. */
+  private static boolean isStated(
+      Constraint.Member test, Conjunction part, List<Constraint> others, List<Conjunction> context) {
+    if (!(test.term() instanceof Term.Variable variable)) {
+      return false;
     }
-    return redundant;
-  }
-
-  private static boolean needsValue(Output output, Term term) {
-    List<Constraint.Member> guards = output.guards();
-    boolean needed = TermSimplifier.isDefinedBy(term, output.term());
-    for (int index = 0; !needed && index < guards.size(); index++) {
-      needed =
-          !guards.get(index).domain().allowsKeys()
-              && TermSimplifier.isDefinedBy(term, guards.get(index).term());
+    int[] occurrenceCount = {0};
+    IntConsumer counter = other -> occurrenceCount[0] += other == variable.index() ? 1 : 0;
+    part.atoms().forEach(atom -> Variables.visitAtom(atom, counter));
+    others.forEach(constraint -> Terms.visitVariables(constraint, counter));
+    for (Conjunction other : context) {
+      other.atoms().forEach(atom -> Variables.visitAtom(atom, counter));
     }
-    return needed;
+    return occurrenceCount[0] > 1;
   }
 }

@@ -70,7 +70,7 @@ final class OutputCover {
         && homomorphism.getImage(output.getCopiedVariable()) == covered.getCopiedVariable();
   }
 
-  private boolean coversOutput(Output output, Output covered) {
+  boolean coversOutput(Output output, Output covered) {
     boolean sameTerm = output.term().equals(covered.term());
     if (sameTerm && output.guards().isEmpty()) {
       return true;

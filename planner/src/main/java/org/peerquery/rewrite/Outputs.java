@@ -16,6 +16,10 @@ final class Outputs {
     return null;
   }
 
+  static Output moveOutput(Output output, int column) {
+    return output.column() == column ? output : new Output(column, output.term(), output.guards());
+  }
+
   static Output[] appendOutput(Output[] outputs, Output added) {
     Output[] result = new Output[outputs.length + 1];
     System.arraycopy(outputs, 0, result, 0, outputs.length);

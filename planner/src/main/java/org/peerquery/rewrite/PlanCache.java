@@ -2,20 +2,18 @@ package org.peerquery.rewrite;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import java.lang.ref.WeakReference;
 import java.time.Duration;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 
 /**
- * Keeps the newest plan of each root goal, within a memory budget. A plan that timed out or is for
- * an earlier version stays until it is replaced, because its nodes hold the memo that makes the
- * next search cheap.
+ * Keeps the plans of root goals within a memory budget. A plan is for one graph version. Its search
+ * replays memos that outlive versions, so a new version needs no repair. Thread-safe.
  */
 final class PlanCache {
-  /** The estimated heap use of one node, with its share of steps, subqueries and paths. */
-  private static final int BYTES_PER_NODE = 900;
+  /** The estimated heap use of one subquery's entry and paths. */
+  private static final int BYTES_PER_SUBQUERY = 300;
 
   /** One root goal's entry. Its gate makes concurrent queries wait for one search. */
   private static final class Entry {
@@ -23,94 +21,65 @@ final class PlanCache {
     volatile @Nullable VersionedPlan plan;
   }
 
-  private record VersionedPlan(
-      WeakReference<CompiledGraph> graph, long version, GoalPlanner.Result result) {}
+  private record VersionedPlan(CompiledGraph graph, GoalPlanner.Result result) {}
 
   private final Cache<RootGoal, Entry> entries;
-  private final SearchGate newSearchGate;
+  private final SearchGate searchGate;
 
-  /** Most repairs are quick, so they do not queue behind new searches. */
-  private final SearchGate repairGate;
-
-  /** Drops a plan that is not used within {@code probation} of its search. */
-  PlanCache(long maxBytes, Duration probation, SearchGate newSearchGate, SearchGate repairGate) {
-    this.newSearchGate = newSearchGate;
-    this.repairGate = repairGate;
+  PlanCache(long maxBytes, SearchGate searchGate) {
+    this.searchGate = searchGate;
     entries =
         Caffeine.newBuilder()
             .maximumWeight(maxBytes)
             .executor(Runnable::run)
-            .expireAfter(new ReuseExpiry<RootGoal, Entry>(probation, Duration.ofDays(1)))
+            .expireAfter(new ReuseExpiry<RootGoal, Entry>(Duration.ofSeconds(30), Duration.ofMinutes(10)))
             .weigher(
                 (_, entry) -> {
                   VersionedPlan plan = entry.plan;
-                  return BYTES_PER_NODE * (plan == null ? 1 : 1 + plan.result().nodes().size());
+                  return BYTES_PER_SUBQUERY * (plan == null ? 1 : 1 + plan.result().plan().subqueries().size());
                 })
             .build();
   }
 
   /** Throws {@code OVERLOADED} if the plan needs a search that cannot start in time. */
-  GoalPlan getPlan(RootGoal root, CompiledGraph graph, GoalPlanner planner, Deadline deadline) {
+  GoalPlanner.Result getPlan(
+      RootGoal root, CompiledGraph graph, Supplier<GoalPlanner.Result> search, Deadline deadline) {
     Entry entry = entries.get(root, _ -> new Entry());
-    GoalPlan cached = findCurrentPlan(entry, graph);
+    GoalPlanner.Result cached = findCurrentPlan(entry, graph);
     return cached != null
         ? cached
         : entry.gate.runSearch(
-            deadline.getRemainingMillis(), () -> updatePlan(root, entry, graph, planner, deadline));
+            deadline.getRemainingMillis(), () -> updatePlan(root, entry, graph, search, deadline));
   }
 
-  /** Returns whether {@code root} has been searched for any version. */
-  boolean hasPlan(RootGoal root) {
-    Entry entry = entries.policy().getIfPresentQuietly(root);
-    return entry != null && entry.plan != null;
+  /** Drops the plans of all graphs but {@code graph}. */
+  void retainPlans(CompiledGraph graph) {
+    entries.asMap().values().removeIf(entry -> entry.plan != null && findCurrentPlan(entry, graph) == null);
   }
 
-  /** Returns the plan of {@code root} for {@code graph}, or null if that needs a search. */
-  @Nullable GoalPlan findPlan(RootGoal root, CompiledGraph graph) {
-    Entry entry = entries.getIfPresent(root);
-    return entry == null ? null : findCurrentPlan(entry, graph);
-  }
-
-  void discardPlan(RootGoal root) {
-    entries.invalidate(root);
-  }
-
-  private GoalPlan updatePlan(
-      RootGoal root, Entry entry, CompiledGraph graph, GoalPlanner planner, Deadline deadline) {
-    GoalPlan cached = findCurrentPlan(entry, graph);
+  private GoalPlanner.Result updatePlan(
+      RootGoal root,
+      Entry entry,
+      CompiledGraph graph,
+      Supplier<GoalPlanner.Result> search,
+      Deadline deadline) {
+    GoalPlanner.Result cached = findCurrentPlan(entry, graph);
     if (cached != null) {
       return cached;
     }
+    GoalPlanner.Result result = searchGate.runSearch(deadline.getRemainingMillis() / 2, search);
     VersionedPlan previous = entry.plan;
-    SearchGate gate = previous == null || previous.result().timedOut() ? newSearchGate : repairGate;
-    GoalPlanner.Result result =
-        gate.runSearch(deadline.getRemainingMillis() / 2, () -> planner.planGoal(root));
-    long version = graph.getGraph().version();
-    if (previous == null || previous.result().timedOut() || previous.version() <= version) {
-      entry.plan =
-          new VersionedPlan(
-              new WeakReference<>(graph),
-              version,
-              previous != null && result.timedOut() ? addNodes(result, previous.result()) : result);
+    if (!result.timedOut()
+        && (previous == null || previous.graph().getGraph().version() <= graph.getGraph().version())) {
+      entry.plan = new VersionedPlan(graph, result);
       // Updates the weight, unless the plan was discarded meanwhile.
       entries.asMap().replace(root, entry, entry);
     }
-    return result.plan();
+    return result;
   }
 
-  /** An unfinished search has not shown which earlier nodes are obsolete, so it keeps them all. */
-  private static GoalPlanner.Result addNodes(
-      GoalPlanner.Result result, GoalPlanner.Result earlier) {
-    return new GoalPlanner.Result(
-        result.plan(),
-        Stream.concat(result.nodes().stream(), earlier.nodes().stream()).distinct().toList(),
-        result.timedOut());
-  }
-
-  private static @Nullable GoalPlan findCurrentPlan(Entry entry, CompiledGraph graph) {
+  private static GoalPlanner.@Nullable Result findCurrentPlan(Entry entry, CompiledGraph graph) {
     VersionedPlan plan = entry.plan;
-    return plan != null && plan.graph().refersTo(graph) && !plan.result().timedOut()
-        ? plan.result().plan()
-        : null;
+    return plan != null && plan.graph().equals(graph) ? plan.result() : null;
   }
 }

@@ -105,7 +105,7 @@ final class Premises {
     };
   }
 
-  private boolean impliesValue(Term term) {
+  boolean impliesValue(Term term) {
     List<Constraint.Member> members = new ArrayList<>();
     return TermSimplifier.simplifyMember(term, Domain.VALUES, members)
         && members.stream().allMatch(this::impliesConstraint);

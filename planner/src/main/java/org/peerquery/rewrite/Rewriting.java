@@ -1,55 +1,59 @@
 package org.peerquery.rewrite;
 
 import org.jspecify.annotations.Nullable;
-import org.peerquery.logic.Goal;
 import org.peerquery.model.MappingPath;
 
-/** A goal that one search reached at a peer, and the path that led there. */
-final class Rewriting {
-  private final GoalNode node;
-  private final int peerIndex;
+/** A goal that one search reached at a node, and the path that led there. Used by one thread. */
+final class Rewriting implements Comparable<Rewriting> {
+  private static final int PRIORITY_FIELD_BITS = 12;
+
+  private final FactoredGoal goal;
+  private final CompiledGraph.Node node;
+  private final @Nullable Rewriting parent;
+  private final CompiledGraph.@Nullable Edge edge;
   private final MappingPath path;
   private final int depth;
-  private final long nodeId;
   private final long priority;
-  private @Nullable Goal goal;
   private boolean superseded;
 
+  /** {@code sequenceNumber} breaks ties, which makes the search deterministic. */
   Rewriting(
-      GoalNode node,
-      @Nullable Goal goal,
-      int peerIndex,
+      FactoredGoal goal,
+      CompiledGraph.Node node,
+      @Nullable Rewriting parent,
+      CompiledGraph.@Nullable Edge edge,
       MappingPath path,
-      @Nullable Rewriting parent) {
-    this.node = node;
+      int sequenceNumber) {
     this.goal = goal;
-    this.peerIndex = peerIndex;
+    this.node = node;
+    this.parent = parent;
+    this.edge = edge;
     this.path = path;
     depth = parent == null ? 0 : parent.depth + 1;
-    nodeId = node.getId();
-    GoalMeasures measures = node.getMeasures();
-    priority =
-        (long) measures.lostColumnCount() << 48
-            | (long) measures.filterCount() << 36
-            | (long) depth << 16
-            | peerIndex;
+    long order = Long.bitCount(~goal.getKnownColumns());
+    order = appendField(appendField(order, goal.countRestrictions()), depth);
+    priority = order << Integer.SIZE | sequenceNumber;
   }
 
-  GoalNode getNode() {
+  private static long appendField(long order, int value) {
+    return order << PRIORITY_FIELD_BITS | Math.min(value, (1 << PRIORITY_FIELD_BITS) - 1);
+  }
+
+  FactoredGoal getGoal() {
+    return goal;
+  }
+
+  CompiledGraph.Node getNode() {
     return node;
   }
 
-  long getNodeId() {
-    return nodeId;
+  @Nullable Rewriting getParent() {
+    return parent;
   }
 
-  /** Orders by lost columns, then filters, then path length, so the most general goal is first. */
-  long getPriority() {
-    return priority;
-  }
-
-  int getPeerIndex() {
-    return peerIndex;
+  /** Returns the last edge of the path, or null for the empty path. */
+  CompiledGraph.@Nullable Edge getEdge() {
+    return edge;
   }
 
   MappingPath getPath() {
@@ -60,25 +64,27 @@ final class Rewriting {
     return depth;
   }
 
-  /** Returns whether a later goal at the same peer contains this one. */
+  /** Returns whether a later goal at the same node contains this one. */
   boolean isSuperseded() {
     return superseded;
   }
 
-  Goal getGoal() {
-    if (goal == null) {
-      goal = node.decodeGoal();
-    }
-    return goal;
-  }
-
-  boolean containsRewriting(Rewriting other, int keptCount, Workspace workspace) {
-    return node.equals(other.node)
-        || node.containsNode(
-            other.node, keptCount, () -> workspace.containsGoal(getGoal(), other.getGoal()));
-  }
-
   void markSuperseded() {
     superseded = true;
+  }
+
+  /** Returns the last earlier rewriting on the path at the same node, or null. */
+  @Nullable Rewriting findPreviousVisit() {
+    Rewriting ancestor = parent;
+    while (ancestor != null && !ancestor.node.equals(node)) {
+      ancestor = ancestor.parent;
+    }
+    return ancestor;
+  }
+
+  /** Orders by the fewest lost columns, then the fewest restrictions, then the shortest path. */
+  @Override
+  public int compareTo(Rewriting other) {
+    return Long.compare(priority, other.priority);
   }
 }

@@ -1,325 +1,196 @@
 package org.peerquery.rewrite;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.List;
 import java.util.PriorityQueue;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.peerquery.logic.Goal;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.MappingPath;
 import org.peerquery.model.UnreachedReason;
 
 /**
  * Rewrites one root goal through the mapping graph, step by step, and prunes each goal that another
- * at the same peer contains. That closes cycles, and leaves one or two goals for each peer.
+ * at the same node contains. That closes cycles. The most general goal expands first, so that less
+ * general ones are pruned on arrival. Used once.
  *
- * <p>The most general goal expands first, so that less general ones are pruned on arrival. Each
- * step is memoized in its {@link GoalNode}. After an edit, the same search therefore repairs the
- * plan: it replays the memo and unfolds only through what changed.
- *
- * <p>A goal that exceeds the growth limit is an overflow. The search continues with its atoms
- * merged, which is sound, and is complete if a kept goal finally contains each overflow. Past the
- * step budget or the deadline, only peers that have no goal yet get one.
+ * <p>Goals have no size limit until a {@link CycleProbe} shows a recursion. The peers from which
+ * that cycle can be reached are then a gap, and get no goal larger than those that they have. Past
+ * the deadline, only nodes without a goal get one.
  */
 final class RewritingSearch {
-  /** A peer at and behind which rows can be missing. */
-  record Gap(int peerIndex, MappingPath path, UnreachedReason reason, String mapping) {}
+  /** An edge at and behind which rows can be missing, unless {@code parent} is superseded. */
+  record Gap(Rewriting parent, CompiledGraph.Edge edge, UnreachedReason reason) {}
 
-  /** A goal over the union of all paths at the source of a network-scoped mapping. */
-  record NetworkGoal(int peerIndex, MappingPath path, Goal goal) {}
-
-  record Limits(int selfJoinCount, int size, long work) {}
-
-  private static final int MAX_NATURAL_KEY_COUNT = 3;
-
-  private static final Comparator<Rewriting> MOST_GENERAL_FIRST =
-      (left, right) -> Long.compare(left.getPriority(), right.getPriority());
+  /** Bounds memory, and the time of the containment tests at one node. */
+  private static final int MAX_GOALS_PER_NODE = 1024;
 
   private final CompiledGraph graph;
-  private final GoalTable goalTable;
-  private final Limits limits;
   private final Deadline deadline;
-  private final Workspace workspace = new Workspace();
-  private final PriorityQueue<Rewriting> queue = new PriorityQueue<>(MOST_GENERAL_FIRST);
+  private final FactorUnfolder unfolder;
+  private final FactorContainment containment;
   private final KeptRewritings kept;
-  private final List<Rewriting> overflows = new ArrayList<>();
+  private final CycleProbe cycleProbe;
+  private final PriorityQueue<Rewriting> queue = new PriorityQueue<>();
+  private final List<FactoredGoal> results = new ArrayList<>();
+  private final @Nullable Rewriting[] shortestRewritings;
+  private final int[] goalCounts;
   private final List<Gap> gaps = new ArrayList<>();
-  private final List<NetworkGoal> networkGoals = new ArrayList<>();
+  private final List<Gap> finalGaps = new ArrayList<>();
+  private final List<Recursion> recursions = new ArrayList<>();
+
+  /** The peers behind a recursion, and those that take no further goals. */
+  private final BitSet limitedPeers = new BitSet();
+
+  private final BitSet closedPeers = new BitSet();
   private int rewritingCount;
-  private int networkGoalCount;
+  private int keptCount;
   private boolean timedOut;
 
-  RewritingSearch(CompiledGraph graph, GoalTable goalTable, Limits limits, Deadline deadline) {
+  RewritingSearch(
+      CompiledGraph graph, FactorUnfolder unfolder, FactorContainment containment, Deadline deadline) {
     this.graph = graph;
-    this.goalTable = goalTable;
-    this.limits = limits;
+    this.unfolder = unfolder;
+    this.containment = containment;
     this.deadline = deadline;
-    this.kept = new KeptRewritings(graph.getPeerCount(), workspace);
+    kept = new KeptRewritings(graph.getNodeCount(), containment);
+    cycleProbe = new CycleProbe(unfolder, containment, kept);
+    shortestRewritings = new Rewriting[graph.getPeerCount()];
+    goalCounts = new int[graph.getNodeCount()];
   }
 
-  void searchFrom(GoalNode root, int peerIndex) {
-    rewritingCount++;
-    keepRewriting(new Rewriting(root, null, peerIndex, MappingPath.Empty.INSTANCE, null));
+  void searchFrom(List<FactoredGoal> roots, int peerIndex) {
+    for (CompiledGraph.Node node : graph.getRelayNodes(peerIndex)) {
+      for (FactoredGoal root : roots) {
+        keepRewriting(new Rewriting(root, node, null, null, MappingPath.Empty.INSTANCE, ++rewritingCount));
+      }
+    }
     for (Rewriting next = queue.poll(); next != null; next = queue.poll()) {
-      if (!next.isSuperseded()) {
-        timedOut |= deadline.isExpired();
-        expandRewriting(next);
-      }
-    }
-    for (Rewriting overflow : overflows) {
-      if ((isExhausted() || kept.findContainer(overflow) == null)
-          && overflow.getPath() instanceof MappingPath.Step step) {
-        gaps.add(
-            new Gap(
-                overflow.getPeerIndex(), step, UnreachedReason.REWRITING_LIMIT, step.mapping()));
+      List<CompiledGraph.Edge> edges = next.getNode().getEdges();
+      for (int index = 0; index < edges.size() && !next.isSuperseded(); index++) {
+        followEdge(next, edges.get(index));
       }
     }
   }
 
-  /** Returns the goals kept at a peer, superseded ones included, in order of arrival. */
-  List<Rewriting> getRewritings(int peerIndex) {
-    return kept.getRewritings(peerIndex);
+  /** Returns the goals at {@code node} that no other contains. */
+  List<Rewriting> getRewritings(CompiledGraph.Node node) {
+    return kept.getRewritings(node);
   }
 
-  List<Gap> getGaps() {
-    return gaps;
+  /** Returns the goal with the shortest path to a peer, which can be superseded, or null. */
+  @Nullable Rewriting getShortestRewriting(int peerIndex) {
+    return shortestRewritings[peerIndex];
   }
 
-  List<NetworkGoal> getNetworkGoals() {
-    return networkGoals;
+  List<Gap> listGaps() {
+    return Stream.concat(finalGaps.stream(), gaps.stream().filter(gap -> !gap.parent().isSuperseded()))
+        .toList();
   }
 
-  /** Returns the nodes that the memo needs to replay this search. */
-  List<GoalNode> listNodes() {
-    List<GoalNode> nodes = kept.listNodes();
-    overflows.forEach(overflow -> nodes.add(overflow.getNode()));
-    return nodes;
+  List<Recursion> getRecursions() {
+    return recursions;
   }
 
   GoalPlan.Statistics getStatistics() {
-    return new GoalPlan.Statistics(
-        rewritingCount, rewritingCount - kept.getCount() - networkGoalCount);
-  }
-
-  boolean isExhausted() {
-    return timedOut || getSpentWork() > limits.work();
-  }
-
-  long getSpentWork() {
-    return workspace.getSpentWork() + rewritingCount;
+    return new GoalPlan.Statistics(rewritingCount, rewritingCount - keptCount);
   }
 
   boolean isTimedOut() {
     return timedOut;
   }
 
-  boolean hasGrowingGoals() {
-    return !overflows.isEmpty()
-        && gaps.stream().anyMatch(gap -> gap.reason() == UnreachedReason.REWRITING_LIMIT);
+  MappingPath extendPath(Rewriting parent, CompiledGraph.Edge edge) {
+    return new MappingPath.Step(
+        parent.getPath(), edge.mapping(), graph.getPeer(edge.source().getPeerIndex()).getName());
   }
 
-  @SuppressWarnings("ReferenceEquality") // An unchanged step is the same instance.
-  private void expandRewriting(Rewriting parent) {
-    List<CompiledGraph.Edge> edges = graph.getIncomingEdges(parent.getPeerIndex());
-    GoalNode.@Nullable Step[] steps = new GoalNode.Step[edges.size()];
-    boolean changed = false;
-    for (int index = 0; index < edges.size(); index++) {
-      CompiledGraph.Edge edge = edges.get(index);
-      CompiledMapping mapping = edge.compiled();
-      if (mapping == null) {
-        addGap(parent, edge, UnreachedReason.LAYOUT_CHANGED);
-      } else if (mapping.hasNetworkScope()) {
-        unfoldNetworkScope(parent, edge, mapping);
-      } else {
-        GoalNode.Step known = parent.getNode().findStep(index, mapping.getId());
+  private void followEdge(Rewriting parent, CompiledGraph.Edge edge) {
+    Transition transition = edge.transition();
+    timedOut |= deadline.isExpired();
+    if (transition == null) {
+      gaps.add(new Gap(parent, edge, UnreachedReason.LAYOUT_CHANGED));
+    } else if (edge.kind() != CompiledGraph.Kind.NETWORK_SCOPE) {
+      results.clear();
+      boolean complete = !isClosed(edge.source()) && unfolder.unfoldGoal(parent.getGoal(), transition, results);
+      for (int index = 0; index < results.size(); index++) {
+        timedOut |= index > 0 && deadline.isExpired();
         if (isClosed(edge.source())) {
-          addGap(parent, edge, UnreachedReason.REWRITING_LIMIT);
-          steps[index] = known;
-        } else {
-          GoalNode.Step step = takeStep(parent, edge, mapping, known);
-          changed |= step != known;
-          steps[index] = step;
+          complete = false;
+          break;
         }
+        offerGoal(results.get(index), parent, edge);
       }
-    }
-    if (changed) {
-      parent.getNode().setSteps(steps);
+      if (!complete && !limitedPeers.get(edge.source().getPeerIndex())) {
+        gaps.add(new Gap(parent, edge, UnreachedReason.REWRITING_LIMIT));
+      }
     }
   }
 
-  /**
-   * Offers each result of one unfolding, and unfolds only if {@code known} does not tell enough.
-   */
-  @SuppressWarnings("ReferenceEquality") // An unchanged outcome is the same instance.
-  private GoalNode.Step takeStep(
-      Rewriting parent,
-      CompiledGraph.Edge edge,
-      CompiledMapping mapping,
-      GoalNode.@Nullable Step known) {
-    Unfolder.Unfolding unfolding = null;
-    GoalNode.Step step = known;
-    if (step == null) {
-      unfolding = workspace.unfoldGoal(parent.getGoal(), mapping.getRules());
-      GoalNode.Outcome[] unknown = new GoalNode.Outcome[unfolding.goals().size()];
-      Arrays.fill(unknown, GoalNode.Outcome.UNKNOWN);
-      step = new GoalNode.Step(mapping.getId(), unknown, unfolding.complete());
-    }
-    if (!step.complete()) {
-      addGap(parent, edge, UnreachedReason.REWRITING_LIMIT);
-    }
-    GoalNode.Outcome[] outcomes = step.outcomes();
-    for (int index = 0; index < outcomes.length; index++) {
-      rewritingCount++;
-      GoalNode.Outcome outcome = outcomes[index];
-      if (kept.hasAnyNode(outcome.containerIds(), edge.source())) {
-        continue;
-      }
-      if (isClosed(edge.source())) {
-        addGap(parent, edge, UnreachedReason.REWRITING_LIMIT);
-        break;
-      }
-      GoalNode node = outcome.result() == null ? null : outcome.result().get();
-      GoalNode.Outcome updated;
-      if (node != null) {
-        updated =
-            offerNode(
-                new Rewriting(node, null, edge.source(), extendPath(parent, edge), parent),
-                parent,
-                outcome);
-      } else {
-        unfolding =
-            unfolding != null
-                ? unfolding
-                : workspace.unfoldGoal(parent.getGoal(), mapping.getRules());
-        updated = offerGoal(unfolding.goals().get(index), parent, edge, outcome);
-      }
-      if (updated != outcome) {
-        outcomes = outcomes.clone();
-        outcomes[index] = updated;
-      }
-    }
-    return outcomes == step.outcomes()
-        ? step
-        : new GoalNode.Step(mapping.getId(), outcomes, step.complete());
-  }
-
-  /** Returns whether a limit keeps further goals from a peer that already has one. */
-  private boolean isClosed(int peerIndex) {
-    return isExhausted() && !kept.getRewritings(peerIndex).isEmpty();
+  private boolean isClosed(CompiledGraph.Node node) {
+    return goalCounts[node.getIndex()] > 0 && (timedOut || closedPeers.get(node.getPeerIndex()));
   }
 
   /** Tests containment before it minimizes, because most goals are pruned. */
-  private GoalNode.Outcome offerGoal(
-      Goal raw, Rewriting parent, CompiledGraph.Edge edge, GoalNode.Outcome outcome) {
-    Rewriting container = kept.findContainer(raw, edge.source());
-    if (container != null) {
-      return outcome.withContainer(container.getNode());
+  private void offerGoal(FactoredGoal raw, Rewriting parent, CompiledGraph.Edge edge) {
+    rewritingCount++;
+    CompiledGraph.Node node = edge.source();
+    FactoredGoal goal = kept.containsGoal(node, raw) ? null : containment.minimizeGoal(raw);
+    if (goal == null) {
+      return;
     }
-    Rewriting rewriting = createRewriting(raw, edge.source(), extendPath(parent, edge), parent);
-    kept.memoizeNotContained(rewriting);
-    return offerNode(rewriting, parent, outcome.withResult(rewriting.getNode()));
-  }
-
-  private GoalNode.Outcome offerNode(
-      Rewriting rewriting, Rewriting parent, GoalNode.Outcome outcome) {
-    Rewriting container = kept.findContainer(rewriting);
-    if (container != null) {
-      return outcome.withContainer(container.getNode());
+    Rewriting rewriting = new Rewriting(goal, node, parent, edge, extendPath(parent, edge), rewritingCount);
+    boolean isLimited = limitedPeers.get(node.getPeerIndex());
+    if (isLimited && exceedsLimits(rewriting)) {
+      return;
     }
-    if (fitsLimits(rewriting)) {
-      keepRewriting(rewriting);
-    } else {
-      overflows.add(rewriting);
-      keepFolded(rewriting, parent, RowMerging.SHARED_COLUMN);
+    keepRewriting(rewriting);
+    Recursion recursion = isLimited ? null : cycleProbe.findRecursion(rewriting, deadline);
+    if (recursion != null) {
+      recursions.add(recursion);
     }
-    return outcome;
-  }
-
-  private void keepFolded(Rewriting overflow, Rewriting parent, RowMerging merging) {
-    RuleSet rules = graph.getPeer(overflow.getPeerIndex()).getIdentityRules(merging);
-    for (Goal goal : workspace.unfoldGoal(overflow.getGoal(), rules).goals()) {
-      rewritingCount++;
-      Rewriting folded = createRewriting(goal, overflow.getPeerIndex(), overflow.getPath(), parent);
-      if (isClosed(folded.getPeerIndex())) {
-        return;
-      }
-      if (kept.findContainer(folded) != null) {
-        continue;
-      }
-      if (merging == RowMerging.SHARED_COLUMN && !fitsLimits(folded)) {
-        keepFolded(folded, parent, RowMerging.ALL);
-      } else if (fitsLimits(folded)
-          || (kept.getRewritings(folded.getPeerIndex()).isEmpty()
-              && folded.getNode().getMeasures().size() <= limits.size())) {
-        keepRewriting(folded);
-      }
+    if (recursion != null || goalCounts[node.getIndex()] == MAX_GOALS_PER_NODE) {
+      finalGaps.add(new Gap(parent, edge, UnreachedReason.REWRITING_LIMIT));
+      markUpstreamPeers(node.getPeerIndex(), limitedPeers);
+    }
+    if (goalCounts[node.getIndex()] == MAX_GOALS_PER_NODE) {
+      markUpstreamPeers(node.getPeerIndex(), closedPeers);
     }
   }
 
-  private boolean fitsLimits(Rewriting rewriting) {
-    GoalMeasures measures = rewriting.getNode().getMeasures();
-    int excess = measures.expandable() ? measures.selfJoinCount() - limits.selfJoinCount() : 0;
-    // Self-joins on a natural key, which is a pair of shared columns that hold keys, turn back into
-    // joins on local columns.
-    return measures.size() <= limits.size()
-        && (excess <= 0
-            || excess
-                <= Math.min(
-                    MAX_NATURAL_KEY_COUNT,
-                    graph
-                            .getKeyColumns()
-                            .countColumns(graph.getPeer(rewriting.getPeerIndex()).getName())
-                        / 2));
+  /** Behind a recursion a goal may go around a cycle once, and be no larger than known ones. */
+  private boolean exceedsLimits(Rewriting rewriting) {
+    Rewriting previous = rewriting.findPreviousVisit();
+    int size = rewriting.getGoal().measureSize();
+    List<Rewriting> others = kept.getRewritings(rewriting.getNode());
+    return (previous != null && previous.findPreviousVisit() != null)
+        || (!others.isEmpty()
+            && Stream.concat(others.stream(), recursions.stream().map(Recursion::rewriting))
+                .allMatch(other -> other.getGoal().measureSize() < size));
   }
 
   private void keepRewriting(Rewriting rewriting) {
     kept.addRewriting(rewriting);
-    if (rewriting.getNode().getMeasures().expandable()) {
-      queue.add(rewriting);
+    queue.add(rewriting);
+    keptCount++;
+    goalCounts[rewriting.getNode().getIndex()]++;
+    int peerIndex = rewriting.getNode().getPeerIndex();
+    Rewriting shortest = shortestRewritings[peerIndex];
+    if (shortest == null || rewriting.getDepth() < shortest.getDepth()) {
+      shortestRewritings[peerIndex] = rewriting;
     }
   }
 
-  private void unfoldNetworkScope(
-      Rewriting parent, CompiledGraph.Edge edge, CompiledMapping mapping) {
-    Unfolder.Unfolding unfolding = workspace.unfoldGoal(parent.getGoal(), mapping.getRules());
-    if (!unfolding.complete()) {
-      addGap(parent, edge, UnreachedReason.REWRITING_LIMIT);
-    }
-    for (Goal raw : unfolding.goals()) {
-      if (isExhausted()) {
-        addGap(parent, edge, UnreachedReason.REWRITING_LIMIT);
-        return;
-      }
-      rewritingCount++;
-      if (networkGoals.stream()
-          .noneMatch(
-              other ->
-                  other.peerIndex() == edge.source()
-                      && workspace.containsGoal(other.goal(), raw))) {
-        Goal goal = workspace.minimizeGoal(raw);
-        networkGoals.removeIf(
-            other ->
-                other.peerIndex() == edge.source() && workspace.containsGoal(goal, other.goal()));
-        networkGoals.add(new NetworkGoal(edge.source(), extendPath(parent, edge), goal));
-        networkGoalCount++;
+  private void markUpstreamPeers(int firstPeerIndex, BitSet marked) {
+    for (ArrayDeque<Integer> pending = new ArrayDeque<>(List.of(firstPeerIndex)); !pending.isEmpty(); ) {
+      int peerIndex = pending.removeFirst();
+      if (!marked.get(peerIndex)) {
+        marked.set(peerIndex);
+        graph.listIncomingEdges(peerIndex).forEach(edge -> pending.add(edge.source().getPeerIndex()));
       }
     }
-  }
-
-  private Rewriting createRewriting(Goal raw, int peerIndex, MappingPath path, Rewriting parent) {
-    Goal goal = workspace.minimizeGoal(raw);
-    return new Rewriting(
-        goalTable.internGoal(goal, graph.getPeer(peerIndex)), goal, peerIndex, path, parent);
-  }
-
-  private void addGap(Rewriting parent, CompiledGraph.Edge edge, UnreachedReason reason) {
-    gaps.add(new Gap(edge.source(), extendPath(parent, edge), reason, edge.name()));
-  }
-
-  private MappingPath extendPath(Rewriting parent, CompiledGraph.Edge edge) {
-    return new MappingPath.Step(
-        parent.getPath(), edge.name(), graph.getPeer(edge.source()).getName());
   }
 }

@@ -1,5 +1,7 @@
 package org.peerquery.rewrite;
 
+import java.util.Objects;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,21 +13,48 @@ import org.peerquery.logic.Term;
 /** One use of a rule in an unfolding, with variables of its own in the unifier. */
 final class RuleInstance {
   private final CompiledRule rule;
-  private final boolean storedOnly;
+  
   private final Unifier unifier;
   private final int offset;
   private final int firstTableBit;
 
-  RuleInstance(CompiledRule rule, boolean storedOnly, Unifier unifier) {
+  RuleInstance(CompiledRule rule, Unifier unifier) {
     this.rule = rule;
-    this.storedOnly = storedOnly;
+    
     this.unifier = unifier;
-    firstTableBit = unifier.allocateTableBits(rule.tables().length);
-    offset = unifier.allocateVariables(rule.variableCount());
+    firstTableBit = unifier.allocateTableBits(rule.tables().length + rule.choiceCount());
+    offset = unifier.allocateVariables(rule.variableCount() + rule.choiceCount());
   }
 
   CompiledRule.@Nullable Head getHead(int column) {
     return rule.heads()[column];
+  }
+
+  /** Returns the chosen alternative of {@code head}, or {@code head} if it has none or no choice. */
+  CompiledRule.Head resolveChoice(CompiledRule.Head head) {
+    CompiledRule.Choice choice = head.choice();
+    int index = choice == null ? -1 : unifier.getChoice(getChoiceVariable(choice));
+    return choice == null || index < 0 ? head : choice.alternatives().get(index);
+  }
+
+  /** Returns the key with {@code keyLabel} that {@code head} is or can choose, or null. */
+  CompiledRule.@Nullable Head chooseKey(CompiledRule.Head head, @Nullable String keyLabel) {
+    CompiledRule.Head resolved = resolveChoice(head);
+    CompiledRule.Choice choice = resolved.choice();
+    if (choice == null) {
+      return Objects.equals(resolved.keyLabel(), keyLabel) ? resolved : null;
+    }
+    for (int index = 0; index < choice.alternatives().size(); index++) {
+      if (Objects.equals(choice.alternatives().get(index).keyLabel(), keyLabel)) {
+        unifier.setChoice(getChoiceVariable(choice), index);
+        return choice.alternatives().get(index);
+      }
+    }
+    return null;
+  }
+
+  private int getChoiceVariable(CompiledRule.Choice choice) {
+    return offset + rule.variableCount() + choice.index();
   }
 
   /** Returns the unifier's variable for a variable of the rule. */
@@ -45,7 +74,7 @@ final class RuleInstance {
       if (!unifier.hasAtom(offset + table.getRowVariable())) {
         unifier.addAtom(
             new Unifier.BodyAtom(
-                table.tableIndex(), offset + table.firstVariable(), table.width(), storedOnly));
+                table.tableIndex(), offset + table.firstVariable(), table.width(), rule.storedOnly()));
         if (!addConditions(table.on())) {
           return false;
         }
@@ -55,11 +84,21 @@ final class RuleInstance {
   }
 
   /**
-   * Returns a bit for each of {@code tables} that is still optional. Past 64 tables in one
-   * unfolding the bits repeat, which merges groups that could have stayed apart and is still exact.
+   * Returns a bit for each table of {@code head} that is still optional, and for its open choice.
+   * Past 64 bits in one unfolding they repeat, which merges groups that could have stayed apart and
+   * is still exact.
    */
-  long findOptionalTables(long tables) {
+  long findOptionalTables(CompiledRule.Head head) {
+    CompiledRule.Head resolved = resolveChoice(head);
+    CompiledRule.Choice choice = resolved.choice();
+    long tables = resolved.tables();
     long optional = 0;
+    if (choice != null) {
+      optional = 1L << (rule.tables().length + choice.index());
+      for (CompiledRule.Head alternative : choice.alternatives()) {
+        tables |= alternative.tables();
+      }
+    }
     for (long remaining = tables; remaining != 0; remaining &= remaining - 1) {
       int index = Long.numberOfTrailingZeros(remaining);
       optional |= unifier.hasAtom(offset + rule.tables()[index].getRowVariable()) ? 0 : 1L << index;

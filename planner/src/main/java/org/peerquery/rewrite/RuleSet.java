@@ -1,18 +1,69 @@
 package org.peerquery.rewrite;
 
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Map;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.Atom;
+import org.peerquery.logic.Conjunction;
 import org.peerquery.model.Layout;
 
 /**
  * The rules through which a goal unfolds.
  *
- * @param sourceLayout the layout that the rules read
- * @param singlePath whether all atoms of a result match on one path, unlike in a query or under
- *     network scope
- * @param merging for the identity rules of a layout, the atoms to merge
+ * @param codeTables by table index, the rows that each path has beside those of the rules
+ * @param storedLayout if not null, the rules copy stored rows, which hold no keys and respect the
+ *     unique columns of this layout
+ * @param anchorRule if not null, the only rule for the goal's {@link Anchors anchor}
+ * @param ignoresFilters whether each comparison with a literal only requires a value
  */
 record RuleSet(
     IntFunction<CompiledRule[]> rulesByTable,
-    Layout sourceLayout,
-    boolean singlePath,
-    RowMerging merging) {}
+    Map<Integer, CodeTable> codeTables,
+    @Nullable Layout storedLayout,
+    @Nullable SoleRule anchorRule,
+    boolean ignoresFilters) {
+  static final CompiledRule[] NO_RULES = new CompiledRule[0];
+
+  /** The rule for the atom of {@code tableIndex} that has a variable in {@code rowColumn}. */
+  record SoleRule(CompiledRule rule, int tableIndex, int rowColumn) {}
+
+  RuleSet(
+      IntFunction<CompiledRule[]> rulesByTable,
+      Map<Integer, CodeTable> codeTables,
+      @Nullable Layout storedLayout) {
+    this(rulesByTable, codeTables, storedLayout, null, false);
+  }
+
+  /** Returns the rules that can yield the row of {@code atom}. */
+  CompiledRule[] findRules(Atom atom) {
+    return anchorRule != null
+            && atom.getTableIndex() == anchorRule.tableIndex()
+            && atom.getWidth() > anchorRule.rowColumn()
+        ? new CompiledRule[] {anchorRule.rule()}
+        : rulesByTable.apply(atom.getTableIndex());
+  }
+
+  RuleSet withAnchorRule(SoleRule rule) {
+    return new RuleSet(rulesByTable, codeTables, storedLayout, rule, ignoresFilters);
+  }
+
+  RuleSet withoutFilters() {
+    return new RuleSet(rulesByTable, codeTables, storedLayout, anchorRule, true);
+  }
+
+  boolean isCodeAtom(Atom atom) {
+    return codeTables.containsKey(atom.getTableIndex());
+  }
+
+  /** Orders the atoms so that the others bind the columns by which code rows are looked up. */
+  Conjunction moveCodeAtomsLast(Conjunction part) {
+    if (codeTables.isEmpty()) {
+      return part;
+    }
+    Atom[] atoms = part.getAtomArray().clone();
+    Arrays.sort(atoms, Comparator.comparing(this::isCodeAtom));
+    return Goals.replaceAtoms(part, atoms);
+  }
+}

@@ -1,5 +1,7 @@
 package org.peerquery.rewrite;
 
+import org.peerquery.logic.Output;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -135,7 +137,17 @@ final class TermSimplifier {
     if (preimage != null) {
       return simplifyMember(call.arguments().getFirst(), preimage, members);
     }
-    members.add(new Constraint.Member(call, values));
+    Domain dates = values.containsAll(Domain.VALUES) ? null : DateRanges.findPreimage(call.function(), values);
+    if (dates != null) {
+      return simplifyMember(call, Domain.VALUES, members)
+          && simplifyMember(call.getArgument(0), dates, members);
+    }
+    // A text has all parts of a template or none, so the first part stands for each.
+    Term tested =
+        call.function() instanceof ParseText parse && values.containsAll(Domain.VALUES)
+            ? new Term.Call(new ParseText(parse.segments(), 0), call.arguments())
+            : call;
+    members.add(new Constraint.Member(tested, values));
     Terms.visitVariables(
         call,
         variable ->
@@ -165,6 +177,21 @@ final class TermSimplifier {
       }
     }
     return false;
+  }
+
+  static int measureDepth(Output output) {
+    int depth = measureDepth(output.term());
+    for (Constraint guard : output.guards()) {
+      depth = Math.max(depth, measureDepth(guard));
+    }
+    return depth;
+  }
+
+  static int measureDepth(Constraint constraint) {
+    return switch (constraint) {
+      case Constraint.Member member -> measureDepth(member.term());
+      case Constraint.Equal equal -> Math.max(measureDepth(equal.left()), measureDepth(equal.right()));
+    };
   }
 
   static int measureDepth(Term term) {

@@ -1,5 +1,7 @@
 package org.peerquery.rewrite;
 
+import java.util.Arrays;
+
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -79,6 +81,21 @@ final class Variables {
       visitAtom(atom, variables::set);
     }
     return variables;
+  }
+
+  /** A variable that {@code renaming} maps to {@link Atom#UNUSED} leaves the atom. */
+  static Atom renameAtom(Atom atom, IntUnaryOperator renaming) {
+    int[] variables = new int[atom.getWidth()];
+    int width = 0;
+    for (int column = 0; column < variables.length; column++) {
+      int variable = atom.getVariable(column);
+      variables[column] = variable == Atom.UNUSED ? variable : renaming.applyAsInt(variable);
+      width = variables[column] == Atom.UNUSED ? width : column + 1;
+    }
+    return new Atom(
+        atom.getTableIndex(),
+        width == variables.length ? variables : Arrays.copyOf(variables, width),
+        atom.isStoredOnly());
   }
 
   static Term renameTerm(Term term, IntUnaryOperator renaming) {

@@ -47,7 +47,8 @@ final class AnswerWriter {
               writeRows(json, answer.rows());
               JsonFragment.writeStringLists(json, "sources", answer.sources());
               JsonFragment.writeStrings(json, "warnings", warnings);
-              json.writeArrayFieldStart("unreached");
+              JsonFragment.writeExclusions(json, answer.coverage().getExclusions());
+ json.writeArrayFieldStart("unreached");
               for (Map.Entry<String, UnreachedReason> entry : answer.unreached().entrySet()) {
                 JsonFragment.writePeer(
                     json,

@@ -1,5 +1,7 @@
 package org.peerquery.coordinate;
 
+import org.peerquery.keys.KeyedLayout;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.Collection;
@@ -36,7 +38,8 @@ final class ExplanationWriter {
                 writeGoal(json, graph, use);
               }
               json.writeEndArray();
-              json.writeArrayFieldStart("missing_indexes");
+              JsonFragment.writeExclusions(json, plan.exclusions().get());
+ json.writeArrayFieldStart("missing_indexes");
               for (IndexAdvisor.MissingIndex index :
                   IndexAdvisor.findMissingIndexes(graph, query, plan)) {
                 json.writeStartObject();
@@ -57,7 +60,7 @@ final class ExplanationWriter {
     json.writeStartObject();
     json.writeStringField("peer", use.root().peer());
     json.writeStringField(
-        "sql", PlanPrinter.formatGoal(use.root().goal(), graph.getLayout(use.root().peer())));
+        "sql", PlanPrinter.formatGoal(use.root().goal(), KeyedLayout.of(graph.getLayout(use.root().peer())).getExtendedLayout()));
     writeCounts(json, List.of(use.plan()));
     json.writeArrayFieldStart("subqueries");
     for (PeerSubquery subquery : use.plan().subqueries()) {

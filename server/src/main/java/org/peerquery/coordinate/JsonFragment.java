@@ -1,5 +1,7 @@
 package org.peerquery.coordinate;
 
+import org.peerquery.rewrite.Exclusion;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -87,6 +89,19 @@ interface JsonFragment {
     json.writeStartArray();
     for (String string : strings) {
       json.writeString(string);
+    }
+    json.writeEndArray();
+  }
+
+  static void writeExclusions(JsonGenerator json, List<Exclusion> exclusions) throws IOException {
+    json.writeArrayFieldStart("excluded");
+    for (Exclusion exclusion : exclusions) {
+      json.writeStartObject();
+      json.writeStringField("reason", exclusion.reason().getCode());
+      json.writeStringField("mapping", exclusion.mapping());
+      json.writeStringField("detail", exclusion.detail());
+      writeStrings(json, "peers", exclusion.peers());
+      json.writeEndObject();
     }
     json.writeEndArray();
   }

@@ -46,8 +46,6 @@ final class QueryPipeline {
   private final QueryExecutor executor;
   private final QueryCounters counters;
   private final QueryLog log = new QueryLog();
-  private final AsyncCache<MappingGraph, List<String>> limitExplanations =
-      Caffeine.newBuilder().weakKeys().buildAsync();
   private volatile boolean hasAnswered;
   private final AnswerWriter answerWriter = new AnswerWriter();
   private final AtomicInteger planningCount = new AtomicInteger();
@@ -68,10 +66,10 @@ final class QueryPipeline {
   }
 
   /**
-   * Returns a pipeline that shares this one's compiled graphs, and none of its plans or counters.
+   * Returns a pipeline that shares this one's planner, and none of its counters.
    */
   QueryPipeline withDispatcher(Dispatcher dispatcher) {
-    return new QueryPipeline(parser, planner.withEmptyCaches(), dispatcher, new QueryCounters());
+    return new QueryPipeline(parser, planner, dispatcher, new QueryCounters());
   }
 
   void prepareGraph(MappingGraph graph) {
@@ -96,7 +94,7 @@ final class QueryPipeline {
       Query query =
           parser.parseQuery(call.body().sql(), call.body().params(), asker, graph.getLayout(asker));
       QueryPlan plan = planQuery(graph, asker, query, deadline);
-      List<String> warnings = listWarnings(graph, asker, query, plan, deadline);
+      List<String> warnings = listWarnings(graph, asker, query, plan);
       long plannedNanos = counters.addElapsed(Counter.PLANNING_MICROSECONDS, startNanos);
       if (call.request().kind() == QueryRequest.Kind.EXPLAIN) {
         return new Outcome(
@@ -157,32 +155,11 @@ final class QueryPipeline {
     }
   }
 
-  private List<String> listWarnings(
-      MappingGraph graph, String asker, Query query, QueryPlan plan, Deadline deadline) {
+  private static List<String> listWarnings(
+      MappingGraph graph, String asker, Query query, QueryPlan plan) {
     Set<String> warnings = new LinkedHashSet<>(MappingChecker.checkQuery(graph, asker, query));
-    boolean hasReachedLimit = false;
-    for (GoalPlan goalPlan : plan.goalPlans().values()) {
-      warnings.addAll(goalPlan.warnings());
-      hasReachedLimit |=
-          goalPlan.unplanned().stream()
-              .anyMatch(peer -> peer.reason() == UnreachedReason.REWRITING_LIMIT);
-    }
-    if (hasReachedLimit) {
-      warnings.addAll(explainRewritingLimit(graph, deadline));
-    }
+    plan.goalPlans().values().forEach(goalPlan -> warnings.addAll(goalPlan.warnings()));
     return List.copyOf(warnings);
-  }
-
-  /**
-   * The analysis reads the whole graph and cannot be interrupted, so it has its own thread, and a
-   * query waits for it for at most a quarter of its remaining time.
-   */
-  private List<String> explainRewritingLimit(MappingGraph graph, Deadline deadline) {
-    return limitExplanations
-        .get(graph, MappingChecker::explainRewritingLimit)
-        .copy()
-        .completeOnTimeout(List.of(), deadline.getRemainingMillis() / 4, TimeUnit.MILLISECONDS)
-        .join();
   }
 
   private void recordAnswer(QueryCall call, MappingGraph graph, Answer answer) {

@@ -1,5 +1,7 @@
 package org.peerquery.execute;
 
+import org.peerquery.rewrite.Exclusion;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -18,7 +20,10 @@ public final class Coverage {
   private final List<String> peers;
   private final List<List<MappingPath>> paths;
 
-  private Coverage(SortedMap<String, List<MappingPath>> pathsByPeer) {
+  private final List<Exclusion> exclusions;
+
+ private Coverage(SortedMap<String, List<MappingPath>> pathsByPeer, List<Exclusion> exclusions) {
+ this.exclusions = exclusions;
     peers = List.copyOf(pathsByPeer.keySet());
     paths = List.copyOf(pathsByPeer.values());
   }
@@ -35,12 +40,17 @@ public final class Coverage {
             peer.peer(), use.prefixPaths(List.of(peer.path())), Coverage::concatenatePaths);
       }
     }
-    return new Coverage(pathsByPeer);
+    return new Coverage(pathsByPeer, plan.exclusions().get());
   }
 
   /** Returns the names of the peers, sorted. */
   public List<String> getPeers() {
     return peers;
+  }
+
+  /** Returns the other members, grouped by the reason that they cannot contribute. */
+  public List<Exclusion> getExclusions() {
+    return exclusions;
   }
 
   /** Returns the index of {@code peer} in {@link #getPeers}. */

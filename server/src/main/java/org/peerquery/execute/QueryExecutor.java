@@ -56,8 +56,8 @@ public final class QueryExecutor {
    * Evaluates {@code plan} on the calling thread, which blocks while peers work. Peers get until a
    * tenth of the time is left, so that a partial answer is ready by {@code deadline}.
    */
-  public Answer executeQuery(String asker, Query query, QueryPlan fullPlan, Deadline deadline) {
-    return executeQuery(asker, query, fullPlan, deadline, () -> {});
+  public Answer executeQuery(String asker, Query query, QueryPlan plan, Deadline deadline) {
+ return executeQuery(asker, query, plan, deadline, () -> {});
   }
 
   /**
@@ -65,8 +65,7 @@ public final class QueryExecutor {
    * many rows. The gate may block, or throw to end the query.
    */
   public Answer executeQuery(
-      String asker, Query query, QueryPlan fullPlan, Deadline deadline, Runnable largeQueryGate) {
-    QueryPlan plan = removeEmptyJoins(fullPlan);
+      String asker, Query query, QueryPlan plan, Deadline deadline, Runnable largeQueryGate) {
     Coverage coverage = getCoverage(plan);
     try (ReadLog readLog = new ReadLog(dispatcher, asker)) {
       Answer answer = null;
@@ -128,34 +127,6 @@ public final class QueryExecutor {
     }
   }
 
-  /**
-   * Drops the joins with a component that no peer can supply, since no peer contributes through
-   * those.
-   */
-  private static QueryPlan removeEmptyJoins(QueryPlan plan) {
-    List<JoinPlan> joins =
-        plan.joins().stream()
-            .filter(
-                join ->
-                    join.components().stream()
-                        .map(
-                            component ->
-                                Objects.requireNonNull(plan.goalPlans().get(component.root())))
-                        .noneMatch(
-                            goalPlan ->
-                                goalPlan.subqueries().isEmpty()
-                                    && goalPlan.derivations().isEmpty()
-                                    && goalPlan.unplanned().isEmpty()))
-            .toList();
-    if (joins.size() == plan.joins().size()) {
-      return plan;
-    }
-    Map<RootGoal, GoalPlan> goalPlans = new LinkedHashMap<>();
-    RootUse.listUses(new QueryPlan(joins, plan.goalPlans()))
-        .forEach(use -> goalPlans.put(use.root(), use.plan()));
-    return new QueryPlan(joins, goalPlans);
-  }
-
   private Coverage getCoverage(QueryPlan plan) {
     List<Long> key = new ArrayList<>();
     for (RootUse use : RootUse.listUses(plan)) {
@@ -163,7 +134,8 @@ public final class QueryExecutor {
       long id = planIds.get(use.plan(), _ -> nextPlanId.incrementAndGet());
       key.add(use.prefix() instanceof MappingPath.Empty ? id : -id);
     }
-    return coverages.get(key, _ -> Coverage.collectCoverage(plan));
+    // A plan without goals identifies neither its asker nor its graph.
+ return key.isEmpty() ? Coverage.collectCoverage(plan) : coverages.get(key, _ -> Coverage.collectCoverage(plan));
   }
 
   private static boolean hasSeveralRounds(Query query, QueryPlan plan) {

@@ -1,5 +1,7 @@
 package org.peerquery.conformance;
 
+import org.peerquery.model.Mapping;
+
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import java.io.IOException;
@@ -146,7 +148,15 @@ final class CaseRunner {
 
   private @Nullable String checkQuery(
       LocalNetwork network, CaseQuery caseQuery, AnswerChecker checker, boolean isFinal) {
-    Map<String, Integer> failures = Objects.requireNonNullElse(caseQuery.failures(), Map.of());
+    Map<String, Integer> failures = new TreeMap<>(Objects.requireNonNullElse(caseQuery.failures(), Map.of()));
+    failures.keySet().removeAll(listPeersWithCodeRules(network.getGraph()));
+    List<Table> tables = network.getGraph().getLayout(caseQuery.peer()).tables();
+    if (checker.query().branches().stream()
+        .flatMap(branch -> branch.from().stream())
+        .anyMatch(from -> tables.get(from.tableIndex()).isCodeTable())) {
+      // The same holds for the code rows that a query reads at its own peer.
+      failures.remove(caseQuery.peer());
+    }
     Answer answer;
     try {
       answer =
@@ -175,6 +185,24 @@ final class CaseRunner {
           checker.needsOtherOrigins(answer.rows(), checker.reference().getOrigins()));
     }
     return checker.findViolation(answer, failures.keySet());
+  }
+
+  /**
+   * Lists the sources of rules that require code tables alone. Their rows are that peer's own, and
+   * are lost while it is down, whereas the reference derives them on every path through it.
+   */
+  private static List<String> listPeersWithCodeRules(MappingGraph graph) {
+    return graph.mappings().values().stream()
+        .filter(
+            mapping ->
+                mapping.rules().stream()
+                    .anyMatch(
+                        rule ->
+                            rule.select().from().stream()
+                                .filter(from -> !from.optional())
+                                .allMatch(from -> graph.getLayout(mapping.source()).tables().get(from.tableIndex()).isCodeTable())))
+        .map(Mapping::source)
+        .toList();
   }
 
   /** Depends on the select list only, so that most shrinking steps keep the choice. */

@@ -42,7 +42,7 @@ import org.peerquery.rewrite.Planner;
  * failed network, with the reference rows, is written to target/cycles; with {@code
  * -DwritesAllCases=true}, that of each network.
  */
-@Disabled("the planner does not close all of these cycles yet")
+@Disabled("recursive cycles are not refused yet")
 final class CycleEnumerationTest {
   private static final Path CASE_DIRECTORY = Path.of("target/cycles");
   private static final ChaseLimits CHASE_LIMITS = new ChaseLimits(30, 50_000, 12, 500);

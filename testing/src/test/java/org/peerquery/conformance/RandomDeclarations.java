@@ -14,7 +14,7 @@ final class RandomDeclarations {
    * planner implements them, and changes the network of every seed.
    */
   static final boolean IS_ENABLED =
-      Boolean.parseBoolean(System.getProperty("usesDeclarations", "false"));
+      Boolean.parseBoolean(System.getProperty("usesDeclarations", "true"));
 
   private final Choices choices;
   private final List<RandomTable> tables;

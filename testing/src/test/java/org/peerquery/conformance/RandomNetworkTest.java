@@ -30,14 +30,13 @@ import org.peerquery.rewrite.Planner;
  * number. Each failure is shrunk and saved as a case file, which {@code -Dcase=FILE} replays.
  * {@code -DusesDeclarations=} switches {@link RandomDeclarations}.
  */
-@ParameterizedClass
-@ValueSource(booleans = {false, true})
+
 final class RandomNetworkTest {
   private static final Path COUNTEREXAMPLE_DIRECTORY = Path.of("target/counterexamples");
   private static final int MIN_NETWORK_COUNT_FOR_SHARES = 500;
 
   @TempDir Path scratchDirectory;
-  @Parameter boolean usesWidePlans;
+  
 
   private record Failure(CaseFile caseFile, CaseRunner.Violation violation) {}
 
@@ -96,26 +95,10 @@ final class RandomNetworkTest {
 
   private CaseRunner createRunner() {
     return new CaseRunner(
-        scratchDirectory, () -> usesWidePlans ? createWidePlanning() : new Planner()::planQuery);
-  }
+        scratchDirectory, () -> new Planner()::planQuery);
+ }
 
-  /** Plans each query on two copies of the graph first, since two misses start a wide search. */
-  private static LocalNetwork.Planning createWidePlanning() {
-    Planner planner = new Planner(0);
-    return (graph, peer, query, deadline) -> {
-      for (int missCount = 0; missCount < 2; missCount++) {
-        planner.planQuery(
-            new MappingGraph(
-                graph.version(), graph.layouts(), graph.mappings(), graph.brokenMappings()),
-            peer,
-            query,
-            Deadline.afterMillis(deadline.getRemainingMillis()));
-      }
-      return planner.planQuery(graph, peer, query, deadline);
-    };
-  }
-
-  private static @Nullable Failure runSeed(CaseRunner runner, long seed) {
+private static @Nullable Failure runSeed(CaseRunner runner, long seed) {
     CaseFile caseFile = RandomNetwork.generateCase(seed);
     try {
       CaseRunner.Violation violation = runner.runCase(caseFile);

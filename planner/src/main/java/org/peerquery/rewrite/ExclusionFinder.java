@@ -1,0 +1,103 @@
+package org.peerquery.rewrite;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Gives each member that a plan does not involve the reason for that. Used once. */
+final class ExclusionFinder {
+  private static final Exclusion NO_PATH =
+      new Exclusion(Exclusion.Reason.NO_PATH, null, "no sequence of mappings leads to the asking peer", List.of());
+  private static final String UNSATISFIABLE =
+      "no stored row can satisfy both the query's conditions and those of the mappings";
+
+  private record Visit(int peerIndex, Exclusion cause) {}
+
+  private final CompiledGraph graph;
+  private final BitSet involvedPeers = new BitSet();
+  private final @Nullable Exclusion[] causes;
+
+  private ExclusionFinder(CompiledGraph graph, Collection<GoalPlan> plans) {
+    this.graph = graph;
+    causes = new Exclusion[graph.getPeerCount()];
+    for (GoalPlan plan : plans) {
+      plan.subqueries().forEach(subquery -> involvedPeers.set(graph.getPeerIndex(subquery.peer())));
+      plan.unplanned().forEach(peer -> involvedPeers.set(graph.getPeerIndex(peer.peer())));
+    }
+  }
+
+  static List<Exclusion> findExclusions(
+      CompiledGraph graph, int askerIndex, Collection<GoalPlan> plans, List<Stop> stops) {
+    ExclusionFinder finder = new ExclusionFinder(graph, plans);
+    if (finder.involvedPeers.cardinality() == graph.getPeerCount()) {
+      return List.of();
+    }
+    finder.blameStops(stops);
+    finder.blameConditions(askerIndex);
+    return finder.groupPeers();
+  }
+
+  /** A filter comes first, because the rows behind it would arrive without it. */
+  private void blameStops(List<Stop> stops) {
+    Workspace workspace = new Workspace();
+    List<Visit> visits =
+        stops.stream()
+            .map(stop -> new Visit(stop.edge().source().getPeerIndex(), stop.explainStop(workspace)))
+            .toList();
+    BitSet expanded = new BitSet();
+    for (Exclusion.Reason reason : List.of(Exclusion.Reason.FILTERED, Exclusion.Reason.UNMAPPED)) {
+      ArrayDeque<Visit> pending =
+          new ArrayDeque<>(visits.stream().filter(visit -> visit.cause().reason() == reason).toList());
+      for (Visit visit = pending.poll(); visit != null; visit = pending.poll()) {
+        if (!expanded.get(visit.peerIndex())) {
+          expanded.set(visit.peerIndex());
+          causes[visit.peerIndex()] = visit.cause();
+          for (CompiledGraph.Edge edge : graph.listIncomingEdges(visit.peerIndex())) {
+            if (!involvedPeers.get(edge.source().getPeerIndex())) {
+              pending.add(new Visit(edge.source().getPeerIndex(), visit.cause()));
+            }
+          }
+        }
+      }
+    }
+  }
+
+  /** The other peers with a path got a goal that no stored row satisfies, or the query has none. */
+  private void blameConditions(int askerIndex) {
+    BitSet seen = new BitSet();
+    seen.set(askerIndex);
+    causes[askerIndex] = new Exclusion(Exclusion.Reason.FILTERED, null, UNSATISFIABLE, List.of());
+    ArrayDeque<Integer> pending = new ArrayDeque<>(List.of(askerIndex));
+    for (Integer target = pending.poll(); target != null; target = pending.poll()) {
+      for (CompiledGraph.Edge edge : graph.listIncomingEdges(target)) {
+        int source = edge.source().getPeerIndex();
+        if (!seen.get(source)) {
+          seen.set(source);
+          pending.add(source);
+          if (causes[source] == null) {
+            causes[source] = new Exclusion(Exclusion.Reason.FILTERED, edge.mapping(), UNSATISFIABLE, List.of());
+          }
+        }
+      }
+    }
+  }
+
+  private List<Exclusion> groupPeers() {
+    Map<Exclusion, List<String>> peersByCause = new LinkedHashMap<>();
+    for (int index = involvedPeers.nextClearBit(0); index < causes.length; index = involvedPeers.nextClearBit(index + 1)) {
+      peersByCause
+          .computeIfAbsent(Objects.requireNonNullElse(causes[index], NO_PATH), _ -> new ArrayList<>())
+          .add(graph.getPeer(index).getName());
+    }
+    List<Exclusion> exclusions = new ArrayList<>();
+    peersByCause.forEach(
+        (cause, peers) -> exclusions.add(new Exclusion(cause.reason(), cause.mapping(), cause.detail(), peers)));
+    return List.copyOf(exclusions);
+  }
+}

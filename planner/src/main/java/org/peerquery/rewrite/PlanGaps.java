@@ -1,0 +1,89 @@
+package org.peerquery.rewrite;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.peerquery.model.BrokenMapping;
+import org.peerquery.model.MappingPath;
+import org.peerquery.model.UnreachedReason;
+
+/** Collects the places where a plan can lack rows, and the peers and warnings that follow. */
+final class PlanGaps {
+  private static final int MAX_NAMED_MAPPING_COUNT = 5;
+
+  private record Gap(int peerIndex, MappingPath path, UnreachedReason reason) {}
+
+  private final CompiledGraph graph;
+  private final List<Gap> gaps = new ArrayList<>();
+  private final List<Gap> singlePeers = new ArrayList<>();
+
+  PlanGaps(CompiledGraph graph) {
+    this.graph = graph;
+  }
+
+  /** Adds the peer at the end of {@code path}, and all peers behind it. */
+  void addGap(int peerIndex, MappingPath path, UnreachedReason reason) {
+    gaps.add(new Gap(peerIndex, path, reason));
+  }
+
+  /** Adds a peer whose subquery exceeds a limit. */
+  void addPeer(int peerIndex, MappingPath path) {
+    singlePeers.add(new Gap(peerIndex, path, UnreachedReason.REWRITING_LIMIT));
+  }
+
+  /** Returns each peer at or behind a gap, with a shortest path through one. */
+  List<GoalPlan.UnplannedPeer> listUnplannedPeers() {
+    Map<Integer, GoalPlan.UnplannedPeer> unplanned = new LinkedHashMap<>();
+    for (ArrayDeque<Gap> pending = new ArrayDeque<>(gaps); !pending.isEmpty(); ) {
+      Gap gap = pending.removeFirst();
+      if (unplanned.putIfAbsent(gap.peerIndex(), describePeer(gap)) == null) {
+        for (CompiledGraph.Edge edge : graph.listIncomingEdges(gap.peerIndex())) {
+          int source = edge.source().getPeerIndex();
+          MappingPath path = new MappingPath.Step(gap.path(), edge.mapping(), graph.getPeer(source).getName());
+          pending.add(new Gap(source, path, gap.reason()));
+        }
+      }
+    }
+    singlePeers.forEach(gap -> unplanned.putIfAbsent(gap.peerIndex(), describePeer(gap)));
+    return List.copyOf(unplanned.values());
+  }
+
+  List<String> listWarnings(List<Recursion> recursions, boolean timedOut) {
+    Set<String> warnings = new LinkedHashSet<>();
+    Set<String> limited = new LinkedHashSet<>();
+    for (Gap gap : Lists.concatenateLists(gaps, singlePeers)) {
+      if (gap.path() instanceof MappingPath.Step step) {
+        BrokenMapping broken = graph.getGraph().brokenMappings().get(step.mapping());
+        if (broken != null) {
+          warnings.add(
+              "mapping '" + broken.name() + "' no longer fits the layouts of its peers: " + broken.problem());
+        } else if (limited.size() < MAX_NAMED_MAPPING_COUNT) {
+          limited.add(step.mapping());
+        }
+      }
+    }
+    for (Recursion recursion : recursions) {
+      warnings.add(
+          "recursive_cycle: each round through the mappings "
+              + String.join(", ", recursion.mappings().reversed())
+              + " can link more records, so the answer may lack rows; run 'peerquery network check' for an example and the remedy");
+    }
+    if (timedOut && !limited.isEmpty()) {
+      warnings.add("rewriting ran out of time; repeat the query, or use a larger timeout_ms");
+    } else if (recursions.isEmpty() && !limited.isEmpty()) {
+      warnings.add(
+          "rewriting reached its limit at the mappings "
+              + String.join(", ", limited)
+              + ", whose rules have too many combinations; select fewer columns or join fewer tables");
+    }
+    return List.copyOf(warnings);
+  }
+
+  private GoalPlan.UnplannedPeer describePeer(Gap gap) {
+    return new GoalPlan.UnplannedPeer(graph.getPeer(gap.peerIndex()).getName(), gap.path(), gap.reason());
+  }
+}

@@ -1,0 +1,12 @@
+package org.peerquery.rewrite;
+
+import java.util.List;
+
+/**
+ * A cycle on which rewriting does not close.
+ *
+ * @param rewriting the first goal that came back around it
+ * @param mappings the cycle, against the direction of its mappings
+ * @param rounds a goal at the node of {@code rewriting} after each round, from none on
+ */
+record Recursion(Rewriting rewriting, List<String> mappings, List<FactoredGoal> rounds) {}
