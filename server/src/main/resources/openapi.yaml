@@ -317,7 +317,7 @@ components:
     StringLists: {type: array, items: {$ref: "#/components/schemas/Strings"}}
     Answer:
       type: object
-      required: [status, version, columns, rows, sources, warnings, covered, unreached]
+      required: [status, version, columns, rows, sources, warnings, covered, unreached, excluded]
       properties:
         status: {type: string, enum: [complete, partial]}
         query_id: {type: string, description: Identifies the query in the logs.}
@@ -343,6 +343,17 @@ components:
               peer: {type: string}
               paths: {$ref: "#/components/schemas/StringLists"}
               reason: {type: string}
+        excluded:
+          description: Every other member once. These cannot contribute a row, whatever they store.
+          type: array
+          items:
+            type: object
+            required: [reason, mapping, detail, peers]
+            properties:
+              reason: {type: string, enum: [no_path, unmapped, filtered]}
+              mapping: {type: [string, "null"], description: Where the rewriting stopped on a path from them.}
+              detail: {type: string}
+              peers: {$ref: "#/components/schemas/Strings"}
     Network:
       type: object
       required: [version, peers, mappings]

@@ -53,8 +53,46 @@ class CaseNetworkTest {
                                 answer.path("unreached").findValuesAsText("reason"))
                             .isEqualTo("complete");
                         query.assertJsonRows(answer.path("rows"));
+ assertSources(query, answer);
+ assertExclusions(caseFile, query, answer);
                       }
                     }));
+  }
+
+  private static void assertSources(CaseFile.CaseQuery query, JsonNode answer) {
+    if (query.sources() != null) {
+      List<List<JsonNode>> actual = new ArrayList<>();
+      List<List<JsonNode>> expected = new ArrayList<>();
+      for (int index = 0; index < query.rows().size(); index++) {
+        actual.add(List.of(answer.path("rows").get(index), answer.path("sources").get(index)));
+        expected.add(
+            List.of(
+                CaseFile.JSON.valueToTree(query.rows().get(index)),
+                CaseFile.JSON.valueToTree(query.sources().get(index))));
+      }
+      assertThat(actual.stream().map(Object::toString))
+          .containsExactlyInAnyOrderElementsOf(expected.stream().map(Object::toString).toList());
+    }
+  }
+
+  /** The network also holds the peers of all other cases, from which no path leads here. */
+  private static void assertExclusions(CaseFile caseFile, CaseFile.CaseQuery query, JsonNode answer) {
+    List<String> listed = new ArrayList<>(answer.path("covered").findValuesAsText("peer"));
+    List<CaseFile.Exclusion> exclusions = new ArrayList<>();
+    for (JsonNode group : answer.path("excluded")) {
+      List<String> names = new ArrayList<>();
+      group.path("peers").forEach(name -> names.add(name.asText()));
+      listed.addAll(names);
+      names.retainAll(caseFile.peers().keySet());
+      if (!names.isEmpty()) {
+        exclusions.add(
+            new CaseFile.Exclusion(group.path("reason").asText(), group.path("mapping").textValue(), names));
+      }
+    }
+    assertThat(listed).doesNotHaveDuplicates().containsAll(caseFile.peers().keySet());
+    if (query.excluded() != null) {
+      assertThat(exclusions).containsExactlyInAnyOrderElementsOf(query.excluded());
+    }
   }
 
   @AfterEach

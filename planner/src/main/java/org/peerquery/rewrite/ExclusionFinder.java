@@ -1,5 +1,7 @@
 package org.peerquery.rewrite;
 
+import org.peerquery.rewrite.graph.CompiledGraph;
+import org.peerquery.rewrite.unfold.Workspace;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;

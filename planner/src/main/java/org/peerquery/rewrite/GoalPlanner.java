@@ -1,5 +1,18 @@
 package org.peerquery.rewrite;
 
+import org.peerquery.rewrite.search.Recursion;
+import org.peerquery.rewrite.term.Goals;
+import org.peerquery.rewrite.graph.CompiledGraph;
+import org.peerquery.rewrite.graph.CompiledPeer;
+import org.peerquery.rewrite.factor.FactorContainment;
+import org.peerquery.rewrite.factor.GoalFactorizer;
+import org.peerquery.rewrite.search.RewritingSearch;
+import org.peerquery.rewrite.unfold.Workspace;
+import org.peerquery.rewrite.unfold.GoalUnion;
+import org.peerquery.rewrite.graph.FactorUnfolder;
+import org.peerquery.rewrite.factor.GoalAssembler;
+import org.peerquery.rewrite.search.Rewriting;
+import org.peerquery.rewrite.unfold.Unfolder;
 import com.github.benmanes.caffeine.cache.Cache;
 import java.util.ArrayList;
 import java.util.BitSet;

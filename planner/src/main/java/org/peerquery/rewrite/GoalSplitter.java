@@ -1,5 +1,15 @@
 package org.peerquery.rewrite;
 
+import org.peerquery.rewrite.term.Goals;
+import org.peerquery.rewrite.graph.CompiledGraph;
+import org.peerquery.rewrite.graph.CompiledPeer;
+import org.peerquery.rewrite.unfold.RuleCompiler;
+import org.peerquery.rewrite.unfold.Workspace;
+import org.peerquery.rewrite.term.Variables;
+import org.peerquery.rewrite.term.Lists;
+import org.peerquery.rewrite.unfold.Unfolder;
+import org.peerquery.rewrite.unfold.CompiledRule;
+import org.peerquery.rewrite.unfold.RuleSet;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.peerquery.keys.KeyCompiler;

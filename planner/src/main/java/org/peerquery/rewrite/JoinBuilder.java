@@ -1,5 +1,8 @@
 package org.peerquery.rewrite;
 
+import org.peerquery.rewrite.unfold.Workspace;
+import org.peerquery.rewrite.term.Variables;
+import org.peerquery.rewrite.term.Outputs;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;

@@ -1,5 +1,6 @@
 package org.peerquery.rewrite;
 
+import org.peerquery.rewrite.graph.CompiledGraph;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.Duration;

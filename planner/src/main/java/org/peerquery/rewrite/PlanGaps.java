@@ -1,5 +1,8 @@
 package org.peerquery.rewrite;
 
+import org.peerquery.rewrite.search.Recursion;
+import org.peerquery.rewrite.graph.CompiledGraph;
+import org.peerquery.rewrite.term.Lists;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -1,5 +1,6 @@
 package org.peerquery.rewrite;
 
+import org.peerquery.rewrite.term.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -1,5 +1,7 @@
 package org.peerquery.rewrite;
 
+import org.peerquery.rewrite.graph.CompiledGraph;
+import org.peerquery.rewrite.graph.CompiledGraphCache;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.ArrayList;

@@ -1,5 +1,13 @@
 package org.peerquery.rewrite;
 
+import org.peerquery.rewrite.term.Goals;
+import org.peerquery.rewrite.graph.CompiledGraph;
+import org.peerquery.rewrite.graph.AnchorRule;
+import org.peerquery.rewrite.unfold.Workspace;
+import org.peerquery.rewrite.graph.Transition;
+import org.peerquery.rewrite.factor.Factor;
+import org.peerquery.rewrite.factor.FactoredGoal;
+import org.peerquery.rewrite.unfold.CompiledRule;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

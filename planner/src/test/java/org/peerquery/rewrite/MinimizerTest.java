@@ -1,5 +1,6 @@
 package org.peerquery.rewrite;
 
+import org.peerquery.rewrite.unfold.Workspace;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerquery.rewrite.TestGoals.evaluateGoal;
 import static org.peerquery.rewrite.TestGoals.parseGoal;

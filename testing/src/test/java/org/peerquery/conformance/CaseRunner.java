@@ -1,5 +1,7 @@
 package org.peerquery.conformance;
 
+import org.peerquery.model.Table;
+
 import org.peerquery.model.Mapping;
 
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;

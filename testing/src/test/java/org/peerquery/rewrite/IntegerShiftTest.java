@@ -1,5 +1,7 @@
 package org.peerquery.rewrite;
 
+import org.peerquery.rewrite.term.IntegerShift;
+import org.peerquery.rewrite.term.TermSimplifier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigDecimal;

@@ -1,0 +1,165 @@
+package org.peerquery.rewrite.factor;
+
+import org.peerquery.rewrite.term.Guards;
+import org.peerquery.rewrite.unfold.Workspace;
+import org.peerquery.rewrite.term.Variables;
+import org.peerquery.rewrite.term.TermSimplifier;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.Constraint;
+import org.peerquery.logic.Output;
+import org.peerquery.logic.Term;
+
+/**
+ * The value functions and guards that turn stored cells into one result cell. It is NULL unless
+ * each argument is a value. A {@link ConversionTable} interns it, and it memoizes its compositions,
+ * so that following a function through a mapping costs one lookup. Thread-safe.
+ */
+public final class Conversion {
+  /**
+   * A conversion applied to some of a list of candidates.
+   *
+   * @param conversion null if the result is always NULL
+   * @param arguments the index of the candidate for each of its arguments
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  public record Application(@Nullable Conversion conversion, int[] arguments) {}
+
+  private static final int[] NO_COVER = new int[0];
+
+  /** Past this, a cover is searched only with the arguments in their given order. */
+  private static final int MAX_PERMUTED_ARITY = 4;
+
+  private final ConversionTable table;
+  private final int id;
+  private final Output output;
+  private final int arity;
+  private final int depth;
+  private final int[] ownArguments;
+  private final MemoTable<Application> compositions = new MemoTable<>();
+  private final MemoTable<int[]> covers = new MemoTable<>();
+
+  /** The variables of {@code output} are the arguments, from 0 to {@code arity - 1}. */
+  Conversion(ConversionTable table, int id, Output output, int arity) {
+    this.table = table;
+    this.id = id;
+    this.output = output;
+    this.arity = arity;
+    ownArguments = IntStream.range(0, arity).toArray();
+    depth = TermSimplifier.measureDepth(output);
+  }
+
+  int getId() {
+    return id;
+  }
+
+  public int getArity() {
+    return arity;
+  }
+
+  public int getDepth() {
+    return depth;
+  }
+
+  int getGuardCount() {
+    return output.guards().size();
+  }
+
+  public boolean isIdentity() {
+    return output.getCopiedVariable() != Output.COMPUTED;
+  }
+
+  /** Returns the output for {@code column} of the converted {@code arguments}, or null for NULL. */
+  @Nullable Output applyTo(int column, IntFunction<Output> arguments) {
+    List<Constraint.Member> guards = new ArrayList<>();
+    IntFunction<@Nullable Term> replacements =
+        index -> {
+          Output argument = arguments.apply(index);
+          guards.addAll(argument.guards());
+          return argument.term();
+        };
+    Term term = TermSimplifier.substituteVariables(output.term(), guards, replacements);
+    for (Constraint.Member guard : output.guards()) {
+      Term guarded = TermSimplifier.substituteVariables(guard.term(), guards, replacements);
+      if (guarded == null || !TermSimplifier.simplifyMember(guarded, guard.domain(), guards)) {
+        return null;
+      }
+    }
+    return term == null ? null : Guards.reduceGuards(column, term, guards, _ -> null);
+  }
+
+  /**
+   * Replaces the argument {@code index} by {@code inner}. The candidates are this conversion's
+   * arguments, then those of {@code inner}.
+   */
+  public Application substituteArgument(int index, Conversion inner) {
+    long key = (long) inner.id << Integer.SIZE | index;
+    Application known = compositions.get(key);
+    return known != null
+        ? known
+        : memoizeComposition(
+            key, index, Variables.renameOutput(inner.output, variable -> arity + variable));
+  }
+
+  /** Replaces the argument {@code index} by the argument {@code otherIndex}. */
+  public Application equateArguments(int index, int otherIndex) {
+    long key = (long) ~otherIndex << Integer.SIZE | index;
+    Application known = compositions.get(key);
+    return known != null ? known : memoizeComposition(key, index, copyArgument(otherIndex));
+  }
+
+  /**
+   * Returns for each argument the argument of {@code covered} with which this conversion shows each
+   * value that {@code covered} shows, or null.
+   */
+  @SuppressWarnings("ReferenceEquality") // Conversions are interned, and NO_COVER is a marker.
+  int @Nullable [] findCover(Conversion covered, Workspace workspace) {
+    if (covered == this) {
+      return ownArguments;
+    }
+    int[] cover = covers.get(covered.id);
+    if (cover == null) {
+      table.addBytes(2 * MemoTable.ENTRY_BYTES);
+      int[] images = ownArguments.clone();
+      int firstIndex = Math.max(arity, covered.arity) > MAX_PERMUTED_ARITY ? arity : 0;
+      boolean found =
+          (firstIndex == 0 || arity <= covered.arity)
+              && searchCover(covered, images, firstIndex, workspace);
+      cover = covers.put(covered.id, found ? images : NO_COVER);
+    }
+    return cover == NO_COVER ? null : cover;
+  }
+
+  private boolean searchCover(Conversion covered, int[] images, int index, Workspace workspace) {
+    if (index == arity) {
+      return workspace.coversOutput(
+          Variables.renameOutput(output, variable -> images[variable]), covered.output);
+    }
+    for (images[index] = 0; images[index] < covered.arity; images[index]++) {
+      if (searchCover(covered, images, index + 1, workspace)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Application memoizeComposition(long key, int index, Output replacement) {
+    table.addBytes(3 * MemoTable.ENTRY_BYTES);
+    return compositions.put(
+        key,
+        table.internOutput(
+            applyTo(0, argument -> argument == index ? replacement : copyArgument(argument))));
+  }
+
+  private static Output copyArgument(int index) {
+    return new Output(0, Variables.getVariable(index));
+  }
+
+  @Override
+  public String toString() {
+    return output.toString();
+  }
+}

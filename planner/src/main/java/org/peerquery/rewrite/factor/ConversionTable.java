@@ -1,0 +1,81 @@
+package org.peerquery.rewrite.factor;
+
+import org.peerquery.rewrite.term.Variables;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.Constraint;
+import org.peerquery.logic.Domain;
+import org.peerquery.logic.Output;
+import org.peerquery.logic.Terms;
+
+/** Interns {@link Conversion}s, which do not depend on any layout. Thread-safe. */
+public final class ConversionTable {
+  private static final int CONVERSION_BYTES = 600;
+  private static final Conversion.Application ALWAYS_NULL =
+      new Conversion.Application(null, new int[0]);
+
+  private final Map<Output, Conversion> conversions = new ConcurrentHashMap<>();
+  private final AtomicInteger nextId = new AtomicInteger();
+  private final AtomicLong byteCount = new AtomicLong();
+  private final Conversion identity = internCanonical(new Output(0, Variables.getVariable(0)), 1);
+
+  Conversion getIdentity() {
+    return identity;
+  }
+
+  /** Returns {@code output} as a conversion of its variables. Null stands for NULL. */
+  Conversion.Application internOutput(@Nullable Output output) {
+    if (output == null) {
+      return ALWAYS_NULL;
+    }
+    if (output.getCopiedVariable() != Output.COMPUTED) {
+      return new Conversion.Application(identity, new int[] {output.getCopiedVariable()});
+    }
+    List<Constraint.Member> guards = new ArrayList<>();
+    for (Constraint.Member guard : output.guards()) {
+      guards.add(new Constraint.Member(guard.term(), guard.domain().intersectDomain(Domain.VALUES)));
+    }
+    List<Integer> variables = new ArrayList<>();
+    IntConsumer collector =
+        variable -> {
+          if (!variables.contains(variable)) {
+            variables.add(variable);
+          }
+        };
+    Terms.visitVariables(output.term(), collector);
+    guards.sort(
+        Comparator.comparing(
+            guard -> Variables.renameTerm(guard.term(), each -> 1 + variables.indexOf(each)).toString()));
+    guards.forEach(guard -> Terms.visitVariables(guard, collector));
+    Output canonical =
+        Variables.renameOutput(new Output(0, output.term(), guards), variables::indexOf);
+    return new Conversion.Application(
+        internCanonical(canonical, variables.size()),
+        variables.stream().mapToInt(Integer::intValue).toArray());
+  }
+
+  /** Returns the estimated heap use of the conversions and their memos. */
+  public long getByteCount() {
+    return byteCount.get();
+  }
+
+  void addBytes(int count) {
+    byteCount.addAndGet(count);
+  }
+
+  private Conversion internCanonical(Output output, int arity) {
+    return conversions.computeIfAbsent(
+        output,
+        _ -> {
+          addBytes(CONVERSION_BYTES);
+          return new Conversion(this, nextId.getAndIncrement(), output, arity);
+        });
+  }
+}

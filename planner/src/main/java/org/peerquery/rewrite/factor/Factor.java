@@ -1,0 +1,229 @@
+package org.peerquery.rewrite.factor;
+
+import org.peerquery.rewrite.term.Goals;
+import org.peerquery.rewrite.unfold.Workspace;
+import org.peerquery.rewrite.term.TermSimplifier;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.Atom;
+import org.peerquery.logic.Conjunction;
+import org.peerquery.logic.Constraint;
+import org.peerquery.logic.Domain;
+import org.peerquery.logic.Goal;
+import org.peerquery.logic.Interval;
+import org.peerquery.logic.Output;
+
+/**
+ * A part of a goal that shares variables with the other parts only through the {@link Anchors
+ * anchor}: a letter's sender, its date, or a filter on it. Its outputs, the <i>slots</i>, are cells
+ * before conversion. Slot i is column i + 1 of its goal.
+ *
+ * <p>A factor names no result column and no asker, so all queries share it and what is memoized
+ * about it. A {@link FactorTable} interns it. Thread-safe.
+ */
+public final class Factor {
+  private static final AtomicInteger NEXT_ID = new AtomicInteger();
+
+  /** The signatures use their low half for tables and their high half for anchor columns. */
+  private static final int SIGNATURE_HALF = Integer.SIZE;
+
+  private final int id = NEXT_ID.incrementAndGet();
+  private final FactorTable table;
+  private final Goal goal;
+  private final BitSet strictSlots;
+  private final int anchorTable;
+  private final int[] anchorColumns;
+  private final MemoTable<Factor> derivedFactors = new MemoTable<>();
+  
+  private final FactorList list;
+
+  private long knownSlots;
+  private long conditionSignature;
+  private long requirementSignature;
+  private long filterSignature;
+  private int filterCount;
+  private int size;
+
+  /** A strict slot feeds a column without whose value the goal has no row. */
+  Factor(FactorTable table, Goal goal, BitSet strictSlots) {
+    this.table = table;
+    this.goal = goal;
+    this.strictSlots = strictSlots;
+    list = new FactorList(null, this);
+ Atom anchor = Anchors.findAnchor(goal);
+ anchorTable = anchor == null ? Anchors.NO_TABLE : anchor.getTableIndex();
+    anchorColumns =
+        anchor == null
+            ? new int[0]
+            : IntStream.range(0, anchor.getWidth() - 1)
+                .filter(column -> anchor.getVariable(column) != Atom.UNUSED)
+                .toArray();
+    requirementSignature = measurePart(goal.required(), anchor, 0);
+    for (Conjunction alternative : Goals.listAlternatives(goal)) {
+      measurePart(alternative, anchor, goal.required().getAtomArray().length);
+    }
+    filterCount = goal.required().getOtherConstraints().length;
+    for (Domain domain : goal.required().getDomains()) {
+      // A single value mostly selects a role or a property, and loses no row.
+      List<Interval> intervals = domain.intervals();
+      boolean isPoint = intervals.size() == 1 && intervals.getFirst().isPoint();
+      filterCount += isPoint || domain.containsAll(Domain.VALUES) ? 0 : 1;
+    }
+    for (int column : anchorColumns) {
+      Domain domain =
+          Goals.findDomain(goal.required(), Objects.requireNonNull(anchor).getVariable(column));
+      filterSignature |= domain == null || domain.containsAll(Domain.VALUES) ? 0 : 1L << column;
+    }
+  }
+
+  /** Returns the signature of {@code part}. */
+  @SuppressWarnings("ReferenceEquality") // The anchor is one of the atoms.
+  private long measurePart(Conjunction part, @Nullable Atom anchor, int contextAtomCount) {
+    long signature = 0;
+    int depth = 0;
+    for (Atom atom : part.getAtomArray()) {
+      signature |= atom == anchor ? 0 : 1L << (atom.getTableIndex() % SIGNATURE_HALF);
+    }
+    for (int column : anchorColumns) {
+      if (Goals.findDomain(part, Objects.requireNonNull(anchor).getVariable(column)) != null) {
+        signature |= 1L << (SIGNATURE_HALF + column % SIGNATURE_HALF);
+      }
+    }
+    for (Output output : part.getOutputArray()) {
+      knownSlots |= output.column() == Anchors.ANCHOR_COLUMN ? 0 : 1L << (output.column() - 1);
+      depth = Math.max(depth, TermSimplifier.measureDepth(output));
+    }
+    for (Constraint constraint : part.getOtherConstraints()) {
+      depth = Math.max(depth, TermSimplifier.measureDepth(constraint));
+    }
+    size = Math.max(size, contextAtomCount + part.getAtomArray().length + depth);
+    // Only a stored row satisfies such an anchor, which is a condition too.
+    signature |= anchor != null && anchor.isStoredOnly() ? 1 : 0;
+    conditionSignature |= signature;
+    return signature;
+  }
+
+  public int getId() {
+    return id;
+  }
+
+  FactorTable getTable() {
+    return table;
+  }
+
+  FactorList asList() {
+    return list;
+  }
+
+  public Goal getGoal() {
+    return goal;
+  }
+
+  public int getSlotCount() {
+    return goal.columnCount() - 1;
+  }
+
+  /** Returns a set that the caller must not modify. */
+  public BitSet getStrictSlots() {
+    return strictSlots;
+  }
+
+  int getAnchorTable() {
+    return anchorTable;
+  }
+
+  /** Returns the anchor's columns that this factor reads, in an array not to be modified. */
+  public int[] getAnchorColumns() {
+    return anchorColumns;
+  }
+
+  /** Returns a bit for each table of a required atom. Past 64 tables the bits repeat. */
+  long getRequiredTables() {
+    long tables = 0;
+    for (Atom atom : goal.required().getAtomArray()) {
+      tables |= 1L << atom.getTableIndex();
+    }
+    return tables;
+  }
+
+  public boolean hasOutputs() {
+    return knownSlots != 0;
+  }
+
+  /** Returns whether some anchor rows have no match. */
+  boolean hasRequirement() {
+    return requirementSignature != 0;
+  }
+
+  /** Returns whether an anchor row has at most one result, so that two uses equal one. */
+  public boolean isFunctional() {
+    return !hasOutputs()
+        || (goal.required().getAtomArray().length == 1 && goal.getGroupArrays().length == 0);
+  }
+
+  /** Returns whether the required part of this factor could imply a condition of {@code other}. */
+  boolean canSupport(Factor other) {
+    return (requirementSignature & other.conditionSignature) != 0;
+  }
+
+  /** Counts the ranges, value lists and constraints on calls in the required part. */
+  int getFilterCount() {
+    return filterCount;
+  }
+
+  /** Returns the atoms and the nesting of functions in the largest match. */
+  int getSize() {
+    return size;
+  }
+
+  /** Returns whether both factors restrict one column of the anchor to disjoint values. */
+  boolean contradicts(Factor other) {
+    return (filterSignature & other.filterSignature) != 0
+        && Arrays.stream(anchorColumns)
+            .anyMatch(column -> findAnchorDomain(column).intersectDomain(other.findAnchorDomain(column)).isEmpty());
+  }
+
+  private Domain findAnchorDomain(int column) {
+    int variable = Objects.requireNonNull(Anchors.findAnchor(goal)).getVariable(column);
+    return Objects.requireNonNullElse(Goals.findDomain(goal.required(), variable), Domain.NOT_NULL);
+  }
+
+  /** Returns the join of both factors, with the slots of {@code other} after those of this one. */
+  public Factor joinWith(Factor other) {
+    long key = (long) other.id << 1;
+    Factor known = derivedFactors.get(key);
+    if (known != null) {
+      return known;
+    }
+    BitSet strict = (BitSet) strictSlots.clone();
+    other.strictSlots.stream().forEach(slot -> strict.set(getSlotCount() + slot));
+    return derivedFactors.put(
+        key, table.internFactor(Anchors.joinGoals(List.of(goal, other.goal)), strict));
+  }
+
+  /** Returns this factor with NULL in each slot that has no bit in {@code slots}. */
+  Factor retainSlots(long slots, Workspace workspace) {
+    if ((knownSlots & ~slots) == 0 || getSlotCount() >= Long.SIZE) {
+      return this;
+    }
+    long key = slots << 1 | 1;
+    Factor known = derivedFactors.get(key);
+    if (known != null) {
+      return known;
+    }
+    int[] columns = new int[goal.columnCount()];
+    Arrays.setAll(columns, column -> column == 0 || (slots >> (column - 1) & 1) != 0 ? column : -1);
+    return derivedFactors.put(
+        key, table.internFactor(workspace.minimizeGoal(Goals.selectColumns(goal, columns)), strictSlots));
+  }
+
+  @Override
+  public String toString() {
+    return goal.toString();
+  }
+}

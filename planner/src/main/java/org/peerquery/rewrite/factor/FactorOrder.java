@@ -1,0 +1,93 @@
+package org.peerquery.rewrite.factor;
+
+import org.peerquery.rewrite.term.Goals;
+import org.peerquery.rewrite.term.Variables;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.peerquery.logic.Atom;
+import org.peerquery.logic.Conjunction;
+import org.peerquery.logic.Domain;
+import org.peerquery.logic.Goal;
+import org.peerquery.logic.Output;
+
+/**
+ * Orders the atoms, alternatives and slots of a factor by hashes of their structure, so that
+ * factors that differ only in those orders are usually equal. A miss costs memory and no row.
+ */
+final class FactorOrder {
+  private FactorOrder() {}
+
+  /** Lists the columns after column 0 that {@code goal} outputs. */
+  static int[] orderColumns(Goal goal) {
+    Map<Integer, Integer> hashes = new TreeMap<>();
+    Conjunction required = goal.required();
+    List<Conjunction> parts = Goals.listParts(goal);
+    for (int index = 0; index < parts.size(); index++) {
+      Conjunction part = parts.get(index);
+      for (Output output : part.getOutputArray()) {
+        int variable = Variables.findSoleVariable(output.term());
+        int hash = hashVariable(variable, part) + (index == 0 ? 0 : 31 * hashVariable(variable, required));
+        hashes.merge(output.column(), hash, Integer::sum);
+      }
+    }
+    hashes.remove(Anchors.ANCHOR_COLUMN);
+    return hashes.entrySet().stream()
+        .sorted(Map.Entry.comparingByValue())
+        .mapToInt(Map.Entry::getKey)
+        .toArray();
+  }
+
+  /** Sorts the atoms, the outputs and the alternatives. */
+  static Goal orderParts(Goal goal) {
+    Goal sorted =
+        Goals.mapParts(
+            goal,
+            goal.variableCount(),
+            goal.columnCount(),
+            part -> {
+              Atom[] atoms = part.getAtomArray().clone();
+              Arrays.sort(atoms, Comparator.comparingInt(atom -> hashAtom(atom, part)));
+              return Goals.replaceAtoms(part, atoms);
+            });
+    // Goals.mapParts made these arrays.
+    for (Conjunction[] group : sorted.getGroupArrays()) {
+      Arrays.sort(group, Comparator.comparingInt(FactorOrder::hashPart));
+    }
+    return sorted;
+  }
+
+  private static int hashPart(Conjunction part) {
+    int hash = 0;
+    for (Output output : part.getOutputArray()) {
+      hash += 1 << output.column();
+    }
+    for (Atom atom : part.getAtomArray()) {
+      hash += 127 * hashAtom(atom, part);
+    }
+    return hash;
+  }
+
+  private static int hashVariable(int variable, Conjunction part) {
+    int hash = 0;
+    for (Atom atom : part.getAtomArray()) {
+      for (int column = 0; column < atom.getWidth() && variable >= 0; column++) {
+        hash += atom.getVariable(column) == variable ? 1021 * hashAtom(atom, part) + column : 0;
+      }
+    }
+    return hash;
+  }
+
+  private static int hashAtom(Atom atom, Conjunction part) {
+    int hash = 1 + atom.getTableIndex();
+    for (int column = 0; column < atom.getWidth(); column++) {
+      Domain domain = Goals.findDomain(part, atom.getVariable(column));
+      if (domain != null) {
+        hash = 31 * (31 * hash + column) + domain.intervals().hashCode();
+      }
+    }
+    return hash;
+  }
+}

@@ -1,0 +1,145 @@
+package org.peerquery.rewrite.graph;
+
+import org.peerquery.rewrite.factor.MemoTable;
+import org.peerquery.rewrite.unfold.Workspace;
+import org.peerquery.rewrite.factor.Factor;
+import org.peerquery.rewrite.unfold.Unfolder;
+import org.peerquery.rewrite.factor.Anchors;
+import org.peerquery.rewrite.factor.FactoredGoal;
+import org.peerquery.rewrite.unfold.CompiledRule;
+import org.peerquery.rewrite.unfold.RuleSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.Goal;
+import org.peerquery.model.Table;
+
+/**
+ * One rule as the source of an anchor row, with the memo of the factors that were unfolded through
+ * it. Thread-safe.
+ *
+ * <p>One required table of the rule's body becomes the new anchor. The other tables fall into
+ * <i>branches</i> that connect only through it. Factors that read disjoint branches match
+ * independently of each other, so each unfolds by itself. Factors that share a branch must see the
+ * same rows of it, and are joined first.
+ */
+public final class AnchorRule {
+  /**
+   * The unfolding of a factor, with a column for each of its slots.
+   *
+   * @param complete false if a work limit cut the unfolding short
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Read in the planner's inner loop, and never compared.
+  public record Transfer(FactoredGoal[] goals, boolean complete) {}
+
+  private final Transition transition;
+ private final RuleSet rules;
+private final int line;
+ private final @Nullable RuleBranches ruleBranches;
+
+  /** The branches that each target column reads, or null if the result has no such anchor. */
+  private final long @Nullable [] branchesByColumn;
+
+  private final MemoTable<Transfer> transfers = new MemoTable<>();
+  private final MemoTable<Boolean> unfilteredMatches = new MemoTable<>();
+ private final MemoTable<Boolean> independentFactors = new MemoTable<>();
+
+  /** Creates the instance for goals without an anchor, whose atoms all take any rule. */
+  AnchorRule(Transition transition) {
+    this.transition = transition;
+    rules = transition.getRules();
+    line = 0;
+ ruleBranches = null;
+    branchesByColumn = null;
+  }
+
+  AnchorRule(Transition transition, CompiledRule rule, int tableIndex) {
+    this.transition = transition;
+    line = rule.line();
+    RuleBranches best =
+        RuleBranches.chooseAnchor(
+            rule, transition.getTargetLayout().tables().get(tableIndex), transition.getSourceFactors().getLayout());
+    ruleBranches = best;
+ branchesByColumn = best == null ? null : best.listBranchesByColumn();
+    CompiledRule anchored = rule.appendHead(best == null ? null : best.createRowHead());
+    rules = transition.getRules().withAnchorRule(new RuleSet.SoleRule(anchored, tableIndex, rule.heads().length));
+  }
+
+  public int getLine() {
+    return line;
+  }
+
+  /** Returns a bit for each branch that {@code factor} reads. */
+  long findBranches(Factor factor) {
+    if (branchesByColumn == null) {
+      // The whole goal unfolds at once, and then chooses a new anchor.
+      return 1;
+    }
+    long branches = 0;
+    for (int column : factor.getAnchorColumns()) {
+      branches |= branchesByColumn[column];
+    }
+    return branches;
+  }
+
+  /**
+   * Returns whether {@code factor} has the same results whichever rows its branches match. A child
+   * row that joins through a key made from a branch's row is the usual case. Such a factor unfolds
+   * by itself even beside others that read the same branch.
+   */
+  boolean isIndependent(Factor factor, Workspace workspace) {
+    Boolean known = independentFactors.get(factor.getId());
+    return known != null ? known : independentFactors.put(factor.getId(), testIndependence(factor, workspace));
+  }
+
+  /** Each result beside each match of the branches must also be a result with that very match. */
+  private boolean testIndependence(Factor factor, Workspace workspace) {
+    long branches = findBranches(factor);
+    RuleSet.SoleRule sole = rules.anchorRule();
+    if (ruleBranches == null || sole == null || ruleBranches.includesChoice(branches) || (factor.isFunctional() && factor.hasOutputs())) {
+      return false;
+    }
+    CompiledRule extended = sole.rule();
+    List<CompiledRule.Head> rowHeads = ruleBranches.createRowHeads(branches);
+    for (CompiledRule.Head head : rowHeads) {
+      extended = extended.appendHead(head);
+    }
+    RuleSet rowRules = rules.withAnchorRule(new RuleSet.SoleRule(extended, sole.tableIndex(), sole.rowColumn()));
+    Goal goal = factor.getGoal();
+    Unfolder.Unfolding alone = workspace.minimizeUnfolding(workspace.unfoldGoal(goal, rules));
+    Unfolder.Unfolding rows =
+        workspace.unfoldGoal(Anchors.appendAnchorColumns(Anchors.retainAnchor(goal), rowHeads.size()), rowRules);
+    Unfolder.Unfolding together = workspace.unfoldGoal(Anchors.appendAnchorColumns(goal, rowHeads.size()), rowRules);
+    if (!alone.complete() || !rows.complete()) {
+      return false;
+    }
+    for (Goal result : alone.goals()) {
+      for (Goal match : rows.goals()) {
+        Goal product = Anchors.joinGoals(List.of(result, workspace.canonicalizeGoal(match)));
+        if (together.goals().stream().noneMatch(container -> workspace.containsGoal(container, product))) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** Each result includes the rule's whole required body, whose branches then become factors. */
+  public Transfer transferFactor(Factor factor, Workspace workspace) {
+    Transfer known = transfers.get(factor.getId());
+    return known != null
+        ? known
+        : transfers.put(factor.getId(), transition.unfoldFactor(factor, rules, workspace));
+  }
+
+  /** Returns whether {@code factor} would unfold if no literal or filter had to match. */
+  public boolean matchesWithoutFilters(Factor factor, Workspace workspace) {
+    Boolean known = unfilteredMatches.get(factor.getId());
+    return known != null
+        ? known
+        : unfilteredMatches.put(
+            factor.getId(),
+            !workspace.unfoldGoal(factor.getGoal(), rules.withoutFilters()).goals().isEmpty());
+  }
+}

@@ -1,0 +1,257 @@
+package org.peerquery.rewrite.graph;
+
+import org.peerquery.rewrite.factor.ConversionTable;
+import java.util.HashSet;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.keys.KeyLinks;
+import org.peerquery.model.BrokenMapping;
+import org.peerquery.model.Layout;
+import org.peerquery.model.Mapping;
+import org.peerquery.model.MappingGraph;
+
+/**
+ * One graph version as the planner searches it. Peers are numbered in name order.
+ *
+ * <p>How a mapping joins natural keys depends on the {@link KeyLinks} of the mapping before it. A
+ * peer therefore has one {@link Node} for each distinct links among its incoming mappings, which is
+ * usually one. A further node without edges holds the goals that only its stored rows can match.
+ */
+public final class CompiledGraph {
+  /** The rows that reach a peer through the mappings of {@code edges}. Compared by identity. */
+  public static final class Node {
+    private final int index;
+    private final int peerIndex;
+    private final List<Edge> edges = new ArrayList<>(4);
+
+    private Node(int index, int peerIndex) {
+      this.index = index;
+      this.peerIndex = peerIndex;
+    }
+
+    public int getIndex() {
+      return index;
+    }
+
+    public int getPeerIndex() {
+      return peerIndex;
+    }
+
+    public List<Edge> getEdges() {
+      return edges;
+    }
+  }
+
+  /**
+   * A mapping against its direction, to one node of its source.
+   *
+   * @param transition null for a mapping that no longer fits a layout
+   */
+  public record Edge(String mapping, Node source, Kind kind, @Nullable Transition transition) {}
+
+  public enum Kind {
+    RELAY,
+    STORED_ONLY,
+    NETWORK_SCOPE,
+    BROKEN
+  }
+
+  private final MappingGraph graph;
+  private final ConversionTable conversions;
+  private final List<CompiledPeer> peers = new ArrayList<>();
+  private final Map<String, Integer> peerIndexes = new HashMap<>();
+  private final Map<String, CompiledMapping> mappings = new LinkedHashMap<>();
+  private final List<Map<KeyLinks, Node>> relayNodes = new ArrayList<>();
+  private final List<List<Node>> nodesByPeer = new ArrayList<>();
+  private final List<List<Mapping>> incidentMappings = new ArrayList<>();
+  private final List<Set<Integer>> constantTables = new ArrayList<>();
+ private final Map<String, Set<Object>> codesByPeer = new ConcurrentHashMap<>();
+  private final KeyColumns keyColumns;
+  private int nodeCount;
+
+  /** Compiles {@code graph}, and takes from {@code previous} all that did not change. */
+  CompiledGraph(MappingGraph graph, @Nullable CompiledGraph previous) {
+    this.graph = graph;
+    conversions = previous == null ? new ConversionTable() : previous.conversions;
+    graph.layouts().forEach((name, layout) -> addPeer(name, layout, previous));
+    // A first load compiles thousands of mappings, and an edit stays on the calling thread.
+    boolean isFirstLoad = previous == null && graph.mappings().size() > 100;
+    streamMappings(graph.mappings().values(), isFirstLoad)
+        .map(mapping -> compileMapping(mapping, previous))
+        .toList()
+        .forEach(this::addMapping);
+    for (int peerIndex = 0; peerIndex < peers.size(); peerIndex++) {
+      if (relayNodes.get(peerIndex).isEmpty()) {
+        relayNodes.get(peerIndex).put(KeyLinks.NONE, createNode(peerIndex));
+      }
+    }
+    streamMappings(mappings.values(), isFirstLoad).forEach(this::compileTransitions);
+    mappings.values().forEach(this::addEdges);
+    for (BrokenMapping mapping : graph.brokenMappings().values()) {
+      Node source = getNodes(getPeerIndex(mapping.source())).getFirst();
+      for (Node target : getRelayNodes(getPeerIndex(mapping.target()))) {
+        target.edges.add(new Edge(mapping.name(), source, Kind.BROKEN, null));
+      }
+    }
+    keyColumns = new KeyColumns(mappings.values());
+  }
+
+  private static <T> Stream<T> streamMappings(Collection<T> mappings, boolean isParallel) {
+    return isParallel ? List.copyOf(mappings).parallelStream() : mappings.stream();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Identity is how a graph marks an unchanged part.
+  private void addPeer(String name, Layout layout, @Nullable CompiledGraph previous) {
+    CompiledPeer known =
+        previous != null && previous.peerIndexes.containsKey(name)
+            ? previous.getPeer(previous.getPeerIndex(name))
+            : null;
+    peerIndexes.put(name, peers.size());
+    peers.add(
+        known != null && (known.getPublishedLayout() == layout || known.getPublishedLayout().equals(layout))
+            ? known
+            : new CompiledPeer(name, layout, conversions));
+    relayNodes.add(new LinkedHashMap<>(2));
+    nodesByPeer.add(new ArrayList<>(2));
+    incidentMappings.add(new ArrayList<>());
+ constantTables.add(new HashSet<>(peers.getLast().getCodeTables().keySet()));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Identity is how a graph marks an unchanged part.
+  private CompiledMapping compileMapping(Mapping mapping, @Nullable CompiledGraph previous) {
+    CompiledPeer source = getPeer(getPeerIndex(mapping.source()));
+    CompiledPeer target = getPeer(getPeerIndex(mapping.target()));
+    CompiledMapping known = previous == null ? null : previous.mappings.get(mapping.name());
+    return known != null
+            && known.getSource() == source
+            && known.getTarget() == target
+            && (known.getMapping() == mapping || known.getMapping().equals(mapping))
+        ? known
+        : new CompiledMapping(mapping, source, target);
+  }
+
+  private void addMapping(CompiledMapping compiled) {
+    Mapping mapping = compiled.getMapping();
+    int targetIndex = getPeerIndex(mapping.target());
+    mappings.put(mapping.name(), compiled);
+    incidentMappings.get(getPeerIndex(mapping.source())).add(mapping);
+    incidentMappings.get(targetIndex).add(mapping);
+    if (!constantTables.get(targetIndex).isEmpty()) {
+      mapping.rules().forEach(rule -> constantTables.get(targetIndex).remove(rule.targetTableIndex()));
+    }
+    relayNodes.get(targetIndex).computeIfAbsent(compiled.getTargetLinks(), _ -> createNode(targetIndex));
+  }
+
+  private void compileTransitions(CompiledMapping compiled) {
+    Mapping mapping = compiled.getMapping();
+    if (!mapping.networkScope()) {
+      int sourceIndex = getPeerIndex(mapping.source());
+      for (KeyLinks links : relayNodes.get(sourceIndex).keySet()) {
+        compiled.getRelayTransition(links, getConstantTables(sourceIndex));
+      }
+    }
+  }
+
+  private void addEdges(CompiledMapping compiled) {
+    Mapping mapping = compiled.getMapping();
+    int sourceIndex = getPeerIndex(mapping.source());
+    List<Edge> edges =
+        Objects.requireNonNull(relayNodes.get(getPeerIndex(mapping.target())).get(compiled.getTargetLinks()))
+            .edges;
+    List<Node> sourceNodes = getNodes(sourceIndex);
+ Set<Integer> constants = getConstantTables(sourceIndex);
+    if (mapping.networkScope()) {
+      edges.add(
+          new Edge(mapping.name(), sourceNodes.getFirst(), Kind.NETWORK_SCOPE, compiled.getFirstTransition(constants)));
+      return;
+    }
+    relayNodes
+        .get(sourceIndex)
+        .forEach(
+            (links, node) ->
+                edges.add(new Edge(mapping.name(), node, Kind.RELAY, compiled.getRelayTransition(links, constants))));
+    if (compiled.hasStoredOnlyRules()) {
+      Node stored =
+          sourceNodes.size() > relayNodes.get(sourceIndex).size()
+              ? sourceNodes.getLast()
+              : createNode(sourceIndex);
+      edges.add(new Edge(mapping.name(), stored, Kind.STORED_ONLY, compiled.getFirstTransition(constants)));
+    }
+  }
+
+  private Node createNode(int peerIndex) {
+    Node node = new Node(nodeCount++, peerIndex);
+    nodesByPeer.get(peerIndex).add(node);
+    return node;
+  }
+
+  public MappingGraph getGraph() {
+    return graph;
+  }
+
+  public int getPeerCount() {
+    return peers.size();
+  }
+
+  public int getNodeCount() {
+    return nodeCount;
+  }
+
+  public CompiledPeer getPeer(int index) {
+    return peers.get(index);
+  }
+
+  public int getPeerIndex(String name) {
+    return Objects.requireNonNull(peerIndexes.get(name), name);
+  }
+
+  public List<Node> getNodes(int peerIndex) {
+    return nodesByPeer.get(peerIndex);
+  }
+
+  /** Returns the nodes whose paths together are all paths into a peer. */
+  public Collection<Node> getRelayNodes(int peerIndex) {
+    return relayNodes.get(peerIndex).values();
+  }
+
+  /** Lists the edges into a peer, of which several can belong to one mapping. */
+  public List<Edge> listIncomingEdges(int peerIndex) {
+    List<Node> nodes = getNodes(peerIndex);
+    return nodes.size() == 1
+        ? nodes.getFirst().edges
+        : nodes.stream().flatMap(node -> node.edges.stream()).toList();
+  }
+
+  public KeyColumns getKeyColumns() {
+    return keyColumns;
+  }
+
+  /** Returns a peer's code tables that no mapping adds rows to, in a set not to be modified. */
+  public Set<Integer> getConstantTables(int peerIndex) {
+    return constantTables.get(peerIndex);
+  }
+
+  /** Returns the cells of a peer's code tables and the literals of its mappings, such as roles. */
+  public Set<Object> getCodes(String peer) {
+    return codesByPeer.computeIfAbsent(
+        peer,
+        _ -> MappingCodes.collectCodes(graph.getLayout(peer), incidentMappings.get(getPeerIndex(peer))));
+  }
+
+  /** Returns the estimated heap use of the memos, which grow with each new kind of query. */
+  public long measureMemoBytes() {
+    return conversions.getByteCount()
+        + peers.stream().mapToLong(CompiledPeer::getByteCount).sum()
+        + mappings.values().stream().mapToLong(CompiledMapping::getByteCount).sum();
+  }
+}

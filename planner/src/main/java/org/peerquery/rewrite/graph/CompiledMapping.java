@@ -1,0 +1,145 @@
+package org.peerquery.rewrite.graph;
+
+import org.peerquery.rewrite.unfold.RuleCompiler;
+import org.peerquery.rewrite.term.Lists;
+import org.peerquery.rewrite.unfold.CompiledRule;
+import org.peerquery.rewrite.unfold.RuleSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.peerquery.keys.KeyCompiler;
+import org.peerquery.keys.KeyLinks;
+import org.peerquery.keys.KeyedRule;
+import org.peerquery.model.Expression;
+import org.peerquery.model.Mapping;
+import org.peerquery.model.Rule;
+import org.peerquery.model.Select;
+
+/**
+ * A mapping in the planner's form. Graph versions share the instance, and with it the memos, until
+ * the mapping or a layout changes. Thread-safe.
+ */
+final class CompiledMapping {
+  private final Mapping mapping;
+  private final CompiledPeer source;
+  private final CompiledPeer target;
+  private final KeyLinks targetLinks;
+  private final boolean hasStoredOnlyRules;
+  private final boolean makesSharedKeys;
+  private final AtomicLong byteCount = new AtomicLong();
+
+  /**
+   * What the rules' compiled form depends on beside the mapping and the layouts.
+   *
+   * @param sourceLinks those of the previous mapping, or null for the source's stored rows
+   */
+  private record Context(@Nullable KeyLinks sourceLinks, Set<Integer> constantTables) {}
+
+  private final Map<Context, Transition> transitions = new ConcurrentHashMap<>(2);
+
+  CompiledMapping(Mapping mapping, CompiledPeer source, CompiledPeer target) {
+    this.mapping = mapping;
+    this.source = source;
+    this.target = target;
+    targetLinks = KeyLinks.of(mapping, target.getPublishedLayout());
+    hasStoredOnlyRules = mapping.rules().stream().anyMatch(rule -> rule.select().storedOnly());
+    boolean sharedKeys = false;
+    for (Rule rule : mapping.rules()) {
+      List<Expression> outputs = rule.select().outputs();
+      for (int column = 0; column < outputs.size(); column++) {
+        sharedKeys |=
+            outputs.get(column) instanceof Expression.MakeKey
+                && !target.isPathColumn(rule.targetTableIndex(), column);
+      }
+    }
+    makesSharedKeys = sharedKeys;
+  }
+
+  Mapping getMapping() {
+    return mapping;
+  }
+
+  CompiledPeer getSource() {
+    return source;
+  }
+
+  CompiledPeer getTarget() {
+    return target;
+  }
+
+  KeyLinks getTargetLinks() {
+    return targetLinks;
+  }
+
+  boolean hasStoredOnlyRules() {
+    return hasStoredOnlyRules;
+  }
+
+  boolean makesSharedKeys() {
+    return makesSharedKeys;
+  }
+
+  /** Returns the estimated heap use of the memos. */
+  long getByteCount() {
+    return byteCount.get();
+  }
+
+  /** Returns the rules without {@code ONLY}, for the rows of a mapping with {@code sourceLinks}. */
+  Transition getRelayTransition(KeyLinks sourceLinks, Set<Integer> constantTables) {
+    return transitions.computeIfAbsent(
+        new Context(sourceLinks, constantTables), _ -> createTransition(constantTables, 
+                compileKeys(sourceLinks).stream().filter(rule -> !rule.select().storedOnly()).toList()));
+  }
+
+  /**
+   * Returns all rules, for the source's stored rows. Under network scope they read the union of all
+   * paths instead, and the atoms of {@code ONLY} rules are marked.
+   */
+  Transition getFirstTransition(Set<Integer> constantTables) {
+    return transitions.computeIfAbsent(
+        new Context(null, constantTables), _ -> createTransition(constantTables, 
+                compileKeys(KeyLinks.NONE).stream()
+                    .map(rule -> mapping.networkScope() ? rule : removeOnly(rule))
+                    .toList()));
+  }
+
+  private static KeyedRule removeOnly(KeyedRule rule) {
+    Select select = rule.select();
+    return new KeyedRule(
+        rule.targetTableIndex(),
+        rule.line(),
+        new Select(select.from(), select.where(), select.outputs(), false),
+        rule.choices());
+  }
+
+  private List<KeyedRule> compileKeys(KeyLinks sourceLinks) {
+    return KeyCompiler.compileMapping(
+        mapping,
+        source.getPublishedLayout(),
+        sourceLinks,
+        target.getPublishedLayout(),
+        /* tracksRecords= */ false);
+  }
+
+  private Transition createTransition(Set<Integer> constantTables, List<KeyedRule> rules) {
+    CompiledRule[][] rulesByTable = new CompiledRule[target.getLayout().tables().size()][];
+    Arrays.fill(rulesByTable, RuleSet.NO_RULES);
+    for (KeyedRule rule : rules) {
+      int table = rule.targetTableIndex();
+      rulesByTable[table] =
+          Lists.concatenateLists(
+                  List.of(rulesByTable[table]), RuleCompiler.compileRule(rule, source.getLayout()))
+              .toArray(RuleSet.NO_RULES);
+    }
+    return new Transition(
+        target.getLayout(),
+        new RuleSet(table -> rulesByTable[table], target.getCodeTables(), null),
+        source.getCodeRules(constantTables), source.getFactors(), byteCount);
+  }
+}

@@ -1,0 +1,92 @@
+package org.peerquery.rewrite.search;
+
+import org.peerquery.rewrite.graph.CompiledGraph;
+import org.peerquery.rewrite.factor.FactoredGoal;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.model.MappingPath;
+
+/** A goal that one search reached at a node, and the path that led there. Used by one thread. */
+public final class Rewriting implements Comparable<Rewriting> {
+  private static final int PRIORITY_FIELD_BITS = 12;
+
+  private final FactoredGoal goal;
+  private final CompiledGraph.Node node;
+  private final @Nullable Rewriting parent;
+  private final CompiledGraph.@Nullable Edge edge;
+  private final MappingPath path;
+  private final int depth;
+  private final long priority;
+  private boolean superseded;
+
+  /** {@code sequenceNumber} breaks ties, which makes the search deterministic. */
+  Rewriting(
+      FactoredGoal goal,
+      CompiledGraph.Node node,
+      @Nullable Rewriting parent,
+      CompiledGraph.@Nullable Edge edge,
+      MappingPath path,
+      int sequenceNumber) {
+    this.goal = goal;
+    this.node = node;
+    this.parent = parent;
+    this.edge = edge;
+    this.path = path;
+    depth = parent == null ? 0 : parent.depth + 1;
+    long order = Long.bitCount(~goal.getKnownColumns());
+    order = appendField(appendField(order, goal.countRestrictions()), depth);
+    priority = order << Integer.SIZE | sequenceNumber;
+  }
+
+  private static long appendField(long order, int value) {
+    return order << PRIORITY_FIELD_BITS | Math.min(value, (1 << PRIORITY_FIELD_BITS) - 1);
+  }
+
+  public FactoredGoal getGoal() {
+    return goal;
+  }
+
+  public CompiledGraph.Node getNode() {
+    return node;
+  }
+
+  @Nullable Rewriting getParent() {
+    return parent;
+  }
+
+  /** Returns the last edge of the path, or null for the empty path. */
+  public CompiledGraph.@Nullable Edge getEdge() {
+    return edge;
+  }
+
+  public MappingPath getPath() {
+    return path;
+  }
+
+  public int getDepth() {
+    return depth;
+  }
+
+  /** Returns whether a later goal at the same node contains this one. */
+  public boolean isSuperseded() {
+    return superseded;
+  }
+
+  void markSuperseded() {
+    superseded = true;
+  }
+
+  /** Returns the last earlier rewriting on the path at the same node, or null. */
+  @Nullable Rewriting findPreviousVisit() {
+    Rewriting ancestor = parent;
+    while (ancestor != null && !ancestor.node.equals(node)) {
+      ancestor = ancestor.parent;
+    }
+    return ancestor;
+  }
+
+  /** Orders by the fewest lost columns, then the fewest restrictions, then the shortest path. */
+  @Override
+  public int compareTo(Rewriting other) {
+    return Long.compare(priority, other.priority);
+  }
+}

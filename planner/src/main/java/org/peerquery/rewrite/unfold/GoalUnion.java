@@ -1,0 +1,84 @@
+package org.peerquery.rewrite.unfold;
+
+import org.peerquery.rewrite.term.Goals;
+import org.peerquery.rewrite.containment.NullTests;
+import java.util.ArrayList;
+import java.util.List;
+import org.peerquery.logic.Conjunction;
+import org.peerquery.logic.Goal;
+
+/** A union of minimal goals under construction, each with the index of the goal that it came from. */
+public final class GoalUnion {
+  public record Member(Goal goal, int originIndex) {}
+
+/** The most {@link Goals#countParts parts} in a goal, within what peers accept. */
+ private static final int MAX_PART_COUNT = 400;
+
+  private final Workspace workspace;
+  private final List<Member> members = new ArrayList<>(2);
+
+  public GoalUnion(Workspace workspace) {
+    this.workspace = workspace;
+  }
+
+  /**
+   * Adds the minimal form of {@code raw} unless a goal contains it, and removes those that it
+   * contains.
+   */
+  public void addGoal(Goal raw, int originIndex) {
+    if (!containsGoal(raw)) {
+      Goal goal = workspace.minimizeGoal(raw);
+      members.removeIf(member -> workspace.containsGoal(goal, member.goal()));
+      members.add(new Member(goal, originIndex));
+    }
+  }
+
+  /** Merges the goals that differ only in {@link NullTests tests for NULL}. */
+  @SuppressWarnings("ReferenceEquality") // An unchanged part is the same instance.
+  void mergeNullCases() {
+    for (Member member : List.copyOf(members)) {
+      Goal goal = member.goal();
+      if (members.size() > 1 && members.contains(member)) {
+        Conjunction required =
+            NullTests.removeTests(
+                goal.required(),
+                Goals.listAlternatives(goal),
+                rest -> containsGoal(Goals.replaceRequired(goal, rest)));
+        if (required != goal.required()) {
+          addGoal(Goals.replaceRequired(goal, required), member.originIndex());
+        }
+      }
+    }
+  }
+
+  /** Adds {@code goal} without any test for containment. */
+  public void appendGoal(Goal goal, int originIndex) {
+    members.add(new Member(workspace.canonicalizeGoal(goal), originIndex));
+  }
+
+  /** Returns whether there was one. */
+  public boolean removeOversizedGoals() {
+    return members.removeIf(member -> Goals.countParts(member.goal()) > MAX_PART_COUNT);
+  }
+
+  public List<Member> getMembers() {
+    return members;
+  }
+
+  public List<Goal> listGoals() {
+    return members.stream().map(Member::goal).toList();
+  }
+
+  public int[] listOriginIndexes() {
+    return members.stream().mapToInt(Member::originIndex).distinct().toArray();
+  }
+
+  private boolean containsGoal(Goal goal) {
+    for (Member member : members) {
+      if (workspace.containsGoal(member.goal(), goal)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
