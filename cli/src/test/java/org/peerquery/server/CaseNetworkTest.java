@@ -53,8 +53,8 @@ class CaseNetworkTest {
                                 answer.path("unreached").findValuesAsText("reason"))
                             .isEqualTo("complete");
                         query.assertJsonRows(answer.path("rows"));
- assertSources(query, answer);
- assertExclusions(caseFile, query, answer);
+                        assertSources(query, answer);
+                        assertExclusions(caseFile, query, answer);
                       }
                     }));
   }
@@ -76,7 +76,8 @@ class CaseNetworkTest {
   }
 
   /** The network also holds the peers of all other cases, from which no path leads here. */
-  private static void assertExclusions(CaseFile caseFile, CaseFile.CaseQuery query, JsonNode answer) {
+  private static void assertExclusions(
+      CaseFile caseFile, CaseFile.CaseQuery query, JsonNode answer) {
     List<String> listed = new ArrayList<>(answer.path("covered").findValuesAsText("peer"));
     List<CaseFile.Exclusion> exclusions = new ArrayList<>();
     for (JsonNode group : answer.path("excluded")) {
@@ -86,7 +87,8 @@ class CaseNetworkTest {
       names.retainAll(caseFile.peers().keySet());
       if (!names.isEmpty()) {
         exclusions.add(
-            new CaseFile.Exclusion(group.path("reason").asText(), group.path("mapping").textValue(), names));
+            new CaseFile.Exclusion(
+                group.path("reason").asText(), group.path("mapping").textValue(), names));
       }
     }
     assertThat(listed).doesNotHaveDuplicates().containsAll(caseFile.peers().keySet());

@@ -7,10 +7,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Members that cannot contribute a row to a query, whatever they store.
  *
- * @param mapping one at which the rewriting stopped on a path from each of them, or null if there is
- *     no such path
+ * @param mapping one at which the rewriting stopped on a path from each of them, or null if there
+ *     is no such path
  */
-public record Exclusion(Reason reason, @Nullable String mapping, String detail, List<String> peers) {
+public record Exclusion(
+    Reason reason, @Nullable String mapping, String detail, List<String> peers) {
   public Exclusion {
     peers = List.copyOf(peers);
   }

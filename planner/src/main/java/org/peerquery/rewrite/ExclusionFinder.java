@@ -1,7 +1,5 @@
 package org.peerquery.rewrite;
 
-import org.peerquery.rewrite.graph.CompiledGraph;
-import org.peerquery.rewrite.unfold.Workspace;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -11,11 +9,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.rewrite.graph.CompiledGraph;
+import org.peerquery.rewrite.unfold.Workspace;
 
 /** Gives each member that a plan does not involve the reason for that. Used once. */
 final class ExclusionFinder {
   private static final Exclusion NO_PATH =
-      new Exclusion(Exclusion.Reason.NO_PATH, null, "no sequence of mappings leads to the asking peer", List.of());
+      new Exclusion(
+          Exclusion.Reason.NO_PATH,
+          null,
+          "no sequence of mappings leads to the asking peer",
+          List.of());
   private static final String UNSATISFIABLE =
       "no stored row can satisfy both the query's conditions and those of the mappings";
 
@@ -50,12 +54,14 @@ final class ExclusionFinder {
     Workspace workspace = new Workspace();
     List<Visit> visits =
         stops.stream()
-            .map(stop -> new Visit(stop.edge().source().getPeerIndex(), stop.explainStop(workspace)))
+            .map(
+                stop -> new Visit(stop.edge().source().getPeerIndex(), stop.explainStop(workspace)))
             .toList();
     BitSet expanded = new BitSet();
     for (Exclusion.Reason reason : List.of(Exclusion.Reason.FILTERED, Exclusion.Reason.UNMAPPED)) {
       ArrayDeque<Visit> pending =
-          new ArrayDeque<>(visits.stream().filter(visit -> visit.cause().reason() == reason).toList());
+          new ArrayDeque<>(
+              visits.stream().filter(visit -> visit.cause().reason() == reason).toList());
       for (Visit visit = pending.poll(); visit != null; visit = pending.poll()) {
         if (!expanded.get(visit.peerIndex())) {
           expanded.set(visit.peerIndex());
@@ -83,7 +89,8 @@ final class ExclusionFinder {
           seen.set(source);
           pending.add(source);
           if (causes[source] == null) {
-            causes[source] = new Exclusion(Exclusion.Reason.FILTERED, edge.mapping(), UNSATISFIABLE, List.of());
+            causes[source] =
+                new Exclusion(Exclusion.Reason.FILTERED, edge.mapping(), UNSATISFIABLE, List.of());
           }
         }
       }
@@ -92,14 +99,18 @@ final class ExclusionFinder {
 
   private List<Exclusion> groupPeers() {
     Map<Exclusion, List<String>> peersByCause = new LinkedHashMap<>();
-    for (int index = involvedPeers.nextClearBit(0); index < causes.length; index = involvedPeers.nextClearBit(index + 1)) {
+    for (int index = involvedPeers.nextClearBit(0);
+        index < causes.length;
+        index = involvedPeers.nextClearBit(index + 1)) {
       peersByCause
-          .computeIfAbsent(Objects.requireNonNullElse(causes[index], NO_PATH), _ -> new ArrayList<>())
+          .computeIfAbsent(
+              Objects.requireNonNullElse(causes[index], NO_PATH), _ -> new ArrayList<>())
           .add(graph.getPeer(index).getName());
     }
     List<Exclusion> exclusions = new ArrayList<>();
     peersByCause.forEach(
-        (cause, peers) -> exclusions.add(new Exclusion(cause.reason(), cause.mapping(), cause.detail(), peers)));
+        (cause, peers) ->
+            exclusions.add(new Exclusion(cause.reason(), cause.mapping(), cause.detail(), peers)));
     return List.copyOf(exclusions);
   }
 }

@@ -1,18 +1,5 @@
 package org.peerquery.rewrite;
 
-import org.peerquery.rewrite.search.Recursion;
-import org.peerquery.rewrite.term.Goals;
-import org.peerquery.rewrite.graph.CompiledGraph;
-import org.peerquery.rewrite.graph.CompiledPeer;
-import org.peerquery.rewrite.factor.FactorContainment;
-import org.peerquery.rewrite.factor.GoalFactorizer;
-import org.peerquery.rewrite.search.RewritingSearch;
-import org.peerquery.rewrite.unfold.Workspace;
-import org.peerquery.rewrite.unfold.GoalUnion;
-import org.peerquery.rewrite.graph.FactorUnfolder;
-import org.peerquery.rewrite.factor.GoalAssembler;
-import org.peerquery.rewrite.search.Rewriting;
-import org.peerquery.rewrite.unfold.Unfolder;
 import com.github.benmanes.caffeine.cache.Cache;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -28,10 +15,25 @@ import org.peerquery.logic.PeerSubquery;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.MappingPath;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.rewrite.factor.FactorContainment;
+import org.peerquery.rewrite.factor.GoalAssembler;
+import org.peerquery.rewrite.factor.GoalFactorizer;
+import org.peerquery.rewrite.graph.CompiledGraph;
+import org.peerquery.rewrite.graph.CompiledPeer;
+import org.peerquery.rewrite.graph.FactorUnfolder;
+import org.peerquery.rewrite.search.Recursion;
+import org.peerquery.rewrite.search.Rewriting;
+import org.peerquery.rewrite.search.RewritingSearch;
+import org.peerquery.rewrite.term.Goals;
+import org.peerquery.rewrite.unfold.GoalUnion;
+import org.peerquery.rewrite.unfold.Unfolder;
+import org.peerquery.rewrite.unfold.Workspace;
 
 /** Plans one root goal: searches, then assembles subqueries, derivations and gaps. Used once. */
 final class GoalPlanner {
-  /** A plan with the mappings at which its search stopped. It must not be cached if it timed out. */
+  /**
+   * A plan with the mappings at which its search stopped. It must not be cached if it timed out.
+   */
   record Result(GoalPlan plan, List<Stop> stops, boolean timedOut) {}
 
   private final CompiledGraph graph;
@@ -53,7 +55,8 @@ final class GoalPlanner {
     FactorUnfolder unfolder = new FactorUnfolder(workspace, strictColumns);
     FactorContainment containment = new FactorContainment(workspace);
     search = new RewritingSearch(graph, unfolder, containment, deadline);
-    subqueryBuilder = new SubqueryBuilder(workspace, unfolder, containment, strictColumns, encodings);
+    subqueryBuilder =
+        new SubqueryBuilder(workspace, unfolder, containment, strictColumns, encodings);
   }
 
   Result planGoal() {
@@ -64,7 +67,9 @@ final class GoalPlanner {
     PlanGaps planGaps = new PlanGaps(graph);
     for (RewritingSearch.Gap gap : gaps) {
       planGaps.addGap(
-          gap.edge().source().getPeerIndex(), search.extendPath(gap.parent(), gap.edge()), gap.reason());
+          gap.edge().source().getPeerIndex(),
+          search.extendPath(gap.parent(), gap.edge()),
+          gap.reason());
     }
     for (Rewriting rewriting : subqueryBuilder.getIncompleteRewritings()) {
       planGaps.addPeer(rewriting.getNode().getPeerIndex(), rewriting.getPath());
@@ -95,7 +100,9 @@ final class GoalPlanner {
     search.searchFrom(
         roots.goals().stream()
             .map(workspace::minimizeGoal)
-            .map(goal -> GoalFactorizer.factorizeRoot(goal, strictColumns, peer.getFactors(), workspace))
+            .map(
+                goal ->
+                    GoalFactorizer.factorizeRoot(goal, strictColumns, peer.getFactors(), workspace))
             .toList(),
         peerIndex);
   }
@@ -121,20 +128,25 @@ final class GoalPlanner {
     return List.copyOf(subqueries);
   }
 
-  /** A network-scoped mapping reads the union of all paths, so its unfoldings split like queries. */
+  /**
+   * A network-scoped mapping reads the union of all paths, so its unfoldings split like queries.
+   */
   private List<GoalPlan.Derivation> listDerivations() {
     List<GoalPlan.Derivation> derivations = new ArrayList<>();
     Map<Integer, List<RewritingSearch.Gap>> stepsBySource = new TreeMap<>();
     visitEdges(
         (node, edge) -> {
           for (Rewriting parent :
-              edge.kind() == CompiledGraph.Kind.NETWORK_SCOPE ? search.getRewritings(node) : List.<Rewriting>of()) {
+              edge.kind() == CompiledGraph.Kind.NETWORK_SCOPE
+                  ? search.getRewritings(node)
+                  : List.<Rewriting>of()) {
             stepsBySource
                 .computeIfAbsent(edge.source().getPeerIndex(), _ -> new ArrayList<>())
                 .add(new RewritingSearch.Gap(parent, edge, UnreachedReason.REWRITING_LIMIT));
           }
         });
-    stepsBySource.forEach((peerIndex, steps) -> addDerivations(graph.getPeer(peerIndex), steps, derivations));
+    stepsBySource.forEach(
+        (peerIndex, steps) -> addDerivations(graph.getPeer(peerIndex), steps, derivations));
     return List.copyOf(derivations);
   }
 
@@ -150,7 +162,9 @@ final class GoalPlanner {
         gaps.add(step);
       } else if (goal != null) {
         Unfolder.Unfolding unfolding =
-            workspace.minimizeUnfolding(workspace.unfoldGoal(goal, Objects.requireNonNull(step.edge().transition()).getRules()));
+            workspace.minimizeUnfolding(
+                workspace.unfoldGoal(
+                    goal, Objects.requireNonNull(step.edge().transition()).getRules()));
         for (Goal result : unfolding.goals()) {
           // A goal without atoms read code rows alone, which the target's stored rows include.
           if (Goals.hasAtoms(result)) {
@@ -181,10 +195,14 @@ final class GoalPlanner {
           if (edge.transition() != null && !isRelayedThrough(sourceIndex)) {
             // The edge with the ONLY rules comes last, and replaces the others of its mapping.
             boolean reachesStoredRows =
-                search.getRewritings(edge.source()).stream().anyMatch(each -> edge.equals(each.getEdge()));
+                search.getRewritings(edge.source()).stream()
+                    .anyMatch(each -> edge.equals(each.getEdge()));
             stops.put(
                 edge.mapping(),
-                new Stop(edge, Collections.min(search.getRewritings(node)).getGoal(), reachesStoredRows));
+                new Stop(
+                    edge,
+                    Collections.min(search.getRewritings(node)).getGoal(),
+                    reachesStoredRows));
           }
         });
     return List.copyOf(stops.values());
@@ -203,7 +221,9 @@ final class GoalPlanner {
   private void visitEdges(BiConsumer<CompiledGraph.Node, CompiledGraph.Edge> visitor) {
     for (int peerIndex = 0; peerIndex < graph.getPeerCount(); peerIndex++) {
       for (CompiledGraph.Node node : graph.getNodes(peerIndex)) {
-        for (int index = 0; !search.getRewritings(node).isEmpty() && index < node.getEdges().size(); index++) {
+        for (int index = 0;
+            !search.getRewritings(node).isEmpty() && index < node.getEdges().size();
+            index++) {
           visitor.accept(node, node.getEdges().get(index));
         }
       }

@@ -1,35 +1,34 @@
 package org.peerquery.rewrite;
 
-import org.peerquery.rewrite.term.Goals;
-import org.peerquery.rewrite.graph.CompiledGraph;
-import org.peerquery.rewrite.graph.CompiledPeer;
-import org.peerquery.rewrite.unfold.RuleCompiler;
-import org.peerquery.rewrite.unfold.Workspace;
-import org.peerquery.rewrite.term.Variables;
-import org.peerquery.rewrite.term.Lists;
-import org.peerquery.rewrite.unfold.Unfolder;
-import org.peerquery.rewrite.unfold.CompiledRule;
-import org.peerquery.rewrite.unfold.RuleSet;
-import java.util.Map;
-import java.util.stream.IntStream;
-import org.peerquery.keys.KeyCompiler;
-import org.peerquery.logic.Output;
-import org.peerquery.model.ErrorCode;
-import org.peerquery.model.PeerQueryException;
-import org.peerquery.model.Query;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
+import org.peerquery.keys.KeyCompiler;
 import org.peerquery.logic.Atom;
 import org.peerquery.logic.Conjunction;
 import org.peerquery.logic.Constraint;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Goal;
+import org.peerquery.logic.Output;
 import org.peerquery.logic.Term;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.Query;
+import org.peerquery.rewrite.graph.CompiledGraph;
+import org.peerquery.rewrite.graph.CompiledPeer;
+import org.peerquery.rewrite.term.Goals;
+import org.peerquery.rewrite.term.Lists;
+import org.peerquery.rewrite.term.Variables;
+import org.peerquery.rewrite.unfold.CompiledRule;
+import org.peerquery.rewrite.unfold.RuleCompiler;
+import org.peerquery.rewrite.unfold.RuleSet;
+import org.peerquery.rewrite.unfold.Unfolder;
+import org.peerquery.rewrite.unfold.Workspace;
 
 /**
  * Splits a goal over the union of all paths at a peer into joins of components that each match on
@@ -179,7 +178,8 @@ final class GoalSplitter {
     for (Atom atom : part.atoms()) {
       for (int column = 0; column < atom.getWidth(); column++) {
         if (atom.getVariable(column) != Atom.UNUSED) {
-          (peer.isPathColumn(atom.getTableIndex(), column) ? variables : valueVariables).set(atom.getVariable(column));
+          (peer.isPathColumn(atom.getTableIndex(), column) ? variables : valueVariables)
+              .set(atom.getVariable(column));
         }
       }
     }
@@ -194,8 +194,8 @@ final class GoalSplitter {
   }
 
   /**
-   * Numbers the connected components from 0. Every path has the rows
-   * of a constant table, so such an atom joins any one component that it shares a variable with.
+   * Numbers the connected components from 0. Every path has the rows of a constant table, so such
+   * an atom joins any one component that it shares a variable with.
    */
   private int[] findComponents(List<Atom> atoms, BitSet pathVariables) {
     int[] components = new int[atoms.size()];
@@ -212,14 +212,17 @@ final class GoalSplitter {
     return components;
   }
 
-  private void extendComponent(List<Atom> atoms, int start, BitSet pathVariables, int[] components) {
+  private void extendComponent(
+      List<Atom> atoms, int start, BitSet pathVariables, int[] components) {
     BitSet reached = Variables.collectFromAtoms(List.of(atoms.get(start)));
     for (int index = 0; index < atoms.size(); index++) {
       BitSet variables = Variables.collectFromAtoms(List.of(atoms.get(index)));
       BitSet shared = (BitSet) variables.clone();
       shared.and(reached);
       if (components[index] < 0
-          && (isConstant(atoms.get(index)) ? !shared.isEmpty() : shared.intersects(pathVariables))) {
+          && (isConstant(atoms.get(index))
+              ? !shared.isEmpty()
+              : shared.intersects(pathVariables))) {
         components[index] = components[start];
         reached.or(variables);
         index = -1;
@@ -228,7 +231,9 @@ final class GoalSplitter {
   }
 
   private boolean isConstant(Atom atom) {
-    return graph.getConstantTables(graph.getPeerIndex(peer.getName())).contains(atom.getTableIndex());
+    return graph
+        .getConstantTables(graph.getPeerIndex(peer.getName()))
+        .contains(atom.getTableIndex());
   }
 
   private static List<BitSet> collectComponentVariables(List<Atom> atoms, int[] components) {
@@ -244,14 +249,12 @@ final class GoalSplitter {
 
   /** Returns the one component on whose path each alternative of {@code group} matches, or -1. */
   private int findGroupComponent(
-      List<Conjunction> group,
-      Conjunction required, List<BitSet> componentVariables) {
- List<Atom> requiredAtoms = required.atoms();
+      List<Conjunction> group, Conjunction required, List<BitSet> componentVariables) {
+    List<Atom> requiredAtoms = required.atoms();
     BitSet readVariables = new BitSet();
     for (Conjunction alternative : group) {
       Variables.visitConjunction(alternative, readVariables::set);
-      BitSet connecting =
-          findPathVariables(Goals.joinParts(required, alternative));
+      BitSet connecting = findPathVariables(Goals.joinParts(required, alternative));
       int[] components =
           findComponents(Lists.concatenateLists(requiredAtoms, alternative.atoms()), connecting);
       if (Arrays.stream(components).max().orElseThrow() != componentVariables.size() - 1) {
@@ -288,7 +291,8 @@ final class GoalSplitter {
     for (Atom atom : atoms) {
       for (int column = 0; column < atom.getWidth(); column++) {
         if (atom.getVariable(column) == variable
-            && !peer.isPathColumn(atom.getTableIndex(), column) && !graph.getKeyColumns().canHoldKeys(peer.getName(), atom.getTableIndex(), column)) {
+            && !peer.isPathColumn(atom.getTableIndex(), column)
+            && !graph.getKeyColumns().canHoldKeys(peer.getName(), atom.getTableIndex(), column)) {
           return false;
         }
       }

@@ -1,8 +1,5 @@
 package org.peerquery.rewrite;
 
-import org.peerquery.rewrite.unfold.Workspace;
-import org.peerquery.rewrite.term.Variables;
-import org.peerquery.rewrite.term.Outputs;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -19,6 +16,9 @@ import org.peerquery.logic.Goal;
 import org.peerquery.logic.Output;
 import org.peerquery.logic.Term;
 import org.peerquery.logic.Terms;
+import org.peerquery.rewrite.term.Outputs;
+import org.peerquery.rewrite.term.Variables;
+import org.peerquery.rewrite.unfold.Workspace;
 
 /**
  * Builds the {@link JoinPlan} of a goal whose components are decided.

@@ -1,12 +1,12 @@
 package org.peerquery.rewrite;
 
-import org.peerquery.rewrite.graph.CompiledGraph;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.Duration;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
+import org.peerquery.rewrite.graph.CompiledGraph;
 
 /**
  * Keeps the plans of root goals within a memory budget. A plan is for one graph version. Its search
@@ -33,11 +33,13 @@ final class PlanCache {
         Caffeine.newBuilder()
             .maximumWeight(maxBytes)
             .executor(Runnable::run)
-            .expireAfter(new ReuseExpiry<RootGoal, Entry>(Duration.ofSeconds(30), Duration.ofMinutes(10)))
+            .expireAfter(
+                new ReuseExpiry<RootGoal, Entry>(Duration.ofSeconds(30), Duration.ofMinutes(10)))
             .weigher(
                 (_, entry) -> {
                   VersionedPlan plan = entry.plan;
-                  return BYTES_PER_SUBQUERY * (plan == null ? 1 : 1 + plan.result().plan().subqueries().size());
+                  return BYTES_PER_SUBQUERY
+                      * (plan == null ? 1 : 1 + plan.result().plan().subqueries().size());
                 })
             .build();
   }
@@ -55,7 +57,10 @@ final class PlanCache {
 
   /** Drops the plans of all graphs but {@code graph}. */
   void retainPlans(CompiledGraph graph) {
-    entries.asMap().values().removeIf(entry -> entry.plan != null && findCurrentPlan(entry, graph) == null);
+    entries
+        .asMap()
+        .values()
+        .removeIf(entry -> entry.plan != null && findCurrentPlan(entry, graph) == null);
   }
 
   private GoalPlanner.Result updatePlan(
@@ -71,7 +76,8 @@ final class PlanCache {
     GoalPlanner.Result result = searchGate.runSearch(deadline.getRemainingMillis() / 2, search);
     VersionedPlan previous = entry.plan;
     if (!result.timedOut()
-        && (previous == null || previous.graph().getGraph().version() <= graph.getGraph().version())) {
+        && (previous == null
+            || previous.graph().getGraph().version() <= graph.getGraph().version())) {
       entry.plan = new VersionedPlan(graph, result);
       // Updates the weight, unless the plan was discarded meanwhile.
       entries.asMap().replace(root, entry, entry);

@@ -1,8 +1,5 @@
 package org.peerquery.rewrite;
 
-import org.peerquery.rewrite.search.Recursion;
-import org.peerquery.rewrite.graph.CompiledGraph;
-import org.peerquery.rewrite.term.Lists;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -13,6 +10,9 @@ import java.util.Set;
 import org.peerquery.model.BrokenMapping;
 import org.peerquery.model.MappingPath;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.rewrite.graph.CompiledGraph;
+import org.peerquery.rewrite.search.Recursion;
+import org.peerquery.rewrite.term.Lists;
 
 /** Collects the places where a plan can lack rows, and the peers and warnings that follow. */
 final class PlanGaps {
@@ -46,7 +46,8 @@ final class PlanGaps {
       if (unplanned.putIfAbsent(gap.peerIndex(), describePeer(gap)) == null) {
         for (CompiledGraph.Edge edge : graph.listIncomingEdges(gap.peerIndex())) {
           int source = edge.source().getPeerIndex();
-          MappingPath path = new MappingPath.Step(gap.path(), edge.mapping(), graph.getPeer(source).getName());
+          MappingPath path =
+              new MappingPath.Step(gap.path(), edge.mapping(), graph.getPeer(source).getName());
           pending.add(new Gap(source, path, gap.reason()));
         }
       }
@@ -63,7 +64,10 @@ final class PlanGaps {
         BrokenMapping broken = graph.getGraph().brokenMappings().get(step.mapping());
         if (broken != null) {
           warnings.add(
-              "mapping '" + broken.name() + "' no longer fits the layouts of its peers: " + broken.problem());
+              "mapping '"
+                  + broken.name()
+                  + "' no longer fits the layouts of its peers: "
+                  + broken.problem());
         } else if (limited.size() < MAX_NAMED_MAPPING_COUNT) {
           limited.add(step.mapping());
         }
@@ -87,6 +91,7 @@ final class PlanGaps {
   }
 
   private GoalPlan.UnplannedPeer describePeer(Gap gap) {
-    return new GoalPlan.UnplannedPeer(graph.getPeer(gap.peerIndex()).getName(), gap.path(), gap.reason());
+    return new GoalPlan.UnplannedPeer(
+        graph.getPeer(gap.peerIndex()).getName(), gap.path(), gap.reason());
   }
 }

@@ -1,6 +1,5 @@
 package org.peerquery.rewrite;
 
-import org.peerquery.rewrite.term.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -32,6 +31,7 @@ import org.peerquery.model.ValueFunction.NullIf;
 import org.peerquery.model.ValueFunction.OneWay;
 import org.peerquery.model.ValueFunction.ParseText;
 import org.peerquery.model.Values;
+import org.peerquery.rewrite.term.Lists;
 
 /** Prints a goal as SQL, for people to read. Each alternative of a group is one outer join. */
 public final class PlanPrinter {

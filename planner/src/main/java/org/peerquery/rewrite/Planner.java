@@ -1,7 +1,5 @@
 package org.peerquery.rewrite;
 
-import org.peerquery.rewrite.graph.CompiledGraph;
-import org.peerquery.rewrite.graph.CompiledGraphCache;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.ArrayList;
@@ -16,6 +14,8 @@ import org.peerquery.model.MappingGraph;
 import org.peerquery.model.MappingPath;
 import org.peerquery.model.Query;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.rewrite.graph.CompiledGraph;
+import org.peerquery.rewrite.graph.CompiledGraphCache;
 
 /**
  * Rewrites a query in one peer's layout into subqueries for all peers that can contribute. It does
@@ -28,7 +28,8 @@ public final class Planner {
   /** The atoms past which a root goal from a network-scoped mapping shows that such goals grow. */
   private static final int MAX_DERIVED_ATOM_COUNT = 12;
 
-  private static final int MAX_SEARCH_COUNT = Math.max(2, Runtime.getRuntime().availableProcessors() / 4);
+  private static final int MAX_SEARCH_COUNT =
+      Math.max(2, Runtime.getRuntime().availableProcessors() / 4);
   private static final int ENCODING_OVERHEAD_BYTES = 400;
 
   private final CompiledGraphCache graphs;
@@ -37,7 +38,8 @@ public final class Planner {
 
   public Planner() {
     long heapBytes = Runtime.getRuntime().maxMemory();
-    planCache = new PlanCache(heapBytes / 10, new SearchGate(MAX_SEARCH_COUNT, 16 * MAX_SEARCH_COUNT));
+    planCache =
+        new PlanCache(heapBytes / 10, new SearchGate(MAX_SEARCH_COUNT, 16 * MAX_SEARCH_COUNT));
     graphs = new CompiledGraphCache(heapBytes / 3, planCache::retainPlans);
     encodings =
         Caffeine.newBuilder()
@@ -67,10 +69,15 @@ public final class Planner {
             .filter(
                 join ->
                     join.components().stream()
-                        .noneMatch(each -> Objects.requireNonNull(results.get(each.root())).plan().isEmpty()))
+                        .noneMatch(
+                            each ->
+                                Objects.requireNonNull(results.get(each.root())).plan().isEmpty()))
             .toList();
     Map<RootGoal, GoalPlan> goalPlans =
-        collectRoots(usefulJoins, (root, _) -> Objects.requireNonNull(results.get(root)).plan(), plan -> plan);
+        collectRoots(
+            usefulJoins,
+            (root, _) -> Objects.requireNonNull(results.get(root)).plan(),
+            plan -> plan);
     return new QueryPlan(
         usefulJoins,
         goalPlans,
@@ -118,7 +125,9 @@ public final class Planner {
    * Its second argument tells whether a derivation led to the goal.
    */
   private static <T> Map<RootGoal, T> collectRoots(
-      List<JoinPlan> joins, BiFunction<RootGoal, Boolean, T> planner, Function<T, GoalPlan> planOf) {
+      List<JoinPlan> joins,
+      BiFunction<RootGoal, Boolean, T> planner,
+      Function<T, GoalPlan> planOf) {
     Map<RootGoal, T> results = new LinkedHashMap<>();
     List<JoinPlan> pending = new ArrayList<>(joins);
     for (int index = 0; index < pending.size(); index++) {
@@ -136,14 +145,21 @@ public final class Planner {
   /** Returns the plan that has no rows and reports every peer that could contribute one. */
   private static GoalPlanner.Result abandonGoal(RootGoal root, CompiledGraph graph) {
     PlanGaps gaps = new PlanGaps(graph);
-    gaps.addGap(graph.getPeerIndex(root.peer()), MappingPath.Empty.INSTANCE, UnreachedReason.REWRITING_LIMIT);
+    gaps.addGap(
+        graph.getPeerIndex(root.peer()),
+        MappingPath.Empty.INSTANCE,
+        UnreachedReason.REWRITING_LIMIT);
     String warning =
         "the network-scoped mappings that read peer '"
             + root.peer()
             + "' produce more joins than the planner follows; simplify their rules or remove SET JOIN SCOPE NETWORK";
     GoalPlan plan =
         new GoalPlan(
-            List.of(), List.of(), gaps.listUnplannedPeers(), List.of(warning), new GoalPlan.Statistics(0, 0));
+            List.of(),
+            List.of(),
+            gaps.listUnplannedPeers(),
+            List.of(warning),
+            new GoalPlan.Statistics(0, 0));
     return new GoalPlanner.Result(plan, List.of(), false);
   }
 }

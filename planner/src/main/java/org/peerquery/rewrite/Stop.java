@@ -1,19 +1,19 @@
 package org.peerquery.rewrite;
 
-import org.peerquery.rewrite.term.Goals;
-import org.peerquery.rewrite.graph.CompiledGraph;
-import org.peerquery.rewrite.graph.AnchorRule;
-import org.peerquery.rewrite.unfold.Workspace;
-import org.peerquery.rewrite.graph.Transition;
-import org.peerquery.rewrite.factor.Factor;
-import org.peerquery.rewrite.factor.FactoredGoal;
-import org.peerquery.rewrite.unfold.CompiledRule;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Atom;
 import org.peerquery.logic.Conjunction;
 import org.peerquery.model.Table;
+import org.peerquery.rewrite.factor.Factor;
+import org.peerquery.rewrite.factor.FactoredGoal;
+import org.peerquery.rewrite.graph.AnchorRule;
+import org.peerquery.rewrite.graph.CompiledGraph;
+import org.peerquery.rewrite.graph.Transition;
+import org.peerquery.rewrite.term.Goals;
+import org.peerquery.rewrite.unfold.CompiledRule;
+import org.peerquery.rewrite.unfold.Workspace;
 
 /**
  * A mapping through which a search passed no goal on to the peers behind its source.
@@ -27,13 +27,15 @@ record Stop(CompiledGraph.Edge edge, FactoredGoal goal, boolean reachesStoredRow
   Exclusion explainStop(Workspace workspace) {
     if (reachesStoredRows) {
       return createExclusion(
-          Exclusion.Reason.FILTERED, "reads ONLY its source's stored rows in the rules that the query needs");
+          Exclusion.Reason.FILTERED,
+          "reads ONLY its source's stored rows in the rules that the query needs");
     }
     Transition transition = Objects.requireNonNull(edge.transition());
     List<Factor> factors = List.of(goal.getFactors());
     for (AnchorRule rule : transition.getAnchorRules(goal.getAnchorTable())) {
       if (factors.stream().allMatch(factor -> rule.matchesWithoutFilters(factor, workspace))
-          && factors.stream().anyMatch(factor -> rule.transferFactor(factor, workspace).goals().length == 0)) {
+          && factors.stream()
+              .anyMatch(factor -> rule.transferFactor(factor, workspace).goals().length == 0)) {
         return createExclusion(
             Exclusion.Reason.FILTERED,
             "has a filter or a literal that admits no row that the query needs"
@@ -47,11 +49,13 @@ record Stop(CompiledGraph.Edge edge, FactoredGoal goal, boolean reachesStoredRow
       }
     }
     return createExclusion(
-        Exclusion.Reason.UNMAPPED, "has no rules that together fill the columns that the query joins and selects");
+        Exclusion.Reason.UNMAPPED,
+        "has no rules that together fill the columns that the query joins and selects");
   }
 
   private Exclusion createExclusion(Exclusion.Reason reason, String predicate) {
-    return new Exclusion(reason, edge.mapping(), "mapping '" + edge.mapping() + "' " + predicate, List.of());
+    return new Exclusion(
+        reason, edge.mapping(), "mapping '" + edge.mapping() + "' " + predicate, List.of());
   }
 
   private static @Nullable String findUnfilledPart(Conjunction part, Transition transition) {

@@ -1,6 +1,5 @@
 package org.peerquery.rewrite;
 
-import org.peerquery.rewrite.unfold.Workspace;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerquery.rewrite.TestGoals.evaluateGoal;
 import static org.peerquery.rewrite.TestGoals.parseGoal;
@@ -15,6 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.peerquery.logic.Goal;
 import org.peerquery.logic.Subsumption;
 import org.peerquery.model.Row;
+import org.peerquery.rewrite.unfold.Workspace;
 
 final class ContainmentTest {
   private final Workspace workspace = new Workspace();

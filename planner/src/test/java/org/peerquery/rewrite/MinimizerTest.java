@@ -1,6 +1,5 @@
 package org.peerquery.rewrite;
 
-import org.peerquery.rewrite.unfold.Workspace;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerquery.rewrite.TestGoals.evaluateGoal;
 import static org.peerquery.rewrite.TestGoals.parseGoal;
@@ -13,6 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.peerquery.logic.Goal;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Row;
+import org.peerquery.rewrite.unfold.Workspace;
 import org.peerquery.sql.TestLayouts;
 
 final class MinimizerTest {

@@ -48,7 +48,7 @@ final class AnswerWriter {
               JsonFragment.writeStringLists(json, "sources", answer.sources());
               JsonFragment.writeStrings(json, "warnings", warnings);
               JsonFragment.writeExclusions(json, answer.coverage().getExclusions());
- json.writeArrayFieldStart("unreached");
+              json.writeArrayFieldStart("unreached");
               for (Map.Entry<String, UnreachedReason> entry : answer.unreached().entrySet()) {
                 JsonFragment.writePeer(
                     json,

@@ -1,13 +1,12 @@
 package org.peerquery.coordinate;
 
-import org.peerquery.keys.KeyedLayout;
-
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
 import org.peerquery.execute.Coverage;
 import org.peerquery.execute.RootUse;
+import org.peerquery.keys.KeyedLayout;
 import org.peerquery.logic.GoalCodec;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.model.Layout;
@@ -39,7 +38,7 @@ final class ExplanationWriter {
               }
               json.writeEndArray();
               JsonFragment.writeExclusions(json, plan.exclusions().get());
- json.writeArrayFieldStart("missing_indexes");
+              json.writeArrayFieldStart("missing_indexes");
               for (IndexAdvisor.MissingIndex index :
                   IndexAdvisor.findMissingIndexes(graph, query, plan)) {
                 json.writeStartObject();
@@ -60,7 +59,10 @@ final class ExplanationWriter {
     json.writeStartObject();
     json.writeStringField("peer", use.root().peer());
     json.writeStringField(
-        "sql", PlanPrinter.formatGoal(use.root().goal(), KeyedLayout.of(graph.getLayout(use.root().peer())).getExtendedLayout()));
+        "sql",
+        PlanPrinter.formatGoal(
+            use.root().goal(),
+            KeyedLayout.of(graph.getLayout(use.root().peer())).getExtendedLayout()));
     writeCounts(json, List.of(use.plan()));
     json.writeArrayFieldStart("subqueries");
     for (PeerSubquery subquery : use.plan().subqueries()) {

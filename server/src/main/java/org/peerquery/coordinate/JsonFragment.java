@@ -1,7 +1,5 @@
 package org.peerquery.coordinate;
 
-import org.peerquery.rewrite.Exclusion;
-
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -15,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.rewrite.Exclusion;
 import org.peerquery.transport.Transport;
 
 /** Writes a piece of JSON text, which may leave objects and arrays open. */

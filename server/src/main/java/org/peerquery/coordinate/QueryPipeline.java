@@ -1,7 +1,5 @@
 package org.peerquery.coordinate;
 
-import com.github.benmanes.caffeine.cache.AsyncCache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,7 +21,6 @@ import org.peerquery.model.MappingGraph;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Query;
 import org.peerquery.model.UnreachedReason;
-import org.peerquery.rewrite.GoalPlan;
 import org.peerquery.rewrite.Planner;
 import org.peerquery.rewrite.QueryPlan;
 import org.peerquery.sql.QueryParser;
@@ -65,9 +62,7 @@ final class QueryPipeline {
     this.counters = counters;
   }
 
-  /**
-   * Returns a pipeline that shares this one's planner, and none of its counters.
-   */
+  /** Returns a pipeline that shares this one's planner, and none of its counters. */
   QueryPipeline withDispatcher(Dispatcher dispatcher) {
     return new QueryPipeline(parser, planner, dispatcher, new QueryCounters());
   }

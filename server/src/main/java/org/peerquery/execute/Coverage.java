@@ -1,7 +1,5 @@
 package org.peerquery.execute;
 
-import org.peerquery.rewrite.Exclusion;
-
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -9,6 +7,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.model.MappingPath;
+import org.peerquery.rewrite.Exclusion;
 import org.peerquery.rewrite.GoalPlan;
 import org.peerquery.rewrite.QueryPlan;
 
@@ -22,8 +21,8 @@ public final class Coverage {
 
   private final List<Exclusion> exclusions;
 
- private Coverage(SortedMap<String, List<MappingPath>> pathsByPeer, List<Exclusion> exclusions) {
- this.exclusions = exclusions;
+  private Coverage(SortedMap<String, List<MappingPath>> pathsByPeer, List<Exclusion> exclusions) {
+    this.exclusions = exclusions;
     peers = List.copyOf(pathsByPeer.keySet());
     paths = List.copyOf(pathsByPeer.values());
   }

@@ -4,10 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.dispatch.Dispatcher;
@@ -17,10 +14,8 @@ import org.peerquery.model.MappingPath;
 import org.peerquery.model.Query;
 import org.peerquery.model.Row;
 import org.peerquery.rewrite.GoalPlan;
-import org.peerquery.rewrite.JoinPlan;
 import org.peerquery.rewrite.QueryPlan;
 import org.peerquery.rewrite.ReuseExpiry;
-import org.peerquery.rewrite.RootGoal;
 
 /** Evaluates query plans on the network. Thread-safe. */
 public final class QueryExecutor {
@@ -57,7 +52,7 @@ public final class QueryExecutor {
    * tenth of the time is left, so that a partial answer is ready by {@code deadline}.
    */
   public Answer executeQuery(String asker, Query query, QueryPlan plan, Deadline deadline) {
- return executeQuery(asker, query, plan, deadline, () -> {});
+    return executeQuery(asker, query, plan, deadline, () -> {});
   }
 
   /**
@@ -135,7 +130,9 @@ public final class QueryExecutor {
       key.add(use.prefix() instanceof MappingPath.Empty ? id : -id);
     }
     // A plan without goals identifies neither its asker nor its graph.
- return key.isEmpty() ? Coverage.collectCoverage(plan) : coverages.get(key, _ -> Coverage.collectCoverage(plan));
+    return key.isEmpty()
+        ? Coverage.collectCoverage(plan)
+        : coverages.get(key, _ -> Coverage.collectCoverage(plan));
   }
 
   private static boolean hasSeveralRounds(Query query, QueryPlan plan) {

@@ -1,9 +1,5 @@
 package org.peerquery.conformance;
 
-import org.peerquery.model.Table;
-
-import org.peerquery.model.Mapping;
-
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import java.io.IOException;
@@ -26,10 +22,12 @@ import org.peerquery.execute.Answer;
 import org.peerquery.execute.ExecutionLimits;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
+import org.peerquery.model.Mapping;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Query;
 import org.peerquery.model.Row;
+import org.peerquery.model.Table;
 import org.peerquery.reference.CaseFile;
 import org.peerquery.reference.CaseFile.CaseQuery;
 import org.peerquery.reference.ChaseLimits;
@@ -150,7 +148,8 @@ final class CaseRunner {
 
   private @Nullable String checkQuery(
       LocalNetwork network, CaseQuery caseQuery, AnswerChecker checker, boolean isFinal) {
-    Map<String, Integer> failures = new TreeMap<>(Objects.requireNonNullElse(caseQuery.failures(), Map.of()));
+    Map<String, Integer> failures =
+        new TreeMap<>(Objects.requireNonNullElse(caseQuery.failures(), Map.of()));
     failures.keySet().removeAll(listPeersWithCodeRules(network.getGraph()));
     List<Table> tables = network.getGraph().getLayout(caseQuery.peer()).tables();
     if (checker.query().branches().stream()
@@ -202,7 +201,13 @@ final class CaseRunner {
                         rule ->
                             rule.select().from().stream()
                                 .filter(from -> !from.optional())
-                                .allMatch(from -> graph.getLayout(mapping.source()).tables().get(from.tableIndex()).isCodeTable())))
+                                .allMatch(
+                                    from ->
+                                        graph
+                                            .getLayout(mapping.source())
+                                            .tables()
+                                            .get(from.tableIndex())
+                                            .isCodeTable())))
         .map(Mapping::source)
         .toList();
   }

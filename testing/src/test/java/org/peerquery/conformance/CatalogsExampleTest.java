@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.peerquery.cluster.RoleCounts;
+import org.peerquery.cluster.TestCluster;
 import org.peerquery.model.Json;
 import org.peerquery.model.Row;
 import org.peerquery.reference.NetworkData;
@@ -32,7 +34,7 @@ final class CatalogsExampleTest {
   private static final List<String> PEERS = List.of("aspace", "atom", "koha", "omeka");
 
   private interface QueryRunner {
-    List<Row> runQuery(String peer, String sql) throws IOException;
+    List<List<Object>> runQuery(String peer, String sql) throws IOException;
   }
 
   @TempDir static Path directory;
@@ -46,6 +48,24 @@ final class CatalogsExampleTest {
   @Test
   void referenceEvaluatorGivesTheAnswersOfTheOracle() throws Exception {
     assertOracleAnswers(ring, PEERS, createReferenceRunner(ring));
+  }
+
+  @Test
+  void clusterGivesTheAnswersOfTheOracle() throws Exception {
+    try (TestCluster cluster =
+        TestCluster.startCluster(ring, directory.resolve("state"), RoleCounts.AUTOMATIC)) {
+      assertOracleAnswers(
+          ring,
+          PEERS,
+          (peer, sql) -> {
+            JsonNode answer =
+                cluster
+                    .getClient(peer)
+                    .postJson("/v1/query", Map.of("sql", sql, "timeout_ms", 60_000));
+            assertThat(answer.path("unreached")).as("%s at %s", sql, peer).isEmpty();
+            return Json.MAPPER.readerForListOf(List.class).readValue(answer.path("rows"));
+          });
+    }
   }
 
   @Test
@@ -65,7 +85,7 @@ final class CatalogsExampleTest {
     return (peer, sql) -> {
       ReferenceAnswer answer = evaluator.evaluateQuery(peer, data.parseQuery(peer, sql, List.of()));
       assertThat(answer.isFinal()).isTrue();
-      return answer.rows();
+      return answer.rows().stream().map(Row::toList).toList();
     };
   }
 
@@ -81,7 +101,6 @@ final class CatalogsExampleTest {
       for (String peer : peers) {
         assertThat(runner.runQuery(peer, question.getValue().path(peer).asText()))
             .as("%s at %s", question.getKey(), peer)
-            .map(Row::toList)
             .containsExactlyInAnyOrderElementsOf(expectedRows);
       }
     }

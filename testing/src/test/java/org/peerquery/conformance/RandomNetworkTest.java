@@ -14,12 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.peerquery.conformance.CaseRunner.Counter;
-import org.peerquery.model.Deadline;
-import org.peerquery.model.MappingGraph;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.reference.CaseFile;
 import org.peerquery.rewrite.Planner;
@@ -30,13 +25,11 @@ import org.peerquery.rewrite.Planner;
  * number. Each failure is shrunk and saved as a case file, which {@code -Dcase=FILE} replays.
  * {@code -DusesDeclarations=} switches {@link RandomDeclarations}.
  */
-
 final class RandomNetworkTest {
   private static final Path COUNTEREXAMPLE_DIRECTORY = Path.of("target/counterexamples");
   private static final int MIN_NETWORK_COUNT_FOR_SHARES = 500;
 
   @TempDir Path scratchDirectory;
-  
 
   private record Failure(CaseFile caseFile, CaseRunner.Violation violation) {}
 
@@ -94,11 +87,10 @@ final class RandomNetworkTest {
   }
 
   private CaseRunner createRunner() {
-    return new CaseRunner(
-        scratchDirectory, () -> new Planner()::planQuery);
- }
+    return new CaseRunner(scratchDirectory, () -> new Planner()::planQuery);
+  }
 
-private static @Nullable Failure runSeed(CaseRunner runner, long seed) {
+  private static @Nullable Failure runSeed(CaseRunner runner, long seed) {
     CaseFile caseFile = RandomNetwork.generateCase(seed);
     try {
       CaseRunner.Violation violation = runner.runCase(caseFile);

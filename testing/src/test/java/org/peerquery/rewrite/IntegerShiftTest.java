@@ -1,7 +1,5 @@
 package org.peerquery.rewrite;
 
-import org.peerquery.rewrite.term.IntegerShift;
-import org.peerquery.rewrite.term.TermSimplifier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigDecimal;
@@ -26,6 +24,8 @@ import org.peerquery.model.ValueFunction.Arithmetic;
 import org.peerquery.model.ValueFunction.ArithmeticOperator;
 import org.peerquery.model.ValueType;
 import org.peerquery.reference.CaseFile;
+import org.peerquery.rewrite.term.IntegerShift;
+import org.peerquery.rewrite.term.TermSimplifier;
 
 final class IntegerShiftTest {
   private static final Term VARIABLE = new Term.Variable(0);

@@ -43,7 +43,8 @@ public final class PlannerBenchmark {
     Random random = new Random(seed);
     for (int round = 0; round < Integer.parseInt(arguments[2]); round++) {
       benchmark.runRound(Integer.parseInt(arguments[3]));
-      benchmark.graph = benchmark.network.applyEdit(benchmark.graph, benchmark.network.drawEdit(random));
+      benchmark.graph =
+          benchmark.network.applyEdit(benchmark.graph, benchmark.network.drawEdit(random));
     }
     System.out.println("limited plans: " + benchmark.limitedCount);
     System.exit(benchmark.limitedCount == 0 ? 0 : 1);
@@ -61,7 +62,8 @@ public final class PlannerBenchmark {
       LetterQuery drawn = workload.drawQuery();
       String asker = network.getPeerNames().get(drawn.asker());
       LetterQuery.Statement statement = drawn.formatStatement(network);
-      Query query = parser.parseQuery(statement.sql(), statement.params(), asker, graph.getLayout(asker));
+      Query query =
+          parser.parseQuery(statement.sql(), statement.params(), asker, graph.getLayout(asker));
       long queryStartNanos = System.nanoTime();
       QueryPlan plan = planner.planQuery(graph, asker, query, Deadline.afterMillis(TIMEOUT_MILLIS));
       if (seenQueries.add(List.of(asker, statement.sql()))) {

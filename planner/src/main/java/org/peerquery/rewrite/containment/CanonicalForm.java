@@ -1,8 +1,5 @@
 package org.peerquery.rewrite.containment;
 
-import org.peerquery.rewrite.term.ConjunctionBuilder;
-import org.peerquery.rewrite.term.Variables;
-import org.peerquery.rewrite.term.VariableSet;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.function.IntUnaryOperator;
@@ -11,6 +8,9 @@ import org.peerquery.logic.Conjunction;
 import org.peerquery.logic.Constraint;
 import org.peerquery.logic.Goal;
 import org.peerquery.logic.Output;
+import org.peerquery.rewrite.term.ConjunctionBuilder;
+import org.peerquery.rewrite.term.VariableSet;
+import org.peerquery.rewrite.term.Variables;
 
 /**
  * Sorts the parts of a goal and numbers its variables densely in order of appearance, so that equal

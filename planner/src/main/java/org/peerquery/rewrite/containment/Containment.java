@@ -1,12 +1,12 @@
 package org.peerquery.rewrite.containment;
 
-import org.peerquery.rewrite.term.ConjunctionBuilder;
-import org.peerquery.rewrite.term.WorkMeter;
-import org.peerquery.rewrite.term.Outputs;
 import java.util.Arrays;
 import org.peerquery.logic.Conjunction;
 import org.peerquery.logic.Goal;
 import org.peerquery.logic.Output;
+import org.peerquery.rewrite.term.ConjunctionBuilder;
+import org.peerquery.rewrite.term.Outputs;
+import org.peerquery.rewrite.term.WorkMeter;
 
 /**
  * Decides whether one goal makes another redundant: on every instance, each row of the contained

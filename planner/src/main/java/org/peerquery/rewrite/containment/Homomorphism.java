@@ -1,13 +1,13 @@
 package org.peerquery.rewrite.containment;
 
-import org.peerquery.rewrite.term.WorkMeter;
-import org.peerquery.rewrite.term.Variables;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Atom;
 import org.peerquery.logic.Conjunction;
 import org.peerquery.logic.Constraint;
 import org.peerquery.logic.Domain;
+import org.peerquery.rewrite.term.Variables;
+import org.peerquery.rewrite.term.WorkMeter;
 
 /**
  * Searches for a map from a conjunction's variables to those of {@link Premises} under which each

@@ -1,10 +1,5 @@
 package org.peerquery.rewrite.containment;
 
-import org.peerquery.rewrite.term.ConjunctionBuilder;
-import org.peerquery.rewrite.term.WorkMeter;
-import org.peerquery.rewrite.term.Variables;
-import org.peerquery.rewrite.term.Outputs;
-import org.peerquery.rewrite.term.VariableSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -16,6 +11,11 @@ import org.peerquery.logic.Constraint;
 import org.peerquery.logic.Goal;
 import org.peerquery.logic.Output;
 import org.peerquery.logic.Terms;
+import org.peerquery.rewrite.term.ConjunctionBuilder;
+import org.peerquery.rewrite.term.Outputs;
+import org.peerquery.rewrite.term.VariableSet;
+import org.peerquery.rewrite.term.Variables;
+import org.peerquery.rewrite.term.WorkMeter;
 
 /**
  * Reduces a goal to its core: it removes each atom that a homomorphism folds onto the others, each
@@ -26,7 +26,7 @@ public final class Minimizer {
   private final Premises premises = new Premises();
   private final ConjunctionBuilder builder = new ConjunctionBuilder();
   private final CanonicalForm canonicalForm = new CanonicalForm();
-  
+
   private final VariableSet remainingVariables = new VariableSet();
   private final IntConsumer pinning = this::pinVariable;
   private final Homomorphism homomorphism;
@@ -113,8 +113,8 @@ public final class Minimizer {
 
   private boolean subsumesAlternative(Conjunction alternative, Conjunction other) {
     homomorphism.resetWorkLimit();
- premises.pushConjunction(other);
- boolean subsumes = cover.findCoveringExtension(alternative, other.getOutputArray());
+    premises.pushConjunction(other);
+    boolean subsumes = cover.findCoveringExtension(alternative, other.getOutputArray());
     premises.popConjunction(other);
     return subsumes;
   }

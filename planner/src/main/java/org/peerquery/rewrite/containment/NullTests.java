@@ -1,8 +1,5 @@
 package org.peerquery.rewrite.containment;
 
-import org.peerquery.rewrite.term.Guards;
-import org.peerquery.rewrite.term.Variables;
-import org.peerquery.rewrite.term.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -12,6 +9,9 @@ import org.peerquery.logic.Constraint;
 import org.peerquery.logic.Output;
 import org.peerquery.logic.Term;
 import org.peerquery.logic.Terms;
+import org.peerquery.rewrite.term.Guards;
+import org.peerquery.rewrite.term.Lists;
+import org.peerquery.rewrite.term.Variables;
 
 /**
  * Removes the tests that change no answer. If some outputs are NULL wherever a test fails, then a
@@ -50,7 +50,10 @@ public final class NullTests {
 
   /** Returns whether {@code test} bounds a variable of a join or call, which a goal must state. */
   private static boolean isStated(
-      Constraint.Member test, Conjunction part, List<Constraint> others, List<Conjunction> context) {
+      Constraint.Member test,
+      Conjunction part,
+      List<Constraint> others,
+      List<Conjunction> context) {
     if (!(test.term() instanceof Term.Variable variable)) {
       return false;
     }

@@ -1,9 +1,5 @@
 package org.peerquery.rewrite.containment;
 
-import org.peerquery.rewrite.term.Variables;
-import org.peerquery.rewrite.term.Lists;
-import org.peerquery.rewrite.term.TermSimplifier;
-import org.peerquery.rewrite.term.Outputs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -16,6 +12,10 @@ import org.peerquery.logic.Term;
 import org.peerquery.logic.Terms;
 import org.peerquery.model.ValueFunction.Code;
 import org.peerquery.model.ValueFunction.CodeList;
+import org.peerquery.rewrite.term.Lists;
+import org.peerquery.rewrite.term.Outputs;
+import org.peerquery.rewrite.term.TermSimplifier;
+import org.peerquery.rewrite.term.Variables;
 
 /** Decides whether one output shows the same value as another wherever that other shows one. */
 final class OutputCover {

@@ -1,6 +1,5 @@
 package org.peerquery.rewrite.containment;
 
-import org.peerquery.rewrite.term.TermSimplifier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -10,6 +9,7 @@ import org.peerquery.logic.Conjunction;
 import org.peerquery.logic.Constraint;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Term;
+import org.peerquery.rewrite.term.TermSimplifier;
 
 /** A stack of atoms and constraints that are known to hold: the target of a homomorphism. */
 public final class Premises {

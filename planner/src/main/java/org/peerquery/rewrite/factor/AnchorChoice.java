@@ -18,7 +18,8 @@ final class AnchorChoice {
 
   /**
    * Returns {@code goal}, which has no anchor, with the best one if it can have any. The best has
-   * slots in the most directions and is joined by its record key, and among equals has the largest table.
+   * slots in the most directions and is joined by its record key, and among equals has the largest
+   * table.
    */
   static Goal markBestAnchor(Goal goal, Layout layout) {
     Goal best = goal;
@@ -45,7 +46,8 @@ final class AnchorChoice {
     boolean hasOwnSlots = false;
     for (Goal component : FactorSplitter.splitGoal(anchored, new BitSet())) {
       if (FactorOrder.orderColumns(component).length > 0) {
-        boolean isOwn = component.required().getAtomArray().length + component.getGroupArrays().length == 1;
+        boolean isOwn =
+            component.required().getAtomArray().length + component.getGroupArrays().length == 1;
         hasOwnSlots |= isOwn;
         branchCount += isOwn ? 0 : 1;
       }
@@ -62,7 +64,10 @@ final class AnchorChoice {
   private static int measureTable(Table table, Layout layout) {
     int size = table.columns().size();
     for (Table other : layout.tables()) {
-      size += other.columns().stream().anyMatch(column -> table.name().equals(column.referencedTable())) ? 2 : 0;
+      size +=
+          other.columns().stream().anyMatch(column -> table.name().equals(column.referencedTable()))
+              ? 2
+              : 0;
     }
     return size;
   }

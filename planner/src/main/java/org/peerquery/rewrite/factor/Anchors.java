@@ -1,11 +1,5 @@
 package org.peerquery.rewrite.factor;
 
-import org.peerquery.rewrite.term.Goals;
-import org.peerquery.rewrite.term.ConjunctionBuilder;
-import org.peerquery.rewrite.term.Variables;
-import org.peerquery.rewrite.term.Outputs;
-import java.util.stream.IntStream;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -18,6 +12,10 @@ import org.peerquery.logic.Conjunction;
 import org.peerquery.logic.Goal;
 import org.peerquery.logic.Output;
 import org.peerquery.model.Layout;
+import org.peerquery.rewrite.term.ConjunctionBuilder;
+import org.peerquery.rewrite.term.Goals;
+import org.peerquery.rewrite.term.Outputs;
+import org.peerquery.rewrite.term.Variables;
 
 /**
  * Operations on anchored goals. Column 0 of such a goal holds a variable that stands for the row of
@@ -69,12 +67,16 @@ public final class Anchors {
   /** Returns the goal that has the anchor of {@code goal} and nothing else. */
   public static Goal retainAnchor(Goal goal) {
     Atom anchor = Objects.requireNonNull(findAnchor(goal));
-    Atom bare = Variables.renameAtom(anchor, variable -> variable == getRowVariable(anchor) ? 0 : Atom.UNUSED);
+    Atom bare =
+        Variables.renameAtom(
+            anchor, variable -> variable == getRowVariable(anchor) ? 0 : Atom.UNUSED);
     Output row = new Output(ANCHOR_COLUMN, Variables.getVariable(0));
     return new Goal(1, 1, new Conjunction(List.of(bare), List.of(), List.of(row)), List.of());
   }
 
-  /** Outputs {@code count} positions of the anchor after its row, which the rule for it must fill. */
+  /**
+   * Outputs {@code count} positions of the anchor after its row, which the rule for it must fill.
+   */
   public static Goal appendAnchorColumns(Goal goal, int count) {
     Atom anchor = Objects.requireNonNull(findAnchor(goal));
     int[] variables = new int[anchor.getWidth() + count];
@@ -82,10 +84,13 @@ public final class Anchors {
     List<Output> outputs = new ArrayList<>(goal.required().outputs());
     for (int index = 0; index < count; index++) {
       variables[anchor.getWidth() + index] = goal.variableCount() + index;
-      outputs.add(new Output(goal.columnCount() + index, Variables.getVariable(goal.variableCount() + index)));
+      outputs.add(
+          new Output(
+              goal.columnCount() + index, Variables.getVariable(goal.variableCount() + index)));
     }
     List<Atom> atoms = new ArrayList<>(goal.required().atoms());
-    atoms.set(atoms.indexOf(anchor), new Atom(anchor.getTableIndex(), variables, anchor.isStoredOnly()));
+    atoms.set(
+        atoms.indexOf(anchor), new Atom(anchor.getTableIndex(), variables, anchor.isStoredOnly()));
     return new Goal(
         goal.variableCount() + count,
         goal.columnCount() + count,
@@ -121,14 +126,19 @@ public final class Anchors {
         groups.add(new ArrayList<>());
         for (Conjunction alternative : group) {
           builder.addBody(alternative, renaming);
-          groups.getLast().add(builder.buildConjunction(renameSlots(alternative, renaming, firstSlot)));
+          groups
+              .getLast()
+              .add(builder.buildConjunction(renameSlots(alternative, renaming, firstSlot)));
         }
       }
       variableCount += goal.variableCount();
       slotCount += goal.columnCount() - 1;
     }
     return new Goal(
-        variableCount, slotCount + 1, required.buildConjunction(outputs.toArray(Output[]::new)), groups);
+        variableCount,
+        slotCount + 1,
+        required.buildConjunction(outputs.toArray(Output[]::new)),
+        groups);
   }
 
   /** Maps in {@code roots} the variables that share an anchor column to one of them. */
@@ -164,7 +174,8 @@ public final class Anchors {
     for (Output output : part.getOutputArray()) {
       if (output.column() != ANCHOR_COLUMN) {
         outputs.add(
-            Outputs.moveOutput(Variables.renameOutput(output, renaming), firstSlot + output.column()));
+            Outputs.moveOutput(
+                Variables.renameOutput(output, renaming), firstSlot + output.column()));
       }
     }
     return outputs.toArray(ConjunctionBuilder.NO_OUTPUTS);

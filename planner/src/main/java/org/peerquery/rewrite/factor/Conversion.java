@@ -1,9 +1,5 @@
 package org.peerquery.rewrite.factor;
 
-import org.peerquery.rewrite.term.Guards;
-import org.peerquery.rewrite.unfold.Workspace;
-import org.peerquery.rewrite.term.Variables;
-import org.peerquery.rewrite.term.TermSimplifier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -12,6 +8,10 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Constraint;
 import org.peerquery.logic.Output;
 import org.peerquery.logic.Term;
+import org.peerquery.rewrite.term.Guards;
+import org.peerquery.rewrite.term.TermSimplifier;
+import org.peerquery.rewrite.term.Variables;
+import org.peerquery.rewrite.unfold.Workspace;
 
 /**
  * The value functions and guards that turn stored cells into one result cell. It is NULL unless

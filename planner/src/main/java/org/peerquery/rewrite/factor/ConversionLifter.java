@@ -1,17 +1,11 @@
 package org.peerquery.rewrite.factor;
 
-import org.peerquery.rewrite.term.Goals;
-import org.peerquery.rewrite.term.ConjunctionBuilder;
-import org.peerquery.rewrite.term.Guards;
-import org.peerquery.rewrite.term.Variables;
-import org.peerquery.rewrite.term.Outputs;
-import java.util.PrimitiveIterator;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.PrimitiveIterator;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +15,11 @@ import org.peerquery.logic.Goal;
 import org.peerquery.logic.Output;
 import org.peerquery.logic.Term;
 import org.peerquery.model.IndexedSet;
+import org.peerquery.rewrite.term.ConjunctionBuilder;
+import org.peerquery.rewrite.term.Goals;
+import org.peerquery.rewrite.term.Guards;
+import org.peerquery.rewrite.term.Outputs;
+import org.peerquery.rewrite.term.Variables;
 
 /**
  * Takes the value functions out of a goal's outputs, which leaves a goal whose columns are {@link
@@ -115,7 +114,8 @@ final class ConversionLifter {
 
   private Output[] listSlotOutputs(int partIndex) {
     List<Output> outputs = new ArrayList<>();
-    Output anchor = Outputs.findOutput(parts.get(partIndex).getOutputArray(), Anchors.ANCHOR_COLUMN);
+    Output anchor =
+        Outputs.findOutput(parts.get(partIndex).getOutputArray(), Anchors.ANCHOR_COLUMN);
     if (anchor != null) {
       outputs.add(anchor);
     }

@@ -1,6 +1,5 @@
 package org.peerquery.rewrite.factor;
 
-import org.peerquery.rewrite.term.Variables;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -14,6 +13,7 @@ import org.peerquery.logic.Constraint;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Output;
 import org.peerquery.logic.Terms;
+import org.peerquery.rewrite.term.Variables;
 
 /** Interns {@link Conversion}s, which do not depend on any layout. Thread-safe. */
 public final class ConversionTable {
@@ -40,7 +40,8 @@ public final class ConversionTable {
     }
     List<Constraint.Member> guards = new ArrayList<>();
     for (Constraint.Member guard : output.guards()) {
-      guards.add(new Constraint.Member(guard.term(), guard.domain().intersectDomain(Domain.VALUES)));
+      guards.add(
+          new Constraint.Member(guard.term(), guard.domain().intersectDomain(Domain.VALUES)));
     }
     List<Integer> variables = new ArrayList<>();
     IntConsumer collector =
@@ -52,7 +53,9 @@ public final class ConversionTable {
     Terms.visitVariables(output.term(), collector);
     guards.sort(
         Comparator.comparing(
-            guard -> Variables.renameTerm(guard.term(), each -> 1 + variables.indexOf(each)).toString()));
+            guard ->
+                Variables.renameTerm(guard.term(), each -> 1 + variables.indexOf(each))
+                    .toString()));
     guards.forEach(guard -> Terms.visitVariables(guard, collector));
     Output canonical =
         Variables.renameOutput(new Output(0, output.term(), guards), variables::indexOf);

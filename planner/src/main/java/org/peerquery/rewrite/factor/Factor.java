@@ -1,8 +1,5 @@
 package org.peerquery.rewrite.factor;
 
-import org.peerquery.rewrite.term.Goals;
-import org.peerquery.rewrite.unfold.Workspace;
-import org.peerquery.rewrite.term.TermSimplifier;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -17,6 +14,9 @@ import org.peerquery.logic.Domain;
 import org.peerquery.logic.Goal;
 import org.peerquery.logic.Interval;
 import org.peerquery.logic.Output;
+import org.peerquery.rewrite.term.Goals;
+import org.peerquery.rewrite.term.TermSimplifier;
+import org.peerquery.rewrite.unfold.Workspace;
 
 /**
  * A part of a goal that shares variables with the other parts only through the {@link Anchors
@@ -39,7 +39,7 @@ public final class Factor {
   private final int anchorTable;
   private final int[] anchorColumns;
   private final MemoTable<Factor> derivedFactors = new MemoTable<>();
-  
+
   private final FactorList list;
 
   private long knownSlots;
@@ -55,8 +55,8 @@ public final class Factor {
     this.goal = goal;
     this.strictSlots = strictSlots;
     list = new FactorList(null, this);
- Atom anchor = Anchors.findAnchor(goal);
- anchorTable = anchor == null ? Anchors.NO_TABLE : anchor.getTableIndex();
+    Atom anchor = Anchors.findAnchor(goal);
+    anchorTable = anchor == null ? Anchors.NO_TABLE : anchor.getTableIndex();
     anchorColumns =
         anchor == null
             ? new int[0]
@@ -185,7 +185,11 @@ public final class Factor {
   boolean contradicts(Factor other) {
     return (filterSignature & other.filterSignature) != 0
         && Arrays.stream(anchorColumns)
-            .anyMatch(column -> findAnchorDomain(column).intersectDomain(other.findAnchorDomain(column)).isEmpty());
+            .anyMatch(
+                column ->
+                    findAnchorDomain(column)
+                        .intersectDomain(other.findAnchorDomain(column))
+                        .isEmpty());
   }
 
   private Domain findAnchorDomain(int column) {
@@ -219,7 +223,9 @@ public final class Factor {
     int[] columns = new int[goal.columnCount()];
     Arrays.setAll(columns, column -> column == 0 || (slots >> (column - 1) & 1) != 0 ? column : -1);
     return derivedFactors.put(
-        key, table.internFactor(workspace.minimizeGoal(Goals.selectColumns(goal, columns)), strictSlots));
+        key,
+        table.internFactor(
+            workspace.minimizeGoal(Goals.selectColumns(goal, columns)), strictSlots));
   }
 
   @Override

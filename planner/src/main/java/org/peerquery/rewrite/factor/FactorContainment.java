@@ -1,9 +1,9 @@
 package org.peerquery.rewrite.factor;
 
-import org.peerquery.rewrite.unfold.Workspace;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.rewrite.unfold.Workspace;
 
 /**
  * Decides containment between {@link FactoredGoal}s from memoized results on their parts. Used by
@@ -47,8 +47,8 @@ public final class FactorContainment {
   }
 
   /**
-   * Returns {@code goal} without unused slots and implied factors, and with its factors in the order
-   * of their ids. Returns null if its factors contradict each other.
+   * Returns {@code goal} without unused slots and implied factors, and with its factors in the
+   * order of their ids. Returns null if its factors contradict each other.
    */
   public @Nullable FactoredGoal minimizeGoal(FactoredGoal goal) {
     Factor[] factors = goal.getFactors();
@@ -71,7 +71,9 @@ public final class FactorContainment {
       Factor factor = Objects.requireNonNull(kept[index]);
       kept[index] = null;
       boolean isLast = count == 0 && index == factors.length - 1;
-      if (usedSlots[index] != 0 || isLast || !containsFactors(factor, clearImages(0, factor), kept)) {
+      if (usedSlots[index] != 0
+          || isLast
+          || !containsFactors(factor, clearImages(0, factor), kept)) {
         kept[index] = factor;
         order[count++] = (long) factor.getId() << Integer.SIZE | index;
       }
@@ -87,7 +89,8 @@ public final class FactorContainment {
     for (int index = 0; index < cells.length; index++) {
       cells[index] =
           FactoredGoal.packCell(
-              newIndexes[FactoredGoal.getFactorIndex(cells[index])], FactoredGoal.getSlot(cells[index]));
+              newIndexes[FactoredGoal.getFactorIndex(cells[index])],
+              FactoredGoal.getSlot(cells[index]));
     }
     return goal.withFactors(sorted, cells);
   }
@@ -181,7 +184,9 @@ public final class FactorContainment {
   /** Tests {@code factor} against the non-null {@code others}, and overwrites {@code images}. */
   private boolean containsFactors(Factor factor, int[] images, @Nullable Factor[] others) {
     FactorList joined = joinHolders(images, factor.getSlotCount(), others);
-    if (joined == null ? isImpliedByOne(factor, images, others) : factor.asList().contains(joined, images, workspace)) {
+    if (joined == null
+        ? isImpliedByOne(factor, images, others)
+        : factor.asList().contains(joined, images, workspace)) {
       return true;
     }
     // What the other factors require can satisfy a condition of this one.
@@ -193,7 +198,8 @@ public final class FactorContainment {
         joined = joinFactors(joined, other);
       }
     }
-    return hasMorePremises && factor.asList().contains(Objects.requireNonNull(joined), images, workspace);
+    return hasMorePremises
+        && factor.asList().contains(Objects.requireNonNull(joined), images, workspace);
   }
 
   private boolean isImpliedByOne(Factor factor, int[] images, @Nullable Factor[] others) {
@@ -201,11 +207,16 @@ public final class FactorContainment {
       return true;
     }
     for (Factor other : others) {
-      if (other != null && other.canSupport(factor) && factor.asList().contains(other.asList(), images, workspace)) {
- return true; } } return false;
+      if (other != null
+          && other.canSupport(factor)
+          && factor.asList().contains(other.asList(), images, workspace)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static FactorList joinFactors(@Nullable FactorList first, Factor second) {
- return first == null ? second.asList() : first.appendFactor(second);
+    return first == null ? second.asList() : first.appendFactor(second);
   }
 }

@@ -1,13 +1,13 @@
 package org.peerquery.rewrite.factor;
 
-import org.peerquery.rewrite.term.Goals;
-import org.peerquery.rewrite.unfold.Workspace;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Goal;
+import org.peerquery.rewrite.term.Goals;
+import org.peerquery.rewrite.unfold.Workspace;
 
 /**
  * A list of factors on either side of a containment test, with the memo of those tests. The factors
@@ -41,7 +41,9 @@ final class FactorList {
     return slotCount;
   }
 
-  /** Returns this list with {@code next} at its end, and the slots of {@code next} after all others. */
+  /**
+   * Returns this list with {@code next} at its end, and the slots of {@code next} after all others.
+   */
   FactorList appendFactor(Factor next) {
     FactorList known = extensions.get(next.getId());
     if (known != null) {

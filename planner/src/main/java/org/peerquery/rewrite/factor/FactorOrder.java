@@ -1,7 +1,5 @@
 package org.peerquery.rewrite.factor;
 
-import org.peerquery.rewrite.term.Goals;
-import org.peerquery.rewrite.term.Variables;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -12,6 +10,8 @@ import org.peerquery.logic.Conjunction;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Goal;
 import org.peerquery.logic.Output;
+import org.peerquery.rewrite.term.Goals;
+import org.peerquery.rewrite.term.Variables;
 
 /**
  * Orders the atoms, alternatives and slots of a factor by hashes of their structure, so that
@@ -29,7 +29,8 @@ final class FactorOrder {
       Conjunction part = parts.get(index);
       for (Output output : part.getOutputArray()) {
         int variable = Variables.findSoleVariable(output.term());
-        int hash = hashVariable(variable, part) + (index == 0 ? 0 : 31 * hashVariable(variable, required));
+        int hash =
+            hashVariable(variable, part) + (index == 0 ? 0 : 31 * hashVariable(variable, required));
         hashes.merge(output.column(), hash, Integer::sum);
       }
     }

@@ -1,8 +1,5 @@
 package org.peerquery.rewrite.factor;
 
-import org.peerquery.rewrite.term.Goals;
-import org.peerquery.rewrite.term.ConjunctionBuilder;
-import org.peerquery.rewrite.term.Variables;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -20,6 +17,9 @@ import org.peerquery.logic.Goal;
 import org.peerquery.logic.Output;
 import org.peerquery.logic.Term;
 import org.peerquery.logic.Terms;
+import org.peerquery.rewrite.term.ConjunctionBuilder;
+import org.peerquery.rewrite.term.Goals;
+import org.peerquery.rewrite.term.Variables;
 
 /** Splits an anchored goal into the parts that connect only through its anchor. Used once. */
 final class FactorSplitter {
@@ -64,7 +64,9 @@ final class FactorSplitter {
   /** Returns at least one goal, each with the variables and columns of {@code goal}. */
   static List<Goal> splitGoal(Goal goal, BitSet strictSlots) {
     Atom anchor = Anchors.findAnchor(goal);
-    return anchor == null ? List.of(goal) : new FactorSplitter(goal, anchor, strictSlots).listGoals();
+    return anchor == null
+        ? List.of(goal)
+        : new FactorSplitter(goal, anchor, strictSlots).listGoals();
   }
 
   @SuppressWarnings("ReferenceEquality") // The anchor is one of the atoms.
@@ -91,7 +93,8 @@ final class FactorSplitter {
     }
     for (Conjunction[] group : goal.getGroupArrays()) {
       findComponent(
-              visitor -> Arrays.stream(group).forEach(part -> Variables.visitConjunction(part, visitor)))
+              visitor ->
+                  Arrays.stream(group).forEach(part -> Variables.visitConjunction(part, visitor)))
           .groups
           .add(group);
     }
@@ -133,14 +136,18 @@ final class FactorSplitter {
         Variables.renameAtom(
             anchor,
             variable ->
-                variable == rowVariable || component.variables.get(variable) ? variable : Atom.UNUSED);
+                variable == rowVariable || component.variables.get(variable)
+                    ? variable
+                    : Atom.UNUSED);
     BitSet stated = findStatedVariables(component, ownAnchor);
     statedVariables.or(stated);
     ConjunctionBuilder builder = new ConjunctionBuilder();
     builder.addAtom(ownAnchor);
     component.atoms.forEach(builder::addAtom);
     component.constraints.forEach(builder::addAnyConstraint);
-    for (int variable = stated.nextSetBit(0); variable >= 0; variable = stated.nextSetBit(variable + 1)) {
+    for (int variable = stated.nextSetBit(0);
+        variable >= 0;
+        variable = stated.nextSetBit(variable + 1)) {
       Domain domain = Goals.findDomain(goal.required(), variable);
       if (domain != null) {
         builder.addDomain(variable, domain);
@@ -158,8 +165,9 @@ final class FactorSplitter {
   }
 
   /**
-   * Returns the anchor's variables that the required part of {@code component} needs to be not NULL.
-   * The domains of the others stay out, so that the factor is the same under any filter on them.
+   * Returns the anchor's variables that the required part of {@code component} needs to be not
+   * NULL. The domains of the others stay out, so that the factor is the same under any filter on
+   * them.
    */
   private BitSet findStatedVariables(Component component, Atom ownAnchor) {
     BitSet stated = Variables.collectFromAtoms(component.atoms);

@@ -1,9 +1,5 @@
 package org.peerquery.rewrite.factor;
 
-import org.peerquery.rewrite.term.Goals;
-import org.peerquery.rewrite.unfold.Workspace;
-import org.peerquery.rewrite.unfold.Unfolder;
-import org.peerquery.rewrite.unfold.RuleSet;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -15,6 +11,10 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Conjunction;
 import org.peerquery.logic.Goal;
 import org.peerquery.model.Layout;
+import org.peerquery.rewrite.term.Goals;
+import org.peerquery.rewrite.unfold.RuleSet;
+import org.peerquery.rewrite.unfold.Unfolder;
+import org.peerquery.rewrite.unfold.Workspace;
 
 /** Interns the {@link Factor}s over one layout. Thread-safe. */
 public final class FactorTable {
@@ -24,7 +24,7 @@ public final class FactorTable {
   private record Key(Goal goal, BitSet strictSlots) {}
 
   private final Layout layout;
- 
+
   private final @Nullable RuleSet storedRules;
   private final ConversionTable conversions;
   private final Map<Key, Factor> factors = new ConcurrentHashMap<>();
@@ -38,7 +38,7 @@ public final class FactorTable {
    */
   public FactorTable(Layout layout, @Nullable RuleSet storedRules, ConversionTable conversions) {
     this.layout = layout;
- 
+
     this.storedRules = storedRules;
     this.conversions = conversions;
   }

@@ -137,6 +137,10 @@ public final class FactoredGoal {
 
   @Override
   public String toString() {
-    return Arrays.toString(conversions) + " of " + Arrays.toString(cells) + " in " + Arrays.toString(factors);
+    return Arrays.toString(conversions)
+        + " of "
+        + Arrays.toString(cells)
+        + " in "
+        + Arrays.toString(factors);
   }
 }

@@ -1,10 +1,5 @@
 package org.peerquery.rewrite.factor;
 
-import org.peerquery.rewrite.term.Goals;
-import org.peerquery.rewrite.term.ConjunctionBuilder;
-import org.peerquery.rewrite.unfold.Workspace;
-import org.peerquery.rewrite.term.TermSimplifier;
-import org.peerquery.rewrite.term.Outputs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -16,6 +11,11 @@ import org.peerquery.logic.Constraint;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Goal;
 import org.peerquery.logic.Output;
+import org.peerquery.rewrite.term.ConjunctionBuilder;
+import org.peerquery.rewrite.term.Goals;
+import org.peerquery.rewrite.term.Outputs;
+import org.peerquery.rewrite.term.TermSimplifier;
+import org.peerquery.rewrite.unfold.Workspace;
 
 /** Converts a {@link FactoredGoal} back into a goal. Used once. */
 public final class GoalAssembler {
@@ -69,7 +69,8 @@ public final class GoalAssembler {
     List<Constraint.Member> tests = new ArrayList<>();
     List<Output> outputs = new ArrayList<>();
     for (int column = 0; column < columnCount; column++) {
-      Output output = findOwner(column) == REQUIRED ? convertSlots(column, slotGoal.required()) : null;
+      Output output =
+          findOwner(column) == REQUIRED ? convertSlots(column, slotGoal.required()) : null;
       if (strictColumns.get(column)) {
         if (output == null || !TermSimplifier.simplifyMember(output.term(), Domain.VALUES, tests)) {
           return null;
@@ -160,7 +161,8 @@ public final class GoalAssembler {
     int[] slotColumns = new int[conversion == null ? 0 : conversion.getArity()];
     for (int index = 0; index < slotColumns.length; index++) {
       int cell = factored.getCell(column, index);
-      slotColumns[index] = firstColumns[FactoredGoal.getFactorIndex(cell)] + FactoredGoal.getSlot(cell);
+      slotColumns[index] =
+          firstColumns[FactoredGoal.getFactorIndex(cell)] + FactoredGoal.getSlot(cell);
     }
     return slotColumns;
   }

@@ -1,21 +1,15 @@
 package org.peerquery.rewrite.factor;
 
-import org.peerquery.rewrite.term.Goals;
-import org.peerquery.rewrite.unfold.Workspace;
-import org.peerquery.rewrite.containment.Premises;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.peerquery.logic.Atom;
-import org.peerquery.logic.Constraint;
-import org.peerquery.logic.Domain;
 import org.peerquery.logic.Goal;
 import org.peerquery.logic.Output;
 import org.peerquery.logic.Term;
-import org.peerquery.model.Layout;
-import org.peerquery.model.Table;
+import org.peerquery.rewrite.containment.Premises;
+import org.peerquery.rewrite.term.Goals;
+import org.peerquery.rewrite.unfold.Workspace;
 
 /** Converts goals into {@link FactoredGoal}s. */
 public final class GoalFactorizer {
@@ -83,6 +77,4 @@ public final class GoalFactorizer {
     }
     return new FactoredGoal(factors, conversions, firstCells, cells);
   }
-
-  
 }

@@ -1,19 +1,16 @@
 package org.peerquery.rewrite.graph;
 
-import org.peerquery.rewrite.factor.MemoTable;
-import org.peerquery.rewrite.unfold.Workspace;
-import org.peerquery.rewrite.factor.Factor;
-import org.peerquery.rewrite.unfold.Unfolder;
-import org.peerquery.rewrite.factor.Anchors;
-import org.peerquery.rewrite.factor.FactoredGoal;
-import org.peerquery.rewrite.unfold.CompiledRule;
-import org.peerquery.rewrite.unfold.RuleSet;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Goal;
-import org.peerquery.model.Table;
+import org.peerquery.rewrite.factor.Anchors;
+import org.peerquery.rewrite.factor.Factor;
+import org.peerquery.rewrite.factor.FactoredGoal;
+import org.peerquery.rewrite.factor.MemoTable;
+import org.peerquery.rewrite.unfold.CompiledRule;
+import org.peerquery.rewrite.unfold.RuleSet;
+import org.peerquery.rewrite.unfold.Unfolder;
+import org.peerquery.rewrite.unfold.Workspace;
 
 /**
  * One rule as the source of an anchor row, with the memo of the factors that were unfolded through
@@ -34,23 +31,23 @@ public final class AnchorRule {
   public record Transfer(FactoredGoal[] goals, boolean complete) {}
 
   private final Transition transition;
- private final RuleSet rules;
-private final int line;
- private final @Nullable RuleBranches ruleBranches;
+  private final RuleSet rules;
+  private final int line;
+  private final @Nullable RuleBranches ruleBranches;
 
   /** The branches that each target column reads, or null if the result has no such anchor. */
   private final long @Nullable [] branchesByColumn;
 
   private final MemoTable<Transfer> transfers = new MemoTable<>();
   private final MemoTable<Boolean> unfilteredMatches = new MemoTable<>();
- private final MemoTable<Boolean> independentFactors = new MemoTable<>();
+  private final MemoTable<Boolean> independentFactors = new MemoTable<>();
 
   /** Creates the instance for goals without an anchor, whose atoms all take any rule. */
   AnchorRule(Transition transition) {
     this.transition = transition;
     rules = transition.getRules();
     line = 0;
- ruleBranches = null;
+    ruleBranches = null;
     branchesByColumn = null;
   }
 
@@ -59,11 +56,16 @@ private final int line;
     line = rule.line();
     RuleBranches best =
         RuleBranches.chooseAnchor(
-            rule, transition.getTargetLayout().tables().get(tableIndex), transition.getSourceFactors().getLayout());
+            rule,
+            transition.getTargetLayout().tables().get(tableIndex),
+            transition.getSourceFactors().getLayout());
     ruleBranches = best;
- branchesByColumn = best == null ? null : best.listBranchesByColumn();
+    branchesByColumn = best == null ? null : best.listBranchesByColumn();
     CompiledRule anchored = rule.appendHead(best == null ? null : best.createRowHead());
-    rules = transition.getRules().withAnchorRule(new RuleSet.SoleRule(anchored, tableIndex, rule.heads().length));
+    rules =
+        transition
+            .getRules()
+            .withAnchorRule(new RuleSet.SoleRule(anchored, tableIndex, rule.heads().length));
   }
 
   public int getLine() {
@@ -90,14 +92,19 @@ private final int line;
    */
   boolean isIndependent(Factor factor, Workspace workspace) {
     Boolean known = independentFactors.get(factor.getId());
-    return known != null ? known : independentFactors.put(factor.getId(), testIndependence(factor, workspace));
+    return known != null
+        ? known
+        : independentFactors.put(factor.getId(), testIndependence(factor, workspace));
   }
 
   /** Each result beside each match of the branches must also be a result with that very match. */
   private boolean testIndependence(Factor factor, Workspace workspace) {
     long branches = findBranches(factor);
     RuleSet.SoleRule sole = rules.anchorRule();
-    if (ruleBranches == null || sole == null || ruleBranches.includesChoice(branches) || (factor.isFunctional() && factor.hasOutputs())) {
+    if (ruleBranches == null
+        || sole == null
+        || ruleBranches.includesChoice(branches)
+        || (factor.isFunctional() && factor.hasOutputs())) {
       return false;
     }
     CompiledRule extended = sole.rule();
@@ -105,19 +112,23 @@ private final int line;
     for (CompiledRule.Head head : rowHeads) {
       extended = extended.appendHead(head);
     }
-    RuleSet rowRules = rules.withAnchorRule(new RuleSet.SoleRule(extended, sole.tableIndex(), sole.rowColumn()));
+    RuleSet rowRules =
+        rules.withAnchorRule(new RuleSet.SoleRule(extended, sole.tableIndex(), sole.rowColumn()));
     Goal goal = factor.getGoal();
     Unfolder.Unfolding alone = workspace.minimizeUnfolding(workspace.unfoldGoal(goal, rules));
     Unfolder.Unfolding rows =
-        workspace.unfoldGoal(Anchors.appendAnchorColumns(Anchors.retainAnchor(goal), rowHeads.size()), rowRules);
-    Unfolder.Unfolding together = workspace.unfoldGoal(Anchors.appendAnchorColumns(goal, rowHeads.size()), rowRules);
+        workspace.unfoldGoal(
+            Anchors.appendAnchorColumns(Anchors.retainAnchor(goal), rowHeads.size()), rowRules);
+    Unfolder.Unfolding together =
+        workspace.unfoldGoal(Anchors.appendAnchorColumns(goal, rowHeads.size()), rowRules);
     if (!alone.complete() || !rows.complete()) {
       return false;
     }
     for (Goal result : alone.goals()) {
       for (Goal match : rows.goals()) {
         Goal product = Anchors.joinGoals(List.of(result, workspace.canonicalizeGoal(match)));
-        if (together.goals().stream().noneMatch(container -> workspace.containsGoal(container, product))) {
+        if (together.goals().stream()
+            .noneMatch(container -> workspace.containsGoal(container, product))) {
           return false;
         }
       }

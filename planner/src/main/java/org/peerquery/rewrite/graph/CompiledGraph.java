@@ -1,11 +1,9 @@
 package org.peerquery.rewrite.graph;
 
-import org.peerquery.rewrite.factor.ConversionTable;
-import java.util.HashSet;
-
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +17,7 @@ import org.peerquery.model.BrokenMapping;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Mapping;
 import org.peerquery.model.MappingGraph;
+import org.peerquery.rewrite.factor.ConversionTable;
 
 /**
  * One graph version as the planner searches it. Peers are numbered in name order.
@@ -75,7 +74,7 @@ public final class CompiledGraph {
   private final List<List<Node>> nodesByPeer = new ArrayList<>();
   private final List<List<Mapping>> incidentMappings = new ArrayList<>();
   private final List<Set<Integer>> constantTables = new ArrayList<>();
- private final Map<String, Set<Object>> codesByPeer = new ConcurrentHashMap<>();
+  private final Map<String, Set<Object>> codesByPeer = new ConcurrentHashMap<>();
   private final KeyColumns keyColumns;
   private int nodeCount;
 
@@ -118,13 +117,15 @@ public final class CompiledGraph {
             : null;
     peerIndexes.put(name, peers.size());
     peers.add(
-        known != null && (known.getPublishedLayout() == layout || known.getPublishedLayout().equals(layout))
+        known != null
+                && (known.getPublishedLayout() == layout
+                    || known.getPublishedLayout().equals(layout))
             ? known
             : new CompiledPeer(name, layout, conversions));
     relayNodes.add(new LinkedHashMap<>(2));
     nodesByPeer.add(new ArrayList<>(2));
     incidentMappings.add(new ArrayList<>());
- constantTables.add(new HashSet<>(peers.getLast().getCodeTables().keySet()));
+    constantTables.add(new HashSet<>(peers.getLast().getCodeTables().keySet()));
   }
 
   @SuppressWarnings("ReferenceEquality") // Identity is how a graph marks an unchanged part.
@@ -147,9 +148,13 @@ public final class CompiledGraph {
     incidentMappings.get(getPeerIndex(mapping.source())).add(mapping);
     incidentMappings.get(targetIndex).add(mapping);
     if (!constantTables.get(targetIndex).isEmpty()) {
-      mapping.rules().forEach(rule -> constantTables.get(targetIndex).remove(rule.targetTableIndex()));
+      mapping
+          .rules()
+          .forEach(rule -> constantTables.get(targetIndex).remove(rule.targetTableIndex()));
     }
-    relayNodes.get(targetIndex).computeIfAbsent(compiled.getTargetLinks(), _ -> createNode(targetIndex));
+    relayNodes
+        .get(targetIndex)
+        .computeIfAbsent(compiled.getTargetLinks(), _ -> createNode(targetIndex));
   }
 
   private void compileTransitions(CompiledMapping compiled) {
@@ -166,26 +171,38 @@ public final class CompiledGraph {
     Mapping mapping = compiled.getMapping();
     int sourceIndex = getPeerIndex(mapping.source());
     List<Edge> edges =
-        Objects.requireNonNull(relayNodes.get(getPeerIndex(mapping.target())).get(compiled.getTargetLinks()))
+        Objects.requireNonNull(
+                relayNodes.get(getPeerIndex(mapping.target())).get(compiled.getTargetLinks()))
             .edges;
     List<Node> sourceNodes = getNodes(sourceIndex);
- Set<Integer> constants = getConstantTables(sourceIndex);
+    Set<Integer> constants = getConstantTables(sourceIndex);
     if (mapping.networkScope()) {
       edges.add(
-          new Edge(mapping.name(), sourceNodes.getFirst(), Kind.NETWORK_SCOPE, compiled.getFirstTransition(constants)));
+          new Edge(
+              mapping.name(),
+              sourceNodes.getFirst(),
+              Kind.NETWORK_SCOPE,
+              compiled.getFirstTransition(constants)));
       return;
     }
     relayNodes
         .get(sourceIndex)
         .forEach(
             (links, node) ->
-                edges.add(new Edge(mapping.name(), node, Kind.RELAY, compiled.getRelayTransition(links, constants))));
+                edges.add(
+                    new Edge(
+                        mapping.name(),
+                        node,
+                        Kind.RELAY,
+                        compiled.getRelayTransition(links, constants))));
     if (compiled.hasStoredOnlyRules()) {
       Node stored =
           sourceNodes.size() > relayNodes.get(sourceIndex).size()
               ? sourceNodes.getLast()
               : createNode(sourceIndex);
-      edges.add(new Edge(mapping.name(), stored, Kind.STORED_ONLY, compiled.getFirstTransition(constants)));
+      edges.add(
+          new Edge(
+              mapping.name(), stored, Kind.STORED_ONLY, compiled.getFirstTransition(constants)));
     }
   }
 
@@ -245,7 +262,9 @@ public final class CompiledGraph {
   public Set<Object> getCodes(String peer) {
     return codesByPeer.computeIfAbsent(
         peer,
-        _ -> MappingCodes.collectCodes(graph.getLayout(peer), incidentMappings.get(getPeerIndex(peer))));
+        _ ->
+            MappingCodes.collectCodes(
+                graph.getLayout(peer), incidentMappings.get(getPeerIndex(peer))));
   }
 
   /** Returns the estimated heap use of the memos, which grow with each new kind of query. */

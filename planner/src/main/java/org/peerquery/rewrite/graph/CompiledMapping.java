@@ -1,18 +1,12 @@
 package org.peerquery.rewrite.graph;
 
-import org.peerquery.rewrite.unfold.RuleCompiler;
-import org.peerquery.rewrite.term.Lists;
-import org.peerquery.rewrite.unfold.CompiledRule;
-import org.peerquery.rewrite.unfold.RuleSet;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
-
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.keys.KeyCompiler;
 import org.peerquery.keys.KeyLinks;
 import org.peerquery.keys.KeyedRule;
@@ -20,6 +14,10 @@ import org.peerquery.model.Expression;
 import org.peerquery.model.Mapping;
 import org.peerquery.model.Rule;
 import org.peerquery.model.Select;
+import org.peerquery.rewrite.term.Lists;
+import org.peerquery.rewrite.unfold.CompiledRule;
+import org.peerquery.rewrite.unfold.RuleCompiler;
+import org.peerquery.rewrite.unfold.RuleSet;
 
 /**
  * A mapping in the planner's form. Graph versions share the instance, and with it the memos, until
@@ -93,8 +91,13 @@ final class CompiledMapping {
   /** Returns the rules without {@code ONLY}, for the rows of a mapping with {@code sourceLinks}. */
   Transition getRelayTransition(KeyLinks sourceLinks, Set<Integer> constantTables) {
     return transitions.computeIfAbsent(
-        new Context(sourceLinks, constantTables), _ -> createTransition(constantTables, 
-                compileKeys(sourceLinks).stream().filter(rule -> !rule.select().storedOnly()).toList()));
+        new Context(sourceLinks, constantTables),
+        _ ->
+            createTransition(
+                constantTables,
+                compileKeys(sourceLinks).stream()
+                    .filter(rule -> !rule.select().storedOnly())
+                    .toList()));
   }
 
   /**
@@ -103,7 +106,10 @@ final class CompiledMapping {
    */
   Transition getFirstTransition(Set<Integer> constantTables) {
     return transitions.computeIfAbsent(
-        new Context(null, constantTables), _ -> createTransition(constantTables, 
+        new Context(null, constantTables),
+        _ ->
+            createTransition(
+                constantTables,
                 compileKeys(KeyLinks.NONE).stream()
                     .map(rule -> mapping.networkScope() ? rule : removeOnly(rule))
                     .toList()));
@@ -140,6 +146,8 @@ final class CompiledMapping {
     return new Transition(
         target.getLayout(),
         new RuleSet(table -> rulesByTable[table], target.getCodeTables(), null),
-        source.getCodeRules(constantTables), source.getFactors(), byteCount);
+        source.getCodeRules(constantTables),
+        source.getFactors(),
+        byteCount);
   }
 }

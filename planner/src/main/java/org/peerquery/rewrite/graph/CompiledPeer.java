@@ -1,24 +1,14 @@
 package org.peerquery.rewrite.graph;
 
-import org.peerquery.rewrite.factor.FactorTable;
-import org.peerquery.rewrite.unfold.RuleCompiler;
-import org.peerquery.rewrite.unfold.CodeTable;
-import org.peerquery.rewrite.factor.ConversionTable;
-import org.peerquery.rewrite.unfold.CompiledRule;
-import org.peerquery.rewrite.unfold.RuleSet;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntUnaryOperator;
-
-import java.util.concurrent.atomic.AtomicReferenceArray;
-
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
+import java.util.function.IntUnaryOperator;
 import org.peerquery.keys.KeyedLayout;
 import org.peerquery.model.ColumnId;
 import org.peerquery.model.Condition;
@@ -26,6 +16,12 @@ import org.peerquery.model.Expression;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Select;
 import org.peerquery.model.Table;
+import org.peerquery.rewrite.factor.ConversionTable;
+import org.peerquery.rewrite.factor.FactorTable;
+import org.peerquery.rewrite.unfold.CodeTable;
+import org.peerquery.rewrite.unfold.CompiledRule;
+import org.peerquery.rewrite.unfold.RuleCompiler;
+import org.peerquery.rewrite.unfold.RuleSet;
 
 /**
  * A peer with one layout, and the factors over it. Graph versions share the instance until the
@@ -41,7 +37,7 @@ public final class CompiledPeer {
   private final FactorTable storedFactors;
   private final AtomicLong byteCount = new AtomicLong();
   private final Map<Integer, CompiledRule[]> identityRules = new ConcurrentHashMap<>(4);
- private final Map<Set<Integer>, RuleSet> codeRules = new ConcurrentHashMap<>(1);
+  private final Map<Set<Integer>, RuleSet> codeRules = new ConcurrentHashMap<>(1);
   private final Transition storedTransition;
 
   CompiledPeer(String name, Layout publishedLayout, ConversionTable conversions) {
@@ -57,11 +53,12 @@ public final class CompiledPeer {
         codeTables.put(tableIndex, new CodeTable(layout, tableIndex));
       }
     }
-    
+
     RuleSet storedRules = new RuleSet(this::getIdentityRules, Map.of(), extended);
     factors = new FactorTable(extended, null, conversions);
     storedFactors = new FactorTable(extended, storedRules, conversions);
-    storedTransition = new Transition(extended, storedRules, getCodeRules(Set.of()), storedFactors, byteCount);
+    storedTransition =
+        new Transition(extended, storedRules, getCodeRules(Set.of()), storedFactors, byteCount);
   }
 
   public String getName() {
@@ -92,10 +89,10 @@ public final class CompiledPeer {
 
   /** Returns the rules that replace each atom of {@code constantTables} by the table's rows. */
   public RuleSet getCodeRules(Set<Integer> constantTables) {
- return codeRules.computeIfAbsent(constantTables, this::createCodeRules);
-}
+    return codeRules.computeIfAbsent(constantTables, this::createCodeRules);
+  }
 
-private RuleSet createCodeRules(Set<Integer> constantTables) {
+  private RuleSet createCodeRules(Set<Integer> constantTables) {
     Map<Integer, CodeTable> replaced = new HashMap<>(codeTables);
     replaced.keySet().retainAll(constantTables);
     Map<Integer, CompiledRule[]> copies = new ConcurrentHashMap<>(4);
@@ -125,7 +122,8 @@ private RuleSet createCodeRules(Set<Integer> constantTables) {
   /** Compiles on first use, since most tables are never queried. */
   private CompiledRule[] getIdentityRules(int tableIndex) {
     return identityRules.computeIfAbsent(
-        tableIndex, _ -> compileCopy(tableIndex, column -> layout.getStoredColumn(tableIndex, column)));
+        tableIndex,
+        _ -> compileCopy(tableIndex, column -> layout.getStoredColumn(tableIndex, column)));
   }
 
   /** Returns the rule that copies each row, with {@code sourceColumns} negative for NULL. */
@@ -137,7 +135,8 @@ private RuleSet createCodeRules(Set<Integer> constantTables) {
     }
     Select.From table = new Select.From(tableIndex, false, Condition.TRUE);
     CompiledRule rule =
-        RuleCompiler.compileSelect(new Select(List.of(table), Condition.TRUE, cells, false), getLayout())
+        RuleCompiler.compileSelect(
+                new Select(List.of(table), Condition.TRUE, cells, false), getLayout())
             .getFirst();
     return new CompiledRule[] {rule.appendHead(rule.createRowHead(0))};
   }

@@ -1,14 +1,14 @@
 package org.peerquery.rewrite.graph;
 
-import org.peerquery.rewrite.unfold.Workspace;
-import org.peerquery.rewrite.factor.Conversion;
-import org.peerquery.rewrite.factor.Factor;
-import org.peerquery.rewrite.factor.FactoredGoal;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.GoalCodec;
+import org.peerquery.rewrite.factor.Conversion;
+import org.peerquery.rewrite.factor.Factor;
+import org.peerquery.rewrite.factor.FactoredGoal;
+import org.peerquery.rewrite.unfold.Workspace;
 
 /**
  * Unfolds a {@link FactoredGoal} by composing the memoized {@link AnchorRule.Transfer transfers} of
@@ -99,7 +99,8 @@ public final class FactorUnfolder {
     seenBranches = 0;
     for (int index = 0; index < goalFactors.length; index++) {
       boolean isJoined =
-          (branches[index] & sharedBranches) != 0 && !rule.isIndependent(goalFactors[index], workspace);
+          (branches[index] & sharedBranches) != 0
+              && !rule.isIndependent(goalFactors[index], workspace);
       long own = isJoined ? branches[index] : 0;
       leaders[index] = index;
       branches[index] = own;
@@ -117,7 +118,8 @@ public final class FactorUnfolder {
     for (int index = 0; index < goalFactors.length; index++) {
       int leader = leaders[index];
       firstSlots[index] = leader == index ? 0 : joins[leader].getSlotCount();
-      joins[leader] = leader == index ? goalFactors[index] : joins[leader].joinWith(goalFactors[index]);
+      joins[leader] =
+          leader == index ? goalFactors[index] : joins[leader].joinWith(goalFactors[index]);
     }
   }
 
@@ -169,7 +171,10 @@ public final class FactorUnfolder {
     }
     return hasKnownColumn
         ? new FactoredGoal(
-            Arrays.copyOf(factors, factorCount), conversions, firstCells, Arrays.copyOf(cells, cellCount))
+            Arrays.copyOf(factors, factorCount),
+            conversions,
+            firstCells,
+            Arrays.copyOf(cells, cellCount))
         : null;
   }
 

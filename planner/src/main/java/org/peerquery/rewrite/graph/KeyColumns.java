@@ -2,7 +2,6 @@ package org.peerquery.rewrite.graph;
 
 import java.util.ArrayDeque;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +16,7 @@ public final class KeyColumns {
   private record ColumnId(String peer, int tableIndex, int column) {}
 
   private final Set<ColumnId> columns = new HashSet<>();
+
   KeyColumns(Collection<CompiledMapping> mappings) {
     ArrayDeque<CompiledMapping> pending =
         new ArrayDeque<>(mappings.stream().filter(CompiledMapping::makesSharedKeys).toList());
@@ -31,7 +31,6 @@ public final class KeyColumns {
         pending.addAll(mappingsBySource.getOrDefault(mapping.getTarget().getName(), List.of()));
       }
     }
-    
   }
 
   public boolean canHoldKeys(String peer, int tableIndex, int column) {

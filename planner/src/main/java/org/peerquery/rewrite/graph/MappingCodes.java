@@ -1,17 +1,16 @@
 package org.peerquery.rewrite.graph;
 
-import java.util.Objects;
-import org.peerquery.model.Layout;
-import org.peerquery.model.Row;
-import org.peerquery.model.Table;
-
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.peerquery.model.Condition;
 import org.peerquery.model.Expression;
+import org.peerquery.model.Layout;
 import org.peerquery.model.Mapping;
+import org.peerquery.model.Row;
 import org.peerquery.model.Rule;
+import org.peerquery.model.Table;
 
 /** Finds the cells of code tables, and the literals that mappings write or test for equality. */
 final class MappingCodes {

@@ -1,22 +1,22 @@
 package org.peerquery.rewrite.graph;
 
-import org.peerquery.rewrite.unfold.CompiledRule;
-import java.util.HashSet;
-import java.util.Set;
-
 import java.util.ArrayList;
-import java.util.List;
-import org.peerquery.logic.Term;
-
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Constraint;
+import org.peerquery.logic.Term;
 import org.peerquery.logic.Terms;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Table;
+import org.peerquery.rewrite.unfold.CompiledRule;
 
-/** The parts of a rule's body that connect only through one of its tables; see {@link AnchorRule}. */
+/**
+ * The parts of a rule's body that connect only through one of its tables; see {@link AnchorRule}.
+ */
 final class RuleBranches {
   private final CompiledRule rule;
   private final int anchorIndex;
@@ -34,7 +34,7 @@ final class RuleBranches {
     anchorVariables.set(anchor.firstVariable(), anchor.getRowVariable() + 1);
     int[] joins = rule.where().joins();
     for (int index = 0; followsJoins && index < joins.length; index++) {
- if (anchorVariables.get(joins[index]) && !anchorVariables.get(joins[index ^ 1])) {
+      if (anchorVariables.get(joins[index]) && !anchorVariables.get(joins[index ^ 1])) {
         anchorVariables.set(joins[index ^ 1]);
         index = -1;
       }
@@ -49,9 +49,10 @@ final class RuleBranches {
 
   /**
    * Returns the branches around the hub of the body: the required table that separates the most
-   * target columns, and among equals the one that the record key is made from. That is the same table
-   * in most rules that read a layout, so goals from different paths get the same anchor and can prune
-   * each other. Returns null if the body requires code tables alone, whose rows no later rule yields.
+   * target columns, and among equals the one that the record key is made from. That is the same
+   * table in most rules that read a layout, so goals from different paths get the same anchor and
+   * can prune each other. Returns null if the body requires code tables alone, whose rows no later
+   * rule yields.
    */
   static @Nullable RuleBranches chooseAnchor(CompiledRule rule, Table target, Layout sourceLayout) {
     BitSet keyTables = new BitSet();
@@ -65,7 +66,9 @@ final class RuleBranches {
     int bestScore = -1;
     for (int index = 0; index < rule.tables().length; index++) {
       Table table = sourceLayout.tables().get(rule.tables()[index].tableIndex());
-      int score = 2 * new RuleBranches(rule, index, false).countSeparateColumns() + (keyTables.get(index) ? 1 : 0);
+      int score =
+          2 * new RuleBranches(rule, index, false).countSeparateColumns()
+              + (keyTables.get(index) ? 1 : 0);
       if ((rule.requiredTables() >> index & 1) != 0 && !table.isCodeTable() && score > bestScore) {
         bestIndex = index;
         bestScore = score;
@@ -105,7 +108,7 @@ final class RuleBranches {
 
   CompiledRule.Head createRowHead() {
     return rule.createRowHead(anchorIndex);
-}
+  }
 
   /** A choice of keys counts as a branch. Past 64 the bits repeat, which is still exact. */
   long[] listBranchesByColumn() {
@@ -135,7 +138,9 @@ final class RuleBranches {
     return anchorVariables.get(variable) ? 0 : branches[rule.findTable(variable)];
   }
 
-  /** Connects the tables that each of {@code conditions} reads with each other and {@code owner}. */
+  /**
+   * Connects the tables that each of {@code conditions} reads with each other and {@code owner}.
+   */
   private void connectTables(CompiledRule.Conditions conditions, long owner) {
     int[] joins = conditions.joins();
     for (int index = 0; index < joins.length; index += 2) {

@@ -1,22 +1,21 @@
 package org.peerquery.rewrite.graph;
 
-import org.peerquery.rewrite.factor.FactorTable;
-import org.peerquery.rewrite.term.Goals;
-import org.peerquery.rewrite.factor.MemoTable;
-import org.peerquery.rewrite.factor.GoalFactorizer;
-import org.peerquery.rewrite.unfold.Workspace;
-import org.peerquery.rewrite.factor.Factor;
-import org.peerquery.rewrite.unfold.Unfolder;
-import org.peerquery.rewrite.factor.Anchors;
-import org.peerquery.rewrite.factor.FactoredGoal;
-import org.peerquery.rewrite.unfold.RuleSet;
 import java.util.ArrayList;
-import java.util.List;
-import org.peerquery.logic.Goal;
-
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import org.peerquery.logic.Goal;
 import org.peerquery.model.Layout;
+import org.peerquery.rewrite.factor.Anchors;
+import org.peerquery.rewrite.factor.Factor;
+import org.peerquery.rewrite.factor.FactorTable;
+import org.peerquery.rewrite.factor.FactoredGoal;
+import org.peerquery.rewrite.factor.GoalFactorizer;
+import org.peerquery.rewrite.factor.MemoTable;
+import org.peerquery.rewrite.term.Goals;
+import org.peerquery.rewrite.unfold.RuleSet;
+import org.peerquery.rewrite.unfold.Unfolder;
+import org.peerquery.rewrite.unfold.Workspace;
 
 /** The rules that take goals from one layout to another, with their memos. Thread-safe. */
 public final class Transition {
@@ -25,7 +24,7 @@ public final class Transition {
 
   private final Layout targetLayout;
   private final RuleSet rules;
- private final RuleSet codeRules;
+  private final RuleSet codeRules;
   private final FactorTable sourceFactors;
   private final AtomicLong byteCount;
   private final MemoTable<AnchorRule[]> anchorRules = new MemoTable<>();
@@ -34,10 +33,15 @@ public final class Transition {
    * @param codeRules those that replace the source's constant tables by their rows
    * @param byteCount accumulates the estimated heap use of the memos
    */
-  Transition(Layout targetLayout, RuleSet rules, RuleSet codeRules, FactorTable sourceFactors, AtomicLong byteCount) {
+  Transition(
+      Layout targetLayout,
+      RuleSet rules,
+      RuleSet codeRules,
+      FactorTable sourceFactors,
+      AtomicLong byteCount) {
     this.targetLayout = targetLayout;
     this.rules = rules;
- this.codeRules = codeRules;
+    this.codeRules = codeRules;
     this.sourceFactors = sourceFactors;
     this.byteCount = byteCount;
   }
@@ -77,7 +81,8 @@ public final class Transition {
     for (Goal goal : unfolding.goals()) {
       // A goal without atoms read code rows alone, which the target's stored rows include.
       if (Goals.hasAtoms(goal)) {
-        goals.add(GoalFactorizer.factorizeGoal(goal, factor.getStrictSlots(), sourceFactors, workspace));
+        goals.add(
+            GoalFactorizer.factorizeGoal(goal, factor.getStrictSlots(), sourceFactors, workspace));
       }
     }
     byteCount.addAndGet(TRANSFER_BYTES + (long) GOAL_BYTES * goals.size());

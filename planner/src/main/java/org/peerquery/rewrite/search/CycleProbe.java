@@ -1,9 +1,5 @@
 package org.peerquery.rewrite.search;
 
-import org.peerquery.rewrite.graph.CompiledGraph;
-import org.peerquery.rewrite.factor.FactorContainment;
-import org.peerquery.rewrite.graph.FactorUnfolder;
-import org.peerquery.rewrite.factor.FactoredGoal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -14,11 +10,16 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
+import org.peerquery.rewrite.factor.FactorContainment;
+import org.peerquery.rewrite.factor.FactoredGoal;
+import org.peerquery.rewrite.graph.CompiledGraph;
+import org.peerquery.rewrite.graph.FactorUnfolder;
 
 /**
  * Tells whether a goal that came back to a node with more rows will stop doing so. It follows that
  * one cycle alone, so that a recursion is known before its ever larger goals spread over the graph.
- * Its steps are memoized like all others, so only the first query pays for them. Used by one thread.
+ * Its steps are memoized like all others, so only the first query pays for them. Used by one
+ * thread.
  */
 final class CycleProbe {
   /** A bounded recursion stops growing within a few rounds, since each adds a copy of its rules. */
@@ -43,8 +44,8 @@ final class CycleProbe {
   }
 
   /**
-   * Returns the cycle that {@code rewriting} has just been around, if more rounds keep yielding goals
-   * that no earlier one contains. Returns null otherwise, and when {@code deadline} expires.
+   * Returns the cycle that {@code rewriting} has just been around, if more rounds keep yielding
+   * goals that no earlier one contains. Returns null otherwise, and when {@code deadline} expires.
    */
   @Nullable Recursion findRecursion(Rewriting rewriting, Deadline deadline) {
     Rewriting start = rewriting.findPreviousVisit();
@@ -52,7 +53,9 @@ final class CycleProbe {
       return null;
     }
     List<CompiledGraph.Edge> cycle = new ArrayList<>();
-    for (Rewriting step = rewriting; !step.equals(start); step = Objects.requireNonNull(step.getParent())) {
+    for (Rewriting step = rewriting;
+        !step.equals(start);
+        step = Objects.requireNonNull(step.getParent())) {
       cycle.addFirst(Objects.requireNonNull(step.getEdge()));
     }
     List<String> mappings = cycle.stream().map(CompiledGraph.Edge::mapping).toList();
@@ -63,9 +66,11 @@ final class CycleProbe {
     Map<CompiledGraph.Node, List<FactoredGoal>> seen = new HashMap<>();
     List<FactoredGoal> frontier = List.of(rewriting.getGoal());
     List<FactoredGoal> rounds = new ArrayList<>(List.of(start.getGoal(), rewriting.getGoal()));
-    for (int growingCount = 0; growingCount < MAX_GROWING_ROUND_COUNT && rounds.size() < MAX_ROUND_COUNT; ) {
+    for (int growingCount = 0;
+        growingCount < MAX_GROWING_ROUND_COUNT && rounds.size() < MAX_ROUND_COUNT; ) {
       for (CompiledGraph.Edge edge : cycle) {
-        frontier = followEdge(frontier, edge, seen.computeIfAbsent(edge.source(), _ -> new ArrayList<>()));
+        frontier =
+            followEdge(frontier, edge, seen.computeIfAbsent(edge.source(), _ -> new ArrayList<>()));
         if (frontier == null) {
           return new Recursion(rewriting, mappings, rounds);
         }

@@ -1,12 +1,12 @@
 package org.peerquery.rewrite.search;
 
-import org.peerquery.rewrite.graph.CompiledGraph;
-import org.peerquery.rewrite.factor.FactorContainment;
-import org.peerquery.rewrite.factor.FactoredGoal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.rewrite.factor.FactorContainment;
+import org.peerquery.rewrite.factor.FactoredGoal;
+import org.peerquery.rewrite.graph.CompiledGraph;
 
 /** The rewritings of one search that no other at their node contains. Used by one thread. */
 final class KeptRewritings {
@@ -15,7 +15,8 @@ final class KeptRewritings {
 
   KeptRewritings(int nodeCount, FactorContainment containment) {
     this.containment = containment;
-    rewritingsByNode = new ArrayList<>(Collections.<@Nullable List<Rewriting>>nCopies(nodeCount, null));
+    rewritingsByNode =
+        new ArrayList<>(Collections.<@Nullable List<Rewriting>>nCopies(nodeCount, null));
   }
 
   List<Rewriting> getRewritings(CompiledGraph.Node node) {

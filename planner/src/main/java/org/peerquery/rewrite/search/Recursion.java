@@ -1,7 +1,7 @@
 package org.peerquery.rewrite.search;
 
-import org.peerquery.rewrite.factor.FactoredGoal;
 import java.util.List;
+import org.peerquery.rewrite.factor.FactoredGoal;
 
 /**
  * A cycle on which rewriting does not close.

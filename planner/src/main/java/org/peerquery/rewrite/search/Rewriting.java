@@ -1,9 +1,9 @@
 package org.peerquery.rewrite.search;
 
-import org.peerquery.rewrite.graph.CompiledGraph;
-import org.peerquery.rewrite.factor.FactoredGoal;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.MappingPath;
+import org.peerquery.rewrite.factor.FactoredGoal;
+import org.peerquery.rewrite.graph.CompiledGraph;
 
 /** A goal that one search reached at a node, and the path that led there. Used by one thread. */
 public final class Rewriting implements Comparable<Rewriting> {

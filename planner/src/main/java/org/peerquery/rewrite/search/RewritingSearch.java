@@ -1,22 +1,21 @@
 package org.peerquery.rewrite.search;
 
-import org.peerquery.rewrite.graph.CompiledGraph;
-import org.peerquery.rewrite.factor.FactorContainment;
-import org.peerquery.rewrite.graph.Transition;
-import org.peerquery.rewrite.graph.FactorUnfolder;
-import org.peerquery.rewrite.GoalPlan;
-import org.peerquery.rewrite.factor.FactoredGoal;
-import java.util.PriorityQueue;
-
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.MappingPath;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.rewrite.GoalPlan;
+import org.peerquery.rewrite.factor.FactorContainment;
+import org.peerquery.rewrite.factor.FactoredGoal;
+import org.peerquery.rewrite.graph.CompiledGraph;
+import org.peerquery.rewrite.graph.FactorUnfolder;
+import org.peerquery.rewrite.graph.Transition;
 
 /**
  * Rewrites one root goal through the mapping graph, step by step, and prunes each goal that another
@@ -57,7 +56,10 @@ public final class RewritingSearch {
   private boolean timedOut;
 
   public RewritingSearch(
-      CompiledGraph graph, FactorUnfolder unfolder, FactorContainment containment, Deadline deadline) {
+      CompiledGraph graph,
+      FactorUnfolder unfolder,
+      FactorContainment containment,
+      Deadline deadline) {
     this.graph = graph;
     this.unfolder = unfolder;
     this.containment = containment;
@@ -71,7 +73,8 @@ public final class RewritingSearch {
   public void searchFrom(List<FactoredGoal> roots, int peerIndex) {
     for (CompiledGraph.Node node : graph.getRelayNodes(peerIndex)) {
       for (FactoredGoal root : roots) {
-        keepRewriting(new Rewriting(root, node, null, null, MappingPath.Empty.INSTANCE, ++rewritingCount));
+        keepRewriting(
+            new Rewriting(root, node, null, null, MappingPath.Empty.INSTANCE, ++rewritingCount));
       }
     }
     for (Rewriting next = queue.poll(); next != null; next = queue.poll()) {
@@ -93,7 +96,8 @@ public final class RewritingSearch {
   }
 
   public List<Gap> listGaps() {
-    return Stream.concat(finalGaps.stream(), gaps.stream().filter(gap -> !gap.parent().isSuperseded()))
+    return Stream.concat(
+            finalGaps.stream(), gaps.stream().filter(gap -> !gap.parent().isSuperseded()))
         .toList();
   }
 
@@ -121,7 +125,8 @@ public final class RewritingSearch {
       gaps.add(new Gap(parent, edge, UnreachedReason.LAYOUT_CHANGED));
     } else if (edge.kind() != CompiledGraph.Kind.NETWORK_SCOPE) {
       results.clear();
-      boolean complete = !isClosed(edge.source()) && unfolder.unfoldGoal(parent.getGoal(), transition, results);
+      boolean complete =
+          !isClosed(edge.source()) && unfolder.unfoldGoal(parent.getGoal(), transition, results);
       for (int index = 0; index < results.size(); index++) {
         timedOut |= index > 0 && deadline.isExpired();
         if (isClosed(edge.source())) {
@@ -148,7 +153,8 @@ public final class RewritingSearch {
     if (goal == null) {
       return;
     }
-    Rewriting rewriting = new Rewriting(goal, node, parent, edge, extendPath(parent, edge), rewritingCount);
+    Rewriting rewriting =
+        new Rewriting(goal, node, parent, edge, extendPath(parent, edge), rewritingCount);
     boolean isLimited = limitedPeers.get(node.getPeerIndex());
     if (isLimited && exceedsLimits(rewriting)) {
       return;
@@ -191,11 +197,14 @@ public final class RewritingSearch {
   }
 
   private void markUpstreamPeers(int firstPeerIndex, BitSet marked) {
-    for (ArrayDeque<Integer> pending = new ArrayDeque<>(List.of(firstPeerIndex)); !pending.isEmpty(); ) {
+    for (ArrayDeque<Integer> pending = new ArrayDeque<>(List.of(firstPeerIndex));
+        !pending.isEmpty(); ) {
       int peerIndex = pending.removeFirst();
       if (!marked.get(peerIndex)) {
         marked.set(peerIndex);
-        graph.listIncomingEdges(peerIndex).forEach(edge -> pending.add(edge.source().getPeerIndex()));
+        graph
+            .listIncomingEdges(peerIndex)
+            .forEach(edge -> pending.add(edge.source().getPeerIndex()));
       }
     }
   }

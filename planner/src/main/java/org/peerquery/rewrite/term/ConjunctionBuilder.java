@@ -1,15 +1,14 @@
 package org.peerquery.rewrite.term;
 
-import java.util.function.IntUnaryOperator;
-import org.peerquery.logic.Term;
-
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
 import org.peerquery.logic.Atom;
 import org.peerquery.logic.Conjunction;
 import org.peerquery.logic.Constraint;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Output;
+import org.peerquery.logic.Term;
 
 /** Collects the parts of one conjunction at a time, in buffers that it reuses. */
 public final class ConjunctionBuilder {

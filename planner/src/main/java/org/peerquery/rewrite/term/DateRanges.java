@@ -27,7 +27,8 @@ final class DateRanges {
     for (Interval interval : domain.intervals()) {
       Object low = convertBound(interval.low(), from);
       Object high = convertBound(interval.high(), from);
-      if ((low == null) != (interval.low() == null) || (high == null) != (interval.high() == null)) {
+      if ((low == null) != (interval.low() == null)
+          || (high == null) != (interval.high() == null)) {
         return null;
       }
       intervals.add(new Interval(low, interval.lowInclusive(), high, interval.highInclusive()));
@@ -37,6 +38,8 @@ final class DateRanges {
 
   private static @Nullable Object convertBound(@Nullable Object bound, ValueType type) {
     String text = bound == null ? "" : Values.formatValue(bound);
-    return Values.parseCanonical(ValueType.DATE, text) == null ? null : Values.parseCanonical(type, text);
+    return Values.parseCanonical(ValueType.DATE, text) == null
+        ? null
+        : Values.parseCanonical(type, text);
   }
 }

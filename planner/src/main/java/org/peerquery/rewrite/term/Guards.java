@@ -10,7 +10,6 @@ import org.peerquery.logic.Constraint;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Output;
 import org.peerquery.logic.Term;
-import org.peerquery.model.ValueFunction;
 
 /** Simplifies the guards of an {@link Output}. */
 public final class Guards {
@@ -67,6 +66,4 @@ public final class Guards {
     }
     return needsAnyValue && TermSimplifier.isDefinedBy(test.term(), output.term());
   }
-
-  
 }

@@ -1,7 +1,5 @@
 package org.peerquery.rewrite.term;
 
-import org.peerquery.logic.Output;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -12,6 +10,7 @@ import org.peerquery.logic.Constraint;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.FractionalMap;
 import org.peerquery.logic.Functions;
+import org.peerquery.logic.Output;
 import org.peerquery.logic.Templates;
 import org.peerquery.logic.Term;
 import org.peerquery.logic.Terms;
@@ -137,7 +136,8 @@ public final class TermSimplifier {
     if (preimage != null) {
       return simplifyMember(call.arguments().getFirst(), preimage, members);
     }
-    Domain dates = values.containsAll(Domain.VALUES) ? null : DateRanges.findPreimage(call.function(), values);
+    Domain dates =
+        values.containsAll(Domain.VALUES) ? null : DateRanges.findPreimage(call.function(), values);
     if (dates != null) {
       return simplifyMember(call, Domain.VALUES, members)
           && simplifyMember(call.getArgument(0), dates, members);
@@ -190,7 +190,8 @@ public final class TermSimplifier {
   public static int measureDepth(Constraint constraint) {
     return switch (constraint) {
       case Constraint.Member member -> measureDepth(member.term());
-      case Constraint.Equal equal -> Math.max(measureDepth(equal.left()), measureDepth(equal.right()));
+      case Constraint.Equal equal ->
+          Math.max(measureDepth(equal.left()), measureDepth(equal.right()));
     };
   }
 

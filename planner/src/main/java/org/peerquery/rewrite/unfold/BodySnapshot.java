@@ -1,8 +1,5 @@
 package org.peerquery.rewrite.unfold;
 
-import org.peerquery.rewrite.term.ConjunctionBuilder;
-import org.peerquery.rewrite.term.Variables;
-import org.peerquery.rewrite.term.VariableSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Atom;
@@ -10,6 +7,9 @@ import org.peerquery.logic.Conjunction;
 import org.peerquery.logic.Constraint;
 import org.peerquery.logic.Output;
 import org.peerquery.logic.Terms;
+import org.peerquery.rewrite.term.ConjunctionBuilder;
+import org.peerquery.rewrite.term.VariableSet;
+import org.peerquery.rewrite.term.Variables;
 
 /** Reads a unifier's state as a goal's required part, and later additions as its alternatives. */
 final class BodySnapshot {
@@ -22,8 +22,7 @@ final class BodySnapshot {
   private final int requiredUnionCount;
 
   /** {@code readVariables} collects what the built parts read; other positions become unused. */
-  BodySnapshot(
-      Unifier unifier, ConjunctionBuilder builder, VariableSet readVariables) {
+  BodySnapshot(Unifier unifier, ConjunctionBuilder builder, VariableSet readVariables) {
     this.unifier = unifier;
     this.builder = builder;
     this.readVariables = readVariables;
@@ -31,7 +30,6 @@ final class BodySnapshot {
     atomCount = unifier.getAtomCount();
     constraintCount = unifier.getCallConstraints().size();
     requiredUnionCount = unifier.getRequiredUnionCount();
-    
   }
 
   /** Returns the required part. The alternatives must be built first, and then undone. */
@@ -92,9 +90,7 @@ final class BodySnapshot {
       columns[column] = getVariable(atom, column);
     }
     return new Atom(
-        atom.tableIndex(),
-        columns,
-        unifier.hasStoredAtom() && isStoredRow(atom.getRowVariable()));
+        atom.tableIndex(), columns, unifier.hasStoredAtom() && isStoredRow(atom.getRowVariable()));
   }
 
   private int getVariable(Unifier.BodyAtom atom, int column) {

@@ -1,8 +1,5 @@
 package org.peerquery.rewrite.unfold;
 
-import org.peerquery.rewrite.term.Goals;
-import org.peerquery.rewrite.term.ConjunctionBuilder;
-import org.peerquery.rewrite.term.TermSimplifier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,10 +15,13 @@ import org.peerquery.logic.Domain;
 import org.peerquery.logic.Goal;
 import org.peerquery.logic.Term;
 import org.peerquery.model.ValueFunction;
+import org.peerquery.rewrite.term.ConjunctionBuilder;
+import org.peerquery.rewrite.term.Goals;
+import org.peerquery.rewrite.term.TermSimplifier;
 
 /**
- * Replaces a join on the result of a short code list by one case for each code. The atoms on its two
- * sides then no longer connect, so a cycle that chains such joins has finitely many factors.
+ * Replaces a join on the result of a short code list by one case for each code. The atoms on its
+ * two sides then no longer connect, so a cycle that chains such joins has finitely many factors.
  */
 final class CodeJoins {
   private static final int MAX_CODE_COUNT = 8;
@@ -77,9 +77,12 @@ final class CodeJoins {
   /** Returns the results of a short code list on either side, or none. */
   private static Set<Object> listCodes(Constraint.Equal join) {
     for (Term side : List.of(join.left(), join.right())) {
-      if (side instanceof Term.Call call && call.function() instanceof ValueFunction.CodeList codeList) {
+      if (side instanceof Term.Call call
+          && call.function() instanceof ValueFunction.CodeList codeList) {
         Set<Object> codes = new LinkedHashSet<>();
-        Stream.concat(codeList.codes().stream().map(ValueFunction.Code::output), Stream.ofNullable(codeList.otherwise()))
+        Stream.concat(
+                codeList.codes().stream().map(ValueFunction.Code::output),
+                Stream.ofNullable(codeList.otherwise()))
             .filter(Objects::nonNull)
             .forEach(codes::add);
         if (codes.size() <= MAX_CODE_COUNT) {
@@ -91,7 +94,8 @@ final class CodeJoins {
   }
 
   /** Returns null if the sides of {@code join} cannot both be {@code code}. */
-  private static @Nullable Conjunction fixJoin(Conjunction part, Constraint.Equal join, Domain code) {
+  private static @Nullable Conjunction fixJoin(
+      Conjunction part, Constraint.Equal join, Domain code) {
     List<Constraint.Member> members = new ArrayList<>();
     if (!TermSimplifier.simplifyMember(join.left(), code, members)
         || !TermSimplifier.simplifyMember(join.right(), code, members)) {
@@ -99,7 +103,9 @@ final class CodeJoins {
     }
     ConjunctionBuilder builder = new ConjunctionBuilder();
     part.atoms().forEach(builder::addAtom);
-    part.constraints().stream().filter(other -> !other.equals(join)).forEach(builder::addAnyConstraint);
+    part.constraints().stream()
+        .filter(other -> !other.equals(join))
+        .forEach(builder::addAnyConstraint);
     members.forEach(builder::addAnyConstraint);
     Conjunction fixed = builder.buildConjunction(part.getOutputArray());
     return Arrays.stream(fixed.getDomains()).anyMatch(Domain::isEmpty) ? null : fixed;

@@ -31,9 +31,11 @@ public final class CodeTable {
       rows.forEach(row -> cells.add(storedColumn < 0 ? null : row.get(storedColumn)));
       columns.add(cells);
       List<Object> values = cells.stream().filter(Objects::nonNull).toList();
-      uniqueDomains.add(Set.copyOf(values).size() == values.size() ? Domain.ofPoints(values) : null);
+      uniqueDomains.add(
+          Set.copyOf(values).size() == values.size() ? Domain.ofPoints(values) : null);
     }
-    rowRules = IntStream.range(0, rows.size()).mapToObj(this::compileRow).toArray(CompiledRule[]::new);
+    rowRules =
+        IntStream.range(0, rows.size()).mapToObj(this::compileRow).toArray(CompiledRule[]::new);
   }
 
   /** Returns one rule for each row, in an array that the caller must not modify. */

@@ -1,9 +1,7 @@
 package org.peerquery.rewrite.unfold;
 
-import org.peerquery.rewrite.term.Variables;
-import java.util.Arrays;
-
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -12,6 +10,7 @@ import org.peerquery.logic.Atom;
 import org.peerquery.logic.Conjunction;
 import org.peerquery.logic.Constraint;
 import org.peerquery.logic.Term;
+import org.peerquery.rewrite.term.Variables;
 
 /**
  * A rule without disjunction, in which every constraint rejects NULL.
@@ -52,7 +51,8 @@ public record CompiledRule(
   /** Returns the cell that stands for the row of {@code tables[index]}. */
   public Head createRowHead(int index) {
     return Head.ofTerm(
-        Variables.getVariable(tables[index].getRowVariable()), tables[index].dependencies() & ~requiredTables);
+        Variables.getVariable(tables[index].getRowVariable()),
+        tables[index].dependencies() & ~requiredTables);
   }
 
   /** Returns the index in {@code tables} of the table that {@code variable} belongs to. */
@@ -88,7 +88,8 @@ public record CompiledRule(
   }
 
   /** {@code dependencies} is this table and the optional ones that {@code on} reads. */
- public record SourceTable(int tableIndex, int firstVariable, int width, Conditions on, long dependencies) {
+  public record SourceTable(
+      int tableIndex, int firstVariable, int width, Conditions on, long dependencies) {
     public int getRowVariable() {
       return firstVariable + width;
     }

@@ -1,18 +1,20 @@
 package org.peerquery.rewrite.unfold;
 
-import org.peerquery.rewrite.term.Goals;
-import org.peerquery.rewrite.containment.NullTests;
 import java.util.ArrayList;
 import java.util.List;
 import org.peerquery.logic.Conjunction;
 import org.peerquery.logic.Goal;
+import org.peerquery.rewrite.containment.NullTests;
+import org.peerquery.rewrite.term.Goals;
 
-/** A union of minimal goals under construction, each with the index of the goal that it came from. */
+/**
+ * A union of minimal goals under construction, each with the index of the goal that it came from.
+ */
 public final class GoalUnion {
   public record Member(Goal goal, int originIndex) {}
 
-/** The most {@link Goals#countParts parts} in a goal, within what peers accept. */
- private static final int MAX_PART_COUNT = 400;
+  /** The most {@link Goals#countParts parts} in a goal, within what peers accept. */
+  private static final int MAX_PART_COUNT = 400;
 
   private final Workspace workspace;
   private final List<Member> members = new ArrayList<>(2);

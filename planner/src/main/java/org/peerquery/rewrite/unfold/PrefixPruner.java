@@ -1,12 +1,5 @@
 package org.peerquery.rewrite.unfold;
 
-import org.peerquery.rewrite.containment.Containment;
-import org.peerquery.rewrite.term.Goals;
-import org.peerquery.rewrite.term.ConjunctionBuilder;
-import org.peerquery.rewrite.term.WorkMeter;
-import org.peerquery.rewrite.term.Variables;
-import org.peerquery.rewrite.term.Lists;
-import org.peerquery.rewrite.term.VariableSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -19,6 +12,13 @@ import org.peerquery.logic.Constraint;
 import org.peerquery.logic.Goal;
 import org.peerquery.logic.Output;
 import org.peerquery.logic.Terms;
+import org.peerquery.rewrite.containment.Containment;
+import org.peerquery.rewrite.term.ConjunctionBuilder;
+import org.peerquery.rewrite.term.Goals;
+import org.peerquery.rewrite.term.Lists;
+import org.peerquery.rewrite.term.VariableSet;
+import org.peerquery.rewrite.term.Variables;
+import org.peerquery.rewrite.term.WorkMeter;
 
 /**
  * Prunes a choice of rules for the first atoms of a goal if an earlier choice contains it with the
@@ -49,9 +49,7 @@ final class PrefixPruner {
       }
       combinationCount *= Math.max(1, ruleCount);
     }
-    return combinationCount > MAX_UNPRUNED_COMBINATION_COUNT
-        ? new PrefixPruner(goal, rules)
-        : null;
+    return combinationCount > MAX_UNPRUNED_COMBINATION_COUNT ? new PrefixPruner(goal, rules) : null;
   }
 
   /** Orders the required atoms greedily by the size of the frontier, with code atoms last. */
@@ -97,8 +95,9 @@ final class PrefixPruner {
   boolean addPrefix(int atomIndex, Unifier unifier, Substitution substitution) {
     List<Object> signature = new ArrayList<>(List.of(atomIndex));
     List<Output> outputs = new ArrayList<>();
-    if (meter.getSpentWork() > WORK_LIMIT || !frontiers[atomIndex].stream()
-        .allMatch(variable -> substitution.describeBinding(variable, signature, outputs))) {
+    if (meter.getSpentWork() > WORK_LIMIT
+        || !frontiers[atomIndex].stream()
+            .allMatch(variable -> substitution.describeBinding(variable, signature, outputs))) {
       return true;
     }
     readVariables.clear();

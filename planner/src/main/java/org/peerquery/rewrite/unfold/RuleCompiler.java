@@ -1,9 +1,5 @@
 package org.peerquery.rewrite.unfold;
 
-import org.peerquery.rewrite.term.Variables;
-import org.peerquery.rewrite.term.Lists;
-import org.peerquery.keys.KeyedRule;
-
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Interner;
 import com.github.benmanes.caffeine.cache.LoadingCache;
@@ -13,8 +9,8 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.keys.KeyedRule;
 import org.peerquery.logic.Constraint;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Interval;
@@ -27,6 +23,8 @@ import org.peerquery.model.Expression;
 import org.peerquery.model.Layout;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Select;
+import org.peerquery.rewrite.term.Lists;
+import org.peerquery.rewrite.term.Variables;
 
 /** Turns a {@link Select} into a union of {@link CompiledRule}s by disjunctive normal form. */
 public final class RuleCompiler {
@@ -106,7 +104,8 @@ public final class RuleCompiler {
               from.tableIndex(),
               firstVariables[index],
               firstVariables[index + 1] - firstVariables[index] - 1,
-              CONDITIONS.get(variant.get(index)), dependencies[index]));
+              CONDITIONS.get(variant.get(index)),
+              dependencies[index]));
     }
     requiredTables |= findTables(variant.getLast(), dependencies);
     CompiledRule.@Nullable Head[] heads = new CompiledRule.Head[select.outputs().size()];
@@ -134,7 +133,9 @@ public final class RuleCompiler {
         CONDITIONS.get(variant.getLast()),
         heads,
         firstVariables[dependencies.length],
-        choices.size(), select.storedOnly(), line);
+        choices.size(),
+        select.storedOnly(),
+        line);
   }
 
   private CompiledRule.@Nullable Head compileHead(
@@ -161,7 +162,8 @@ public final class RuleCompiler {
             variable,
             terms,
             rows,
-            tables[0] & ~requiredTables, null));
+            tables[0] & ~requiredTables,
+            null));
   }
 
   private long findTables(List<Constraint> constraints, long[] dependencies) {

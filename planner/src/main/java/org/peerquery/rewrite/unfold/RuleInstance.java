@@ -1,28 +1,27 @@
 package org.peerquery.rewrite.unfold;
 
-import org.peerquery.rewrite.term.Variables;
-import org.peerquery.rewrite.term.TermSimplifier;
-import java.util.Objects;
-
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Conjunction;
 import org.peerquery.logic.Constraint;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Term;
+import org.peerquery.rewrite.term.TermSimplifier;
+import org.peerquery.rewrite.term.Variables;
 
 /** One use of a rule in an unfolding, with variables of its own in the unifier. */
 final class RuleInstance {
   private final CompiledRule rule;
-  
+
   private final Unifier unifier;
   private final int offset;
   private final int firstTableBit;
 
   RuleInstance(CompiledRule rule, Unifier unifier) {
     this.rule = rule;
-    
+
     this.unifier = unifier;
     firstTableBit = unifier.allocateTableBits(rule.tables().length + rule.choiceCount());
     offset = unifier.allocateVariables(rule.variableCount() + rule.choiceCount());
@@ -32,7 +31,9 @@ final class RuleInstance {
     return rule.heads()[column];
   }
 
-  /** Returns the chosen alternative of {@code head}, or {@code head} if it has none or no choice. */
+  /**
+   * Returns the chosen alternative of {@code head}, or {@code head} if it has none or no choice.
+   */
   CompiledRule.Head resolveChoice(CompiledRule.Head head) {
     CompiledRule.Choice choice = head.choice();
     int index = choice == null ? -1 : unifier.getChoice(getChoiceVariable(choice));
@@ -76,7 +77,10 @@ final class RuleInstance {
       if (!unifier.hasAtom(offset + table.getRowVariable())) {
         unifier.addAtom(
             new Unifier.BodyAtom(
-                table.tableIndex(), offset + table.firstVariable(), table.width(), rule.storedOnly()));
+                table.tableIndex(),
+                offset + table.firstVariable(),
+                table.width(),
+                rule.storedOnly()));
         if (!addConditions(table.on())) {
           return false;
         }

@@ -1,6 +1,5 @@
 package org.peerquery.rewrite.unfold;
 
-import org.peerquery.rewrite.term.Goals;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Map;
@@ -9,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Atom;
 import org.peerquery.logic.Conjunction;
 import org.peerquery.model.Layout;
+import org.peerquery.rewrite.term.Goals;
 
 /**
  * The rules through which a goal unfolds.

@@ -1,18 +1,11 @@
 package org.peerquery.rewrite.unfold;
 
-import org.peerquery.rewrite.term.Guards;
-import org.peerquery.rewrite.term.Variables;
-import org.peerquery.rewrite.term.TermSimplifier;
-import java.util.BitSet;
-
-import java.util.Optional;
-
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Atom;
@@ -22,6 +15,9 @@ import org.peerquery.logic.Domain;
 import org.peerquery.logic.Output;
 import org.peerquery.logic.Term;
 import org.peerquery.logic.Terms;
+import org.peerquery.rewrite.term.Guards;
+import org.peerquery.rewrite.term.TermSimplifier;
+import org.peerquery.rewrite.term.Variables;
 
 /**
  * Binds each variable of a goal to the cell that a rule writes for it, and translates the goal's
@@ -99,7 +95,9 @@ final class Substitution {
     return instance != null && head != null && instance.resolveChoice(head).choice() != null;
   }
 
-  /** Returns a column of {@code atom} that is bound and identifies a row of {@code table}, or -1. */
+  /**
+   * Returns a column of {@code atom} that is bound and identifies a row of {@code table}, or -1.
+   */
   int findLookupColumn(Atom atom, CodeTable table) {
     for (int column = 0; column < atom.getWidth(); column++) {
       int variable = atom.getVariable(column);
@@ -290,13 +288,18 @@ final class Substitution {
     };
   }
 
-  /** Returns a variable of several of {@code groups} whose cell needs an optional table, or none. */
+  /**
+   * Returns a variable of several of {@code groups} whose cell needs an optional table, or none.
+   */
   int findSharedOptionalVariable(Conjunction[][] groups) {
     BitSet seen = new BitSet();
     for (Conjunction[] group : groups) {
       BitSet own = new BitSet();
-      Arrays.stream(group).forEach(alternative -> Variables.visitConjunction(alternative, own::set));
-      for (int variable = own.nextSetBit(0); variable >= 0; variable = own.nextSetBit(variable + 1)) {
+      Arrays.stream(group)
+          .forEach(alternative -> Variables.visitConjunction(alternative, own::set));
+      for (int variable = own.nextSetBit(0);
+          variable >= 0;
+          variable = own.nextSetBit(variable + 1)) {
         RuleInstance instance = instances[variable];
         CompiledRule.Head head = heads[variable];
         if (seen.get(variable)
@@ -312,7 +315,9 @@ final class Substitution {
     return Variables.NONE;
   }
 
-  /** Runs {@code continuation} with the optional tables of {@code variable}, then with it as NULL. */
+  /**
+   * Runs {@code continuation} with the optional tables of {@code variable}, then with it as NULL.
+   */
   void splitOnVariable(int variable, Runnable continuation) {
     CompiledRule.Head head = Objects.requireNonNull(heads[variable]);
     int mark = unifier.getMark();
@@ -346,8 +351,7 @@ final class Substitution {
     RuleInstance instance = instances[variable];
     CompiledRule.Head head = heads[variable];
     readsNoValue |= head == null || head.keyLabel() != null;
-    optionalTables |=
-        instance == null || head == null ? 0 : instance.findOptionalTables(head);
+    optionalTables |= instance == null || head == null ? 0 : instance.findOptionalTables(head);
   }
 
   /** Adds the optional tables that {@code output} reads. */

@@ -1,23 +1,22 @@
 package org.peerquery.rewrite.unfold;
 
-import org.peerquery.rewrite.term.Goals;
-import org.peerquery.rewrite.term.ConjunctionBuilder;
-import org.peerquery.rewrite.term.WorkMeter;
-import org.peerquery.rewrite.term.Variables;
-import org.peerquery.rewrite.term.Lists;
-import org.peerquery.rewrite.term.Outputs;
-import org.peerquery.rewrite.term.VariableSet;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import org.peerquery.model.Layout;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Atom;
 import org.peerquery.logic.Conjunction;
 import org.peerquery.logic.Goal;
 import org.peerquery.logic.Output;
+import org.peerquery.model.Layout;
+import org.peerquery.rewrite.term.ConjunctionBuilder;
+import org.peerquery.rewrite.term.Goals;
+import org.peerquery.rewrite.term.Lists;
+import org.peerquery.rewrite.term.Outputs;
+import org.peerquery.rewrite.term.VariableSet;
+import org.peerquery.rewrite.term.Variables;
+import org.peerquery.rewrite.term.WorkMeter;
 
 /**
  * Rewrites a goal over a mapping's target into goals over its source, with one rule for each atom.
@@ -36,7 +35,6 @@ public final class Unfolder {
 
   /** The most parts in a goal before it is minimized, which takes quadratic time. */
   private static final int MAX_PART_COUNT = 2_000;
-
 
   /** The most combinations of alternatives in groups that become one group without a split. */
   private static final int MAX_COMBINATION_COUNT = 4;
@@ -101,14 +99,14 @@ public final class Unfolder {
   private final class Enumeration {
     private final RuleSet rules;
     private final int columnCount;
- private final @Nullable PrefixPruner pruner;
- private final long workLimit = meter.getSpentWork() + WORK_LIMIT;
+    private final @Nullable PrefixPruner pruner;
+    private final long workLimit = meter.getSpentWork() + WORK_LIMIT;
     private final List<Goal> results = new ArrayList<>(2);
     private boolean complete = true;
     private int peakVariableCount;
 
     Enumeration(RuleSet rules, int columnCount, @Nullable PrefixPruner pruner) {
- this.pruner = pruner;
+      this.pruner = pruner;
       this.rules = rules;
       this.columnCount = columnCount;
     }
@@ -306,7 +304,10 @@ public final class Unfolder {
         chooseAlternatives(groupIndex + 1, outputs);
         for (Conjunction alternative : groups[groupIndex]) {
           Output[] extended = Outputs.concatenateOutputs(outputs, alternative.getOutputArray());
-          unfoldAtoms(rules.moveCodeAtomsLast(alternative), 0, () -> chooseAlternatives(groupIndex + 1, extended));
+          unfoldAtoms(
+              rules.moveCodeAtomsLast(alternative),
+              0,
+              () -> chooseAlternatives(groupIndex + 1, extended));
         }
       }
 

@@ -1,27 +1,26 @@
 package org.peerquery.rewrite.unfold;
 
-import org.peerquery.rewrite.term.ConjunctionBuilder;
-import org.peerquery.rewrite.term.Variables;
-import org.peerquery.rewrite.term.TermSimplifier;
-import org.peerquery.rewrite.term.VariableSet;
-import java.util.Set;
-import org.peerquery.model.Column;
-import org.peerquery.model.Layout;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Constraint;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Functions;
 import org.peerquery.logic.Term;
+import org.peerquery.model.Column;
+import org.peerquery.model.Layout;
 import org.peerquery.model.ValueFunction;
-import org.peerquery.model.ValueFunction.FormatText;
-import org.peerquery.model.ValueFunction.ParseText;
 import org.peerquery.model.ValueFunction.Code;
 import org.peerquery.model.ValueFunction.CodeList;
+import org.peerquery.model.ValueFunction.FormatText;
+import org.peerquery.model.ValueFunction.ParseText;
+import org.peerquery.rewrite.term.ConjunctionBuilder;
+import org.peerquery.rewrite.term.TermSimplifier;
+import org.peerquery.rewrite.term.VariableSet;
+import org.peerquery.rewrite.term.Variables;
 
 /**
  * The body of an unfolding under construction: atoms, a union-find forest over their variables, and
@@ -161,7 +160,7 @@ final class Unifier {
           storedAtomCount -= atoms.removeLast().storedOnly() ? 1 : 0;
         }
         case CONSTRAINT -> callConstraints.removeLast();
- case CHOICE -> choiceNumbers[variable] = 0;
+        case CHOICE -> choiceNumbers[variable] = 0;
         default -> requiredUnionCount--;
       }
     }
@@ -194,7 +193,7 @@ final class Unifier {
       parents = Arrays.copyOf(parents, 2 * variableCount);
       domains = Arrays.<@Nullable Domain>copyOf(domains, 2 * variableCount);
       atomNumbers = Arrays.copyOf(atomNumbers, 2 * variableCount);
- choiceNumbers = Arrays.copyOf(choiceNumbers, 2 * variableCount);
+      choiceNumbers = Arrays.copyOf(choiceNumbers, 2 * variableCount);
     }
     return first;
   }
@@ -281,7 +280,9 @@ final class Unifier {
   /** Returns whether constraints equate each part of two texts except the part of {@code parse}. */
   private boolean areOtherPartsEqual(ParseText parse, Term leftText, Term rightText) {
     List<Constraint> known =
-        callConstraints.stream().map(each -> Variables.renameConstraint(each, this::findRoot)).toList();
+        callConstraints.stream()
+            .map(each -> Variables.renameConstraint(each, this::findRoot))
+            .toList();
     for (int index = 0; index < parse.segments().size() - 1; index++) {
       ParseText part = new ParseText(parse.segments(), index);
       Term first = Variables.renameTerm(new Term.Call(part, List.of(leftText)), this::findRoot);
@@ -338,7 +339,7 @@ final class Unifier {
   /** Makes two atoms the same row, in which a NULL column stays NULL. */
   boolean mergeRows(int leftRow, int rightRow) {
     BodyAtom left = getRowAtom(leftRow);
- BodyAtom right = getRowAtom(rightRow);
+    BodyAtom right = getRowAtom(rightRow);
     if (left.tableIndex() != right.tableIndex()) {
       return false;
     }
@@ -351,7 +352,7 @@ final class Unifier {
   }
 
   boolean constrainVariable(int variable, Domain requested) {
- Domain domain = relaxDomain(requested);
+    Domain domain = relaxDomain(requested);
     int root = findRoot(variable);
     Domain current = domains[root];
     if (current != null && domain.containsAll(current)) {

@@ -1,18 +1,16 @@
 package org.peerquery.rewrite.unfold;
 
-import org.peerquery.rewrite.containment.CanonicalForm;
-import org.peerquery.rewrite.containment.Containment;
-import org.peerquery.rewrite.term.Goals;
-import org.peerquery.rewrite.term.WorkMeter;
-import org.peerquery.rewrite.containment.Minimizer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.peerquery.logic.Atom;
-
-import org.peerquery.logic.Output;
-
 import org.peerquery.logic.Goal;
+import org.peerquery.logic.Output;
+import org.peerquery.rewrite.containment.CanonicalForm;
+import org.peerquery.rewrite.containment.Containment;
+import org.peerquery.rewrite.containment.Minimizer;
+import org.peerquery.rewrite.term.Goals;
+import org.peerquery.rewrite.term.WorkMeter;
 
 /** The reusable buffers and algorithms of one planning thread. */
 public final class Workspace {
@@ -30,14 +28,14 @@ public final class Workspace {
   }
 
   /**
-   * Replaces the atoms of the code tables of {@code codeRules} by the tables' rows. Containment then
-   * sees that a join with the row for 'sender' equals a comparison with that row's number. A goal
-   * that requires no other table keeps them, since it needs a peer to run at.
+   * Replaces the atoms of the code tables of {@code codeRules} by the tables' rows. Containment
+   * then sees that a join with the row for 'sender' equals a comparison with that row's number. A
+   * goal that requires no other table keeps them, since it needs a peer to run at.
    */
   public Unfolder.Unfolding replaceCodeAtoms(Unfolder.Unfolding unfolding, RuleSet codeRules) {
     List<Goal> goals = new ArrayList<>();
     for (Goal goal : unfolding.goals()) {
- if (codeRules.codeTables().isEmpty()
+      if (codeRules.codeTables().isEmpty()
           || goal.required().atoms().stream().allMatch(codeRules::isCodeAtom)
           || listAtoms(goal).noneMatch(codeRules::isCodeAtom)
           || listAtoms(goal).anyMatch(Atom::isStoredOnly)) {
@@ -68,8 +66,8 @@ public final class Workspace {
     }
     union.mergeNullCases();
     complete &= !union.removeOversizedGoals();
- return new Unfolder.Unfolding(union.listGoals(), complete);
-}
+    return new Unfolder.Unfolding(union.listGoals(), complete);
+  }
 
   public boolean coversOutput(Output output, Output covered) {
     return containment.coversOutput(output, covered);
