@@ -59,18 +59,18 @@ as soon as one member reports the fence, but `peer recover` does not wait for th
 
 ## Cost
 
-One run with 16 processes on a shared machine at a load average above 50, so all times are upper bounds. The released
-build wrote the state.
+Two runs with 16 processes on a shared machine, on state that the released build wrote. The first had a load average
+above 50, and each witness still synced its marks one after another. The builds differ in more than the witnesses.
 
-| Event | Result |
-| --- | --- |
-| An edit, p50 of 40 | 42 ms at 147c370; 138 ms with witnesses. The builds differ in more than that, and each witness still synced its marks one after another. |
-| A query while all voters are down | 503 after 1.06 s, the next two after 0.03 and 0.13 s |
-| A change | 503 after 3.7 s |
-| Three of five voters start | A complete answer after 6.9 s, including the start of the JVMs |
-| Three start, one of them restored | Refused for 25 s; complete 6.3 s after a holder of the change started |
-| Four start while eight members are down | Complete after 19 s |
-| All five restored, all members restarted | Refused for 40 s; `peer recover` then worked |
+| Event | First run | Second run |
+| --- | --- | --- |
+| An edit, p50 of 40, at 147c370; with witnesses | 42; 138 ms | 21; 31 ms |
+| 503 for the first query while all voters are down; for the next two, at most | 1.06; 0.13 s | 1.04; 0.02 s |
+| 503 for a change | 3.7 s | 3.7 s |
+| A complete answer after three of five voters start, with the start of the JVMs | 6.9 s | 2.5 s |
+| Three start, one of them restored. Refused for 25 s; then complete after a holder of the change starts | 6.3 s | 2.0 s |
+| A complete answer after four start, while eight members are down | 19 s | 12 s |
+| All five restored and all members restarted. Refused for 40 s; then all ready after `peer recover` | 23 s | 15 s |
 
 A vote now takes three flushes with a round trip each, so the election timeout rose from 1 s to 3 s. That was not
 enough. MicroRaft starts a pre-vote within a second of granting a vote, and with each mark delayed by 900 ms the test

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -32,7 +33,10 @@ public final class RegistryState {
   private final long oldestVersion;
   private final Directory directory;
   private final List<Revision> revisions;
+
+  /** Iterates in the order of {@code revisions}. */
   private final Map<Change.Key, Revision> lastRevisions;
+
   private final long totalByteCount;
   private final long currentByteCount;
 
@@ -103,7 +107,7 @@ public final class RegistryState {
               delta.directoryVersion(),
               dropHistory(nextRevisions, delta.oldestVersion())));
     }
-    Map<Change.Key, Revision> nextLastRevisions = new HashMap<>(lastRevisions);
+    LinkedHashMap<Change.Key, Revision> nextLastRevisions = new LinkedHashMap<>(lastRevisions);
     long nextTotalByteCount = totalByteCount;
     long nextCurrentByteCount = currentByteCount;
     for (Revision revision : delta.revisions()) {
@@ -111,7 +115,7 @@ public final class RegistryState {
       nextTotalByteCount += byteCount;
       nextCurrentByteCount += revision.change().isDeletion() ? 0 : byteCount;
       nextCurrentByteCount -=
-          countReplacedBytes(nextLastRevisions.put(revision.change().getKey(), revision));
+          countReplacedBytes(nextLastRevisions.putLast(revision.change().getKey(), revision));
     }
     Directory nextDirectory =
         delta.directoryVersion() == directory.version()
@@ -231,6 +235,11 @@ public final class RegistryState {
   /** Returns the revisions in force at {@code atVersion}, without deletions, in version order. */
   public List<Revision> listRevisionsInForce(long atVersion) {
     checkRetained(atVersion);
+    if (atVersion == version) {
+      return lastRevisions.values().stream()
+          .filter(revision -> !revision.change().isDeletion())
+          .toList();
+    }
     return dropHistory(revisions, atVersion).stream()
         .filter(revision -> revision.version() <= atVersion)
         .toList();
