@@ -21,7 +21,9 @@ paths:
       x-access: query
       requestBody: {$ref: "#/components/requestBodies/Query"}
       responses:
-        "200": {$ref: "#/components/responses/Object"}
+        "200":
+          description: The plan, and whose rows it reaches.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Explanation"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/network:
     get:
@@ -174,8 +176,10 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/network/check:
     get:
-      summary: Returns the warnings of all mappings in the current version.
+      summary: Returns the warnings of all mappings in the current version, and whose rows reach each table of one peer.
       x-access: query
+      parameters:
+        - {name: peer, in: query, description: The member whose tables to describe. The default is this peer., schema: {type: string}}
       responses:
         "200":
           description: The findings, ordered by mapping.
@@ -343,17 +347,56 @@ components:
               peer: {type: string}
               paths: {$ref: "#/components/schemas/StringLists"}
               reason: {type: string}
-        excluded:
-          description: Every other member once. These cannot contribute a row, whatever they store.
-          type: array
-          items:
-            type: object
-            required: [reason, mapping, detail, peers]
-            properties:
-              reason: {type: string, enum: [no_path, unmapped, filtered]}
-              mapping: {type: [string, "null"], description: Where the rewriting stopped on a path from them.}
-              detail: {type: string}
-              peers: {$ref: "#/components/schemas/Strings"}
+        excluded: {$ref: "#/components/schemas/Exclusions"}
+    Exclusions:
+      description: Every other member once. These cannot contribute a row, whatever they store.
+      type: array
+      items:
+        type: object
+        required: [reason, mapping, detail, peers]
+        properties:
+          reason: {type: string, enum: [no_path, unmapped, filtered]}
+          mapping: {type: [string, "null"], description: Where the rewriting stopped on a path from them.}
+          detail: {type: string}
+          peers: {$ref: "#/components/schemas/Strings"}
+    ReachedGroups:
+      description: The members whose rows arrive, grouped by the columns that are NULL in all their rows.
+      type: array
+      items:
+        type: object
+        required: [lost_columns, peers]
+        properties:
+          lost_columns: {$ref: "#/components/schemas/Strings"}
+          peers: {$ref: "#/components/schemas/Strings"}
+    UnplannedPeers:
+      description: The members for which planning met a limit or a broken mapping.
+      type: array
+      items: {type: string}
+    TableReaches:
+      description: One entry for each table that is no code table. Each names every member once.
+      type: array
+      items:
+        type: object
+        required: [table, reached, unplanned, excluded]
+        properties:
+          table: {type: string}
+          reached: {$ref: "#/components/schemas/ReachedGroups"}
+          unplanned: {$ref: "#/components/schemas/UnplannedPeers"}
+          excluded: {$ref: "#/components/schemas/Exclusions"}
+    Explanation:
+      type: object
+      required: [version, columns, rewritings_made, rewritings_pruned, goals, reached, unplanned, excluded, missing_indexes, warnings]
+      properties:
+        version: {type: integer}
+        columns: {$ref: "#/components/schemas/Strings"}
+        rewritings_made: {type: integer}
+        rewritings_pruned: {type: integer}
+        goals: {type: array, items: {type: object}}
+        reached: {$ref: "#/components/schemas/ReachedGroups"}
+        unplanned: {$ref: "#/components/schemas/UnplannedPeers"}
+        excluded: {$ref: "#/components/schemas/Exclusions"}
+        missing_indexes: {type: array, items: {type: object}}
+        warnings: {$ref: "#/components/schemas/Strings"}
     Network:
       type: object
       required: [version, peers, mappings]
@@ -419,8 +462,9 @@ components:
                 additionalProperties: {type: integer}
     MappingReport:
       type: object
-      required: [version, source, target, warnings, rules]
+      required: [version, source, target, warnings, rules, tables]
       properties:
+        tables: {$ref: "#/components/schemas/TableReaches"}
         version: {type: integer}
         source: {type: string}
         target: {type: string}
@@ -450,8 +494,10 @@ components:
                     lost_example: {type: [string, "null"]}
     NetworkReport:
       type: object
-      required: [version, mapping_count, findings]
+      required: [version, mapping_count, findings, peer, tables]
       properties:
+        peer: {type: string}
+        tables: {$ref: "#/components/schemas/TableReaches"}
         version: {type: integer}
         mapping_count: {type: integer}
         findings:

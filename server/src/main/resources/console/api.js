@@ -22,7 +22,10 @@ import { parseExactJson } from "./cells.js";
  *   lost_example: string | null}} ColumnReport
  * @typedef {{line: number, table: string, row_count: number, truncated: boolean,
  *   unreached: string | null, columns: ColumnReport[], rows: Cell[][]}} RuleReport
- * @typedef {{warnings: string[], rules: RuleReport[]}} MappingReport
+ * @typedef {{table: string, reached: {lost_columns: string[], peers: string[]}[],
+ *   unplanned: string[], excluded: Exclusion[]}} TableReach
+ * @typedef {{target: string, warnings: string[], rules: RuleReport[],
+ *   tables: TableReach[]}} MappingReport
  */
 
 // The longest that a peer works on a read, a change, and a check of a mapping.

@@ -1,7 +1,9 @@
-/** Shows the result of a mapping check: warnings, and each rule's sample rows and lost values. */
+/** Shows the result of a mapping check: warnings, each rule's sample, and each table's reach. */
 import { describeReason } from "./answer-status.js";
 import { createElement, createNote, createTable, createWarningBoxes, formatCount } from "./dom.js";
 import { createCellContent } from "./result-table.js";
+
+const MAX_SHOWN_PEERS = 8;
 
 /** @param {import("./api.js").MappingReport} report */
 export function createMappingReport(report) {
@@ -13,7 +15,37 @@ export function createMappingReport(report) {
     ),
     ...createWarningBoxes(report.warnings),
     ...report.rules.flatMap(createRuleReport),
+    createElement("h2", {}, `Whose rows would reach ${report.target}`),
+    createTable(["Table", "Archives", "Result"], report.tables.flatMap(createReachRows)),
   ];
+}
+
+/** @param {import("./api.js").TableReach} reach */
+function createReachRows({ table, reached, unplanned, excluded }) {
+  /** @param {string[]} peers @param {string} result */
+  const createRow = (peers, result) => [table, createPeerList(peers), result];
+  return [
+    ...reached.map(({ peers, lost_columns }) =>
+      createRow(
+        peers,
+        lost_columns.length > 0 ? `Without ${lost_columns.join(", ")}` : "All columns",
+      ),
+    ),
+    ...(unplanned.length > 0 ? [createRow(unplanned, "Not fully planned")] : []),
+    ...excluded.map(({ peers, detail }) => createRow(peers, `Excluded: ${detail}`)),
+  ];
+}
+
+/** @param {string[]} peers */
+function createPeerList(peers) {
+  return peers.length <= MAX_SHOWN_PEERS
+    ? peers.join(", ")
+    : createElement(
+        "details",
+        {},
+        createElement("summary", {}, formatCount(peers.length, "archive")),
+        peers.join(", "),
+      );
 }
 
 /** @param {import("./api.js").RuleReport} rule */

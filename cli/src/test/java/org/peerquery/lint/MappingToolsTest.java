@@ -38,6 +38,15 @@ class MappingToolsTest {
       FROM weimar.letter l LEFT JOIN weimar.person p ON p.id = l.sender_id;
       """;
 
+  private static final String REACH =
+      """
+      table bonn.letter
+        all columns: bonn
+        without holder: weimar
+        excluded: jena
+          no_path: no sequence of mappings leads to the asking peer
+      """;
+
   private static CommandResult runAtPeer(ClusterFile.Peer peer, Object... arguments) {
     return CommandResult.runCommand(
         Stream.concat(
@@ -77,23 +86,29 @@ class MappingToolsTest {
       Files.writeString(file, MAPPING);
       CommandResult check = runAtPeer(bonn, "mapping", "check", file);
       assertThat(check.out())
+          .contains(REACH)
           .containsPattern("year +2 +1 +0\n")
           .containsPattern("sender +2 +0 +1 +'Johann Wolfgang Goethe'");
       assertThat(check.err()).contains("the template '{} {}'");
       assertThat(runAtPeer(bonn, "mapping", "check", file, "--rows", 2).out())
           .contains("the first 2 rows");
-      assertThat(runAtPeer(bonn, "network", "check").out()).contains("mappings: 0, warnings: 0");
+      assertThat(runAtPeer(bonn, "network", "check").out())
+          .contains("excluded: jena, weimar", "mappings: 0, warnings: 0");
 
       assertThat(runAtPeer(bonn, "mapping", "put", file).err()).isEqualTo(check.err());
       JsonNode findings = cluster.getClient("jena").getJson("/v1/network/check").path("findings");
       assertThat(findings.findValuesAsText("kind")).containsExactly("ambiguous_template");
+      assertThat(runAtPeer(cluster.getPeer("jena"), "network", "check", "--peer", "bonn").out())
+          .startsWith(REACH);
+      assertThat(runAtPeer(bonn, "network", "check", "--peer", "nobody").err())
+          .contains("'nobody'");
+      assertThat(runAtPeer(bonn, "explain", "SELECT title, holder AS archive FROM letter").out())
+          .contains("  all columns: bonn\n  without archive: weimar\n  excluded: jena\n");
       assertThat(
-              cluster
-                  .runQuery("bonn", "SELECT title FROM letter WHERE id = 1", List.of())
-                  .path("warnings")
-                  .toString())
-          .contains("local column bonn.letter.id");
+              runAtPeer(bonn, "query", "--coverage", "SELECT title FROM letter WHERE id = 1").out())
+          .contains("excluded: 2", "excluded: weimar", "the local column letter.id");
       OpenApiChecker api = new OpenApiChecker(cluster.getClient("bonn"));
+      api.checkCall("POST", "/v1/explain", "", "{\"sql\": \"SELECT * FROM letter\"}", 200);
       api.checkCall("GET", "/v1/network/check", "", "", 200);
       api.checkCall("POST", "/v1/mappings/{name}/check", "weimar_to_bonn", MAPPING, 200);
       api.checkCall(

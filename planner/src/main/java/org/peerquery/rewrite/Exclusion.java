@@ -1,5 +1,6 @@
 package org.peerquery.rewrite;
 
+import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ public record Exclusion(
     FILTERED;
 
     /** Returns the name in the HTTP API. */
+    @JsonValue
     public String getCode() {
       return name().toLowerCase(Locale.ROOT);
     }

@@ -55,7 +55,10 @@ final class ExclusionFinder {
     List<Visit> visits =
         stops.stream()
             .map(
-                stop -> new Visit(stop.edge().source().getPeerIndex(), stop.explainStop(workspace)))
+                stop ->
+                    new Visit(
+                        stop.edge().source().getPeerIndex(),
+                        stop.explainStop(graph.getGraph(), workspace)))
             .toList();
     BitSet expanded = new BitSet();
     for (Exclusion.Reason reason : List.of(Exclusion.Reason.FILTERED, Exclusion.Reason.UNMAPPED)) {

@@ -199,10 +199,8 @@ final class GoalPlanner {
                     .anyMatch(each -> edge.equals(each.getEdge()));
             stops.put(
                 edge.mapping(),
-                new Stop(
-                    edge,
-                    Collections.min(search.getRewritings(node)).getGoal(),
-                    reachesStoredRows));
+                Stop.ofRewriting(
+                    edge, Collections.min(search.getRewritings(node)), reachesStoredRows));
           }
         });
     return List.copyOf(stops.values());

@@ -1,16 +1,30 @@
 package org.peerquery.rewrite;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Atom;
 import org.peerquery.logic.Conjunction;
+import org.peerquery.logic.Domain;
+import org.peerquery.model.Column;
+import org.peerquery.model.Condition;
+import org.peerquery.model.Conditions;
+import org.peerquery.model.Expression;
+import org.peerquery.model.Expressions;
+import org.peerquery.model.Layout;
+import org.peerquery.model.MappingGraph;
+import org.peerquery.model.Select;
 import org.peerquery.model.Table;
 import org.peerquery.rewrite.factor.Factor;
 import org.peerquery.rewrite.factor.FactoredGoal;
 import org.peerquery.rewrite.graph.AnchorRule;
 import org.peerquery.rewrite.graph.CompiledGraph;
 import org.peerquery.rewrite.graph.Transition;
+import org.peerquery.rewrite.search.Rewriting;
 import org.peerquery.rewrite.term.Goals;
 import org.peerquery.rewrite.unfold.CompiledRule;
 import org.peerquery.rewrite.unfold.Workspace;
@@ -19,12 +33,29 @@ import org.peerquery.rewrite.unfold.Workspace;
  * A mapping through which a search passed no goal on to the peers behind its source.
  *
  * @param goal the most general goal at the mapping's target
+ * @param reader the step that led to {@code goal}, or null at the asking peer
  * @param reachesStoredRows whether its {@code ONLY} rules passed a goal to the source
  */
-record Stop(CompiledGraph.Edge edge, FactoredGoal goal, boolean reachesStoredRows) {
+record Stop(
+    CompiledGraph.Edge edge, FactoredGoal goal, @Nullable Step reader, boolean reachesStoredRows) {
+  /** The unfolding of {@code goal} through {@code mapping}. */
+  record Step(String mapping, FactoredGoal goal) {}
+
+  private static final int ANY_COLUMN = -1;
+
+  /** Keeps no reference to {@code rewriting}, so that a cached plan does not retain its search. */
+  static Stop ofRewriting(CompiledGraph.Edge edge, Rewriting rewriting, boolean reachesStoredRows) {
+    Rewriting parent = rewriting.getParent();
+    CompiledGraph.Edge lastEdge = rewriting.getEdge();
+    return new Stop(
+        edge,
+        rewriting.getGoal(),
+        parent == null || lastEdge == null ? null : new Step(lastEdge.mapping(), parent.getGoal()),
+        reachesStoredRows);
+  }
 
   /** Returns the cause as an exclusion without peers. */
-  Exclusion explainStop(Workspace workspace) {
+  Exclusion explainStop(MappingGraph graph, Workspace workspace) {
     if (reachesStoredRows) {
       return createExclusion(
           Exclusion.Reason.FILTERED,
@@ -43,9 +74,9 @@ record Stop(CompiledGraph.Edge edge, FactoredGoal goal, boolean reachesStoredRow
       }
     }
     for (Factor factor : factors) {
-      String missing = findUnfilledPart(factor.getGoal().required(), transition);
+      String missing = describeUnfilledPart(factor.getGoal().required(), transition, graph);
       if (missing != null) {
-        return createExclusion(Exclusion.Reason.UNMAPPED, "does not fill " + missing);
+        return createExclusion(Exclusion.Reason.UNMAPPED, missing);
       }
     }
     return createExclusion(
@@ -58,21 +89,80 @@ record Stop(CompiledGraph.Edge edge, FactoredGoal goal, boolean reachesStoredRow
         reason, edge.mapping(), "mapping '" + edge.mapping() + "' " + predicate, List.of());
   }
 
-  private static @Nullable String findUnfilledPart(Conjunction part, Transition transition) {
+  private @Nullable String describeUnfilledPart(
+      Conjunction part, Transition transition, MappingGraph graph) {
+    Layout layout = transition.getTargetLayout();
     for (Atom atom : part.getAtomArray()) {
-      Table table = transition.getTargetLayout().tables().get(atom.getTableIndex());
-      List<CompiledRule> rules = List.of(transition.getRules().findRules(atom));
-      if (rules.isEmpty() && !table.isCodeTable()) {
-        return "the table " + table.name();
+      Table table = layout.tables().get(atom.getTableIndex());
+      if (table.isCodeTable()) {
+        continue;
       }
-      for (int column = 0; column < table.columns().size() && !table.isCodeTable(); column++) {
-        int index = column;
-        if (Goals.findDomain(part, atom.getVariable(column)) != null
-            && rules.stream().allMatch(rule -> rule.heads()[index] == null)) {
-          return "the column " + table.name() + "." + table.columns().get(column).name();
+      List<CompiledRule> rules = List.of(transition.getRules().findRules(atom));
+      if (rules.isEmpty()) {
+        return "does not fill the table " + table.name() + describeReader(atom, ANY_COLUMN, graph);
+      }
+      for (int index = 0; index < table.columns().size(); index++) {
+        int columnIndex = index;
+        Column column = table.columns().get(index);
+        Domain domain = Goals.findDomain(part, atom.getVariable(index));
+        String name = table.name() + "." + column.name();
+        if (domain != null && rules.stream().allMatch(rule -> rule.heads()[columnIndex] == null)) {
+          return "does not fill the column " + name + describeReader(atom, index, graph);
+        }
+        if (domain != null
+            && !domain.allowsKeys()
+            && column.local()
+            && !layout.referencesCodeTable(column)) {
+          return "writes keys, which match no literal, to the local column "
+              + name
+              + describeReader(atom, index, graph);
         }
       }
     }
     return null;
+  }
+
+  /** Names the rules of {@code reader} that the goal came through and that read the column. */
+  private String describeReader(Atom atom, int columnIndex, MappingGraph graph) {
+    if (reader == null) {
+      return "";
+    }
+    Set<Integer> neededTables =
+        Stream.of(reader.goal().getFactors())
+            .flatMap(factor -> factor.getGoal().required().atoms().stream())
+            .map(Atom::getTableIndex)
+            .collect(Collectors.toSet());
+    List<String> lines =
+        Objects.requireNonNull(graph.mappings().get(reader.mapping())).rules().stream()
+            .filter(rule -> neededTables.contains(rule.targetTableIndex()))
+            .filter(rule -> readsColumn(rule.select(), atom.getTableIndex(), columnIndex))
+            .map(rule -> String.valueOf(rule.line()))
+            .distinct()
+            .toList();
+    return ", which mapping '"
+        + reader.mapping()
+        + "' needs"
+        + (lines.isEmpty()
+            ? ""
+            : (lines.size() == 1 ? " in the rule on line " : " in the rules on lines ")
+                + String.join(", ", lines));
+  }
+
+  private static boolean readsColumn(Select select, int tableIndex, int columnIndex) {
+    List<Expression> expressions = new ArrayList<>(select.outputs());
+    for (Condition conjunct : Conditions.listConjuncts(select)) {
+      Conditions.mapComparisons(
+          conjunct,
+          comparison -> {
+            expressions.addAll(Conditions.listOperands(comparison));
+            return comparison;
+          });
+    }
+    return !select.storedOnly()
+        && Expressions.listColumns(expressions).stream()
+            .anyMatch(
+                column ->
+                    select.from().get(column.fromIndex()).tableIndex() == tableIndex
+                        && (columnIndex == ANY_COLUMN || column.columnIndex() == columnIndex));
   }
 }

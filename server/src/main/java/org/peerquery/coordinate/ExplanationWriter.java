@@ -9,16 +9,18 @@ import org.peerquery.execute.RootUse;
 import org.peerquery.keys.KeyedLayout;
 import org.peerquery.logic.GoalCodec;
 import org.peerquery.logic.PeerSubquery;
+import org.peerquery.model.Json;
 import org.peerquery.model.Layout;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.model.Query;
+import org.peerquery.reach.Reach;
 import org.peerquery.rewrite.GoalPlan;
 import org.peerquery.rewrite.PlanPrinter;
 import org.peerquery.rewrite.QueryPlan;
 
 /**
- * Writes the JSON that describes a plan: each peer's paths and SQL, the counts, and missing
- * indexes.
+ * Writes the JSON that describes a plan: each peer's paths and SQL, the counts, its reach, and
+ * missing indexes.
  */
 final class ExplanationWriter {
   private ExplanationWriter() {}
@@ -37,7 +39,11 @@ final class ExplanationWriter {
                 writeGoal(json, graph, use);
               }
               json.writeEndArray();
-              JsonFragment.writeExclusions(json, plan.exclusions().get());
+              Reach reach = Reach.describePlan(plan, query.columnNames());
+              json.writeFieldName("reached");
+              Json.MAPPER.writeValue(json, reach.reached());
+              JsonFragment.writeStrings(json, "unplanned", reach.unplanned());
+              JsonFragment.writeExclusions(json, reach.excluded());
               json.writeArrayFieldStart("missing_indexes");
               for (IndexAdvisor.MissingIndex index :
                   IndexAdvisor.findMissingIndexes(graph, query, plan)) {

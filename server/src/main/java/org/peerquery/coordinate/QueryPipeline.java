@@ -1,9 +1,7 @@
 package org.peerquery.coordinate;
 
 import java.util.Collections;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.peerquery.coordinate.QueryCounters.Counter;
@@ -14,7 +12,6 @@ import org.peerquery.coordinate.admission.LargeQueryPermit;
 import org.peerquery.dispatch.Dispatcher;
 import org.peerquery.execute.Answer;
 import org.peerquery.execute.QueryExecutor;
-import org.peerquery.lint.MappingChecker;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.MappingGraph;
@@ -89,7 +86,7 @@ final class QueryPipeline {
       Query query =
           parser.parseQuery(call.body().sql(), call.body().params(), asker, graph.getLayout(asker));
       QueryPlan plan = planQuery(graph, asker, query, deadline);
-      List<String> warnings = listWarnings(graph, asker, query, plan);
+      List<String> warnings = listWarnings(plan);
       long plannedNanos = counters.addElapsed(Counter.PLANNING_MICROSECONDS, startNanos);
       if (call.request().kind() == QueryRequest.Kind.EXPLAIN) {
         return new Outcome(
@@ -150,11 +147,11 @@ final class QueryPipeline {
     }
   }
 
-  private static List<String> listWarnings(
-      MappingGraph graph, String asker, Query query, QueryPlan plan) {
-    Set<String> warnings = new LinkedHashSet<>(MappingChecker.checkQuery(graph, asker, query));
-    plan.goalPlans().values().forEach(goalPlan -> warnings.addAll(goalPlan.warnings()));
-    return List.copyOf(warnings);
+  private static List<String> listWarnings(QueryPlan plan) {
+    return plan.goalPlans().values().stream()
+        .flatMap(goalPlan -> goalPlan.warnings().stream())
+        .distinct()
+        .toList();
   }
 
   private void recordAnswer(QueryCall call, MappingGraph graph, Answer answer) {

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.dispatch.Dispatcher;
 import org.peerquery.lint.Finding;
 import org.peerquery.lint.MappingChecker;
@@ -21,6 +22,7 @@ import org.peerquery.model.Layout;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.proto.ServiceProto;
+import org.peerquery.reach.TableReach;
 import org.peerquery.registry.GraphSource;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.transport.AddressBook;
@@ -44,7 +46,12 @@ public final class CheckService {
   private static final MessageType COUNT_INVALID_VALUES =
       new MessageType(58, "count_invalid_values", true);
 
-  record NetworkReport(long version, int mappingCount, List<Finding> findings) {}
+  record NetworkReport(
+      long version,
+      int mappingCount,
+      List<Finding> findings,
+      String peer,
+      List<TableReach> tables) {}
 
   private final Transport transport;
   private final AddressBook addressBook;
@@ -101,9 +108,13 @@ public final class CheckService {
     return transport.sendRequest(chooseChecker(), CHECK_MAPPING, request.toByteArray(), deadline);
   }
 
-  /** Returns the findings of the current version in JSON. */
-  public CompletableFuture<byte[]> checkNetwork(Deadline deadline) {
-    return transport.sendRequest(chooseChecker(), CHECK_NETWORK, new byte[0], deadline);
+  /** Returns the findings of the current version, and the reach of {@code peer}, in JSON. */
+  public CompletableFuture<byte[]> checkNetwork(@Nullable String peer, Deadline deadline) {
+    var request =
+        ServiceProto.CheckNetworkRequest.newBuilder()
+            .setPeer(peer == null ? transport.getLocalName() : peer)
+            .build();
+    return transport.sendRequest(chooseChecker(), CHECK_NETWORK, request.toByteArray(), deadline);
   }
 
   private String chooseChecker() {
@@ -139,16 +150,21 @@ public final class CheckService {
         request.deadline().shortenBy(request.deadline().getRemainingMillis() / 4);
     return encodeJson(
         new DryRun(dispatcher, this::requestCounts, request.sender(), rowLimit, sampleDeadline)
-            .checkMapping(graph, check.getName(), check.getSql()));
+            .checkMapping(graph, check.getName(), check.getSql(), request.deadline()));
   }
 
   private byte[] handleNetworkCheck(Message request) {
+    String peer =
+        parseMessage(ServiceProto.CheckNetworkRequest.parser(), request.payload()).getPeer();
     MappingGraph graph = graphs.getCurrentGraph(request.deadline()).join();
+    List<TableReach> tables = TableReach.planTables(graph, peer, request.deadline());
     return encodeJson(
         new NetworkReport(
             graph.version(),
             graph.mappings().size() + graph.brokenMappings().size(),
-            MappingChecker.checkNetwork(graph, request.deadline())));
+            MappingChecker.checkNetwork(graph, request.deadline()),
+            peer,
+            tables));
   }
 
   private List<Long> requestCounts(

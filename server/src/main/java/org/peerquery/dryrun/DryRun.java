@@ -30,6 +30,7 @@ import org.peerquery.model.Rule;
 import org.peerquery.model.Select;
 import org.peerquery.model.Table;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.reach.TableReach;
 import org.peerquery.reference.Binding;
 import org.peerquery.reference.Key;
 import org.peerquery.sql.MappingParser;
@@ -73,7 +74,7 @@ final class DryRun {
   }
 
   /** Fails as saving {@code sql} under {@code name} in {@code graph} would. */
-  MappingReport checkMapping(MappingGraph graph, String name, String sql) {
+  MappingReport checkMapping(MappingGraph graph, String name, String sql, Deadline reportDeadline) {
     NameCheck.checkName("mapping", name);
     Mapping mapping = MappingParser.parseMapping(name, sql, peer -> graph.layouts().get(peer));
     NavigableMap<String, Mapping> mappings = new TreeMap<>(graph.mappings());
@@ -96,7 +97,8 @@ final class DryRun {
         mapping.source(),
         mapping.target(),
         warnings,
-        mapping.rules().stream().map(rule -> runRule(rule, mapping, graph)).toList());
+        mapping.rules().stream().map(rule -> runRule(rule, mapping, graph)).toList(),
+        TableReach.planTables(edited, mapping.target(), reportDeadline));
   }
 
   private RuleReport runRule(Rule rule, Mapping mapping, MappingGraph graph) {

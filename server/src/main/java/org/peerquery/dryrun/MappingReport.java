@@ -2,14 +2,21 @@ package org.peerquery.dryrun;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.reach.TableReach;
 
 /**
  * The result of a dry run against graph {@code version}.
  *
  * @param warnings those that saving the mapping would give
+ * @param tables the reach of the target's tables, as if the mapping were saved
  */
 public record MappingReport(
-    long version, String source, String target, List<String> warnings, List<RuleReport> rules) {
+    long version,
+    String source,
+    String target,
+    List<String> warnings,
+    List<RuleReport> rules,
+    List<TableReach> tables) {
   /**
    * What the rule on {@code line} writes to {@code table}, from a sample of the source's stored
    * rows.

@@ -37,7 +37,8 @@ final class CheckRoutes {
         Access.QUERY,
         call ->
             checks
-                .checkNetwork(call.createDeadline(CHECK_TIMEOUT_MILLIS))
+                .checkNetwork(
+                    call.getQueryParameter("peer"), call.createDeadline(CHECK_TIMEOUT_MILLIS))
                 .thenApply(CheckRoutes::createJsonResponse));
   }
 

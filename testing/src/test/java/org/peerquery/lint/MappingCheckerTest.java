@@ -12,7 +12,6 @@ import org.peerquery.model.Deadline;
 import org.peerquery.model.Mapping;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.sql.MappingParser;
-import org.peerquery.sql.QueryParser;
 
 class MappingCheckerTest {
   private static final String FLAT_TO_NORMALIZED =
@@ -48,12 +47,6 @@ class MappingCheckerTest {
             + " FROM "
             + source
             + ".letter");
-  }
-
-  private List<String> checkQuery(String sql) {
-    MappingGraph version = graph.getGraph();
-    return MappingChecker.checkQuery(
-        version, "n", new QueryParser().parseQuery(sql, List.of(), "n", version.getLayout("n")));
   }
 
   @Test
@@ -96,21 +89,6 @@ class MappingCheckerTest {
     assertThat(graph.saveMapping("SET JOIN SCOPE NETWORK;" + rule + sharedJoin)).isEmpty();
     assertThat(graph.saveMapping(rule + "ONLY " + lookupJoin + " WHERE l.form_id = 3")).isEmpty();
     assertThat(graph.saveMapping(rule + lookupJoin.replace("JOIN", "LEFT JOIN"))).isEmpty();
-
-    assertThat(checkQuery("SELECT l.title FROM " + localFilter))
-        .singleElement()
-        .asString()
-        .contains("local column n.letter.form_id");
-    assertThat(checkQuery("SELECT l.title FROM " + lookupJoin))
-        .singleElement()
-        .asString()
-        .contains("no incoming mapping fills n.form");
-    assertThat(
-            checkQuery(
-                "SELECT l.title FROM "
-                    + sharedJoin
-                    + " JOIN person p ON p.id = l.sender_id WHERE l.id IS NOT NULL"))
-        .isEmpty();
   }
 
   @Test
@@ -213,7 +191,10 @@ class MappingCheckerTest {
     assertThat(MappingChecker.checkNetwork(generated, Deadline.afterMillis(60_000)))
         .extracting(Finding::kind)
         .doesNotContain(
-            Finding.Kind.UNBOUNDED_CYCLE, Finding.Kind.AMBIGUOUS_KEY, Finding.Kind.ROUND_TRIP);
+            Finding.Kind.UNBOUNDED_CYCLE,
+            Finding.Kind.AMBIGUOUS_KEY,
+            Finding.Kind.RECORD_KEYS,
+            Finding.Kind.ROUND_TRIP);
   }
 
   @Test
@@ -224,7 +205,7 @@ class MappingCheckerTest {
     assertThat(MappingChecker.checkNetwork(generated, Deadline.afterMillis(60_000)))
         .extracting(Finding::kind)
         // A lookup table stays unfilled if the only mapping into its peer loses that field.
-        .isSubsetOf(Finding.Kind.UNFILLED_LOOKUP, Finding.Kind.RECORD_KEYS);
+        .isSubsetOf(Finding.Kind.UNFILLED_LOOKUP);
     Map<String, Mapping> mappings = generated.mappings();
     for (Mapping mapping : mappings.values().stream().limit(40).toList()) {
       String draft =

@@ -13,7 +13,7 @@ import org.peerquery.model.Layout;
 import org.peerquery.model.Select;
 import org.peerquery.model.ValueFunction;
 
-/** Finds the parts of a query or rule that no row of another peer can satisfy. */
+/** Finds the parts of a rule that no row of another peer can satisfy. */
 final class ExclusionCheck {
   record Exclusion(Finding.Kind kind, String problem) {}
 

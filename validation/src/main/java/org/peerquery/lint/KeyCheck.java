@@ -46,7 +46,10 @@ final class KeyCheck {
     }
   }
 
-  /** Returns the ambiguous keys of a saved mapping, and whether record keys change its rows. */
+  /**
+   * Returns the ambiguous keys of a saved mapping, and whether the upgrade to record keys changed
+   * its rows.
+   */
   static List<Finding> checkKeys(Mapping mapping, MappingGraph graph, GraphIndex index) {
     if (mapping.keyMode() != KeyMode.DEFAULT) {
       return List.of();
@@ -56,7 +59,8 @@ final class KeyCheck {
     for (MappingKey key : classifyKeys(mapping, graph)) {
       if (key.isAmbiguous()) {
         findings.add(describeAmbiguousKey(mapping, key));
-      } else if (separatesEqualValues(key, mapping, graph, index)) {
+      } else if (graph.preUpgradeMappings().contains(mapping.name())
+          && separatesEqualValues(key, mapping, graph, index)) {
         rowKeys.add(key);
       }
     }

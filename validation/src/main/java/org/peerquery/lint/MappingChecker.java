@@ -16,16 +16,13 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.model.BrokenMapping;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
-import org.peerquery.model.Layout;
 import org.peerquery.model.Mapping;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.model.PeerQueryException;
-import org.peerquery.model.Query;
-import org.peerquery.model.Select;
 
 /**
- * Checks mappings and queries for cycles that must be refused and for likely mistakes. The results
- * depend only on the arguments. Thread-safe.
+ * Checks mappings for cycles that must be refused and for likely mistakes. The results depend only
+ * on the arguments. Thread-safe.
  */
 public final class MappingChecker {
   private static final int MAX_WARNING_COUNT = 50;
@@ -140,18 +137,6 @@ public final class MappingChecker {
       findings.addAll(checkRoundTrips(mapping, graph, index, false));
     }
     return findings.stream().sorted(Comparator.comparing(Finding::mapping)).toList();
-  }
-
-  /** Returns the warnings for {@code query}, asked at {@code peer}, in time linear in the query. */
-  public static List<String> checkQuery(MappingGraph graph, String peer, Query query) {
-    BitSet filledTables = GraphIndex.getIndex(graph).getFilledTables(peer);
-    Layout layout = graph.getLayout(peer);
-    Set<String> warnings = new LinkedHashSet<>();
-    for (Select branch : query.branches()) {
-      ExclusionCheck.findExclusions(branch, peer, layout, filledTables, true)
-          .forEach(exclusion -> warnings.add(exclusion.problem()));
-    }
-    return List.copyOf(warnings);
   }
 
   /** Returns the warnings that explain {@code rewriting_limit}. It analyzes the whole graph. */

@@ -45,11 +45,12 @@ final class KeyCheckTest {
   @Test
   void namesMappingsWhoseSharedKeysStandForRows() {
     assertThat(graph.saveMapping(SPLIT_BY_SHELFMARK.formatted(""))).isEmpty();
-    assertThat(graph.checkNetwork())
+    assertThat(graph.checkNetwork()).isEmpty();
+    assertThat(graph.checkUpgradedNetwork())
         .extracting(Finding::kind)
         .containsExactly(Finding.Kind.RECORD_KEYS);
     graph.saveMapping("SET KEYS BY ROW;" + SPLIT_BY_SHELFMARK.formatted(""));
-    assertThat(graph.checkNetwork()).isEmpty();
+    assertThat(graph.checkUpgradedNetwork()).isEmpty();
   }
 
   @Test
@@ -58,9 +59,9 @@ final class KeyCheckTest {
     String titles =
         "INSERT INTO a.letter (id, title) SELECT MAKE_KEY('l', id), title FROM b.letter;";
     graph.saveMapping(titles);
-    assertThat(graph.checkNetwork()).isEmpty();
+    assertThat(graph.checkUpgradedNetwork()).isEmpty();
     graph.saveMapping(titles + titles.replace("title", "sender"));
-    assertThat(graph.checkNetwork()).extracting(Finding::mapping).containsExactly("a_to_n");
+    assertThat(graph.checkUpgradedNetwork()).extracting(Finding::mapping).containsExactly("a_to_n");
   }
 
   @Test

@@ -39,6 +39,13 @@ final class TestGraph {
     return new MappingGraph(1, layouts, mappings, new TreeMap<>());
   }
 
+  /** Checks the network as if release 0.1.0 had saved all its mappings. */
+  List<Finding> checkUpgradedNetwork() {
+    return MappingChecker.checkNetwork(
+        new MappingGraph(1, layouts, mappings, new TreeMap<>(), mappings.keySet()),
+        Deadline.afterMillis(60_000));
+  }
+
   List<Finding> checkNetwork() {
     return MappingChecker.checkNetwork(getGraph(), Deadline.afterMillis(60_000));
   }

@@ -9,6 +9,7 @@ import org.peerquery.cli.ClientCommand;
 import org.peerquery.cli.Main;
 import org.peerquery.cli.TextTable;
 import org.peerquery.cli.query.AnswerPrinter;
+import org.peerquery.cli.query.ReachPrinter;
 import org.peerquery.client.PeerClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -17,9 +18,10 @@ import picocli.CommandLine.Option;
 @Command(
     name = "check",
     description =
-        "Checks a mapping and runs it on a sample of its source's rows, without saving it. Exit status 3 if the source gave no sample.")
+        "Checks a mapping, runs it on a sample of its source's rows, and shows whose rows would reach its target, without saving it. Exit status 3 if the source gave no sample.")
 final class MappingCheckCommand extends ClientCommand {
   @Mixin MappingFileOption file = new MappingFileOption();
+  @Mixin ReachPrinter reachPrinter = new ReachPrinter();
 
   @Option(
       names = "--rows",
@@ -75,6 +77,7 @@ final class MappingCheckCommand extends ClientCommand {
       }
       getOut().println();
     }
+    reachPrinter.printTables(report.path("target").asText(), report.path("tables"), getOut());
     getOut().println("valid in version " + report.path("version").asText() + "; nothing was saved");
     AnswerPrinter.printWarnings(report, getErr());
     return isSampled ? Main.EXIT_SUCCESS : Main.EXIT_PARTIAL;

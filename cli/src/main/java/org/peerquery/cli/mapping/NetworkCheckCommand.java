@@ -3,16 +3,29 @@ package org.peerquery.cli.mapping;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.cli.ClientCommand;
 import org.peerquery.cli.Main;
 import org.peerquery.cli.TextTable;
+import org.peerquery.cli.query.ReachPrinter;
 import org.peerquery.client.PeerClient;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
     name = "check",
-    description = "Prints the warnings of all mappings in the current version.")
+    description =
+        "Prints whose rows reach each table of one peer, and the warnings of all mappings in the current version.")
 final class NetworkCheckCommand extends ClientCommand {
+  @Mixin ReachPrinter reachPrinter = new ReachPrinter();
+
+  @Option(
+      names = "--peer",
+      paramLabel = "NAME",
+      description = "The member whose tables to show. Default: the one at --url.")
+  @Nullable String peer;
+
   @Override
   protected Duration getPeerTimeout() {
     return CHECK_TIMEOUT;
@@ -20,7 +33,10 @@ final class NetworkCheckCommand extends ClientCommand {
 
   @Override
   protected int callPeer(PeerClient client) throws IOException {
-    JsonNode report = client.getJson("/v1/network/check");
+    JsonNode report =
+        client.getJson(
+            "/v1/network/check" + (peer == null ? "" : "?peer=" + PeerClient.encodeSegment(peer)));
+    reachPrinter.printTables(report.path("peer").asText(), report.path("tables"), getOut());
     for (JsonNode finding : report.path("findings")) {
       getOut()
           .println(

@@ -65,14 +65,15 @@ public final class AnswerPrinter {
     table.printTo(out);
     for (JsonNode group : answer.path("excluded")) {
       out.printf("%nexcluded: %s%n", String.join(", ", listTexts(group.path("peers"))));
-      out.println("  " + TextTable.escapeControls(describeExclusion(group)));
+      out.println("  " + describeExclusion(group));
     }
   }
 
-  private static String describeExclusion(JsonNode group) {
-    return group.path("reason").asText()
-        + (group.hasNonNull("mapping") ? " at " + group.path("mapping").asText() : "")
-        + (group.hasNonNull("detail") ? ": " + group.path("detail").asText() : "");
+  static String describeExclusion(JsonNode group) {
+    return TextTable.escapeControls(
+        group.path("reason").asText()
+            + (group.hasNonNull("mapping") ? " at " + group.path("mapping").asText() : "")
+            + (group.hasNonNull("detail") ? ": " + group.path("detail").asText() : ""));
   }
 
   public static void printWarnings(JsonNode response, PrintWriter out) {

@@ -15,7 +15,8 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "explain",
-    description = "Shows each peer's paths and rewritten SQL for a query, without running it.",
+    description =
+        "Shows each peer's paths, rewritten SQL and lost columns for a query, and who is excluded, without running it.",
     footer =
         "%nA compared value is not in the SQL. It is sent as a filter on a selected column, which the peer looks up in its index.")
 public final class ExplainCommand extends ClientCommand {
@@ -25,6 +26,8 @@ public final class ExplainCommand extends ClientCommand {
   }
 
   @Mixin QueryOptions query = new QueryOptions();
+
+  @Mixin ReachPrinter reachPrinter = new ReachPrinter();
 
   @Option(names = "--format", paramLabel = "text|json", description = "Default: text.")
   Format format = Format.TEXT;
@@ -45,7 +48,7 @@ public final class ExplainCommand extends ClientCommand {
     return Main.EXIT_SUCCESS;
   }
 
-  private static void printExplanation(JsonNode explanation, PrintWriter out) {
+  private void printExplanation(JsonNode explanation, PrintWriter out) {
     for (JsonNode goal : explanation.path("goals")) {
       printLine(
           out,
@@ -65,6 +68,9 @@ public final class ExplainCommand extends ClientCommand {
       }
       out.println();
     }
+    out.println("members");
+    reachPrinter.printReach(explanation, out);
+    out.println();
     for (JsonNode index : explanation.path("missing_indexes")) {
       printLine(
           out,

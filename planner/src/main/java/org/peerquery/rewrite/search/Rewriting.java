@@ -49,7 +49,7 @@ public final class Rewriting implements Comparable<Rewriting> {
     return node;
   }
 
-  @Nullable Rewriting getParent() {
+  public @Nullable Rewriting getParent() {
     return parent;
   }
 

@@ -2,10 +2,12 @@ package org.peerquery.registry.state;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -46,11 +48,15 @@ public final class GraphCompiler {
     NavigableMap<String, Layout> layouts = new TreeMap<>();
     List<Change.MappingChange> changes = new ArrayList<>();
     Map<String, String> suspensions = new HashMap<>();
+    Set<String> preUpgradeMappings = new HashSet<>();
     for (Revision revision : state.listRevisionsInForce(version)) {
       if (revision.change() instanceof Change.LayoutChange change) {
         layouts.put(change.peer(), Objects.requireNonNull(change.layout()));
       } else if (revision.change() instanceof Change.MappingChange change) {
         changes.add(change);
+        if (revision.isFromFormat1()) {
+          preUpgradeMappings.add(change.name());
+        }
       } else if (revision.change() instanceof Change.SuspensionChange change) {
         suspensions.put(change.mapping(), Objects.requireNonNull(change.problem()));
       }
@@ -93,7 +99,7 @@ public final class GraphCompiler {
             new BrokenMapping(change.name(), change.source(), change.target(), problem));
       }
     }
-    return new MappingGraph(version, layouts, mappings, brokenMappings);
+    return new MappingGraph(version, layouts, mappings, brokenMappings, preUpgradeMappings);
   }
 
   private static <T> List<CompiledMapping> mapInParallel(

@@ -17,10 +17,16 @@ public record Revision(
     Change change,
     long versionHash) {
   private static final int OVERHEAD_BYTES = 256;
+  private static final long INITIAL_VERSION_HASH = 1;
 
   /** Creates a revision of a network's first version, which no request made. */
   public static Revision createInitial(String author, long savedAtMillis, Change change) {
-    return new Revision(1, author, savedAtMillis, 0, change, 0);
+    return new Revision(1, author, savedAtMillis, 0, change, INITIAL_VERSION_HASH);
+  }
+
+  /** Returns whether release 0.1.0, which stored no hashes, saved this revision. */
+  boolean isFromFormat1() {
+    return versionHash == 0;
   }
 
   public Revision replaceChange(Change otherChange) {
