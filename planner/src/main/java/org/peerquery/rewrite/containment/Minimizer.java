@@ -98,8 +98,8 @@ public final class Minimizer {
   }
 
   private boolean isSubsumed(Conjunction alternative, List<Conjunction> others) {
-    for (Conjunction other : others) {
-      if (subsumesAlternative(other, alternative)) {
+    for (Conjunction candidate : others) {
+      if (subsumesAlternative(/* alternative= */ candidate, /* other= */ alternative)) {
         return true;
       }
     }

@@ -24,6 +24,8 @@ public final class NullTests {
   private NullTests() {}
 
   /**
+   * Returns {@code part} without the NULL tests whose removal adds only subsumed rows.
+   *
    * @param context the other parts that share variables with {@code part}
    * @param isRedundant tells whether the rows of a conjunction are subsumed by existing ones
    */

@@ -97,8 +97,11 @@ final class CycleProbe {
     List<FactoredGoal> added = new ArrayList<>();
     for (FactoredGoal raw : results) {
       if (!kept.containsGoal(edge.source(), raw)
-          && seen.stream().noneMatch(other -> containment.containsGoal(other, raw))
-          && containment.minimizeGoal(raw) instanceof FactoredGoal goal) {
+          && seen.stream().noneMatch(other -> containment.containsGoal(other, raw))) {
+        FactoredGoal goal = containment.minimizeGoal(raw);
+        if (goal == null) {
+          continue;
+        }
         added.removeIf(other -> containment.containsGoal(goal, other));
         added.add(goal);
         seen.add(goal);

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -57,7 +58,7 @@ record FileStatus(Path path, Object fileKey, long size, Instant changeTime) {
   /** Returns whether every write from {@code time} on gives the file another status. */
   boolean isStableAt(Instant time, boolean hasExactTimes) {
     Duration age = Duration.between(changeTime, time).abs();
-    return changeTime.getNano() == 0
+    return changeTime.truncatedTo(ChronoUnit.SECONDS).equals(changeTime)
         ? age.compareTo(WHOLE_SECOND_MARGIN) > 0
         : hasExactTimes || age.compareTo(TICK_MARGIN) > 0;
   }
