@@ -19,10 +19,11 @@ import org.peerquery.storage.summary.SummaryFile;
 import org.peerquery.storage.summary.VersionedCache;
 
 /**
- * Evaluates subqueries on a {@link Catalog}, in up to three lanes. Thread-safe.
+ * Evaluates subqueries on a {@link Catalog}, in a multilevel queue of up to three levels.
+ * Thread-safe.
  *
- * <p>Each batch runs in the quick lane, on one thread and one snapshot. A task that uses up its
- * time slice starts again in a lane with a longer one, and then in a lane with none, so a heavy
+ * <p>Each batch runs in the batch queue, on one thread and one snapshot. A task that uses up its
+ * time slice starts again in a queue with a longer one, and then in a queue with none, so a heavy
  * task delays only other heavy tasks.
  */
 public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable {
@@ -32,7 +33,7 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
   private final Catalog catalog;
   private final EvaluatorCounters counters = new EvaluatorCounters();
   private final @Nullable VersionedCache cache;
-  private final QuickLane quickLane;
+  private final BatchQueue batchQueue;
   private final SharedSnapshots sharedSnapshots;
 
   public DatabaseEvaluator(Catalog catalog) {
@@ -50,7 +51,7 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
 
   /**
    * @param memoryLimit the most bytes of one result
-   * @param inline whether an idle quick lane runs in the caller's thread, which saves two wake-ups
+   * @param inline whether an idle batch queue runs in the caller's thread, which saves two wake-ups
    */
   public DatabaseEvaluator(
       Catalog catalog, @Nullable Path summaryFile, long memoryLimit, boolean inline) {
@@ -58,22 +59,22 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
     PeerConfig config = catalog.getConfig();
     PeerConfig.LoadLimit limit = config.loadLimit();
     Supplier<Worker> workerFactory = () -> new Worker(catalog, counters, memoryLimit);
-    SlowLane heavyLane =
-        new SlowLane(
+    FairQueue heavyQueue =
+        new FairQueue(
             workerFactory,
             counters,
             Math.max(1, limit.connections() - 2),
             WorkBudget.UNLIMITED,
             null);
-    SlowLane slowLane =
+    FairQueue slicedQueue =
         limit.connections() > 2
-            ? new SlowLane(workerFactory, counters, 1, MEDIUM_SLICE_NANOS, heavyLane)
-            : heavyLane;
-    this.sharedSnapshots = new SharedSnapshots(slowLane, heavyLane);
+            ? new FairQueue(workerFactory, counters, 1, MEDIUM_SLICE_NANOS, heavyQueue)
+            : heavyQueue;
+    this.sharedSnapshots = new SharedSnapshots(slicedQueue, heavyQueue);
     if (!Catalog.isEmbedded(config)) {
       this.cache = null;
-      this.quickLane =
-          new QuickLane(workerFactory.get(), counters, slowLane, null, /* inline= */ false);
+      this.batchQueue =
+          new BatchQueue(workerFactory.get(), counters, slicedQueue, null, /* inline= */ false);
       return;
     }
     Path file = Catalog.resolveFile(config);
@@ -86,12 +87,12 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
             ? new VersionedCache(
                 catalog, counters, watch, summaryFile == null ? null : new SummaryFile(summaryFile))
             : null;
-    this.quickLane =
-        new QuickLane(
+    this.batchQueue =
+        new BatchQueue(
             new Worker(catalog, counters, memoryLimit, session),
             counters,
-            slowLane,
-            new QuickLane.WatchedFile(session, cache),
+            slicedQueue,
+            new BatchQueue.WatchedFile(session, cache),
             inline && unthrottled);
   }
 
@@ -104,8 +105,8 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
    * up to a second.
    */
   public void runWarmUp() {
-    quickLane.pollDatabase();
-    WarmUp.runLookups(catalog.getLayout(), this);
+    batchQueue.pollDatabase();
+    SubqueryWarmUp.runLookups(catalog.getLayout(), this);
   }
 
   /**
@@ -113,14 +114,14 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
    * compiled. Blocks for up to three seconds.
    */
   public void repeatWarmUp(SubqueryEvaluator route) {
-    WarmUp.repeatLookups(catalog.getLayout(), route);
-    quickLane.pollDatabase();
+    SubqueryWarmUp.repeatLookups(catalog.getLayout(), route);
+    batchQueue.pollDatabase();
   }
 
   @Override
   public void submitBatch(List<Task> tasks, Consumer<List<Completion>> listener) {
     counters.addCount(Counter.SUBQUERIES, tasks.size());
-    quickLane.recordActivity();
+    batchQueue.recordActivity();
     List<Task> independentTasks = new ArrayList<>(tasks.size());
     for (Task task : tasks) {
       Selection.SharedSnapshot snapshot = task.selection().snapshot();
@@ -137,13 +138,13 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
     if (batch.tasks().isEmpty()) {
       batch.deliverCompletions(batch.earlyCompletions());
     } else {
-      quickLane.submitBatch(batch);
+      batchQueue.submitBatch(batch);
     }
   }
 
   @Override
   public @Nullable DataSummary findCurrentSummary() {
-    quickLane.recordActivity();
+    batchQueue.recordActivity();
     VersionedCache.Contents contents = findContents();
     return cache != null && contents != null && cache.confirmContents(contents)
         ? contents.summary()
@@ -153,7 +154,7 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
   private VersionedCache.@Nullable Contents findContents() {
     VersionedCache.Contents contents = cache == null ? null : cache.findContents();
     if (cache != null && contents == null) {
-      quickLane.shortenPollInterval();
+      batchQueue.shortenPollInterval();
     }
     return contents;
   }
@@ -190,7 +191,7 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
    */
   @Override
   public void close() {
-    quickLane.closeLane();
+    batchQueue.closeQueue();
     if (cache != null) {
       cache.closeCache();
     }

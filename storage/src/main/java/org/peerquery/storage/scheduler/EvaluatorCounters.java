@@ -14,7 +14,7 @@ public final class EvaluatorCounters {
     /** Subqueries that a value filter answered without SQL. */
     CACHED_SUBQUERIES,
     FILTER_BUILDS,
-    /** Moves of a task that used up its time slice, or overlapped a write, to a slower lane. */
+    /** Moves of a task that used up its time slice, or overlapped a write, to a lower queue. */
     DEMOTIONS,
     REFUSALS,
     DATABASE_ERRORS

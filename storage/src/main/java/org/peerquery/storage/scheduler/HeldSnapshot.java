@@ -5,7 +5,7 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 
-/** The later tasks of one query for a snapshot that a lane keeps open. Thread-safe. */
+/** The later tasks of one query for a snapshot that a queue keeps open. Thread-safe. */
 final class HeldSnapshot {
   /** An open snapshot occupies a connection and can delay a writer, also if its query has died. */
   private static final long IDLE_TIMEOUT_MILLIS = 500;

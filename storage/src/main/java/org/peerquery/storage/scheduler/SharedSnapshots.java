@@ -15,7 +15,7 @@ import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
 
 /**
  * Gathers the tasks that must read {@linkplain Selection.SharedSnapshot one snapshot}, and passes
- * them to a lane together. Thread-safe.
+ * them to a queue together. Thread-safe.
  *
  * <p>Each result names its state, so a task that misses its snapshot just runs on another.
  */
@@ -25,17 +25,17 @@ final class SharedSnapshots {
 
   private record Member(Task task, Consumer<List<Completion>> listener) {}
 
-  private final SlowLane lane;
+  private final FairQueue queue;
 
-  /** A held snapshot waits for the network, so it must not occupy {@code lane}. */
-  private final SlowLane holdingLane;
+  /** A held snapshot waits for the network, so it must not occupy {@code queue}. */
+  private final FairQueue holdingQueue;
 
   private final Map<Long, List<Member>> incompleteGroups = new HashMap<>();
   private final Map<Long, HeldSnapshot> heldSnapshots = new HashMap<>();
 
-  SharedSnapshots(SlowLane lane, SlowLane holdingLane) {
-    this.lane = lane;
-    this.holdingLane = holdingLane;
+  SharedSnapshots(FairQueue queue, FairQueue holdingQueue) {
+    this.queue = queue;
+    this.holdingQueue = holdingQueue;
   }
 
   void submitTask(
@@ -54,7 +54,7 @@ final class SharedSnapshots {
       }
       listener.accept(List.of(new Completion(task.id(), SubqueryResult.EMPTY)));
     } else if (held == null || !held.offerBatch(Batch.ofTasks(List.of(task), listener))) {
-      lane.submitTask(task, listener);
+      queue.submitTask(task, listener);
     }
   }
 
@@ -88,7 +88,7 @@ final class SharedSnapshots {
         heldSnapshots.put(snapshot.id(), held);
       }
     }
-    (held == null ? lane : holdingLane).submitGroup(mergeMembers(group), held);
+    (held == null ? queue : holdingQueue).submitGroup(mergeMembers(group), held);
   }
 
   /**

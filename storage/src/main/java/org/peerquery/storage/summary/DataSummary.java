@@ -15,7 +15,7 @@ import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.Schema;
 
 /**
- * The {@link ValueFilter value filters} of one version of a database. They prove most subqueries
+ * The {@link BloomFilter value filters} of one version of a database. They prove most subqueries
  * empty for that version, at the peer or at its relay. Immutable, and compared by identity.
  */
 public final class DataSummary {
@@ -28,7 +28,7 @@ public final class DataSummary {
   /** The column of each filter: its table's index in the high half, and its own in the low half. */
   private final long[] keys;
 
-  private final ValueFilter[] filters;
+  private final BloomFilter[] filters;
   private final LongConsumer missingFilterListener;
   private final OutputSources.SourceTest sourceTest = this::excludesDomain;
 
@@ -37,7 +37,7 @@ public final class DataSummary {
       long fingerprint,
       boolean hasRepeatableResults,
       long[] keys,
-      ValueFilter[] filters,
+      BloomFilter[] filters,
       LongConsumer missingFilterListener) {
     this.stateId = stateId;
     this.fingerprint = fingerprint;
@@ -54,16 +54,16 @@ public final class DataSummary {
         schema.fingerprint(),
         schema.tables().stream().noneMatch(PublishedTable::view),
         new long[0],
-        new ValueFilter[0],
+        new BloomFilter[0],
         missingFilterListener);
   }
 
   public static DataSummary fromProto(SummaryProto.DataSummary summary) {
     long[] keys = new long[checkIndex(summary.getFiltersCount(), MAX_FILTERS + 1)];
-    ValueFilter[] filters = new ValueFilter[keys.length];
+    BloomFilter[] filters = new BloomFilter[keys.length];
     for (int index = 0; index < keys.length; index++) {
       keys[index] = summary.getFilters(index).getKey();
-      filters[index] = ValueFilter.decodeFilter(summary.getFilters(index).getBits());
+      filters[index] = BloomFilter.decodeFilter(summary.getFilters(index).getBits());
     }
     return new DataSummary(
         summary.getStateId(),
@@ -103,7 +103,7 @@ public final class DataSummary {
   }
 
   public long getByteCount() {
-    return Arrays.stream(filters).mapToLong(ValueFilter::getByteCount).sum();
+    return Arrays.stream(filters).mapToLong(BloomFilter::getByteCount).sum();
   }
 
   /** Returns true only if {@code subquery} has no row in {@code selection}. */
@@ -137,12 +137,12 @@ public final class DataSummary {
         missingFilterListener);
   }
 
-  DataSummary withFilter(long key, ValueFilter filter) {
+  DataSummary withFilter(long key, BloomFilter filter) {
     if (keys.length == MAX_FILTERS) {
       return this;
     }
     long[] newKeys = Arrays.copyOf(keys, keys.length + 1);
-    ValueFilter[] newFilters = Arrays.copyOf(filters, keys.length + 1);
+    BloomFilter[] newFilters = Arrays.copyOf(filters, keys.length + 1);
     newKeys[keys.length] = key;
     newFilters[keys.length] = filter;
     return new DataSummary(
@@ -156,7 +156,7 @@ public final class DataSummary {
         return filters[index].excludesDomain(domain);
       }
     }
-    if (keys.length < MAX_FILTERS && ValueFilter.appliesTo(domain)) {
+    if (keys.length < MAX_FILTERS && BloomFilter.appliesTo(domain)) {
       missingFilterListener.accept(key);
     }
     return false;

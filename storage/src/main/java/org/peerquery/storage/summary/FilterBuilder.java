@@ -20,7 +20,7 @@ import org.peerquery.storage.scheduler.WorkBudget;
 import org.slf4j.LoggerFactory;
 
 /**
- * Builds the {@link ValueFilter value filters} of often searched columns, one at a time, on a
+ * Builds the {@link BloomFilter value filters} of often searched columns, one at a time, on a
  * thread and a connection of their own. Thread-safe.
  *
  * <p>A commit drops all filters. A column is read again only once its lookups in one version have
@@ -40,7 +40,7 @@ final class FilterBuilder {
 
   interface FilterListener {
     /** {@code filter} was read from a snapshot that began after {@code version} was current. */
-    void handleFilter(Version version, long key, ValueFilter filter);
+    void handleFilter(Version version, long key, BloomFilter filter);
   }
 
   /** The demand for a filter of one column. */
@@ -98,7 +98,7 @@ final class FilterBuilder {
             BUILD_WORK_NANOS,
             BUILD_LOCK_HOLD_NANOS,
             session);
-    ValueFilter filter = null;
+    BloomFilter filter = null;
     try {
       try (session) {
         filter = buildFilter(session, key, budget);
@@ -115,7 +115,7 @@ final class FilterBuilder {
   }
 
   /** Returns null if the column has no index or too many values. */
-  private @Nullable ValueFilter buildFilter(Session session, long key, WorkBudget budget)
+  private @Nullable BloomFilter buildFilter(Session session, long key, WorkBudget budget)
       throws SQLException {
     Schema schema = catalog.resolveSchema(session, session.beginSnapshot(budget::pollFromEngine));
     PublishedColumn column = findIndexedColumn(schema, key);
@@ -125,7 +125,7 @@ final class FilterBuilder {
     int columnIndex = (int) key;
     BitSet columns = new BitSet();
     columns.set(columnIndex);
-    ValueFilter.Entries entries = new ValueFilter.Entries();
+    BloomFilter.Entries entries = new BloomFilter.Entries();
     try (Cursor cursor =
         session.openCursor(
             schema.tables().get((int) (key >>> Integer.SIZE)),

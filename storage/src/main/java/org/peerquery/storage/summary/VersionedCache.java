@@ -93,7 +93,7 @@ public final class VersionedCache {
   }
 
   /** A filter of later data does no harm, because {@code version} is then never confirmed. */
-  private void addFilter(Version version, long key, ValueFilter filter) {
+  private void addFilter(Version version, long key, BloomFilter filter) {
     Contents contents;
     synchronized (this) {
       if (current == null || !current.version.equals(version)) {

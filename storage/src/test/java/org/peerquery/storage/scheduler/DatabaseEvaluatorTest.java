@@ -168,7 +168,7 @@ class DatabaseEvaluatorTest {
 
   @Test
   void largeSubqueryIsNotCompiledInTheCallersThread() {
-    Goal[] goals = new Goal[QuickLane.MAX_INLINE_SUBQUERY_BYTES / 8];
+    Goal[] goals = new Goal[BatchQueue.MAX_INLINE_SUBQUERY_BYTES / 8];
     Arrays.fill(goals, BY_PERSON);
     assertThat(countInlineCompletions(List.of(createTask(selectValue(0, "Kant"), goals)))).isZero();
   }
@@ -413,8 +413,8 @@ class DatabaseEvaluatorTest {
 
   @Test
   void askersTakeTurnsAndTheGreedyOneIsRefused() {
-    SlowLane lane =
-        new SlowLane(
+    FairQueue queue =
+        new FairQueue(
             () -> new Worker(catalog, evaluator.getCounters(), 1 << 20),
             evaluator.getCounters(),
             1,
@@ -425,20 +425,20 @@ class DatabaseEvaluatorTest {
             createTask(selectAll(), NEVER_ENDING),
             "blocker",
             Deadline.afterMillis(Subqueries.TIMEOUT_MILLIS));
-    lane.submitTask(blocker, _ -> {});
+    queue.submitTask(blocker, _ -> {});
     List<String> served = new CopyOnWriteArrayList<>();
     List<String> refused = new CopyOnWriteArrayList<>();
     Task task = createTask(selectAll(), NAMES);
     for (int index = 0; index <= 300; index++) {
       String asker = index < 300 ? "greedy" : "modest";
-      lane.submitTask(
+      queue.submitTask(
           withDeadline(task, asker, task.deadline()),
           completions ->
               (completions.getFirst().result().failure() == null ? served : refused).add(asker));
     }
     blocker.deadline().cancel();
     waitUntil("all tasks are served or refused", () -> served.size() + refused.size() == 301);
-    lane.closeLane();
+    queue.closeQueue();
     assertThat(served.indexOf("modest")).isEqualTo(1);
     assertThat(refused).isNotEmpty().containsOnly("greedy");
   }

@@ -16,9 +16,9 @@ import org.peerquery.wire.ByteFuzzer;
 class DataSummaryTest {
   @Test
   void summaryKeepsItsFiltersOrIsReportedAsMalformed() {
-    ValueFilter.Entries entries = new ValueFilter.Entries();
+    BloomFilter.Entries entries = new BloomFilter.Entries();
     entries.addValue("Goethe");
-    ValueFilter filter = entries.createFilter();
+    BloomFilter filter = entries.createFilter();
     byte[] payload =
         DataSummary.createEmpty(1, Schema.UNKNOWN, _ -> {})
             .withFilter(0, filter)

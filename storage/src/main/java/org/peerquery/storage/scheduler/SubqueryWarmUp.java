@@ -30,13 +30,13 @@ import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
  * Sends lookups that load the classes of the subquery path, so that the first real request does
  * not.
  */
-final class WarmUp {
+final class SubqueryWarmUp {
   private static final long TIMEOUT_MILLIS = 1000;
   private static final int MAX_TABLES = 4;
   private static final int REPETITION_COUNT = 30;
   private static final long REPETITION_TIMEOUT_MILLIS = 2000;
 
-  private WarmUp() {}
+  private SubqueryWarmUp() {}
 
   static void repeatLookups(Layout layout, SubqueryEvaluator evaluator) {
     Deadline deadline = Deadline.afterMillis(REPETITION_TIMEOUT_MILLIS);

@@ -10,17 +10,17 @@ import org.peerquery.logic.Domain;
 import org.peerquery.logic.LikePattern;
 import org.peerquery.storage.RandomGoals;
 
-class ValueFilterTest {
+class BloomFilterTest {
   @Test
   void filterHoldsEveryValueAndPrefixAndFewOthers() {
-    ValueFilter.Entries entries = new ValueFilter.Entries();
+    BloomFilter.Entries entries = new BloomFilter.Entries();
     List<String> values =
         Stream.concat(
                 RandomGoals.TEXTS.stream(),
                 IntStream.range(0, 5000).mapToObj(index -> "Name" + index + ", J."))
             .toList();
     values.forEach(entries::addValue);
-    ValueFilter filter = entries.createFilter();
+    BloomFilter filter = entries.createFilter();
     for (String value : values) {
       assertThat(filter.excludesDomain(Domain.ofPoints(List.of(value, "absent")))).isFalse();
       for (int length = 0; length <= value.length(); length++) {
@@ -40,10 +40,10 @@ class ValueFilterTest {
 
   @Test
   void filterOfAMillionNamesExcludesMostOthers() {
-    ValueFilter.Entries entries = new ValueFilter.Entries();
+    BloomFilter.Entries entries = new BloomFilter.Entries();
     assertThat(IntStream.range(0, 1_000_000).allMatch(index -> entries.addValue(index + ", J.")))
         .isTrue();
-    ValueFilter filter = entries.createFilter();
+    BloomFilter filter = entries.createFilter();
     assertThat(filter.excludesDomain(Domain.ofPoints(List.of("999999, J.")))).isFalse();
     assertThat(
             IntStream.range(1_000_000, 1_010_000)

@@ -17,10 +17,10 @@ import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
 import org.peerquery.storage.summary.VersionedCache;
 
 /**
- * Runs each batch on one snapshot, and passes a task that uses up its time slice to the next lane.
+ * Runs each batch on one snapshot, and passes a task that uses up its time slice to the next queue.
  * While idle, it polls the schema and the version of an SQLite file. Thread-safe.
  */
-public final class QuickLane {
+public final class BatchQueue {
   private static final int MAX_QUEUED_TASKS = 8192;
 
   /** Decoding and compiling a subquery cannot be interrupted, and take time by its size. */
@@ -57,7 +57,7 @@ public final class QuickLane {
   }
 
   private final EvaluatorCounters counters;
-  private final SlowLane slowLane;
+  private final FairQueue slicedQueue;
   private final @Nullable WatchedFile file;
   private final boolean inline;
   private final ConcurrentLinkedQueue<Batch> queue = new ConcurrentLinkedQueue<>();
@@ -78,17 +78,17 @@ public final class QuickLane {
 
   /**
    * @param file null if the database is a server
-   * @param inline whether an idle lane runs in the caller's thread
+   * @param inline whether an idle queue runs in the caller's thread
    */
-  QuickLane(
+  BatchQueue(
       Worker worker,
       EvaluatorCounters counters,
-      SlowLane slowLane,
+      FairQueue slicedQueue,
       @Nullable WatchedFile file,
       boolean inline) {
     this.worker = worker;
     this.counters = counters;
-    this.slowLane = slowLane;
+    this.slicedQueue = slicedQueue;
     this.file = file;
     this.inline = inline;
     this.thread = Thread.ofPlatform().name("subquery").daemon().unstarted(this::runBatches);
@@ -133,11 +133,11 @@ public final class QuickLane {
     }
   }
 
-  /** Fails the queued tasks and interrupts the running ones, in the later lanes too. */
-  void closeLane() {
+  /** Fails the queued tasks and interrupts the running ones, in the later queues too. */
+  void closeQueue() {
     closed = true;
     thread.interrupt();
-    slowLane.closeLane();
+    slicedQueue.closeQueue();
     failQueuedBatches();
   }
 
@@ -163,7 +163,7 @@ public final class QuickLane {
     for (long lastPollNanos = System.nanoTime(); !closed; ) {
       long startNanos = System.nanoTime();
       long pollDelayNanos = lastPollNanos + pollIntervalNanos - startNanos;
-      // Only a poll enables the caches of a file, which a lane with a backlog needs most.
+      // Only a poll enables the caches of a file, which a queue with a backlog needs most.
       Batch batch = file != null && pollDelayNanos <= 0 ? null : pollBatch();
       if (batch != null) {
         workerLock.lock();
@@ -236,7 +236,7 @@ public final class QuickLane {
         completions.addAll(completed);
       } else {
         overrunNanos = System.nanoTime();
-        slowLane.submitTask(task, batch.listener());
+        slicedQueue.submitTask(task, batch.listener());
       }
     }
     worker.endBatch();

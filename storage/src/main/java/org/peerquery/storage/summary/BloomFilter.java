@@ -16,7 +16,7 @@ import org.peerquery.wire.Messages;
  * three characters, which decide most {@code LIKE} prefixes. All bits of an entry lie in one word,
  * so a test touches one cache line. Immutable.
  */
-final class ValueFilter {
+final class BloomFilter {
   private static final int MAX_WORDS = 1 << 18;
   private static final int SHORT_PREFIX_LENGTH = 3;
 
@@ -46,12 +46,12 @@ final class ValueFilter {
       return entryCount <= MAX_WORDS * MAX_ENTRIES_PER_WORD;
     }
 
-    ValueFilter createFilter() {
+    BloomFilter createFilter() {
       int wordCount = 1;
       while (wordCount < MAX_WORDS && wordCount * TARGET_ENTRIES_PER_WORD < entryCount) {
         wordCount *= 2;
       }
-      ValueFilter filter = new ValueFilter(wordCount);
+      BloomFilter filter = new BloomFilter(wordCount);
       hashes.build().forEach(filter::addHash);
       return filter;
     }
@@ -72,18 +72,18 @@ final class ValueFilter {
 
   private final long[] words;
 
-  private ValueFilter(int wordCount) {
+  private BloomFilter(int wordCount) {
     this.words = new long[wordCount];
   }
 
-  static ValueFilter decodeFilter(ByteString bytes) {
+  static BloomFilter decodeFilter(ByteString bytes) {
     int byteCount = bytes.size();
     if (byteCount < Long.BYTES
         || byteCount > MAX_WORDS * Long.BYTES
         || Integer.bitCount(byteCount) != 1) {
       throw Messages.createError("invalid value filter length " + byteCount);
     }
-    ValueFilter filter = new ValueFilter(byteCount / Long.BYTES);
+    BloomFilter filter = new BloomFilter(byteCount / Long.BYTES);
     bytes.asReadOnlyByteBuffer().asLongBuffer().get(filter.words);
     return filter;
   }

@@ -19,11 +19,11 @@ import org.peerquery.storage.scheduler.SubqueryEvaluator.Completion;
 import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
 
 /**
- * Runs single tasks that used up their time slice in the previous lane, and groups of tasks that
+ * Runs single tasks that used up their time slice in the previous queue, and groups of tasks that
  * share a snapshot. Askers take turns, and a full queue drops a task of the asker that has the
  * most. Threads and connections exist only while there is work. Thread-safe.
  */
-final class SlowLane {
+final class FairQueue {
   private static final int MAX_QUEUED_TASKS = 256;
   private static final long IDLE_TIMEOUT_MILLIS = 10_000;
 
@@ -48,7 +48,7 @@ final class SlowLane {
   private final EvaluatorCounters counters;
   private final int maxThreadCount;
   private final long sliceNanos;
-  private final @Nullable SlowLane nextLane;
+  private final @Nullable FairQueue nextQueue;
   private final LinkedHashMap<String, ArrayDeque<Group>> queuesByAsker = new LinkedHashMap<>();
 
   private final Set<Thread> threads = new HashSet<>();
@@ -56,24 +56,24 @@ final class SlowLane {
   private int idleThreadCount;
   private boolean closed;
 
-  SlowLane(
+  FairQueue(
       Supplier<Worker> workerFactory,
       EvaluatorCounters counters,
       int maxThreadCount,
       long sliceNanos,
-      @Nullable SlowLane nextLane) {
+      @Nullable FairQueue nextQueue) {
     this.workerFactory = workerFactory;
     this.counters = counters;
     this.maxThreadCount = maxThreadCount;
     this.sliceNanos = sliceNanos;
-    this.nextLane = nextLane;
+    this.nextQueue = nextQueue;
   }
 
   void submitTask(Task task, Consumer<List<Completion>> listener) {
     submitGroup(Batch.ofTasks(List.of(task), listener), null);
   }
 
-  /** Only a lane without a time slice takes a {@code held} snapshot. */
+  /** Only a queue without a time slice takes a {@code held} snapshot. */
   void submitGroup(Batch batch, @Nullable HeldSnapshot held) {
     List<Group> expired = new ArrayList<>();
     Group refused = enqueueGroup(new Group(batch, held), expired);
@@ -85,7 +85,7 @@ final class SlowLane {
   }
 
   /** Fails the queued tasks and interrupts the running ones. */
-  void closeLane() {
+  void closeQueue() {
     List<Group> dropped = new ArrayList<>();
     synchronized (this) {
       closed = true;
@@ -94,8 +94,8 @@ final class SlowLane {
       threads.forEach(Thread::interrupt);
     }
     dropped.forEach(group -> group.failTasks(UnreachedReason.UNREACHABLE));
-    if (nextLane != null) {
-      nextLane.closeLane();
+    if (nextQueue != null) {
+      nextQueue.closeQueue();
     }
   }
 
@@ -144,7 +144,7 @@ final class SlowLane {
     List<Completion> completions = worker.runTasks(batch.tasks(), /* mayWait= */ true, sliceNanos);
     worker.endBatch();
     if (completions == null) {
-      Objects.requireNonNull(nextLane).submitGroup(batch, null);
+      Objects.requireNonNull(nextQueue).submitGroup(batch, null);
     } else {
       batch.deliverCompletions(completions);
     }
