@@ -175,6 +175,29 @@ class ServerSnapshotTest extends ServerEngineFixture {
   }
 
   @Test
+  void viewsOfAnotherDatabaseWithoutTransactionsAreReadInOneState() throws Exception {
+    assumeFalse(isPostgres());
+    server.createDatabase("legacy", TABLES.formatted("ENGINE = MyISAM"));
+    checkDuringWrites(
+        createCatalog(
+            "facade",
+            """
+            CREATE TABLE unrelated (id INTEGER); CREATE VIEW person AS SELECT * FROM legacy.person;
+            CREATE VIEW stored_view AS SELECT * FROM legacy.letter
+            """,
+            """
+            tables: [person, stored_view]
+            views: {own_view: SELECT * FROM legacy.letter, nested_view: SELECT * FROM stored_view}
+            """),
+        "legacy",
+        "UPDATE person, letter SET id = 3 - id, sender_id = 3 - sender_id; DO SLEEP(0.002)",
+        300,
+        "stored_view",
+        "own_view",
+        "nested_view");
+  }
+
+  @Test
   void settingsHoldBehindAPoolerAndDoNotLeak() throws Exception {
     assumeTrue(isPostgres());
     server.createDatabase("pooled", "ALTER DATABASE pooled SET extra_float_digits = 0");

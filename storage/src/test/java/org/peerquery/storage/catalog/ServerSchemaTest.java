@@ -195,7 +195,13 @@ class ServerSchemaTest {
     @CsvSource({
       "SQL_ASCII, c3a4f09f9880, ä😀, e4",
       "SQL_ASCII, 3f, ?, eda080",
-      "WIN1252, e480, ä€, 81"
+      "WIN1252, e480, ä€, 81",
+      "WIN874, a180, ก€, db",
+      "EUC_JP, c6fc8eb1ada18fb0a1, 日ｱ①丂, f5a1",
+      "EUC_JP, 61a4a2, aあ, 8fa1a1",
+      "EUC_CN, d6d0, 中, aaa1",
+      "EUC_KR, c7d1, 한, c9a1",
+      "EUC_TW, c4a18ea2a1a1, 一乂, 8ea2fefe"
     })
     void readsTextThatTheServerCannotConvertAsNull(
         String encoding, String validBytes, String expectedText, String invalidBytes)

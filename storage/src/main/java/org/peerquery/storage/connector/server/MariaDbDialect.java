@@ -2,12 +2,14 @@ package org.peerquery.storage.connector.server;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.mariadb.jdbc.Driver;
@@ -42,12 +44,21 @@ final class MariaDbDialect implements Dialect {
       WHERE t.table_schema = database() AND t.table_type NOT IN ('VIEW', 'SEQUENCE')
       """;
 
+  /** The names through which a view's SQL can reach tables that {@link #ENGINES_SQL} omits. */
+  private static final String INDIRECT_NAMES_SQL =
+      """
+      SELECT schema_name FROM information_schema.schemata WHERE schema_name <> database()
+      UNION ALL SELECT table_name FROM information_schema.tables WHERE table_schema = database() AND table_type = 'VIEW'
+      UNION ALL SELECT routine_name FROM information_schema.routines WHERE routine_schema = database()
+      """;
+
   private final SchemaDigests digests;
 
   /** The quoted names of the tables that have snapshots. */
   private Set<String> transactionalTables = Set.of();
 
-  private boolean hasTransactionalViews;
+  /** Finds a name in SQL that is, or may read, a table without snapshots. */
+  private Pattern nontransactionalName = Pattern.compile("");
 
   MariaDbDialect(String url) {
     digests = SchemaDigests.forDatabase(url);
@@ -109,10 +120,15 @@ final class MariaDbDialect implements Dialect {
     }
   }
 
-  /** The tables of a view cannot be listed with the SELECT privilege, so it may read any. */
+  /**
+   * The tables of a stored view cannot be listed with the SELECT privilege, so it may read any. A
+   * view of {@code peer.yaml} has snapshots if its SQL names only tables that have them.
+   */
   @Override
   public boolean hasSnapshots(PublishedTable table) {
-    return hasTransactionalViews || transactionalTables.contains(table.fromSql());
+    return table.fromSql().startsWith("(")
+        ? !nontransactionalName.matcher(table.fromSql()).find()
+        : transactionalTables.contains(table.fromSql());
   }
 
   @Override
@@ -165,8 +181,19 @@ final class MariaDbDialect implements Dialect {
             .filter(row -> row[1].equals("YES"))
             .map(row -> quoteIdentifier(row[0]))
             .collect(Collectors.toSet());
-    hasTransactionalViews = !engines.isEmpty() && transactionalTables.size() == engines.size();
+    List<String> names = new ArrayList<>(Jdbc.queryColumn(connection, INDIRECT_NAMES_SQL));
+    engines.stream().filter(row -> !row[1].equals("YES")).forEach(row -> names.add(row[0]));
+    nontransactionalName = compileNamePattern(names);
     return digest;
+  }
+
+  /** Matches each of {@code names} as a word. A quote in a name may be doubled. */
+  private static Pattern compileNamePattern(List<String> names) {
+    return Pattern.compile(
+        names.stream()
+            .map(name -> "|" + Pattern.quote(name).replaceAll("[`\"]", "\\\\E$0+\\\\Q"))
+            .collect(Collectors.joining("", "(?<!\\w)(?:(?!)", ")(?!\\w)")),
+        Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE);
   }
 
   @Override

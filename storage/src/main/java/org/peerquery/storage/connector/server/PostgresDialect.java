@@ -372,15 +372,13 @@ final class PostgresDialect implements Dialect {
         };
     String textSql = value + "::text";
     String readSql = ValueLimit.formatReadSql(storage, textSql, textSql);
-    String validTextPattern = PostgresEncodings.findValidTextPattern(connection);
+    String validTextPatternSql = PostgresEncodings.findValidTextPatternSql(connection);
     if (typeName.equals("bytea")) {
       readSql = ValueLimit.formatBinarySql(quoted);
-    } else if (validTextPattern != null && ValueLimit.isTagged(storage)) {
+    } else if (validTextPatternSql != null && ValueLimit.isTagged(storage)) {
       readSql =
           ValueLimit.formatInvalidSql(
-              "%s COLLATE \"C\" !~ E'%s'"
-                  .formatted(textSql, validTextPattern.replace("\\", "\\\\")),
-              readSql);
+              textSql + " COLLATE \"C\" !~ " + validTextPatternSql, readSql);
     }
     return new StoredColumn(name, type, storage, readSql, quoted, "?", false, false);
   }
