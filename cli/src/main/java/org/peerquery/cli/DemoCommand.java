@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -79,15 +80,17 @@ final class DemoCommand extends ReportingCommand {
     JsonNode answer;
     try (PeerClient client = new PeerClient(peer.url(), peer.queryToken(), null)) {
       answer =
-          client.postJson(
-              "/v1/query",
-              Map.of(
-                  "sql",
-                  DemoNetwork.QUERY,
-                  "params",
-                  List.of(DemoNetwork.PERSON),
-                  "timeout_ms",
-                  30_000));
+          client
+              .withTimeout(Duration.ofSeconds(35))
+              .postJson(
+                  "/v1/query",
+                  Map.of(
+                      "sql",
+                      DemoNetwork.QUERY,
+                      "params",
+                      List.of(DemoNetwork.PERSON),
+                      "timeout_ms",
+                      30_000));
     }
     Path environmentFile = directory.resolve("env");
     Secrets.writeSecretFile(

@@ -3,6 +3,7 @@ package org.peerquery.cli;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.net.http.HttpTimeoutException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
@@ -55,6 +56,8 @@ final class ErrorReporter {
           err.println("peerquery: " + existing.getFile() + " already exists");
       case AccessDeniedException denied ->
           err.println("peerquery: permission denied for " + denied.getFile());
+      case HttpTimeoutException timeout ->
+          err.println("peerquery: a peer has stalled: " + timeout.getMessage());
       case IOException other -> err.println("peerquery: " + other);
       default -> failure.printStackTrace(err);
     }

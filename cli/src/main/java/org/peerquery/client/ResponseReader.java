@@ -36,7 +36,8 @@ final class ResponseReader implements HttpResponse.BodyHandler<String> {
           return response.get(reader.getRemainingNanos(timeout), TimeUnit.NANOSECONDS);
         } catch (TimeoutException exception) {
           if (reader.getRemainingNanos(timeout) <= 0) {
-            throw new HttpTimeoutException("it sent nothing for " + timeout.toMillis() + " ms");
+            throw new HttpTimeoutException(
+                "it sent nothing for " + timeout.toMillis() + " ms at " + request.uri());
           }
         }
       }

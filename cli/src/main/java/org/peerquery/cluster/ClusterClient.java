@@ -22,6 +22,10 @@ import org.peerquery.server.PeerPhase;
 /** The HTTP calls with which the cluster commands watch and configure peers. Thread-safe. */
 final class ClusterClient implements AutoCloseable {
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
+
+  /** A working peer answers a change within 30 s, and any other call of this class sooner. */
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(35);
+
   private static final long RETRY_MILLIS = 250;
 
   private final ClusterDirectory directory;
@@ -130,7 +134,7 @@ final class ClusterClient implements AutoCloseable {
     if (sharedClient == null) {
       sharedClient = new PeerClient(peer.url(), peer.adminToken(), directory.getCaFile());
     }
-    return sharedClient.withPeer(peer.url(), peer.adminToken());
+    return sharedClient.withPeer(peer.url(), peer.adminToken()).withTimeout(CALL_TIMEOUT);
   }
 
   @Override

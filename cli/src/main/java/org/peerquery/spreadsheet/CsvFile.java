@@ -74,21 +74,29 @@ final class CsvFile {
     return header;
   }
 
-  /** With --header-line, this includes the unnamed last columns. */
-  int getMaxColumnCount() {
-    return options.headerLine() == null
-        ? header.cells().size()
-        : Math.min(header.fieldCount(), MAX_COLUMNS);
+  /** Returns the header's text for {@code column}, which is empty with --no-header. */
+  String getColumnName(int column) {
+    return options.hasHeader() ? header.getCell(column) : "";
   }
 
-  /** Visits the rows below the header, and reports the bytes read so far. */
+  /** Whether no option says where the header is, so that it may be a title or a record. */
+  boolean isHeaderAssumed() {
+    return options.hasHeader() && options.headerLine() == null;
+  }
+
+  /** Includes the unnamed last columns, unless the header is assumed. */
+  int getMaxColumnCount() {
+    return isHeaderAssumed() ? header.cells().size() : Math.min(header.fieldCount(), MAX_COLUMNS);
+  }
+
+  /** Visits the records, and reports the bytes read so far. */
   void readRows(CsvParser.RowVisitor visitor, LongConsumer progress)
       throws IOException, SQLException {
     parser.parseRows(
         delimiter,
         header.line(),
         row -> {
-          if (row.line() == header.line()) {
+          if (options.hasHeader() && row.line() == header.line()) {
             return true;
           }
           checkQuotes(row);
@@ -219,7 +227,7 @@ final class CsvFile {
     for (int column = 1; column < row.cells().size(); column++) {
       if (header.getCell(column).isEmpty()
           && !row.getCell(column).isEmpty()
-          && (options.headerLine() == null || column >= getMaxColumnCount())) {
+          && (isHeaderAssumed() || column >= getMaxColumnCount())) {
         throw createError(
             row.line(),
             "cell %d has a value, but the header on line %d has no name for it. If that line is a title, pass the header's line in --header-line. Otherwise name the column, or pass --header-line %2$d."

@@ -32,8 +32,14 @@ public final class CsvImporter {
   /** {@code note} says why a column is text although it looks like another type, or is empty. */
   public record ImportedColumn(String name, ValueType type, String note) {}
 
+  /** {@code unverifiedHeader} has the cells of a header that could be a record, or is empty. */
   public record ImportedTable(
-      String name, Path file, long headerLine, long rowCount, List<ImportedColumn> columns) {}
+      String name,
+      Path file,
+      long headerLine,
+      List<String> unverifiedHeader,
+      long rowCount,
+      List<ImportedColumn> columns) {}
 
   private final ImportOptions options;
   private final DoubleConsumer progress;
@@ -145,8 +151,16 @@ public final class CsvImporter {
       reportProgress(fileBytes * (column + 1) / names.size());
     }
     finishedBytes += fileBytes;
+    boolean isHeaderUnverified =
+        file.isHeaderAssumed()
+            && formats.stream().allMatch(format -> format.type() == ValueType.TEXT);
     return new ImportedTable(
-        table, file.getPath(), file.getHeader().line(), loader.getRowCount(), columns);
+        table,
+        file.getPath(),
+        file.getHeader().line(),
+        isHeaderUnverified ? file.getHeader().cells() : List.of(),
+        loader.getRowCount(),
+        columns);
   }
 
   /** Omits the last columns that have neither a name nor a value. */
@@ -195,12 +209,12 @@ public final class CsvImporter {
   private void checkColumnName(CsvFile file, int column, CellFormat format) {
     CsvRow header = file.getHeader();
     String name = header.getCell(column);
-    if (options.headerLine() == null
+    if (file.isHeaderAssumed()
         && format.type() != ValueType.TEXT
         && format.parser().apply(name) != null) {
       throw file.createError(
           header.line(),
-          "`%s` has the type of the cells below it, so this row may be a record. Add a header, or pass --header-line %d."
+          "`%s` has the type of the cells below it, so this row may be a record. Add a header, or pass --header-line %d. If it is a record, pass --no-header."
               .formatted(name, header.line()));
     }
   }
@@ -226,7 +240,7 @@ public final class CsvImporter {
   private static List<String> nameColumns(CsvFile file) {
     Set<String> names = new LinkedHashSet<>();
     for (int column = 0; column < file.getMaxColumnCount(); column++) {
-      String base = toIdentifier(file.getHeader().getCell(column), "column_" + (column + 1));
+      String base = toIdentifier(file.getColumnName(column), "column_" + (column + 1));
       String name = base;
       for (int suffix = 2; !names.add(name); suffix++) {
         name = base + "_" + suffix;

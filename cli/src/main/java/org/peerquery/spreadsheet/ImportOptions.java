@@ -10,16 +10,18 @@ import org.peerquery.model.ValueType;
  * How to read CSV files. A null setting is taken from each file, if that is unambiguous.
  *
  * @param quoting whether quotes enclose cells
+ * @param hasHeader false if the first row is a record
  * @param types overrides by {@code table.column}
  */
 public record ImportOptions(
     Charset encoding,
     @Nullable Character delimiter,
     @Nullable Boolean quoting,
+    boolean hasHeader,
     @Nullable Integer headerLine,
     @Nullable Character decimalSeparator,
     @Nullable String datePattern,
     Map<String, ValueType> types) {
   public static final ImportOptions DEFAULT =
-      new ImportOptions(StandardCharsets.UTF_8, null, null, null, null, null, Map.of());
+      new ImportOptions(StandardCharsets.UTF_8, null, null, true, null, null, null, Map.of());
 }

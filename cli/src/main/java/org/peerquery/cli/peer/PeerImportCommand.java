@@ -34,11 +34,7 @@ final class PeerImportCommand extends ReportingCommand {
       description = "The directory to write catalog.db in.")
   private Path directory;
 
-  @Parameters(
-      index = "1..*",
-      arity = "1..*",
-      paramLabel = "FILE",
-      description = "CSV files with a header row.")
+  @Parameters(index = "1..*", arity = "1..*", paramLabel = "FILE", description = "CSV files.")
   private List<Path> files;
 
   @Option(
@@ -65,6 +61,11 @@ final class PeerImportCommand extends ReportingCommand {
       paramLabel = "N",
       description = "The line of the header (default: the first row).")
   private @Nullable Integer headerLine;
+
+  @Option(
+      names = "--no-header",
+      description = "The first row is a record. The columns are named column_1 and so on.")
+  private boolean hasNoHeader;
 
   @Option(
       names = "--decimal-separator",
@@ -102,6 +103,9 @@ final class PeerImportCommand extends ReportingCommand {
     if (headerLine != null && headerLine < 1) {
       throw createUsageError("--header-line must be at least 1, but is " + headerLine + ".");
     }
+    if (headerLine != null && hasNoHeader) {
+      throw createUsageError("--header-line and --no-header exclude each other.");
+    }
     if (Files.isRegularFile(directory)) {
       throw createUsageError(
           directory + " is a file. Name the peer's directory first, then the CSV files.");
@@ -112,7 +116,14 @@ final class PeerImportCommand extends ReportingCommand {
     CsvImporter importer =
         new CsvImporter(
             new ImportOptions(
-                encoding, delimiter, quoting, headerLine, decimalSeparator, datePattern, types),
+                encoding,
+                delimiter,
+                quoting,
+                !hasNoHeader,
+                headerLine,
+                decimalSeparator,
+                datePattern,
+                types),
             drawsProgress ? progressBar::drawProgress : _ -> {});
     List<CsvImporter.ImportedTable> tables;
     try (progressBar) {
@@ -136,7 +147,7 @@ final class PeerImportCommand extends ReportingCommand {
         table.name(),
         table.rowCount(),
         table.file(),
-        table.headerLine() > 1
+        table.headerLine() > 1 && !hasNoHeader
             ? ", skipping the lines above the header on line " + table.headerLine()
             : "");
     for (CsvImporter.ImportedColumn column : table.columns()) {
@@ -145,6 +156,11 @@ final class PeerImportCommand extends ReportingCommand {
           Keywords.isReserved(column.name()) ? '"' + column.name() + '"' : column.name(),
           column.type().getWireName(),
           column.note().isEmpty() ? "" : " (" + column.note() + ")");
+    }
+    if (!table.unverifiedHeader().isEmpty()) {
+      out.printf(
+          "  The column names are from line %d: `%s`. If that is a record, import again with --no-header.%n",
+          table.headerLine(), String.join("`, `", table.unverifiedHeader()));
     }
   }
 }

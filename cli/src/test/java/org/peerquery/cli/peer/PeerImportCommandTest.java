@@ -58,6 +58,22 @@ class PeerImportCommandTest {
     return rows;
   }
 
+  @Test
+  void headerAboveTextColumnsIsPrinted() throws IOException {
+    assertThat(importText("Goethe,Weimar\nSchiller,Jena\n")).isZero();
+    assertThat(output.toString()).contains("from line 1: `Goethe`, `Weimar`", "--no-header");
+  }
+
+  @Test
+  void firstRowIsARecordWithoutAHeader() throws IOException {
+    assertThat(importText("Goethe,,1749,\nSchiller,Jena,1759,poet\n", "--no-header")).isZero();
+    assertThat(readRows())
+        .containsExactly(
+            "[column_1 TEXT, column_2 TEXT, column_3 INTEGER, column_4 TEXT]",
+            "[Goethe, null, 1749, null]",
+            "[Schiller, Jena, 1759, poet]");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
