@@ -18,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.peerquery.cluster.PortRange;
+import org.peerquery.TestPorts;
 import picocli.CommandLine;
 
 /**
@@ -144,6 +144,7 @@ class DocumentationTest {
         .contains("url 'Zürich' must", "argument 5 is not UTF-8 text");
   }
 
+  /** {@code AOTMode=on} makes an unusable cache an error. The JVM caches no class of picocli. */
   @ParameterizedTest
   @CsvSource({"commands, --help", "client, query --help"})
   void firstCommandCreatesTheCacheThatLaterCommandsLoad(String group, String arguments)
@@ -155,13 +156,12 @@ class DocumentationTest {
           if cat lib/cache/*.failed 2> /dev/null; then exit 1; fi
           sleep 0.1
         done
-        PEERQUERY_JAVA_OPTIONS=-Xlog:class+load bin/peerquery %2$s | grep -E 'cli.(QueryCommand|CommandLine) '
+        PEERQUERY_JAVA_OPTIONS='-XX:AOTMode=on -Xlog:class+load' bin/peerquery %2$s | grep -E 'cli.(Main|query.QueryCommand) '
         """
             .formatted(group, arguments);
     assertThat(runScript(installation, script))
         .contains(
-            "QueryCommand source: shared objects file",
-            "picocli.CommandLine source: shared objects file");
+            "QueryCommand source: shared objects file", "cli.Main source: shared objects file");
   }
 
   @Test
@@ -207,7 +207,7 @@ class DocumentationTest {
 
   private static String runPage(String page) throws Exception {
     // The fixed ports of a page may be in use on the test machine.
-    int port = PortRange.findFreeRange(2);
+    int port = TestPorts.allocatePorts(2);
     String text =
         Files.readString(Path.of(page))
             .replace("17400", String.valueOf(port))

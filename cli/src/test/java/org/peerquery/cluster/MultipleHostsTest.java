@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.peerquery.TestPorts;
 import org.peerquery.cli.CommandResult;
 import org.peerquery.reference.NetworkDirectory;
 
@@ -34,7 +35,7 @@ class MultipleHostsTest {
             "--hosts",
             hosts,
             "--base-port",
-            PortRange.findFreeRange(4));
+            TestPorts.allocatePorts(4));
     assertThat(init.err()).contains("on all hosts at the same time");
     assertThat(
             new ProcessBuilder("cp", "-Rp", first.toString(), second.toString()).start().waitFor())

@@ -4,8 +4,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.peerquery.TestPorts;
 import org.peerquery.client.PeerClient;
 import org.peerquery.reference.NetworkDirectory;
 
@@ -33,7 +35,8 @@ public final class TestCluster implements AutoCloseable {
 
   public static TestCluster startCluster(
       NetworkDirectory network, Path stateDirectory, RoleCounts roleCounts) throws Exception {
-    new ClusterInitializer(network, stateDirectory, roleCounts).initializeLoopback(null);
+    new ClusterInitializer(network, stateDirectory, roleCounts)
+        .initializeLoopback(TestPorts.allocatePorts(2 * network.peerConfigFiles().size()));
     TestCluster cluster = new TestCluster(network, stateDirectory);
     cluster.startAll();
     return cluster;
@@ -53,7 +56,7 @@ public final class TestCluster implements AutoCloseable {
 
   /** Returns a client with the admin token. It is closed with the cluster. */
   public PeerClient getClient(String name) throws IOException {
-    return client.getPeerClient(getPeer(name));
+    return client.getPeerClient(getPeer(name)).withTimeout(Duration.ofMillis(2 * TIMEOUT_MILLIS));
   }
 
   /** Asks with a timeout that a cold JVM on a busy machine meets. */

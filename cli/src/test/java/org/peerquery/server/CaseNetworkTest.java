@@ -12,6 +12,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
+import org.peerquery.TestPorts;
 import org.peerquery.cluster.ClusterFile;
 import org.peerquery.cluster.ClusterInitializer;
 import org.peerquery.cluster.RoleCounts;
@@ -108,7 +109,8 @@ class CaseNetworkTest {
   private void startCluster(NetworkDirectory network) throws Exception {
     Path state = directory.resolve("state");
     ClusterFile members =
-        new ClusterInitializer(network, state, new RoleCounts(3, 4, 2)).initializeLoopback(null);
+        new ClusterInitializer(network, state, new RoleCounts(3, 4, 2))
+            .initializeLoopback(TestPorts.allocatePorts(2 * network.peerConfigFiles().size()));
     cluster = new TestCluster(network, state);
     if (Boolean.getBoolean("peerProcesses")) {
       cluster.startAll();

@@ -10,9 +10,9 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.peerquery.TestPorts;
 import org.peerquery.client.PeerClient;
 import org.peerquery.cluster.DemoNetwork;
-import org.peerquery.cluster.PortRange;
 import org.peerquery.dispatch.DispatchMode;
 
 class PeerTest {
@@ -23,7 +23,7 @@ class PeerTest {
     Path configFile =
         DemoNetwork.createNetwork(directory.resolve("network")).getPeerConfigFile("jena");
     StateDirectory state = new StateDirectory(directory.resolve("state"));
-    int port = PortRange.findFreeRange(2);
+    int port = TestPorts.allocatePorts(2);
     Object[] create = {
       "peer",
       "create",

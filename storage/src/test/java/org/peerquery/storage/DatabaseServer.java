@@ -5,8 +5,6 @@ import static org.peerquery.Polling.waitUntil;
 
 import java.io.File;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -19,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
+import org.peerquery.TestPorts;
 
 /**
  * A PostgreSQL, MariaDB or MySQL server of its own for a test, on a free loopback port. The test is
@@ -51,13 +50,7 @@ public final class DatabaseServer implements AutoCloseable {
   private DatabaseServer(Engine engine) throws IOException {
     this.engine = engine;
     this.directory = Files.createTempDirectory("peerquery-database");
-    this.port = findFreePort();
-  }
-
-  private static int findFreePort() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
-    }
+    this.port = TestPorts.allocatePorts(1);
   }
 
   private static void requireProgram(String name) {
@@ -129,7 +122,7 @@ public final class DatabaseServer implements AutoCloseable {
    */
   public String startPooler(String database) throws IOException {
     requireProgram("pgbouncer");
-    int poolerPort = findFreePort();
+    int poolerPort = TestPorts.allocatePorts(1);
     Files.writeString(directory.resolve("users.txt"), "\"postgres\" \"\"\n");
     Files.writeString(
         directory.resolve("pgbouncer.ini"),

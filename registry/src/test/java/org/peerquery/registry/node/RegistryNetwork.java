@@ -8,7 +8,6 @@ import static org.peerquery.wire.Messages.parseMessage;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,9 +19,9 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
+import org.peerquery.TestPorts;
 import org.peerquery.lint.LintGraphValidator;
 import org.peerquery.model.Column;
 import org.peerquery.model.Deadline;
@@ -48,9 +47,6 @@ public final class RegistryNetwork implements AutoCloseable {
   static final String HOST = "127.0.0.1";
   static final OptionalLong NO_VERSION = OptionalLong.empty();
   static final Layout LAYOUT = createLayout("title");
-
-  private static final AtomicInteger NEXT_PORT =
-      new AtomicInteger(12_000 + (int) (ProcessHandle.current().pid() % 20) * 20);
 
   private final Path directory;
   private final Set<List<String>> cutLinks = ConcurrentHashMap.newKeySet();
@@ -106,15 +102,8 @@ public final class RegistryNetwork implements AutoCloseable {
             error -> assertThat(error.getCode()).as(error.getMessage()).isEqualTo(expectedCode));
   }
 
-  /** Picks a port below the ephemeral range, so that no connection takes it during a restart. */
   public static int findFreePort() {
-    while (true) {
-      try (ServerSocket socket = new ServerSocket(NEXT_PORT.getAndIncrement())) {
-        return socket.getLocalPort();
-      } catch (IOException portInUse) {
-        assertThat(NEXT_PORT.get()).as(portInUse.toString()).isLessThan(32_768);
-      }
-    }
+    return TestPorts.allocatePorts(1);
   }
 
   Path resolveState(String name) {
