@@ -36,6 +36,8 @@ public final class Factor {
   private final FactorTable table;
   private final Goal goal;
   private final BitSet strictSlots;
+  private final int slotCount;
+  private final boolean readsAnchorAlone;
   private final int anchorTable;
   private final int[] anchorColumns;
   private final MemoTable<Factor> derivedFactors = new MemoTable<>();
@@ -54,6 +56,9 @@ public final class Factor {
     this.table = table;
     this.goal = goal;
     this.strictSlots = strictSlots;
+    slotCount = goal.columnCount() - 1;
+    readsAnchorAlone =
+        goal.required().getAtomArray().length == 1 && goal.getGroupArrays().length == 0;
     list = new FactorList(null, this);
     Atom anchor = Anchors.findAnchor(goal);
     anchorTable = anchor == null ? Anchors.NO_TABLE : anchor.getTableIndex();
@@ -125,7 +130,7 @@ public final class Factor {
   }
 
   public int getSlotCount() {
-    return goal.columnCount() - 1;
+    return slotCount;
   }
 
   /** Returns a set that the caller must not modify. */
@@ -162,8 +167,7 @@ public final class Factor {
 
   /** Returns whether an anchor row has at most one result, so that two uses equal one. */
   public boolean isFunctional() {
-    return !hasOutputs()
-        || (goal.required().getAtomArray().length == 1 && goal.getGroupArrays().length == 0);
+    return !hasOutputs() || readsAnchorAlone;
   }
 
   /** Returns whether the required part of this factor could imply a condition of {@code other}. */

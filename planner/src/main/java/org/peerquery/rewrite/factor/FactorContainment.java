@@ -15,12 +15,20 @@ import org.peerquery.rewrite.unfold.Workspace;
  * one row of the container. A true result is certain, and a false one only costs work.
  */
 public final class FactorContainment {
+  static final int NO_FAILURE = -1;
+
+  /** A failure that no single column or factor causes. */
+  static final int OTHER_FAILURE = -2;
+
   private static final int UNMAPPED = -1;
 
   private final Workspace workspace;
 
-  /** By factor and slot of the container, the cell of the other goal. */
-  private int[][] cellImages = new int[0][];
+  /** For each slot of the container, factor by factor, the cell of the other goal. */
+  private int[] images = new int[32];
+
+  /** By factor of the container, the index in {@code images} of its first slot. */
+  private int[] firstImages = new int[16];
 
   /** By factor of the other goal, its first slot in the current join. */
   private int[] firstSlots = new int[0];
@@ -30,20 +38,30 @@ public final class FactorContainment {
   }
 
   public boolean containsGoal(FactoredGoal container, FactoredGoal goal) {
-    if ((goal.getKnownColumns() & ~container.getKnownColumns()) != 0
-        || !mapCells(container, goal)) {
-      return false;
+    return (goal.getKnownColumns() & ~container.getKnownColumns()) == 0
+        && findFailure(container, goal) == NO_FAILURE;
+  }
+
+  /**
+   * Returns a column of {@code container} whose conversion does not cover {@code goal}, or the
+   * column count plus the index of a factor that does not, or one of the two constants.
+   */
+  int findFailure(FactoredGoal container, FactoredGoal goal) {
+    int failure = mapCells(container, goal);
+    if (failure != NO_FAILURE) {
+      return failure;
     }
     if (container.getAnchorTable() != goal.getAnchorTable()) {
-      return containsAcrossAnchors(container, goal);
+      return containsAcrossAnchors(container, goal) ? NO_FAILURE : OTHER_FAILURE;
     }
     Factor[] factors = container.getFactors();
-    for (int index = 0; index < factors.length; index++) {
-      if (!containsFactors(factors[index], cellImages[index], goal.getFactors())) {
-        return false;
+    for (int index = 0, firstImage = 0; index < factors.length; index++) {
+      if (!containsFactors(factors[index], firstImage, goal.getFactors())) {
+        return container.getColumnCount() + index;
       }
+      firstImage += factors[index].getSlotCount();
     }
-    return true;
+    return NO_FAILURE;
   }
 
   /**
@@ -71,9 +89,7 @@ public final class FactorContainment {
       Factor factor = Objects.requireNonNull(kept[index]);
       kept[index] = null;
       boolean isLast = count == 0 && index == factors.length - 1;
-      if (usedSlots[index] != 0
-          || isLast
-          || !containsFactors(factor, clearImages(0, factor), kept)) {
+      if (usedSlots[index] != 0 || isLast || !isImplied(factor, kept)) {
         kept[index] = factor;
         order[count++] = (long) factor.getId() << Integer.SIZE | index;
       }
@@ -104,18 +120,14 @@ public final class FactorContainment {
     for (Factor factor : container.getFactors()) {
       whole = joinFactors(whole, factor);
     }
-    int[] images = new int[Objects.requireNonNull(whole).getSlotCount()];
-    for (int index = 0, slotCount = 0; index < container.getFactors().length; index++) {
-      int count = container.getFactors()[index].getSlotCount();
-      System.arraycopy(cellImages[index], 0, images, slotCount, count);
-      slotCount += count;
-    }
-    FactorList joined = joinHolders(images, images.length, goal.getFactors());
-    return joined != null && whole.contains(joined, images, workspace);
+    FactorList joined =
+        joinHolders(0, Objects.requireNonNull(whole).getSlotCount(), goal.getFactors());
+    return joined != null && whole.contains(joined, images, 0, workspace);
   }
 
   /** Joins the factors that hold the cells in {@code images}, and makes those slots of the join. */
-  private @Nullable FactorList joinHolders(int[] images, int slotCount, @Nullable Factor[] others) {
+  private @Nullable FactorList joinHolders(
+      int firstImage, int slotCount, @Nullable Factor[] others) {
     if (firstSlots.length < others.length) {
       firstSlots = new int[2 * others.length];
     }
@@ -123,7 +135,7 @@ public final class FactorContainment {
       firstSlots[index] = UNMAPPED;
     }
     FactorList joined = null;
-    for (int slot = 0; slot < slotCount; slot++) {
+    for (int slot = firstImage; slot < firstImage + slotCount; slot++) {
       if (images[slot] != UNMAPPED) {
         int index = FactoredGoal.getFactorIndex(images[slot]);
         if (firstSlots[index] == UNMAPPED) {
@@ -136,57 +148,60 @@ public final class FactorContainment {
     return joined;
   }
 
-  private boolean mapCells(FactoredGoal container, FactoredGoal goal) {
+  /** Fills {@code images}, and returns a failure as {@link #findFailure} does. */
+  private int mapCells(FactoredGoal container, FactoredGoal goal) {
     Factor[] factors = container.getFactors();
-    for (int index = 0; index < factors.length; index++) {
-      clearImages(index, factors[index]);
+    if (firstImages.length < factors.length) {
+      firstImages = new int[2 * factors.length];
     }
+    int slotCount = 0;
+    for (int index = 0; index < factors.length; index++) {
+      firstImages[index] = slotCount;
+      slotCount += factors[index].getSlotCount();
+    }
+    clearImages(slotCount);
     for (int column = 0; column < goal.getColumnCount(); column++) {
       Conversion covered = goal.getConversion(column);
       if (covered != null) {
         Conversion conversion = container.getConversion(column);
         int[] arguments = conversion == null ? null : conversion.findCover(covered, workspace);
         if (arguments == null) {
-          return false;
+          return column;
         }
         for (int index = 0; index < arguments.length; index++) {
           int cell = container.getCell(column, index);
-          int[] images = cellImages[FactoredGoal.getFactorIndex(cell)];
-          int slot = FactoredGoal.getSlot(cell);
+          int slot = firstImages[FactoredGoal.getFactorIndex(cell)] + FactoredGoal.getSlot(cell);
           int image = goal.getCell(column, arguments[index]);
           if (images[slot] != UNMAPPED && images[slot] != image) {
-            return false;
+            return OTHER_FAILURE;
           }
           images[slot] = image;
         }
       }
     }
-    return true;
+    return NO_FAILURE;
   }
 
-  private int[] clearImages(int index, Factor factor) {
-    if (index >= cellImages.length) {
-      int oldLength = cellImages.length;
-      cellImages = Arrays.copyOf(cellImages, 2 * index + 2);
-      Arrays.fill(cellImages, oldLength, cellImages.length, new int[0]);
+  private void clearImages(int slotCount) {
+    if (images.length < slotCount) {
+      images = new int[2 * slotCount];
     }
-    int slotCount = factor.getSlotCount();
-    if (cellImages[index].length < slotCount) {
-      cellImages[index] = new int[slotCount];
-    }
-    int[] images = cellImages[index];
-    for (int slot = 0; slot < slotCount; slot++) {
-      images[slot] = UNMAPPED;
-    }
-    return images;
+    Arrays.fill(images, 0, slotCount, UNMAPPED);
   }
 
-  /** Tests {@code factor} against the non-null {@code others}, and overwrites {@code images}. */
-  private boolean containsFactors(Factor factor, int[] images, @Nullable Factor[] others) {
-    FactorList joined = joinHolders(images, factor.getSlotCount(), others);
+  private boolean isImplied(Factor factor, @Nullable Factor[] others) {
+    clearImages(factor.getSlotCount());
+    return containsFactors(factor, 0, others);
+  }
+
+  /**
+   * Tests {@code factor} against the non-null {@code others}, and overwrites its {@code images}.
+   */
+  private boolean containsFactors(Factor factor, int firstImage, @Nullable Factor[] others) {
+    FactorList joined = joinHolders(firstImage, factor.getSlotCount(), others);
     if (joined == null
-        ? isImpliedByOne(factor, images, others)
-        : factor.asList().contains(joined, images, workspace)) {
+        ? isImpliedByOne(factor, firstImage, others)
+        : factor.asList().contains(joined, images, firstImage, workspace)) {
       return true;
     }
     // What the other factors require can satisfy a condition of this one.
@@ -199,17 +214,22 @@ public final class FactorContainment {
       }
     }
     return hasMorePremises
-        && factor.asList().contains(Objects.requireNonNull(joined), images, workspace);
+        && factor.asList().contains(Objects.requireNonNull(joined), images, firstImage, workspace);
   }
 
-  private boolean isImpliedByOne(Factor factor, int[] images, @Nullable Factor[] others) {
+  private boolean isImpliedByOne(Factor factor, int firstImage, @Nullable Factor[] others) {
     if (!factor.hasRequirement()) {
       return true;
     }
     for (Factor other : others) {
+      if (factor.equals(other)) {
+        return true;
+      }
+    }
+    for (Factor other : others) {
       if (other != null
           && other.canSupport(factor)
-          && factor.asList().contains(other.asList(), images, workspace)) {
+          && factor.asList().contains(other.asList(), images, firstImage, workspace)) {
         return true;
       }
     }

@@ -56,27 +56,36 @@ final class FactorList {
   /**
    * Returns whether each result of {@code other} is subsumed by one of these factors: for the same
    * anchor row if both have their anchor in one table, and for any row otherwise. Slot i stands for
-   * the slot {@code images[i]} of {@code other}, or for NULL if that is negative.
+   * the slot {@code images[firstImage + i]} of {@code other}, or for NULL if that is negative.
    */
-  boolean contains(FactorList other, int[] images, Workspace workspace) {
+  boolean contains(FactorList other, int[] images, int firstImage, Workspace workspace) {
     if ((requiredTables & ~other.requiredTables) != 0) {
       return false;
     }
     boolean isSame = equals(other);
     int imageKey = 0;
     for (int slot = 0; slot < slotCount; slot++) {
-      isSame &= images[slot] < 0 || images[slot] == slot;
-      imageKey = imageKey << IMAGE_BITS | (images[slot] + 1);
+      int image = images[firstImage + slot];
+      isSame &= image < 0 || image == slot;
+      imageKey = imageKey << IMAGE_BITS | (image + 1);
     }
     if (isSame) {
       return true;
     }
     if (slotCount > MAX_PACKED_SLOT_COUNT || other.slotCount >= 1 << IMAGE_BITS) {
-      imageKey = ~factor.getTable().internImages(Arrays.copyOf(images, slotCount));
+      imageKey =
+          ~factor
+              .getTable()
+              .internImages(Arrays.copyOfRange(images, firstImage, firstImage + slotCount));
     }
     long key = (long) other.id << Integer.SIZE | Integer.toUnsignedLong(imageKey);
     Boolean known = containments.get(key);
-    return known != null ? known : containments.put(key, testContainment(other, images, workspace));
+    return known != null
+        ? known
+        : containments.put(
+            key,
+            testContainment(
+                other, Arrays.copyOfRange(images, firstImage, firstImage + slotCount), workspace));
   }
 
   private boolean testContainment(FactorList other, int[] images, Workspace workspace) {

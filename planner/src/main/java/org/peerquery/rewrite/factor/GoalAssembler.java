@@ -84,6 +84,10 @@ public final class GoalAssembler {
     ConjunctionBuilder builder = new ConjunctionBuilder();
     builder.addBody(slotGoal.required(), IntUnaryOperator.identity());
     tests.forEach(builder::addAnyConstraint);
+    Conjunction required = builder.buildConjunction(outputs.toArray(Output[]::new));
+    if (Arrays.stream(required.getDomains()).anyMatch(Domain::isEmpty)) {
+      return null;
+    }
     List<List<Conjunction>> converted = new ArrayList<>();
     for (int index = 0; index < groups.size(); index++) {
       List<Conjunction> alternatives = convertGroup(index);
@@ -91,11 +95,7 @@ public final class GoalAssembler {
         converted.add(alternatives);
       }
     }
-    return new Goal(
-        slotGoal.variableCount(),
-        columnCount,
-        builder.buildConjunction(outputs.toArray(Output[]::new)),
-        converted);
+    return new Goal(slotGoal.variableCount(), columnCount, required, converted);
   }
 
   private List<Conjunction> convertGroup(int groupIndex) {

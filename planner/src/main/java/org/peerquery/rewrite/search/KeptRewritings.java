@@ -6,46 +6,40 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.rewrite.factor.FactorContainment;
 import org.peerquery.rewrite.factor.FactoredGoal;
+import org.peerquery.rewrite.factor.GoalIndex;
 import org.peerquery.rewrite.graph.CompiledGraph;
 
 /** The rewritings of one search that no other at their node contains. Used by one thread. */
 final class KeptRewritings {
   private final FactorContainment containment;
-  private final List<@Nullable List<Rewriting>> rewritingsByNode;
+  private final List<@Nullable GoalIndex<Rewriting>> indexesByNode;
 
   KeptRewritings(int nodeCount, FactorContainment containment) {
     this.containment = containment;
-    rewritingsByNode =
-        new ArrayList<>(Collections.<@Nullable List<Rewriting>>nCopies(nodeCount, null));
+    indexesByNode =
+        new ArrayList<>(Collections.<@Nullable GoalIndex<Rewriting>>nCopies(nodeCount, null));
   }
 
+  /** Returns a view of the rewritings at {@code node}. */
   List<Rewriting> getRewritings(CompiledGraph.Node node) {
-    List<Rewriting> rewritings = rewritingsByNode.get(node.getIndex());
-    return rewritings == null ? List.of() : rewritings;
+    GoalIndex<Rewriting> index = indexesByNode.get(node.getIndex());
+    return index == null ? List.of() : index.getValues();
   }
 
   boolean containsGoal(CompiledGraph.Node node, FactoredGoal goal) {
-    List<Rewriting> rewritings = rewritingsByNode.get(node.getIndex());
-    for (int index = 0; rewritings != null && index < rewritings.size(); index++) {
-      if (containment.containsGoal(rewritings.get(index).getGoal(), goal)) {
-        return true;
-      }
-    }
-    return false;
+    GoalIndex<Rewriting> index = indexesByNode.get(node.getIndex());
+    return index != null && index.containsGoal(goal);
   }
 
-  /** Adds {@code added}, and marks and removes the rewritings that it contains. */
+  /**
+   * Adds a goal that {@link #containsGoal} has just not found, and supersedes those it contains.
+   */
   void addRewriting(Rewriting added) {
-    List<Rewriting> rewritings = rewritingsByNode.get(added.getNode().getIndex());
-    if (rewritings == null) {
-      rewritings = new ArrayList<>(4);
-      rewritingsByNode.set(added.getNode().getIndex(), rewritings);
+    GoalIndex<Rewriting> index = indexesByNode.get(added.getNode().getIndex());
+    if (index == null) {
+      index = new GoalIndex<>(containment);
+      indexesByNode.set(added.getNode().getIndex(), index);
     }
-    for (int index = rewritings.size() - 1; index >= 0; index--) {
-      if (containment.containsGoal(added.getGoal(), rewritings.get(index).getGoal())) {
-        rewritings.remove(index).markSuperseded();
-      }
-    }
-    rewritings.add(added);
+    index.addGoal(added.getGoal(), added, Rewriting::markSuperseded);
   }
 }

@@ -73,8 +73,11 @@ public final class RewritingSearch {
   public void searchFrom(List<FactoredGoal> roots, int peerIndex) {
     for (CompiledGraph.Node node : graph.getRelayNodes(peerIndex)) {
       for (FactoredGoal root : roots) {
-        keepRewriting(
-            new Rewriting(root, node, null, null, MappingPath.Empty.INSTANCE, ++rewritingCount));
+        rewritingCount++;
+        if (!kept.containsGoal(node, root)) {
+          keepRewriting(
+              new Rewriting(root, node, null, null, MappingPath.Empty.INSTANCE, rewritingCount));
+        }
       }
     }
     for (Rewriting next = queue.poll(); next != null; next = queue.poll()) {

@@ -53,14 +53,13 @@ public final class GoalUnion {
     }
   }
 
-  /** Adds {@code goal} without any test for containment. */
-  public void appendGoal(Goal goal, int originIndex) {
-    members.add(new Member(workspace.canonicalizeGoal(goal), originIndex));
+  public static boolean isOversized(Goal goal) {
+    return Goals.countParts(goal) > MAX_PART_COUNT;
   }
 
   /** Returns whether there was one. */
   public boolean removeOversizedGoals() {
-    return members.removeIf(member -> Goals.countParts(member.goal()) > MAX_PART_COUNT);
+    return members.removeIf(member -> isOversized(member.goal()));
   }
 
   public List<Member> getMembers() {
@@ -69,10 +68,6 @@ public final class GoalUnion {
 
   public List<Goal> listGoals() {
     return members.stream().map(Member::goal).toList();
-  }
-
-  public int[] listOriginIndexes() {
-    return members.stream().mapToInt(Member::originIndex).distinct().toArray();
   }
 
   private boolean containsGoal(Goal goal) {
