@@ -3,9 +3,13 @@ package org.peerquery.rewrite;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.PeerQueryException;
 import org.peerquery.rewrite.graph.CompiledGraph;
 
 /**
@@ -16,19 +20,17 @@ final class PlanCache {
   /** The estimated heap use of one subquery's entry and paths. */
   private static final int BYTES_PER_SUBQUERY = 300;
 
-  /** One root goal's entry. Its gate makes concurrent queries wait for one search. */
+  /** One root goal's entry. Its lock makes concurrent queries wait for one search. */
   private static final class Entry {
-    final SearchGate gate = new SearchGate(1, Integer.MAX_VALUE);
+    final ReentrantLock lock = new ReentrantLock(true);
     volatile @Nullable VersionedPlan plan;
   }
 
   private record VersionedPlan(CompiledGraph graph, GoalPlanner.Result result) {}
 
   private final Cache<RootGoal, Entry> entries;
-  private final SearchGate searchGate;
 
-  PlanCache(long maxBytes, SearchGate searchGate) {
-    this.searchGate = searchGate;
+  PlanCache(long maxBytes) {
     entries =
         Caffeine.newBuilder()
             .maximumWeight(maxBytes)
@@ -46,13 +48,35 @@ final class PlanCache {
 
   /** Throws {@code OVERLOADED} if the plan needs a search that cannot start in time. */
   GoalPlanner.Result getPlan(
-      RootGoal root, CompiledGraph graph, Supplier<GoalPlanner.Result> search, Deadline deadline) {
+      RootGoal root,
+      CompiledGraph graph,
+      Supplier<GoalPlanner.Result> search,
+      Deadline deadline,
+      SearchScheduler searches) {
     Entry entry = entries.get(root, _ -> new Entry());
     GoalPlanner.Result cached = findCurrentPlan(entry, graph);
-    return cached != null
-        ? cached
-        : entry.gate.runSearch(
-            deadline.getRemainingMillis(), () -> updatePlan(root, entry, graph, search, deadline));
+    if (cached != null) {
+      return cached;
+    }
+    searches.recordCacheMiss();
+    if (!tryLockEntry(entry, deadline)) {
+      throw new PeerQueryException(
+          ErrorCode.OVERLOADED, "a query of the same shape is still being planned; retry later");
+    }
+    try {
+      return updatePlan(root, entry, graph, () -> searches.runSearch(search));
+    } finally {
+      entry.lock.unlock();
+    }
+  }
+
+  private static boolean tryLockEntry(Entry entry, Deadline deadline) {
+    try {
+      return entry.lock.tryLock(deadline.getRemainingMillis(), TimeUnit.MILLISECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
   }
 
   /** Drops the plans of all graphs but {@code graph}. */
@@ -64,16 +88,12 @@ final class PlanCache {
   }
 
   private GoalPlanner.Result updatePlan(
-      RootGoal root,
-      Entry entry,
-      CompiledGraph graph,
-      Supplier<GoalPlanner.Result> search,
-      Deadline deadline) {
+      RootGoal root, Entry entry, CompiledGraph graph, Supplier<GoalPlanner.Result> search) {
     GoalPlanner.Result cached = findCurrentPlan(entry, graph);
     if (cached != null) {
       return cached;
     }
-    GoalPlanner.Result result = searchGate.runSearch(deadline.getRemainingMillis() / 2, search);
+    GoalPlanner.Result result = search.get();
     VersionedPlan previous = entry.plan;
     if (!result.timedOut()
         && (previous == null

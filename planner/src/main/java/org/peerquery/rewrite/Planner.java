@@ -13,6 +13,7 @@ import org.peerquery.model.Deadline;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.model.MappingPath;
 import org.peerquery.model.Query;
+import org.peerquery.model.QueryBudget;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.rewrite.graph.CompiledGraph;
 import org.peerquery.rewrite.graph.CompiledGraphCache;
@@ -28,8 +29,6 @@ public final class Planner {
   /** The atoms past which a root goal from a network-scoped mapping shows that such goals grow. */
   private static final int MAX_DERIVED_ATOM_COUNT = 12;
 
-  private static final int MAX_SEARCH_COUNT =
-      Math.max(2, Runtime.getRuntime().availableProcessors() / 4);
   private static final int ENCODING_OVERHEAD_BYTES = 400;
 
   private final CompiledGraphCache graphs;
@@ -38,8 +37,7 @@ public final class Planner {
 
   public Planner() {
     long heapBytes = Runtime.getRuntime().maxMemory();
-    planCache =
-        new PlanCache(heapBytes / 10, new SearchGate(MAX_SEARCH_COUNT, 16 * MAX_SEARCH_COUNT));
+    planCache = new PlanCache(heapBytes / 10);
     graphs = new CompiledGraphCache(heapBytes / 3, planCache::retainPlans);
     encodings =
         Caffeine.newBuilder()
@@ -53,16 +51,22 @@ public final class Planner {
   }
 
   /**
-   * Plans {@code query}. Rewriting gets half of the time that {@code deadline} leaves. If it needs
-   * more, or meets a recursion, the plan is sound and lists the peers that may lack rows.
+   * Plans {@code query}. Rewriting gets its {@link QueryBudget share} of {@code deadline}. If it
+   * needs more, or meets a recursion, the plan is sound and lists the peers that may lack rows.
    */
   public QueryPlan planQuery(MappingGraph graph, String peer, Query query, Deadline deadline) {
+    return planQuery(graph, peer, query, deadline, SearchScheduler.IMMEDIATE);
+  }
+
+  /** Runs each search that the plan cache does not spare through {@code searches}. */
+  public QueryPlan planQuery(
+      MappingGraph graph, String peer, Query query, Deadline deadline, SearchScheduler searches) {
     graph.getLayout(peer); // Rejects a peer that is no member.
     CompiledGraph compiled = graphs.compileGraph(graph);
     int askerIndex = compiled.getPeerIndex(peer);
     List<JoinPlan> joins = GoalSplitter.splitQuery(query, compiled, compiled.getPeer(askerIndex));
     Map<RootGoal, GoalPlanner.Result> results =
-        planRoots(joins, compiled, deadline.shortenBy(deadline.getRemainingMillis() / 2));
+        planRoots(joins, compiled, QueryBudget.createPlanningDeadline(deadline), searches);
     // No peer contributes through a join with a component that no peer can supply.
     List<JoinPlan> usefulJoins =
         joins.stream()
@@ -100,7 +104,7 @@ public final class Planner {
   }
 
   private Map<RootGoal, GoalPlanner.Result> planRoots(
-      List<JoinPlan> joins, CompiledGraph graph, Deadline deadline) {
+      List<JoinPlan> joins, CompiledGraph graph, Deadline deadline, SearchScheduler searches) {
     int[] derivedGoalCount = {0};
     return collectRoots(
         joins,
@@ -110,7 +114,8 @@ public final class Planner {
                         || deadline.isExpired()
                         || root.goal().required().getAtomArray().length > MAX_DERIVED_ATOM_COUNT)
                 ? abandonGoal(root, graph)
-                : planCache.getPlan(root, graph, () -> searchGoal(root, graph, deadline), deadline),
+                : planCache.getPlan(
+                    root, graph, () -> searchGoal(root, graph, deadline), deadline, searches),
         GoalPlanner.Result::plan);
   }
 

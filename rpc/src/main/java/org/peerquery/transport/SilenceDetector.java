@@ -3,6 +3,7 @@ package org.peerquery.transport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds connections whose other end owes a reply and does not even answer a ping.
@@ -34,8 +35,10 @@ final class SilenceDetector {
   private final TransportContext context;
   private List<Watch> activeWatches = new ArrayList<>();
   private boolean isCheckScheduled;
-  private long loadAllowanceMillis;
-  private long loadAllowanceNanos = System.nanoTime();
+  private final LoadAllowance sharedAllowance = new LoadAllowance();
+
+  /** The watch whose pong was late most recently. */
+  private @Nullable Watch lastLateWatch;
 
   SilenceDetector(TransportContext context) {
     this.context = context;
@@ -45,17 +48,19 @@ final class SilenceDetector {
     return new Watch(connection);
   }
 
-  /** Late pongs show that machines or links are overloaded, so the limit rises for a while. */
-  private void recordPingDelay(long delayMillis) {
-    if (delayMillis > 0 && 4 * delayMillis > getLoadAllowanceMillis()) {
-      loadAllowanceMillis = Math.min(4 * delayMillis, MAX_LOAD_ALLOWANCE_MILLIS);
-      loadAllowanceNanos = System.nanoTime();
+  /**
+   * A late pong raises the limit of its own connection. Late pongs on two connections show that
+   * this machine or its link is overloaded, and raise all limits.
+   */
+  private void recordPingDelay(Watch watch, long delayMillis) {
+    if (delayMillis > 0) {
+      watch.allowance.raiseTo(Math.min(4 * delayMillis, MAX_LOAD_ALLOWANCE_MILLIS));
+      if (lastLateWatch != null && lastLateWatch != watch) {
+        sharedAllowance.raiseTo(
+            Math.min(watch.allowance.getMillis(), lastLateWatch.allowance.getMillis()));
+      }
+      lastLateWatch = watch;
     }
-  }
-
-  private long getLoadAllowanceMillis() {
-    return loadAllowanceMillis
-        >> Math.min((System.nanoTime() - loadAllowanceNanos) / LOAD_HALF_LIFE_NANOS, Long.SIZE - 1);
   }
 
   private void addWatch(Watch watch) {
@@ -78,9 +83,28 @@ final class SilenceDetector {
     }
   }
 
+  /** An addition to the silence limit that halves every {@link #LOAD_HALF_LIFE_NANOS}. */
+  private static final class LoadAllowance {
+    private long millis;
+    private long raisedNanos = System.nanoTime();
+
+    void raiseTo(long newMillis) {
+      if (newMillis > getMillis()) {
+        millis = newMillis;
+        raisedNanos = System.nanoTime();
+      }
+    }
+
+    long getMillis() {
+      return millis
+          >> Math.min((System.nanoTime() - raisedNanos) / LOAD_HALF_LIFE_NANOS, Long.SIZE - 1);
+    }
+  }
+
   /** The silence of one connection. */
   final class Watch {
     private final OutboundConnection connection;
+    private final LoadAllowance allowance = new LoadAllowance();
     private long startNanos = System.nanoTime();
     private long silentMillis;
     private long roundTripMillis;
@@ -136,7 +160,7 @@ final class SilenceDetector {
       }
       if (hasActivity || context.replyBudget().isWaiting(connection)) {
         if (!isCold) {
-          recordPingDelay(silentMillis - PING_AFTER_MILLIS - roundTripMillis);
+          recordPingDelay(this, silentMillis - PING_AFTER_MILLIS - roundTripMillis);
         }
         hasActivity = false;
         silentMillis = 0;
@@ -157,7 +181,7 @@ final class SilenceDetector {
       }
       long limitMillis =
           SILENCE_LIMIT_MILLIS
-              + getLoadAllowanceMillis()
+              + Math.max(allowance.getMillis(), sharedAllowance.getMillis())
               + (isCold ? COLD_ALLOWANCE_MILLIS + 3 * roundTripMillis : roundTripMillis);
       if (silentMillis >= limitMillis) {
         isSuspected = true;

@@ -6,14 +6,13 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.coordinate.QueryCounters.Counter;
-import org.peerquery.coordinate.admission.Admission;
-import org.peerquery.coordinate.admission.ConcurrencyLimit;
-import org.peerquery.coordinate.admission.ConcurrencyLimit.LoadSignal;
+import org.peerquery.coordinate.admission.AdmissionController;
 import org.peerquery.dispatch.Dispatcher;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.QueryBudget;
 import org.peerquery.registry.GraphSource;
 
 /**
@@ -26,8 +25,6 @@ final class Coordinator implements AutoCloseable {
   /** Bounds the responses that wait for a version that cannot be confirmed. */
   private static final int MAX_ACTIVE_COUNT = 2_048;
 
-  private static final long FIRST_CONFIRMATION_MILLIS = 1_000;
-
   /** Below the relays' minimum batch interval, which a query under load waits for in any case. */
   private static final long CONFIRMATION_INTERVAL_MILLIS = 20;
 
@@ -35,14 +32,14 @@ final class Coordinator implements AutoCloseable {
   private final GraphSource graphs;
   private final Dispatcher dispatcher;
   private final QueryCounters counters;
-  private final ConcurrencyLimit limit = new ConcurrencyLimit();
-  private final Admission admission = new Admission(limit);
+  private final AdmissionController admission =
+      new AdmissionController(Runtime.getRuntime().availableProcessors());
   private final ConfirmationBatcher firstConfirmations;
   private final AtomicInteger activeCount = new AtomicInteger();
   private final WorkerPool workers = new WorkerPool();
   private final Object pipelineLock = new Object();
   private volatile @Nullable QueryPipeline pipeline;
-  private volatile @Nullable CompletableFuture<?> warmUp;
+  private volatile @Nullable WarmUp warmUp;
 
   Coordinator(String name, GraphSource graphs, Dispatcher dispatcher, QueryCounters counters) {
     this.name = name;
@@ -51,13 +48,14 @@ final class Coordinator implements AutoCloseable {
     this.counters = counters;
     this.firstConfirmations =
         new ConfirmationBatcher(
-            () -> graphs.confirmVersion(Deadline.afterMillis(FIRST_CONFIRMATION_MILLIS)),
+            () ->
+                graphs.confirmVersion(Deadline.afterMillis(QueryBudget.FIRST_CONFIRMATION_MILLIS)),
             CONFIRMATION_INTERVAL_MILLIS);
   }
 
   /** Starts the warm-up of a member with the coordinator role, unless it has started. */
-  synchronized CompletableFuture<?> startWarmUp() {
-    CompletableFuture<?> started = warmUp;
+  synchronized WarmUp startWarmUp() {
+    WarmUp started = warmUp;
     if (started == null) {
       started = WarmUp.startWarmUp(graphs, this::getPipeline, workers);
       warmUp = started;
@@ -75,15 +73,13 @@ final class Coordinator implements AutoCloseable {
   /**
    * Returns the response's body.
    *
-   * @param mayDecline whether to fail at once with {@code UNAVAILABLE} while warming up, and with
-   *     {@code OVERLOADED} while planning is backlogged
+   * @param mayDecline whether to fail at once with {@code UNAVAILABLE} while starting
    */
   CompletableFuture<byte[]> submitQuery(QueryCall call, boolean mayDecline, Deadline deadline) {
-    CompletableFuture<?> firstWarmUp = warmUp;
-    if (mayDecline && (firstWarmUp == null || !firstWarmUp.isDone())) {
+    if (mayDecline && isStarting()) {
       return createFailure(ErrorCode.UNAVAILABLE, "is starting");
     }
-    if (activeCount.get() >= MAX_ACTIVE_COUNT || (mayDecline && isPlanningBacklogged())) {
+    if (activeCount.get() >= MAX_ACTIVE_COUNT) {
       return createFailure(ErrorCode.OVERLOADED, "is busy");
     }
     OptionalLong version = call.body().version();
@@ -96,7 +92,7 @@ final class Coordinator implements AutoCloseable {
   }
 
   void recordLateRead() {
-    limit.recordLateRead();
+    admission.recordLateRead();
   }
 
   @Override
@@ -123,7 +119,7 @@ final class Coordinator implements AutoCloseable {
     }
     // Only queries with the same confirmation timeout can share one.
     CompletableFuture<Long> confirmation =
-        mayDecline && deadline.getRemainingMillis() >= 2 * FIRST_CONFIRMATION_MILLIS
+        mayDecline && deadline.getRemainingMillis() >= 2 * QueryBudget.FIRST_CONFIRMATION_MILLIS
             ? firstConfirmations.confirmVersion(speculation)
             : confirmVersion(mayDecline, deadline);
     return confirmation
@@ -154,12 +150,7 @@ final class Coordinator implements AutoCloseable {
   private CompletableFuture<Long> confirmVersion(boolean mayDecline, Deadline deadline) {
     // If only this coordinator is cut off from the voters, the asker needs time to try another.
     return graphs.confirmVersion(
-        mayDecline
-            ? deadline.shortenBy(
-                Math.max(
-                    deadline.getRemainingMillis() / 2,
-                    deadline.getRemainingMillis() - FIRST_CONFIRMATION_MILLIS))
-            : deadline);
+        mayDecline ? QueryBudget.createFirstConfirmationDeadline(deadline) : deadline);
   }
 
   private CompletableFuture<byte[]> runOnVersion(QueryCall call, long version, Deadline deadline) {
@@ -171,14 +162,14 @@ final class Coordinator implements AutoCloseable {
   private CompletableFuture<byte[]> runOnGraph(
       QueryCall call, MappingGraph graph, Deadline deadline) {
     return admission
-        .acquirePermit(call.request().asker(), deadline.getRemainingMillis() / 3)
+        .admitQuery(call.request().asker(), deadline)
         .thenCompose(
             permit -> {
               try {
                 return CompletableFuture.supplyAsync(
                     () -> runAdmitted(call, graph, deadline, permit), workers);
               } catch (RejectedExecutionException e) {
-                admission.releasePermit(permit, LoadSignal.NONE);
+                permit.close();
                 return createFailure(
                     ErrorCode.UNAVAILABLE, "is shutting down or cannot start a thread");
               }
@@ -186,21 +177,19 @@ final class Coordinator implements AutoCloseable {
   }
 
   private byte[] runAdmitted(
-      QueryCall call, MappingGraph graph, Deadline deadline, Admission.Permit permit) {
-    limit.recordStartDelay(System.nanoTime() - permit.startNanos());
-    LoadSignal signal = LoadSignal.NONE;
-    try {
-      QueryPipeline.Outcome outcome = getPipeline().runQuery(call, graph, deadline);
-      signal = outcome.signal();
-      return outcome.body();
-    } finally {
-      admission.releasePermit(permit, signal);
+      QueryCall call, MappingGraph graph, Deadline deadline, AdmissionController.Permit permit) {
+    try (permit) {
+      permit.recordStart();
+      return getPipeline().runQuery(call, graph, deadline, permit, permit);
     }
   }
 
-  private boolean isPlanningBacklogged() {
-    QueryPipeline started = pipeline;
-    return started != null && started.isPlanningBacklogged();
+  /** After its warm-up, a coordinator at first takes a query only when it has served the others. */
+  private boolean isStarting() {
+    WarmUp started = warmUp;
+    return started == null
+        || !started.getFirstRun().isDone()
+        || (started.isRampingUp() && !admission.isNearlyIdle());
   }
 
   /** Creates the pipeline on a worker, because loading its classes would stall an event loop. */

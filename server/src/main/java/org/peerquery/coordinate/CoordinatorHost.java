@@ -5,10 +5,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.peerquery.coordinate.admission.RequestBudget;
+import org.peerquery.coordinate.admission.RequestMemory;
+import org.peerquery.dispatch.MemoryPool;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.QueryBudget;
 import org.peerquery.transport.Message;
 import org.peerquery.transport.Transport;
 
@@ -17,23 +19,15 @@ import org.peerquery.transport.Transport;
  * use. Thread-safe.
  */
 final class CoordinatorHost implements AutoCloseable {
-  /** The time that is reserved for sending the response to the asking peer. */
-  private static final long MAX_REPLY_MARGIN_MILLIS = 100;
-
   private final Transport transport;
   private final CoordinatorRanking ranking;
-  private final RequestBudget requestBudget;
   private final Supplier<Coordinator> coordinatorFactory;
   private @Nullable Coordinator coordinator;
 
   CoordinatorHost(
-      Transport transport,
-      CoordinatorRanking ranking,
-      RequestBudget requestBudget,
-      Supplier<Coordinator> coordinatorFactory) {
+      Transport transport, CoordinatorRanking ranking, Supplier<Coordinator> coordinatorFactory) {
     this.transport = transport;
     this.ranking = ranking;
-    this.requestBudget = requestBudget;
     this.coordinatorFactory = coordinatorFactory;
   }
 
@@ -60,15 +54,15 @@ final class CoordinatorHost implements AutoCloseable {
         admitted
             .thenApply(ForwardedQuery::decodeMessage)
             .thenCompose(query -> coordinateQuery(query, message.deadline()));
-    requestBudget.reserveBytes(message.payload().length, reply);
+    RequestMemory.reserveRequest(MemoryPool.SHARED, message.payload().length, reply);
     admitted.complete(message);
     return reply;
   }
 
   private CompletableFuture<byte[]> coordinateQuery(ForwardedQuery query, Deadline deadline) {
-    long replyMarginMillis = Math.min(MAX_REPLY_MARGIN_MILLIS, deadline.getRemainingMillis() / 20);
     return getCoordinator()
-        .submitQuery(query.call(), query.mayDecline(), deadline.shortenBy(replyMarginMillis));
+        .submitQuery(
+            query.call(), query.mayDecline(), QueryBudget.createCoordinatorDeadline(deadline));
   }
 
   /**

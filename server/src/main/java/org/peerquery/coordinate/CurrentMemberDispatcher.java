@@ -3,7 +3,6 @@ package org.peerquery.coordinate;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.peerquery.dispatch.Dispatcher;
 import org.peerquery.logic.PeerSubquery;
@@ -31,20 +30,16 @@ record CurrentMemberDispatcher(Dispatcher delegate, GraphSource graphs) implemen
       List<PeerSubquery> subqueries,
       Selection selection,
       Deadline deadline,
-      Consumer<PeerSubquery> overflowListener) {
+      ProgressListener listener) {
     MappingGraph graph = graphs.getLatestGraph();
     Predicate<PeerSubquery> isForMember =
         subquery -> graph == null || graph.layouts().containsKey(subquery.peer());
     if (subqueries.stream().allMatch(isForMember)) {
-      return delegate.dispatchSubqueries(asker, subqueries, selection, deadline, overflowListener);
+      return delegate.dispatchSubqueries(asker, subqueries, selection, deadline, listener);
     }
     return delegate
         .dispatchSubqueries(
-            asker,
-            subqueries.stream().filter(isForMember).toList(),
-            selection,
-            deadline,
-            overflowListener)
+            asker, subqueries.stream().filter(isForMember).toList(), selection, deadline, listener)
         .thenApply(
             results -> {
               Iterator<SubqueryResult> memberResults = results.iterator();

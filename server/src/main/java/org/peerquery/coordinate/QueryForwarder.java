@@ -3,8 +3,8 @@ package org.peerquery.coordinate;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.peerquery.coordinate.QueryCounters.Counter;
-import org.peerquery.coordinate.admission.AskerLimit;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
@@ -25,6 +25,8 @@ import org.peerquery.transport.Transport;
 final class QueryForwarder {
   /** Up to this many members, compiling the graph takes about a second. */
   private static final int MAX_SMALL_NETWORK_SIZE = 64;
+
+  private static final long OVERLOAD_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private static final Set<ErrorCode> UNREACHABLE_CODES =
       Set.of(ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.MALFORMED_MESSAGE);
@@ -108,11 +110,7 @@ final class QueryForwarder {
       String target = chosen != null ? chosen : transport.getLocalName();
       ForwardedQuery query =
           new ForwardedQuery(
-              call,
-              untried != null
-                  && !wasDeclined
-                  && !wasRefusedRecently()
-                  && ranking.getCoordinators().size() > 1);
+              call, untried != null && !wasDeclined && ranking.getCoordinators().size() > 1);
       triedNames.add(target);
       CompletableFuture<byte[]> reply =
           target.equals(transport.getLocalName())
@@ -140,9 +138,10 @@ final class QueryForwarder {
     private boolean recordFailure(String target, boolean mayDecline, ErrorCode code) {
       if (!mayDecline) {
         failedNames.add(target);
-        if (code == ErrorCode.OVERLOADED) {
-          overloadEndNanos = System.nanoTime() + AskerLimit.CONGESTION_NANOS;
-        }
+      }
+      if (code == ErrorCode.OVERLOADED && (!mayDecline || wasRefusedRecently())) {
+        overloadEndNanos = System.nanoTime() + OVERLOAD_PERIOD_NANOS;
+        return false;
       }
       boolean declined = code == ErrorCode.OVERLOADED || code == ErrorCode.VERSION_UNCONFIRMED;
       wasDeclined |= declined;

@@ -1,25 +1,19 @@
 package org.peerquery.coordinate;
 
-import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.peerquery.coordinate.QueryCounters.Counter;
-import org.peerquery.coordinate.admission.Admission;
-import org.peerquery.coordinate.admission.ConcurrencyLimit.LoadSignal;
-import org.peerquery.coordinate.admission.LargeQueryLimit;
-import org.peerquery.coordinate.admission.LargeQueryPermit;
 import org.peerquery.dispatch.Dispatcher;
 import org.peerquery.execute.Answer;
+import org.peerquery.execute.ExecutionPermit;
 import org.peerquery.execute.QueryExecutor;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Query;
-import org.peerquery.model.UnreachedReason;
 import org.peerquery.rewrite.Planner;
 import org.peerquery.rewrite.QueryPlan;
+import org.peerquery.rewrite.SearchScheduler;
 import org.peerquery.sql.QueryParser;
 
 /**
@@ -28,13 +22,6 @@ import org.peerquery.sql.QueryParser;
  */
 final class QueryPipeline {
 
-  /** A query that fails sooner than this had too short a timeout to say anything about load. */
-  private static final long MIN_CONGESTED_MILLIS = 100;
-
-  @SuppressWarnings(
-      "ArrayRecordComponent") // The body is passed on without a copy and never compared.
-  record Outcome(byte[] body, LoadSignal signal) {}
-
   private final QueryParser parser;
   private final Planner planner;
   private final QueryExecutor executor;
@@ -42,10 +29,6 @@ final class QueryPipeline {
   private final QueryLog log = new QueryLog();
   private volatile boolean hasAnswered;
   private final AnswerWriter answerWriter = new AnswerWriter();
-  private final AtomicInteger planningCount = new AtomicInteger();
-  private final int maxPlanningCount = Runtime.getRuntime().availableProcessors();
-  private final Admission largeQueries =
-      new Admission(new LargeQueryLimit(Runtime.getRuntime().availableProcessors()));
 
   QueryPipeline(Dispatcher dispatcher, QueryCounters counters) {
     this(new QueryParser(), new Planner(), dispatcher, counters);
@@ -72,29 +55,27 @@ final class QueryPipeline {
     return hasAnswered;
   }
 
-  /** Returns whether more queries are being planned than there are cores. */
-  boolean isPlanningBacklogged() {
-    return planningCount.get() > maxPlanningCount;
-  }
-
   /** Blocks the calling thread until the response is ready. */
-  Outcome runQuery(QueryCall call, MappingGraph graph, Deadline deadline) {
+  byte[] runQuery(
+      QueryCall call,
+      MappingGraph graph,
+      Deadline deadline,
+      SearchScheduler searches,
+      ExecutionPermit permit) {
     String asker = call.request().asker();
     long startNanos = System.nanoTime();
-    try (LargeQueryPermit largePermit = new LargeQueryPermit(largeQueries, asker, deadline)) {
+    try {
       checkNotCancelled(deadline);
       Query query =
           parser.parseQuery(call.body().sql(), call.body().params(), asker, graph.getLayout(asker));
-      QueryPlan plan = planQuery(graph, asker, query, deadline);
+      QueryPlan plan = planner.planQuery(graph, asker, query, deadline, searches);
+      permit.setSuspended(false);
       List<String> warnings = listWarnings(plan);
       long plannedNanos = counters.addElapsed(Counter.PLANNING_MICROSECONDS, startNanos);
       if (call.request().kind() == QueryRequest.Kind.EXPLAIN) {
-        return new Outcome(
-            ExplanationWriter.writeExplanation(call, graph, query, plan, warnings),
-            LoadSignal.NONE);
+        return ExplanationWriter.writeExplanation(call, graph, query, plan, warnings);
       }
-      Answer answer =
-          executor.executeQuery(asker, query, plan, deadline, largePermit::acquirePermit);
+      Answer answer = executor.executeQuery(asker, query, plan, deadline, permit);
       checkNotCancelled(deadline);
       long executedNanos = counters.addElapsed(Counter.EXECUTION_MICROSECONDS, plannedNanos);
       byte[] body =
@@ -102,15 +83,7 @@ final class QueryPipeline {
       counters.addElapsed(Counter.SERIALIZATION_MICROSECONDS, executedNanos);
       recordAnswer(call, graph, answer);
       hasAnswered = true;
-      // A large query is slow, and can be refused memory, on an idle network too.
-      return new Outcome(
-          body,
-          largePermit.wasRequested()
-              ? LoadSignal.NONE
-              : classifyLoad(
-                  answer,
-                  TimeUnit.NANOSECONDS.toMillis(executedNanos - startNanos),
-                  call.body().timeoutMillis()));
+      return body;
     } catch (PeerQueryException e) {
       throw e;
     } catch (RuntimeException | StackOverflowError e) {
@@ -119,31 +92,6 @@ final class QueryPipeline {
           ErrorCode.INTERNAL_ERROR,
           "internal error; the coordinator's log has the details under query " + call.formatId(),
           e);
-    }
-  }
-
-  private static LoadSignal classifyLoad(Answer answer, long elapsedMillis, long timeoutMillis) {
-    int timeoutCount = Collections.frequency(answer.unreached().values(), UnreachedReason.TIMEOUT);
-    if (answer.unreached().containsValue(UnreachedReason.OVERLOADED)) {
-      return LoadSignal.CONGESTION;
-    }
-    if (timeoutCount > 0 && timeoutCount <= Math.max(1, answer.coverage().getPeers().size() / 10)) {
-      return LoadSignal.STALLED_PEERS;
-    }
-    if (elapsedMillis > Math.max(MIN_CONGESTED_MILLIS, timeoutMillis / 3)) {
-      return timeoutCount > 0 ? LoadSignal.COLLAPSE : LoadSignal.CONGESTION;
-    }
-    return elapsedMillis < Math.min(timeoutMillis, QueryBody.DEFAULT_TIMEOUT_MILLIS) / 6
-        ? LoadSignal.HEADROOM
-        : LoadSignal.NONE;
-  }
-
-  private QueryPlan planQuery(MappingGraph graph, String asker, Query query, Deadline deadline) {
-    planningCount.incrementAndGet();
-    try {
-      return planner.planQuery(graph, asker, query, deadline);
-    } finally {
-      planningCount.decrementAndGet();
     }
   }
 

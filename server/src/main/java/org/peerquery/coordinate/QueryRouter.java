@@ -9,32 +9,21 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.coordinate.QueryCounters.Counter;
-import org.peerquery.coordinate.admission.Admission;
-import org.peerquery.coordinate.admission.AskerLimit;
-import org.peerquery.coordinate.admission.ConcurrencyLimit.LoadSignal;
-import org.peerquery.coordinate.admission.RequestBudget;
+import org.peerquery.coordinate.admission.AskerBackoff;
+import org.peerquery.coordinate.admission.RequestMemory;
 import org.peerquery.dispatch.Dispatcher;
+import org.peerquery.dispatch.MemoryPool;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.QueryBudget;
 import org.peerquery.registry.GraphSource;
 import org.peerquery.transport.AddressBook;
 import org.peerquery.transport.Transport;
 
-/** Admits the queries that are asked at this peer, and passes them to a {@link QueryForwarder}. */
+/** Passes the queries that are asked at this peer to a {@link QueryForwarder}. */
 public final class QueryRouter implements QueryService, AutoCloseable {
-  /** Covers a stall of this process just as a deadline passes; see journal/deadlines.md. */
-  private static final long MAX_REPLY_MARGIN_MILLIS = 250;
-
-  /**
-   * A distant or starting client can spend most of a shorter timeout on its handshake and upload.
-   */
-  private static final long MIN_TIMEOUT_WITH_TRANSFER_MILLIS = 1_000;
-
   private static final long MIN_LATE_READ_MILLIS = 100;
-
-  /** A query with a shorter timeout can miss its deadline on an idle network. */
-  private static final long MIN_CONGESTED_TIMEOUT_MILLIS = 1_000;
 
   private final Transport transport;
   private final AddressBook addressBook;
@@ -43,8 +32,7 @@ public final class QueryRouter implements QueryService, AutoCloseable {
   private final CoordinatorRanking ranking;
   private final QueryCounters counters = new QueryCounters();
   private final QueryLog log = new QueryLog();
-  private final Admission admission = new Admission(new AskerLimit(System::nanoTime));
-  private final RequestBudget requestBudget = new RequestBudget();
+  private final AskerBackoff backoff = new AskerBackoff(System::nanoTime);
 
   private QueryRouter(
       Transport transport, AddressBook addressBook, GraphSource graphs, Dispatcher dispatcher) {
@@ -55,7 +43,6 @@ public final class QueryRouter implements QueryService, AutoCloseable {
         new CoordinatorHost(
             transport,
             ranking,
-            requestBudget,
             () -> new Coordinator(transport.getLocalName(), graphs, dispatcher, counters));
     this.forwarder = new QueryForwarder(transport, addressBook, ranking, host, counters);
   }
@@ -79,7 +66,7 @@ public final class QueryRouter implements QueryService, AutoCloseable {
     // Loads the JSON parser's classes.
     QueryBody.parseBody("{\"sql\": \"\", \"params\": [1]}".getBytes(StandardCharsets.UTF_8));
     return ranking.getCoordinators().equals(List.of(transport.getLocalName()))
-        ? getCoordinator().startWarmUp()
+        ? getCoordinator().startWarmUp().getReadiness()
         : CompletableFuture.completedFuture(null);
   }
 
@@ -98,7 +85,7 @@ public final class QueryRouter implements QueryService, AutoCloseable {
 
   @Override
   public boolean shedRequest(long arrivalNanos) {
-    if (!admission.isShedding(transport.getLocalName())) {
+    if (!backoff.isShedding()) {
       return false;
     }
     counters.addCount(Counter.QUERIES_ASKED, 1);
@@ -113,33 +100,21 @@ public final class QueryRouter implements QueryService, AutoCloseable {
   public CompletableFuture<QueryResponse> submitRequest(QueryRequest request, long transferNanos) {
     counters.addCount(Counter.QUERIES_ASKED, 1);
     CompletableFuture<QueryResponse> response = new CompletableFuture<>();
-    var _ =
-        response.whenComplete(
-            (_, failure) -> {
-              if (failure != null) {
-                counters.addCount(
-                    getErrorCode(failure) == ErrorCode.OVERLOADED
-                        ? Counter.QUERIES_REFUSED
-                        : Counter.QUERIES_FAILED,
-                    1);
-              }
-            });
+    backoff.recordStart();
+    var _ = response.whenComplete((_, failure) -> recordEnd(failure));
     try {
-      requestBudget.reserveBytes(request.body().length, response);
+      RequestMemory.reserveRequest(MemoryPool.SHARED, request.body().length, response);
       QueryCall call =
           new QueryCall(
               ThreadLocalRandom.current().nextLong(), request, QueryBody.parseBody(request.body()));
       long timeoutMillis = call.body().timeoutMillis();
-      long transferMillis =
-          timeoutMillis < MIN_TIMEOUT_WITH_TRANSFER_MILLIS
-              ? 0
-              : TimeUnit.NANOSECONDS.toMillis(transferNanos);
-      long remainingMillis = timeoutMillis - transferMillis;
       long ageMillis = computeAgeMillis(request.arrivalNanos());
-      boolean wasReadLate = ageMillis > Math.max(MIN_LATE_READ_MILLIS, timeoutMillis / 10);
+      if (ageMillis > Math.max(MIN_LATE_READ_MILLIS, timeoutMillis / 10)) {
+        backoff.recordLateRead();
+      }
       Deadline deadline =
-          Deadline.afterMillis(
-              remainingMillis - Math.min(MAX_REPLY_MARGIN_MILLIS, timeoutMillis / 8) - ageMillis);
+          QueryBudget.createAskerDeadline(
+              timeoutMillis, TimeUnit.NANOSECONDS.toMillis(transferNanos), ageMillis);
       var _ =
           response.whenComplete(
               (_, failure) -> {
@@ -150,25 +125,7 @@ public final class QueryRouter implements QueryService, AutoCloseable {
                   }
                 }
               });
-      var _ =
-          admission
-              .acquirePermit(request.asker(), deadline.getRemainingMillis() / 3)
-              .thenAccept(
-                  permit -> {
-                    var _ =
-                        response.whenComplete(
-                            (_, failure) ->
-                                admission.releasePermit(
-                                    permit, classifyLoad(remainingMillis, wasReadLate, failure)));
-                    if (!response.isDone()) {
-                      forwarder.forwardQuery(call, deadline, response);
-                    }
-                  })
-              .exceptionally(
-                  failure -> {
-                    response.completeExceptionally(failure);
-                    return null;
-                  });
+      forwarder.forwardQuery(call, deadline, response);
     } catch (RuntimeException e) {
       response.completeExceptionally(e);
     }
@@ -205,25 +162,11 @@ public final class QueryRouter implements QueryService, AutoCloseable {
     }
   }
 
-  /** {@code remainingMillis} excludes the transfer, so that a slow client signals no congestion. */
-  private static LoadSignal classifyLoad(
-      long remainingMillis, boolean wasReadLate, @Nullable Throwable failure) {
-    if (wasReadLate) {
-      // This peer's own event loop is the bottleneck, and a refusal costs it less than an answer.
-      return LoadSignal.CONGESTION;
+  private void recordEnd(@Nullable Throwable failure) {
+    boolean wasRefused = failure != null && getErrorCode(failure) == ErrorCode.OVERLOADED;
+    backoff.recordEnd(wasRefused);
+    if (failure != null) {
+      counters.addCount(wasRefused ? Counter.QUERIES_REFUSED : Counter.QUERIES_FAILED, 1);
     }
-    if (failure == null) {
-      return LoadSignal.HEADROOM;
-    }
-    ErrorCode code = getErrorCode(failure);
-    if (code == ErrorCode.VERSION_UNCONFIRMED) {
-      // An outage of the voters must not lower the limit, or it would be reported as overload.
-      return LoadSignal.STALLED_PEERS;
-    }
-    return code == ErrorCode.OVERLOADED
-            || (code == ErrorCode.DEADLINE_EXCEEDED
-                && remainingMillis >= MIN_CONGESTED_TIMEOUT_MILLIS)
-        ? LoadSignal.CONGESTION
-        : LoadSignal.NONE;
   }
 }

@@ -10,13 +10,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.dispatch.Dispatcher;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Column;
 import org.peerquery.model.Deadline;
-import org.peerquery.model.Expression;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Mapping;
 import org.peerquery.model.MappingGraph;
@@ -25,22 +23,32 @@ import org.peerquery.model.Rule;
 import org.peerquery.model.Table;
 import org.peerquery.model.ValueType;
 import org.peerquery.registry.GraphSource;
+import org.peerquery.rewrite.SearchScheduler;
 import org.slf4j.LoggerFactory;
 
 /**
  * Runs queries that it derives from the mappings, without sending a message, so that the JIT has
- * compiled the parser and the planner before users wait for them. It runs on the first graph, and
- * again whenever the mappings have doubled, as they do while a network is set up.
+ * compiled the planner, and its memos are filled, before users wait for them. It runs on the first
+ * graph, and again whenever the mappings have doubled, as they do while a network is set up.
  */
 final class WarmUp {
-  /** How long a coordinator passes queries on to others. */
+  /** How long the warm-up runs although users' queries need this coordinator. */
   private static final long BLOCKING_MILLIS = 4_000;
+
+  /** The longest that a coordinator passes queries on to others, if they can take them. */
+  private static final long MAX_DECLINING_MILLIS = 20_000;
+
+  /** How long after the first run a coordinator still passes on the queries that would wait. */
+  private static final long RAMP_UP_MILLIS = 20_000;
+
+  private static final int MAX_JOIN_COUNT = 3;
+  private static final int MAX_SELECTED_COUNT = 8;
 
   /** How long the warm-up continues while no user's query takes over. */
   private static final long MAX_DURATION_MILLIS = 60_000;
 
   private static final int MAX_TABLE_COUNT = 150;
-  private static final int QUERIES_PER_TABLE = 8;
+  private static final int QUERIES_PER_TABLE = 4;
   private static final Dispatcher EMPTY_DISPATCHER =
       (_, subqueries, _, _) ->
           CompletableFuture.completedFuture(
@@ -52,6 +60,8 @@ final class WarmUp {
   private int warmedMappingCount = -1;
   private boolean running;
   private final CompletableFuture<@Nullable Void> firstRun = new CompletableFuture<>();
+  private final CompletableFuture<@Nullable Void> readiness = new CompletableFuture<>();
+  private volatile Deadline rampUpEnd = Deadline.afterMillis(0);
 
   private WarmUp(GraphSource graphs, Supplier<QueryPipeline> pipeline, Executor workers) {
     this.graphs = graphs;
@@ -59,50 +69,59 @@ final class WarmUp {
     this.workers = workers;
   }
 
-  /** Returns a future that completes when the first run has ended. */
-  static CompletableFuture<?> startWarmUp(
+  static WarmUp startWarmUp(
       GraphSource graphs, Supplier<QueryPipeline> pipeline, Executor workers) {
     WarmUp warmUp = new WarmUp(graphs, pipeline, workers);
     graphs.addGraphListener(warmUp::offerGraph);
     warmUp.offerGraph(graphs.getLatestGraph());
-    return warmUp.firstRun;
+    return warmUp;
+  }
+
+  /** Completes when the first run has ended, or has lasted {@link #MAX_DECLINING_MILLIS}. */
+  CompletableFuture<?> getFirstRun() {
+    return firstRun;
+  }
+
+  /** Completes when the first run has ended, or has lasted {@link #BLOCKING_MILLIS}. */
+  CompletableFuture<?> getReadiness() {
+    return readiness;
+  }
+
+  boolean isRampingUp() {
+    return !rampUpEnd.isExpired();
   }
 
   /**
-   * Returns a query on the table that {@code rule} fills, with a filter on one of the columns that
-   * it fills and a join along one foreign key, or null if it fills no shared text column.
+   * Returns a query with a filter on one text column, or null if there is none. It reads the table
+   * that {@code rule} fills, and those that are joined to it by foreign keys in either direction.
    */
   static @Nullable String deriveQuery(Layout layout, Rule rule, Random random) {
-    Table table = layout.tables().get(rule.targetTableIndex());
-    List<Column> filled =
-        IntStream.range(0, table.columns().size())
-            .filter(index -> !(rule.select().outputs().get(index) instanceof Expression.Literal))
-            .mapToObj(table.columns()::get)
-            .toList();
-    List<String> cells = new ArrayList<>(listTextColumns("a", filled));
-    String from = quoteName(table.name()) + " a";
-    Column foreignKey = filled.isEmpty() ? null : filled.get(random.nextInt(filled.size()));
-    for (Table referenced : layout.tables()) {
-      Optional<Column> key = referenced.columns().stream().filter(Column::local).findFirst();
-      if (foreignKey != null
-          && foreignKey.local()
-          && referenced.name().equals(foreignKey.referencedTable())
-          && key.isPresent()) {
-        from +=
-            " JOIN "
-                + quoteName(referenced.name())
-                + " b ON b."
-                + quoteName(key.get().name())
-                + " = a."
-                + quoteName(foreignKey.name());
-        cells.addAll(listTextColumns("b", referenced.columns()));
+    List<Table> joined = new ArrayList<>(List.of(layout.tables().get(rule.targetTableIndex())));
+    List<Table> candidates = new ArrayList<>(layout.tables());
+    Collections.shuffle(candidates, random);
+    int joinCount = 1 + random.nextInt(MAX_JOIN_COUNT);
+    StringBuilder from = new StringBuilder(quoteName(joined.getFirst().name()));
+    for (int index = 0; index < joined.size(); index++) {
+      Table table = joined.get(index);
+      for (Table candidate : candidates) {
+        Optional<String> condition =
+            findJoinCondition(table, candidate).or(() -> findJoinCondition(candidate, table));
+        if (joined.size() <= joinCount && !joined.contains(candidate) && condition.isPresent()) {
+          joined.add(candidate);
+          from.append(" JOIN ")
+              .append(quoteName(candidate.name()))
+              .append(" ON ")
+              .append(condition.get());
+        }
       }
     }
+    List<String> cells = new ArrayList<>();
+    joined.forEach(table -> cells.addAll(listTextColumns(table)));
     Collections.shuffle(cells, random);
     return cells.isEmpty()
         ? null
         : "SELECT "
-            + String.join(", ", cells.subList(0, Math.min(6, cells.size())))
+            + String.join(", ", cells.subList(0, Math.min(MAX_SELECTED_COUNT, cells.size())))
             + " FROM "
             + from
             + " WHERE "
@@ -118,22 +137,25 @@ final class WarmUp {
         workers.execute(() -> runQueries(graph));
       } catch (RejectedExecutionException e) {
         // The peer is shutting down.
-        firstRun.complete(null);
+        endFirstRun();
       }
     }
   }
 
   private void runQueries(MappingGraph graph) {
     try {
-
       Random random = new Random(graph.version());
       List<Mapping> mappings = new ArrayList<>(graph.mappings().values());
       Collections.shuffle(mappings, random);
       Deadline blockingEnd = Deadline.afterMillis(BLOCKING_MILLIS);
+      Deadline decliningEnd = Deadline.afterMillis(MAX_DECLINING_MILLIS);
       Deadline end = Deadline.afterMillis(MAX_DURATION_MILLIS);
       for (Mapping mapping : mappings.subList(0, Math.min(MAX_TABLE_COUNT, mappings.size()))) {
         if (blockingEnd.isExpired()) {
-          firstRun.complete(null);
+          readiness.complete(null);
+        }
+        if (decliningEnd.isExpired()) {
+          endFirstRun();
         }
         if (!end.isExpired()
             && !(blockingEnd.isExpired() && pipeline.get().hasAnsweredQueries())
@@ -143,7 +165,7 @@ final class WarmUp {
         }
       }
     } finally {
-      firstRun.complete(null);
+      endFirstRun();
       synchronized (this) {
         running = false;
       }
@@ -151,9 +173,14 @@ final class WarmUp {
     offerGraph(graphs.getLatestGraph());
   }
 
-  /**
-   * Queries one table in several shapes, of which the later ones are projections of a wide plan.
-   */
+  private void endFirstRun() {
+    if (!firstRun.isDone()) {
+      rampUpEnd = Deadline.afterMillis(RAMP_UP_MILLIS);
+    }
+    readiness.complete(null);
+    firstRun.complete(null);
+  }
+
   private void runTableQueries(MappingGraph graph, Mapping mapping, Random random) {
     QueryPipeline offline = pipeline.get().withDispatcher(EMPTY_DISPATCHER);
     Rule rule = mapping.rules().get(random.nextInt(mapping.rules().size()));
@@ -173,16 +200,37 @@ final class WarmUp {
     QueryBody body = new QueryBody(sql, List.of("warm-up"), BLOCKING_MILLIS, OptionalLong.empty());
     try {
       offline.runQuery(
-          new QueryCall(0, request, body), graph, Deadline.afterMillis(BLOCKING_MILLIS));
+          new QueryCall(0, request, body),
+          graph,
+          Deadline.afterMillis(BLOCKING_MILLIS),
+          SearchScheduler.IMMEDIATE,
+          () -> {});
     } catch (PeerQueryException e) {
       LoggerFactory.getLogger(WarmUp.class).debug("The warm-up query {} was refused", sql, e);
     }
   }
 
-  private static List<String> listTextColumns(String alias, List<Column> columns) {
-    return columns.stream()
+  /** Returns the equality of a foreign key of {@code child} with the key of {@code parent}. */
+  private static Optional<String> findJoinCondition(Table child, Table parent) {
+    Optional<Column> key = parent.columns().stream().filter(Column::local).findFirst();
+    return child.columns().stream()
+        .filter(column -> column.local() && parent.name().equals(column.referencedTable()))
+        .findFirst()
+        .flatMap(
+            foreignKey ->
+                key.map(
+                    column ->
+                        quoteColumn(child, foreignKey) + " = " + quoteColumn(parent, column)));
+  }
+
+  private static String quoteColumn(Table table, Column column) {
+    return quoteName(table.name()) + "." + quoteName(column.name());
+  }
+
+  private static List<String> listTextColumns(Table table) {
+    return table.columns().stream()
         .filter(column -> !column.local() && column.type() == ValueType.TEXT)
-        .map(column -> alias + "." + quoteName(column.name()))
+        .map(column -> quoteColumn(table, column))
         .toList();
   }
 

@@ -2,7 +2,6 @@ package org.peerquery.dispatch;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.SubqueryResult;
@@ -10,6 +9,15 @@ import org.peerquery.model.Deadline;
 
 /** Carries subqueries to their peers and the replies back. The route is independent of mappings. */
 public interface Dispatcher {
+  /** Receives the events of one dispatch before its results, on any thread. */
+  interface ProgressListener {
+    /** Receives a subquery that failed with {@code ROW_LIMIT}. Some may be only in the results. */
+    void handleOverflow(PeerSubquery subquery);
+
+    /** Runs once if nearly all peers have answered, and the rest take much longer. */
+    default void handleStragglers() {}
+  }
+
   /**
    * Evaluates each subquery on its peer, on a snapshot that holds every commit before {@link
    * Deadline#getStartNanos the start} of {@code deadline}.
@@ -25,16 +33,13 @@ public interface Dispatcher {
   CompletableFuture<List<SubqueryResult>> dispatchSubqueries(
       String asker, List<PeerSubquery> subqueries, Selection selection, Deadline deadline);
 
-  /**
-   * Also passes subqueries that fail with {@code ROW_LIMIT} to {@code overflowListener}, on any
-   * thread, without waiting for slower peers. A route may report some of them only in the results.
-   */
+  /** Also reports to {@code listener}, without waiting for the slowest peer. */
   default CompletableFuture<List<SubqueryResult>> dispatchSubqueries(
       String asker,
       List<PeerSubquery> subqueries,
       Selection selection,
       Deadline deadline,
-      Consumer<PeerSubquery> overflowListener) {
+      ProgressListener listener) {
     return dispatchSubqueries(asker, subqueries, selection, deadline);
   }
 }

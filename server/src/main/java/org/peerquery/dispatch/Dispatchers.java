@@ -22,8 +22,9 @@ public final class Dispatchers {
       AddressBook addressBook,
       SubqueryEvaluator evaluator) {
     Relay relay = new Relay(transport);
+    CircuitBreaker breaker = new CircuitBreaker(evaluator, System::nanoTime);
     transport.registerStreamHandler(
-        EVALUATE, stream -> new EvaluationSession(stream, transport.getEventLoop(), evaluator));
+        EVALUATE, stream -> new EvaluationSession(stream, transport.getEventLoop(), breaker));
     transport.registerStreamHandler(
         RELAY, stream -> new RelaySession(stream, transport.getEventLoop(), relay));
     return switch (mode) {

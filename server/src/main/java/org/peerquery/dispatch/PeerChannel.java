@@ -37,7 +37,7 @@ final class PeerChannel extends CallChannel {
       NettyTransport transport,
       FlushScheduler batchingScheduler,
       FlushScheduler urgentScheduler,
-      MemoryBudget summaryBudget,
+      MemoryPool summaryBudget,
       ResultCache results) {}
 
   private final Context context;

@@ -45,10 +45,10 @@ final class Relay {
   private final FlushScheduler immediateScheduler;
 
   Relay(NettyTransport transport) {
-    this(transport, new MemoryBudget(SUMMARY_BUDGET_BYTES));
+    this(transport, new MemoryPool(SUMMARY_BUDGET_BYTES));
   }
 
-  Relay(NettyTransport transport, MemoryBudget summaryBudget) {
+  Relay(NettyTransport transport, MemoryPool summaryBudget) {
     EventLoop eventLoop = transport.getEventLoop();
     BatchInterval interval =
         new BatchInterval(MIN_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS, INTERVAL_GAIN);

@@ -1,5 +1,6 @@
 package org.peerquery.dispatch;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -7,21 +8,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.QueryBudget;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.proto.DispatchProto;
 import org.peerquery.transport.NettyTransport;
 
 /**
  * Sends each subquery through the first usable relay of its peer's route. When a relay fails, its
- * unanswered subqueries move on to the next. This peer is the last relay of every route, so without
- * relays the dispatch is direct.
+ * unanswered subqueries move on to the next, as do those of a relay that sends nothing while others
+ * answer. This peer is the last relay of every route, so without relays the dispatch is direct.
  */
 final class RelayDispatcher implements Dispatcher {
   /** Batches the calls to one relay under load, as {@link Relay} batches those to one peer. */
@@ -55,17 +56,26 @@ final class RelayDispatcher implements Dispatcher {
       List<PeerSubquery> subqueries,
       Selection selection,
       Deadline deadline,
-      Consumer<PeerSubquery> overflowListener) {
+      ProgressListener listener) {
     Dispatch dispatch =
         new Dispatch(
             RequestHeader.encodeHeader(asker, selection, deadline),
             subqueries,
             groupSupplier.get());
-    dispatch.collector.setOverflowListener(index -> overflowListener.accept(subqueries.get(index)));
+    dispatch.collector.setOverflowListener(index -> listener.handleOverflow(subqueries.get(index)));
+    dispatch.collector.setStragglerListener(listener::handleStragglers);
     // The caller's thread does the grouping, which the event loop then need not do.
     List<TargetGroup> groups = dispatch.groupAllSubqueries();
     return dispatch.collector.collectResults(
-        transport.getEventLoop(), deadline, () -> dispatch.sendGroups(groups));
+        transport.getEventLoop(),
+        deadline,
+        () -> {
+          dispatch.sendGroups(groups);
+          // A peer counts the requests of a shared snapshot, so they must not arrive twice.
+          if (selection.snapshot() == null) {
+            dispatch.scheduleHedge();
+          }
+        });
   }
 
   private final class Dispatch {
@@ -73,6 +83,7 @@ final class RelayDispatcher implements Dispatcher {
     private final List<PeerSubquery> subqueries;
     private final RelayGroups routes;
     private final ResultCollector collector;
+    private final List<RelayCall> relayCalls = new ArrayList<>();
 
     /** Excludes the relays that slow start avoids, because they remain available for failover. */
     private final BitSet downRelays = new BitSet();
@@ -81,7 +92,7 @@ final class RelayDispatcher implements Dispatcher {
       this.header = header;
       this.subqueries = subqueries;
       this.routes = routes;
-      this.collector = new ResultCollector(subqueries.size(), MemoryBudget.SHARED);
+      this.collector = new ResultCollector(subqueries.size(), MemoryPool.SHARED);
     }
 
     List<TargetGroup> groupAllSubqueries() {
@@ -98,6 +109,29 @@ final class RelayDispatcher implements Dispatcher {
           routes,
           excludedRelays,
           () -> groupSubqueries(IntStream.range(0, subqueries.size()).toArray(), excludedRelays));
+    }
+
+    void scheduleHedge() {
+      if (!relayCalls.isEmpty()) {
+        collector.scheduleTask(
+            this::hedgeCalls, QueryBudget.computeHedgeDelayMillis(header.deadline()));
+      }
+    }
+
+    /**
+     * Failure detection can take longer than the round, and a relay's peers must not time out with
+     * it. If many relays are silent, the network is slow, and a second route would add to its load.
+     */
+    private void hedgeCalls() {
+      List<RelayCall> silentCalls =
+          relayCalls.stream()
+              .filter(
+                  call ->
+                      !call.hasFailedOver && call.pendingCount == call.group.getIndexes().length)
+              .toList();
+      if (collector.hasAnyResult() && silentCalls.size() <= Math.max(1, relayCalls.size() / 4)) {
+        silentCalls.forEach(RelayCall::failOver);
+      }
     }
 
     private void markSuspectedRelays() {
@@ -143,6 +177,7 @@ final class RelayDispatcher implements Dispatcher {
               channels.computeIfAbsent(
                   relays.get(relay), name -> new RelayChannel(transport, name));
           RelayCall call = new RelayCall(relay, group);
+          relayCalls.add(call);
           channel.submitCall(call, scheduler);
           collector.addCancellation(
               () -> {
@@ -169,6 +204,7 @@ final class RelayDispatcher implements Dispatcher {
       private final int relay;
       private final TargetGroup group;
       private int pendingCount;
+      private boolean hasFailedOver;
 
       RelayCall(int relay, TargetGroup group) {
         this.relay = relay;
@@ -204,18 +240,30 @@ final class RelayDispatcher implements Dispatcher {
 
       @Override
       void handleFailure(UnreachedReason reason) {
-        int[] pendingIndexes =
-            Arrays.stream(group.getIndexes()).filter(collector::isPending).toArray();
+        if (hasFailedOver) {
+          return;
+        }
         if (reason == UnreachedReason.OVERLOADED || header.deadline().isExpired()) {
           // Failing over would only pass the overload on.
-          for (int index : pendingIndexes) {
+          for (int index : listPendingIndexes()) {
             collector.addResult(index, Results.encodeFailure(reason));
           }
         } else {
+          failOver();
+        }
+      }
+
+      private void failOver() {
+        if (!hasFailedOver) {
+          hasFailedOver = true;
           downRelays.set(relay);
           markSuspectedRelays();
-          sendGroups(groupSubqueries(pendingIndexes, downRelays));
+          sendGroups(groupSubqueries(listPendingIndexes(), downRelays));
         }
+      }
+
+      private int[] listPendingIndexes() {
+        return Arrays.stream(group.getIndexes()).filter(collector::isPending).toArray();
       }
     }
   }

@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import org.peerquery.model.QueryBudget;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.proto.DispatchProto;
 import org.peerquery.transport.MessageStream;
@@ -67,12 +68,12 @@ final class RelaySession extends CallSession {
               this::stopHolding,
               Math.min(
                   HOLD_MILLIS + 2 * relay.getIntervalMillis(),
-                  header.deadline().getRemainingMillis() / 2),
+                  QueryBudget.computeMaxHoldMillis(header.deadline())),
               TimeUnit.MILLISECONDS);
     }
 
     void startCalls(List<Target> targets, long startNanos) {
-      if (!MemoryBudget.SHARED.tryReserve(header.selection().length)) {
+      if (!MemoryPool.SHARED.tryReserve(header.selection().length)) {
         for (int index = 0; index < targets.size(); index++) {
           reply.addResult(index, Results.encodeFailure(UnreachedReason.OVERLOADED));
         }
@@ -88,7 +89,7 @@ final class RelaySession extends CallSession {
               () -> {
                 timer.cancel(false);
                 cancellation.run();
-                MemoryBudget.SHARED.releaseBytes(header.selection().length);
+                MemoryPool.SHARED.releaseBytes(header.selection().length);
               });
     }
 

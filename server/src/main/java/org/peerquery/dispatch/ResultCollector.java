@@ -25,18 +25,23 @@ final class ResultCollector {
   /** Decoding allocates before the rows can be counted. Every result takes this many times more. */
   private static final int MIN_EXPANSION_FACTOR = 2;
 
+  /** The last tenth of the peers are stragglers once the others have waited this long for them. */
+  private static final long STRAGGLER_DELAY_MILLIS = 100;
+
   private final @Nullable SubqueryResult[] results;
-  private final MemoryBudget budget;
+  private final MemoryPool budget;
   private final CompletableFuture<List<SubqueryResult>> future = new CompletableFuture<>();
   private final List<Runnable> cancellations = new ArrayList<>();
   private IntConsumer overflowListener = _ -> {};
+  private Runnable stragglerListener = () -> {};
+  private @Nullable EventLoop timerLoop;
   private int pendingCount;
   private long reservedBytes;
 
   /** Differs from the state of {@code future}, which a caller that times out completes itself. */
   private volatile boolean isFinished;
 
-  ResultCollector(int subqueryCount, MemoryBudget budget) {
+  ResultCollector(int subqueryCount, MemoryPool budget) {
     this.results = new SubqueryResult[subqueryCount];
     this.pendingCount = subqueryCount;
     this.budget = budget;
@@ -45,6 +50,10 @@ final class ResultCollector {
   /** Sets the receiver of the index of each result that arrives with {@code ROW_LIMIT}. */
   void setOverflowListener(IntConsumer listener) {
     overflowListener = listener;
+  }
+
+  void setStragglerListener(Runnable listener) {
+    stragglerListener = listener;
   }
 
   /** Runs {@code dispatch} on {@code eventLoop}, and returns the results by {@code deadline}. */
@@ -57,9 +66,9 @@ final class ResultCollector {
     Runnable expiry = () -> failPending(UnreachedReason.TIMEOUT);
     eventLoop.execute(
         () -> {
-          Future<?> timer =
-              eventLoop.schedule(expiry, deadline.getRemainingMillis(), TimeUnit.MILLISECONDS);
-          addCancellation(() -> timer.cancel(false));
+          timerLoop = eventLoop;
+          scheduleTask(expiry, deadline.getRemainingMillis());
+          watchStragglers();
           dispatch.run();
         });
     deadline.addCancelListener(
@@ -77,6 +86,23 @@ final class ResultCollector {
       cancellation.run();
     } else {
       cancellations.add(cancellation);
+    }
+  }
+
+  /** Runs {@code task} after {@code delayMillis}, unless the started dispatch has ended by then. */
+  void scheduleTask(Runnable task, long delayMillis) {
+    Future<?> timer =
+        Objects.requireNonNull(timerLoop).schedule(task, delayMillis, TimeUnit.MILLISECONDS);
+    addCancellation(() -> timer.cancel(false));
+  }
+
+  boolean hasAnyResult() {
+    return pendingCount < results.length;
+  }
+
+  private void watchStragglers() {
+    if (pendingCount == Math.max(1, results.length / 10)) {
+      scheduleTask(stragglerListener, STRAGGLER_DELAY_MILLIS);
     }
   }
 
@@ -129,6 +155,8 @@ final class ResultCollector {
     }
     if (--pendingCount == 0) {
       failPending(UnreachedReason.TIMEOUT);
+    } else {
+      watchStragglers();
     }
   }
 

@@ -25,6 +25,7 @@ import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.QueryBudget;
 import org.peerquery.model.Row;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.rewrite.QueryPlan;
@@ -38,8 +39,6 @@ import org.peerquery.rewrite.QueryPlan;
 final class Execution {
   /** How long past the deadline a dispatcher may take before its peers count as timed out. */
   private static final long GRACE_MILLIS = 20;
-
-  private static final long MAX_MERGE_MARGIN_MILLIS = 500;
 
   /** A query that holds or requests more rows than this is large. */
   private static final int MAX_SMALL_ROW_COUNT = 20_000;
@@ -57,7 +56,7 @@ final class Execution {
   private final Coverage coverage;
   private final ExecutionLimits limits;
   private final MemoryAccount memory;
-  private final Runnable largeQueryGate;
+  private final ExecutionPermit permit;
   private final Deadline answerDeadline;
 
   /** The end of the peers' time, which leaves some to merge a partial answer. */
@@ -66,6 +65,7 @@ final class Execution {
   private final boolean hasSeveralRounds;
   private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
   private final Set<Runnable> timeoutActions = new HashSet<>();
+  private final Set<CompletableFuture<?>> stragglingDispatches = new HashSet<>();
   private final SortedMap<String, UnreachedReason> unreached = new TreeMap<>();
   private final Set<String> timedOutPeers = new HashSet<>();
   private final Set<List<PeerSubquery>> dispatchedLists =
@@ -79,7 +79,7 @@ final class Execution {
       Coverage coverage,
       ExecutionLimits limits,
       MemoryAccount memory,
-      Runnable largeQueryGate,
+      ExecutionPermit permit,
       Deadline answerDeadline,
       boolean hasSeveralRounds) {
     this.dispatcher = dispatcher;
@@ -88,11 +88,9 @@ final class Execution {
     this.coverage = coverage;
     this.limits = limits;
     this.memory = memory;
-    this.largeQueryGate = largeQueryGate;
+    this.permit = permit;
     this.answerDeadline = answerDeadline;
-    this.deadline =
-        answerDeadline.shortenBy(
-            Math.min(MAX_MERGE_MARGIN_MILLIS, answerDeadline.getRemainingMillis() / 10));
+    this.deadline = QueryBudget.createPeerDeadline(answerDeadline);
     this.hasSeveralRounds = hasSeveralRounds;
   }
 
@@ -125,6 +123,8 @@ final class Execution {
   <T extends @Nullable Object> T awaitFuture(CompletableFuture<T> future) {
     try {
       while (!tasks.isEmpty() || !timeoutActions.isEmpty()) {
+        permit.setSuspended(
+            tasks.isEmpty() && stragglingDispatches.size() == timeoutActions.size());
         Runnable task = tasks.poll(computeWaitMillis(), TimeUnit.MILLISECONDS);
         if (task != null) {
           task.run();
@@ -158,7 +158,7 @@ final class Execution {
     return dispatchSubqueries(subqueries, selection, _ -> {});
   }
 
-  /** Also runs the {@link Dispatcher}'s {@code overflowListener}, on the query's thread. */
+  /** Also passes early {@code ROW_LIMIT} failures to {@code overflowListener}, on this thread. */
   CompletableFuture<List<SubqueryResult>> dispatchSubqueries(
       List<PeerSubquery> subqueries, Selection selection, Consumer<PeerSubquery> overflowListener) {
     dispatchedLists.add(subqueries);
@@ -276,7 +276,7 @@ final class Execution {
   /** Blocks until the query may work on {@code rowCount} rows, or throws {@code OVERLOADED}. */
   void admitRowCount(int rowCount) {
     if (rowCount > MAX_SMALL_ROW_COUNT) {
-      largeQueryGate.run();
+      permit.acquireLargePermit();
     }
   }
 
@@ -299,23 +299,38 @@ final class Execution {
     if (subqueries.isEmpty() || deadline.isExpired()) {
       return CompletableFuture.completedFuture(timeouts);
     }
-    // A quarter of the time is kept back, so that one stalled peer leaves the later rounds theirs.
-    Deadline roundDeadline =
-        hasSeveralRounds ? deadline.shortenBy(deadline.getRemainingMillis() / 4) : deadline;
+    CompletableFuture<List<SubqueryResult>> delivered = new CompletableFuture<>();
     CompletableFuture<List<SubqueryResult>> reply =
         dispatcher.dispatchSubqueries(
             asker,
             subqueries,
             selection,
-            roundDeadline,
-            subquery -> enqueueTask(() -> overflowListener.accept(subquery)));
-    CompletableFuture<List<SubqueryResult>> delivered = new CompletableFuture<>();
+            hasSeveralRounds ? QueryBudget.createRoundDeadline(deadline) : deadline,
+            new Dispatcher.ProgressListener() {
+              @Override
+              public void handleOverflow(PeerSubquery subquery) {
+                enqueueTask(() -> overflowListener.accept(subquery));
+              }
+
+              @Override
+              public void handleStragglers() {
+                enqueueTask(
+                    () -> {
+                      if (!delivered.isDone()) {
+                        stragglingDispatches.add(delivered);
+                      }
+                    });
+              }
+            });
+
     Runnable timeoutAction = () -> reply.complete(timeouts);
     timeoutActions.add(timeoutAction);
     var _ =
         reply.whenCompleteAsync(
             (results, failure) -> {
               timeoutActions.remove(timeoutAction);
+              stragglingDispatches.remove(delivered);
+              permit.setSuspended(false);
               if (failure == null) {
                 delivered.complete(results);
               } else {

@@ -1,8 +1,8 @@
 package org.peerquery.execute;
 
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.dispatch.MemoryPool;
 import org.peerquery.model.Row;
 import org.peerquery.model.UnreachedReason;
 
@@ -19,16 +19,14 @@ final class MemoryAccount implements AutoCloseable {
   /** A reference. A query can select one fetched cell hundreds of times. */
   private static final int OUTPUT_CELL_BYTES = 4;
 
-  private final AtomicLong sharedUsedBytes;
-  private final long capacityBytes;
+  private final MemoryPool pool;
   private final long rowBytes;
   private long usedBytes;
   private long reservedRowCount;
 
-  MemoryAccount(AtomicLong sharedUsedBytes, long capacityBytes, int outputColumnCount) {
+  MemoryAccount(MemoryPool pool, int outputColumnCount) {
     this.rowBytes = ROW_BYTES + (long) OUTPUT_CELL_BYTES * outputColumnCount;
-    this.sharedUsedBytes = sharedUsedBytes;
-    this.capacityBytes = capacityBytes;
+    this.pool = pool;
   }
 
   /** Accounts for rows from a peer. Returns why they do not fit, or null. */
@@ -61,14 +59,13 @@ final class MemoryAccount implements AutoCloseable {
 
   @Override
   public void close() {
-    sharedUsedBytes.addAndGet(-getChargedBytes(usedBytes));
+    pool.releaseBytes(getChargedBytes(usedBytes));
   }
 
   private @Nullable UnreachedReason reserveBytes(long byteCount) {
     long charge = getChargedBytes(usedBytes + byteCount) - getChargedBytes(usedBytes);
-    if (charge > 0 && sharedUsedBytes.addAndGet(charge) > capacityBytes) {
-      sharedUsedBytes.addAndGet(-charge);
-      return usedBytes + byteCount > capacityBytes
+    if (charge > 0 && !pool.tryReserveBulk(charge)) {
+      return usedBytes + byteCount > pool.getBulkLimit()
           ? UnreachedReason.ROW_LIMIT
           : UnreachedReason.OVERLOADED;
     }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.dispatch.Dispatcher;
+import org.peerquery.dispatch.MemoryPool;
 import org.peerquery.logic.RowOrder;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.MappingPath;
@@ -21,8 +22,6 @@ import org.peerquery.rewrite.ReuseExpiry;
 public final class QueryExecutor {
   private final Dispatcher dispatcher;
   private final ExecutionLimits limits;
-  private final AtomicLong usedBytes = new AtomicLong();
-  private final long capacityBytes = Runtime.getRuntime().maxMemory() / 3;
 
   /** Numbers the cached goal plans, so that the coverage cache keeps none of them alive. */
   private final Cache<GoalPlan, Long> planIds =
@@ -55,17 +54,14 @@ public final class QueryExecutor {
     return executeQuery(asker, query, plan, deadline, () -> {});
   }
 
-  /**
-   * Also runs {@code largeQueryGate} on the calling thread, whenever the query is about to work on
-   * many rows. The gate may block, or throw to end the query.
-   */
+  /** Also reports the load of the query to {@code permit}. */
   public Answer executeQuery(
-      String asker, Query query, QueryPlan plan, Deadline deadline, Runnable largeQueryGate) {
+      String asker, Query query, QueryPlan plan, Deadline deadline, ExecutionPermit permit) {
     Coverage coverage = getCoverage(plan);
     try (ReadLog readLog = new ReadLog(dispatcher, asker)) {
       Answer answer = null;
       while (answer == null) {
-        answer = attemptQuery(asker, query, plan, coverage, readLog, deadline, largeQueryGate);
+        answer = attemptQuery(asker, query, plan, coverage, readLog, deadline, permit);
       }
       return answer;
     }
@@ -79,11 +75,10 @@ public final class QueryExecutor {
       Coverage coverage,
       ReadLog readLog,
       Deadline deadline,
-      Runnable largeQueryGate) {
+      ExecutionPermit permit) {
     long limit = query.limit().orElse(Long.MAX_VALUE);
     long neededRowCount = limit == 0 ? 0 : limit + Math.min(query.offset(), Long.MAX_VALUE - limit);
-    try (MemoryAccount memory =
-        new MemoryAccount(usedBytes, capacityBytes, query.columnNames().size())) {
+    try (MemoryAccount memory = new MemoryAccount(MemoryPool.SHARED, query.columnNames().size())) {
       Execution execution =
           new Execution(
               dispatcher,
@@ -92,7 +87,7 @@ public final class QueryExecutor {
               coverage,
               limits,
               memory,
-              largeQueryGate,
+              permit,
               deadline,
               hasSeveralRounds(query, plan));
       RowMerger merger =

@@ -18,7 +18,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.peerquery.coordinate.admission.AskerLimit;
 import org.peerquery.dispatch.Dispatcher;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.Selection;
@@ -234,27 +233,24 @@ final class QueryRouterTest {
   }
 
   @Test
-  void slowTransfersDoNotShrinkTheAskersWindow() {
+  void slowTransfersCauseNoShedding() {
     asker.graphs.confirmation = new CompletableFuture<>();
-    long intervalMillis = 2 * TimeUnit.NANOSECONDS.toMillis(AskerLimit.CONFIRMATION_NANOS);
     for (int count = 0; count < 3; count++) {
       assertFailure(submitBody(BODY, TimeUnit.MINUTES.toNanos(1)), ErrorCode.DEADLINE_EXCEEDED);
-      waitUntil("the interval has passed", Deadline.afterMillis(intervalMillis)::isExpired);
     }
     List<CompletableFuture<QueryResponse>> responses =
-        Stream.generate(() -> submitBody(BODY)).limit(2 * AskerLimit.MIN_LIMIT).toList();
+        Stream.generate(() -> submitBody(BODY)).limit(4).toList();
     assertThat(asker.router.shedRequest(System.nanoTime())).isFalse();
     asker.graphs.confirmation.complete(2L);
     assertThat(responses).allMatch(response -> response.join().body().length > 0);
   }
 
   @Test
-  void burstBeyondTheAskersWindowWaitsAndIsAnswered() {
+  void burstBeyondTheQueryLimitIsAnswered() {
     asker.graphs.confirmation = new CompletableFuture<>();
     List<CompletableFuture<QueryResponse>> responses =
-        Stream.generate(() -> submitBody(BODY)).limit(AskerLimit.INITIAL_LIMIT + 3).toList();
-    waitUntil("the window is full", () -> asker.deadlines.size() >= AskerLimit.INITIAL_LIMIT);
-    assertThat(asker.deadlines).hasSize(AskerLimit.INITIAL_LIMIT);
+        Stream.generate(() -> submitBody(BODY)).limit(300).toList();
+    waitUntil("all queries are dispatched", () -> asker.deadlines.size() == 300);
     asker.graphs.confirmation.complete(2L);
     assertThat(responses).allMatch(response -> response.join().body().length > 0);
   }
@@ -373,7 +369,7 @@ final class QueryRouterTest {
     }
 
     void waitUntilWarm() {
-      router.getCoordinator().startWarmUp().join();
+      router.getCoordinator().startWarmUp().getFirstRun().join();
     }
 
     void stopNode() {

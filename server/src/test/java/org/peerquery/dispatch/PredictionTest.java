@@ -120,7 +120,7 @@ class PredictionTest {
             database.requestSummary()
                 && database.getEvaluator().findCurrentSummary().getByteCount() > 0);
     long capacityBytes = 1 << 20;
-    MemoryBudget budget = new MemoryBudget(capacityBytes);
+    MemoryPool budget = new MemoryPool(capacityBytes);
     assertThat(budget.tryReserve(capacityBytes)).isTrue();
     NettyTransport transport = network.getPeer(0).getTransport();
     Relay relay = new Relay(transport, budget);

@@ -21,7 +21,7 @@ class ResultCollectorTest {
       new SubqueryResult(List.of(new Row(new Object[] {"x".repeat(10_000)})), false, null);
 
   private final EventLoopGroup eventLoops = EventLoops.createGroup(1);
-  private final MemoryBudget budget = new MemoryBudget(CAPACITY_BYTES);
+  private final MemoryPool budget = new MemoryPool(CAPACITY_BYTES);
 
   @AfterEach
   void stopEventLoop() {

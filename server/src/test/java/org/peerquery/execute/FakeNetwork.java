@@ -14,7 +14,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.dispatch.Dispatcher;
@@ -163,12 +162,12 @@ final class FakeNetwork implements Dispatcher {
       List<PeerSubquery> subqueries,
       Selection selection,
       Deadline deadline,
-      Consumer<PeerSubquery> overflowListener) {
+      ProgressListener listener) {
     subqueries.stream()
         .filter(
             subquery ->
                 evaluateSubquery(subquery, selection).failure() == UnreachedReason.ROW_LIMIT)
-        .forEach(overflowListener);
+        .forEach(listener::handleOverflow);
     return dispatchSubqueries(asker, subqueries, selection, deadline);
   }
 

@@ -13,11 +13,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.peerquery.dispatch.MemoryPool;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.Query;
 import org.peerquery.model.Row;
@@ -28,6 +28,9 @@ import org.peerquery.rewrite.QueryPlan;
 import org.peerquery.rewrite.RootGoal;
 
 final class QueryExecutorTest {
+  /** Has a bulk limit of 3 MiB. */
+  private static final long POOL_BYTES = (3 << 20) / 5 * 6;
+
   private static final Query ALL_ROWS = createQuery(List.of(), OptionalLong.empty(), 0);
   private static final List<SortKey> FIRST_COLUMN = List.of(new SortKey(0, false));
 
@@ -262,8 +265,8 @@ final class QueryExecutorTest {
 
   @Test
   void selectedColumnsCountTowardTheMemoryOfARow() {
-    try (MemoryAccount narrow = new MemoryAccount(new AtomicLong(), 3 << 20, 2);
-        MemoryAccount wide = new MemoryAccount(new AtomicLong(), 3 << 20, 512)) {
+    try (MemoryAccount narrow = new MemoryAccount(new MemoryPool(POOL_BYTES), 2);
+        MemoryAccount wide = new MemoryAccount(new MemoryPool(POOL_BYTES), 512)) {
       assertThat(narrow.reserveJoinRows(5_000)).isNull();
       assertThat(wide.reserveJoinRows(5_000)).isEqualTo(UnreachedReason.ROW_LIMIT);
     }
@@ -271,17 +274,17 @@ final class QueryExecutorTest {
 
   @Test
   void memoryBudgetRefusesLargeQueriesAndExemptsSmallOnes() {
-    AtomicLong usedBytes = new AtomicLong();
+    MemoryPool pool = new MemoryPool(POOL_BYTES);
     List<Row> megabyte = List.of(createRow("x".repeat(1 << 20)));
-    try (MemoryAccount large = new MemoryAccount(usedBytes, 3 << 20, 0);
-        MemoryAccount other = new MemoryAccount(usedBytes, 3 << 20, 0)) {
+    try (MemoryAccount large = new MemoryAccount(pool, 0);
+        MemoryAccount other = new MemoryAccount(pool, 0)) {
       assertThat(large.reserveRows(Collections.nCopies(3, megabyte.getFirst()))).isNull();
       assertThat(large.reserveRows(megabyte)).isEqualTo(UnreachedReason.ROW_LIMIT);
       assertThat(other.reserveRows(Collections.nCopies(2, megabyte.getFirst())))
           .isEqualTo(UnreachedReason.OVERLOADED);
       assertThat(other.reserveRows(List.of(createRow("small")))).isNull();
     }
-    assertThat(usedBytes).hasValue(0);
+    assertThat(pool.getUsedBytes()).isZero();
   }
 
   private Answer executeJoins(Query query, JoinPlan... joins) {

@@ -11,10 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.peerquery.dispatch.Dispatcher;
+import org.peerquery.dispatch.MemoryPool;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.Row;
@@ -70,7 +70,7 @@ final class RowFetchTest {
           return reply;
         };
     addPeers(1, (int) (1_000 * Execution.MERGED_ROWS_PER_MILLI));
-    try (MemoryAccount memory = new MemoryAccount(new AtomicLong(), Long.MAX_VALUE, 1)) {
+    try (MemoryAccount memory = new MemoryAccount(new MemoryPool(Long.MAX_VALUE), 1)) {
       Execution execution =
           new Execution(
               repliesOnCancel,
@@ -99,7 +99,7 @@ final class RowFetchTest {
   @Test
   void gateStopsOnlyALargeQueryAndBeforeItsRowsAreShipped() {
     RuntimeException refusal = new IllegalStateException("no permit");
-    Runnable gate =
+    ExecutionPermit gate =
         () -> {
           throw refusal;
         };
@@ -120,7 +120,7 @@ final class RowFetchTest {
     }
   }
 
-  private Answer executeQuery(long timeoutMillis, Runnable largeQueryGate) {
+  private Answer executeQuery(long timeoutMillis, ExecutionPermit largeQueryGate) {
     RootGoal root = network.addRoot(1, rowsByPeer);
     return new QueryExecutor(network, new ExecutionLimits(MAX_ROW_COUNT, 16, 2_000, 256))
         .executeQuery(

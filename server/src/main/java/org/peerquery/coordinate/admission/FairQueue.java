@@ -14,13 +14,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
-import org.peerquery.coordinate.admission.ConcurrencyLimit.LoadSignal;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 
 /**
- * Decides which queries an asking peer or a coordinator runs, queues or refuses. Thread-safe.
+ * A semaphore with a variable limit, whose waiters are served fairly among askers. Thread-safe.
  *
  * <p>A long queue absorbs a burst, such as the queries that pile up until a silent peer is
  * detected. A queue that has not emptied for a second means overload, and is then kept short until
@@ -28,8 +28,9 @@ import org.peerquery.model.PeerQueryException;
  * to the asker with the fewest running queries, and a full queue drops from the asker with the most
  * waiting.
  */
-public final class Admission {
+final class FairQueue {
   static final int BURST_QUEUE_LENGTH = 512;
+  static final int MIN_OVERLOAD_QUEUE_LENGTH = 16;
   private static final long BURST_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** Shared and already wrapped, because stack traces would be most of a refusal's cost. */
@@ -40,12 +41,10 @@ public final class Admission {
               ErrorCode.OVERLOADED,
               "more queries are arriving than the network can answer; retry later"));
 
-  /** The right to run one query. It must be released exactly once. */
-  public record Permit(String asker, long startNanos) {}
+  private record Waiter(CompletableFuture<Boolean> permit, long arrivalNanos) {}
 
-  private record Waiter(CompletableFuture<Permit> permit, long arrivalNanos) {}
-
-  private final AdmissionLimit limit;
+  private final IntSupplier limit;
+  private final double askerShare;
   private final Map<String, Integer> runningCounts = new HashMap<>();
   private final Map<String, Deque<Waiter>> queues = new LinkedHashMap<>();
   private int runningCount;
@@ -54,24 +53,33 @@ public final class Admission {
   private long overloadEndNanos = System.nanoTime();
   private boolean isGranting;
 
-  public Admission(AdmissionLimit limit) {
+  /** One asker gets at most {@code askerShare} of {@code limit}. */
+  FairQueue(IntSupplier limit, double askerShare) {
     this.limit = limit;
+    this.askerShare = askerShare;
   }
 
-  /** Returns whether a query of {@code asker} could not start, and the limit allows no queue. */
-  public synchronized boolean isShedding(String asker) {
-    return !canRun(asker) && limit.getOverloadQueueLength() == 0;
+  synchronized int getRunningCount() {
+    return runningCount;
+  }
+
+  /** Takes a permit even if that exceeds the limit. */
+  synchronized void forcePermit(String asker) {
+    runningCount++;
+    runningCounts.merge(asker, 1, Integer::sum);
   }
 
   /**
-   * Returns a permit, or fails with {@code OVERLOADED} if none is free by {@code maxWaitMillis}.
+   * Completes once {@code asker} has a permit, or fails with {@code OVERLOADED} if none is free by
+   * {@code maxWaitMillis}.
    */
-  public CompletableFuture<Permit> acquirePermit(String asker, long maxWaitMillis) {
+  CompletableFuture<Boolean> acquirePermit(String asker, long maxWaitMillis) {
     Waiter waiter = new Waiter(new CompletableFuture<>(), System.nanoTime());
     List<Waiter> refused = new ArrayList<>();
     synchronized (this) {
       if (canRun(asker)) {
-        return CompletableFuture.completedFuture(grantPermit(asker));
+        forcePermit(asker);
+        return CompletableFuture.completedFuture(true);
       }
       if (queuedCount == 0) {
         queueStartNanos = waiter.arrivalNanos();
@@ -81,7 +89,10 @@ public final class Admission {
       boolean isOverloaded =
           waiter.arrivalNanos() - queueStartNanos > BURST_NANOS
               || waiter.arrivalNanos() - overloadEndNanos < 0;
-      int maxLength = isOverloaded ? limit.getOverloadQueueLength() : BURST_QUEUE_LENGTH;
+      int maxLength =
+          isOverloaded
+              ? Math.max(MIN_OVERLOAD_QUEUE_LENGTH, limit.getAsInt() / 4)
+              : BURST_QUEUE_LENGTH;
       if (isOverloaded && queuedCount > maxLength) {
         overloadEndNanos = waiter.arrivalNanos() + BURST_NANOS;
       }
@@ -89,7 +100,7 @@ public final class Admission {
         refused.add(removeWaiter(findLongestQueue(asker), Deque::removeLast));
       }
     }
-    refused.forEach(Admission::refuseWaiter);
+    refused.forEach(FairQueue::refuseWaiter);
     if (!waiter.permit().isDone()) {
       CompletableFuture.delayedExecutor(maxWaitMillis, TimeUnit.MILLISECONDS, Runnable::run)
           .execute(() -> expireWaiter(asker, waiter));
@@ -97,11 +108,10 @@ public final class Admission {
     return waiter.permit();
   }
 
-  public void releasePermit(Permit permit, LoadSignal signal) {
+  void releasePermit(String asker) {
     synchronized (this) {
-      limit.recordSignal(signal, permit.startNanos(), runningCount);
       runningCount--;
-      runningCounts.computeIfPresent(permit.asker(), (_, count) -> count == 1 ? null : count - 1);
+      runningCounts.computeIfPresent(asker, (_, count) -> count == 1 ? null : count - 1);
       // A waiter can release its permit within the grant, which must not recurse through the queue.
       if (isGranting || queuedCount == 0) {
         return;
@@ -121,8 +131,8 @@ public final class Admission {
       return null;
     }
     Waiter waiter = removeWaiter(asker, Deque::removeFirst);
-    Permit granted = grantPermit(asker);
-    return () -> waiter.permit().complete(granted);
+    forcePermit(asker);
+    return () -> waiter.permit().complete(true);
   }
 
   private void expireWaiter(String asker, Waiter waiter) {
@@ -142,22 +152,17 @@ public final class Admission {
   }
 
   private boolean canRun(String asker) {
-    return limit.allowsQuery(runningCount, getRunningCount(asker));
+    int maxCount = limit.getAsInt();
+    return runningCount < maxCount && getAskerRunningCount(asker) < askerShare * maxCount;
   }
 
-  private int getRunningCount(String asker) {
+  private int getAskerRunningCount(String asker) {
     return runningCounts.getOrDefault(asker, 0);
-  }
-
-  private Permit grantPermit(String asker) {
-    runningCount++;
-    runningCounts.merge(asker, 1, Integer::sum);
-    return new Permit(asker, System.nanoTime());
   }
 
   private @Nullable String findNextAsker() {
     return queues.keySet().stream()
-        .min(Comparator.comparingInt(this::getRunningCount))
+        .min(Comparator.comparingInt(this::getAskerRunningCount))
         .filter(this::canRun)
         .orElse(null);
   }

@@ -1,0 +1,89 @@
+package org.peerquery.model;
+
+/**
+ * Every cut of a query's timeout, in the order of the query's path. Each stage takes its share of
+ * the time that remains, so it also gets what the earlier stages did not use. journal/deadlines.md
+ * has the reasons for the values.
+ */
+public final class QueryBudget {
+  /** The most that a coordinator spends on a version confirmation if another could be asked. */
+  public static final long FIRST_CONFIRMATION_MILLIS = 1_000;
+
+  /** A distant client can spend most of a shorter timeout on its handshake and upload. */
+  private static final long MIN_TIMEOUT_WITH_TRANSFER_MILLIS = 1_000;
+
+  /** Covers a pause of the asking peer's process just as the deadline passes. */
+  private static final long MAX_RESPONSE_MARGIN_MILLIS = 250;
+
+  private static final long MAX_REPLY_MARGIN_MILLIS = 100;
+  private static final long MIN_EXECUTION_MILLIS = 400;
+  private static final long MAX_MERGE_MARGIN_MILLIS = 500;
+
+  /** A shorter reserve would not suffice for another round. */
+  private static final long MIN_ROUND_RESERVE_MILLIS = 100;
+
+  private static final long MIN_HEDGE_DELAY_MILLIS = 300;
+  private static final long MAX_HEDGE_DELAY_MILLIS = 1_000;
+
+  private QueryBudget() {}
+
+  /**
+   * Returns the asking peer's deadline for a request that arrived {@code ageMillis} ago, after a
+   * handshake and upload of {@code transferMillis}.
+   */
+  public static Deadline createAskerDeadline(
+      long timeoutMillis, long transferMillis, long ageMillis) {
+    return Deadline.afterMillis(
+        timeoutMillis
+            - (timeoutMillis < MIN_TIMEOUT_WITH_TRANSFER_MILLIS ? 0 : transferMillis)
+            - Math.min(MAX_RESPONSE_MARGIN_MILLIS, timeoutMillis / 8)
+            - ageMillis);
+  }
+
+  /** Reserves the time for the reply to the asking peer. */
+  public static Deadline createCoordinatorDeadline(Deadline asker) {
+    return asker.shortenBy(Math.min(MAX_REPLY_MARGIN_MILLIS, asker.getRemainingMillis() / 20));
+  }
+
+  /** Reserves the time to try another coordinator, if this one is cut off from the voters. */
+  public static Deadline createFirstConfirmationDeadline(Deadline coordinator) {
+    long remainingMillis = coordinator.getRemainingMillis();
+    return coordinator.shortenBy(
+        Math.max(remainingMillis / 2, remainingMillis - FIRST_CONFIRMATION_MILLIS));
+  }
+
+  /** Returns how long a query may wait for one permit before it is refused. */
+  public static long computeQueueMillis(Deadline coordinator) {
+    return coordinator.getRemainingMillis() / 3;
+  }
+
+  /** Reserves a quarter for execution, or up to half if that is needed to reach 400 ms. */
+  public static Deadline createPlanningDeadline(Deadline coordinator) {
+    long remainingMillis = coordinator.getRemainingMillis();
+    return coordinator.shortenBy(
+        Math.clamp(MIN_EXECUTION_MILLIS, remainingMillis / 4, remainingMillis / 2));
+  }
+
+  /** Reserves the time to merge and write a partial answer. */
+  public static Deadline createPeerDeadline(Deadline coordinator) {
+    return coordinator.shortenBy(
+        Math.min(MAX_MERGE_MARGIN_MILLIS, coordinator.getRemainingMillis() / 10));
+  }
+
+  /** Reserves a quarter, so that a peer that stalls in one round leaves time for the later ones. */
+  public static Deadline createRoundDeadline(Deadline peers) {
+    long reserveMillis = peers.getRemainingMillis() / 4;
+    return reserveMillis < MIN_ROUND_RESERVE_MILLIS ? peers : peers.shortenBy(reserveMillis);
+  }
+
+  /** Returns how long a relay may send nothing before its subqueries take a second route too. */
+  public static long computeHedgeDelayMillis(Deadline round) {
+    return Math.clamp(
+        round.getRemainingMillis() / 3, MIN_HEDGE_DELAY_MILLIS, MAX_HEDGE_DELAY_MILLIS);
+  }
+
+  /** Returns the longest that a relay may hold results while it waits for a slow peer. */
+  public static long computeMaxHoldMillis(Deadline round) {
+    return round.getRemainingMillis() / 2;
+  }
+}

@@ -1,0 +1,16 @@
+package org.peerquery.rewrite;
+
+import java.util.function.Supplier;
+
+/** Lets the planner's caller decide when the searches of one query run. */
+public interface SearchScheduler {
+  SearchScheduler IMMEDIATE = new SearchScheduler() {};
+
+  /** Runs before the query searches, or waits for another query's search of the same goal. */
+  default void recordCacheMiss() {}
+
+  /** Runs {@code search} on the calling thread. May block first, or throw {@code OVERLOADED}. */
+  default <T> T runSearch(Supplier<T> search) {
+    return search.get();
+  }
+}

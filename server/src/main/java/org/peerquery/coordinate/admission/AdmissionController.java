@@ -1,0 +1,189 @@
+package org.peerquery.coordinate.admission;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.peerquery.execute.ExecutionPermit;
+import org.peerquery.model.Deadline;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.QueryBudget;
+import org.peerquery.rewrite.SearchScheduler;
+
+/**
+ * Decides which queries, searches and large merges a coordinator runs, queues or refuses.
+ * Thread-safe.
+ *
+ * <p>The query limit follows from Little's law: as many run as finish within a target latency,
+ * which is shorter while this process's threads wait for a core. No outcome of a query enters it. A
+ * query does not count while it waits for a search or only for stragglers, so neither a new shape
+ * nor a weak member takes the permits of other queries. See journal/admission.md.
+ */
+public final class AdmissionController {
+  static final int MIN_LIMIT = 64;
+  static final int MAX_LIMIT = 256;
+  static final int MIN_SATURATED_LIMIT = 32;
+  static final int LATE_READ_LIMIT = 8;
+
+  private static final int MAX_IDLE_QUERY_COUNT = 8;
+  private static final double TARGET_LATENCY_SECONDS = 1;
+  private static final double SATURATED_TARGET_LATENCY_SECONDS = 0.5;
+  private static final long THROUGHPUT_WINDOW_SECONDS = 2;
+  private static final long LATE_READ_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final double SATURATED_START_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+  private static final double START_DELAY_WEIGHT = 1.0 / 32;
+
+  private final FairQueue queries = new FairQueue(this::getQueryLimit, 0.75);
+  private final FairQueue searches;
+  private final FairQueue largeQueries;
+
+  /** Moving averages, which are written under this object's lock. */
+  private volatile double queriesPerSecond;
+
+  private volatile double startDelayNanos;
+  private long lastFinishNanos = System.nanoTime();
+  private volatile long lateReadEndNanos = System.nanoTime();
+
+  /** Searches and large queries each take a core for up to seconds, so each get half the cores. */
+  public AdmissionController(int coreCount) {
+    int limit = Math.max(2, coreCount / 2);
+    searches = new FairQueue(() -> limit, 1);
+    largeQueries = new FairQueue(() -> limit, 0.5);
+  }
+
+  /** Returns a permit that must be closed, or fails with {@code OVERLOADED}. */
+  public CompletableFuture<Permit> admitQuery(String asker, Deadline deadline) {
+    return queries
+        .acquirePermit(asker, QueryBudget.computeQueueMillis(deadline))
+        .thenApply(_ -> new Permit(asker, deadline));
+  }
+
+  /** Returns whether no search and few queries run. */
+  public boolean isNearlyIdle() {
+    return searches.getRunningCount() == 0 && queries.getRunningCount() < MAX_IDLE_QUERY_COUNT;
+  }
+
+  /**
+   * Records that this peer read an HTTP request late. If its cores are saturated, it runs few
+   * queries for a while, so that its own clients at least get their refusals.
+   */
+  public void recordLateRead() {
+    if (isSaturated()) {
+      lateReadEndNanos = System.nanoTime() + LATE_READ_PERIOD_NANOS;
+    }
+  }
+
+  int getQueryLimit() {
+    if (System.nanoTime() - lateReadEndNanos < 0) {
+      return LATE_READ_LIMIT;
+    }
+    return isSaturated()
+        ? computeLimit(SATURATED_TARGET_LATENCY_SECONDS, MIN_SATURATED_LIMIT)
+        : computeLimit(TARGET_LATENCY_SECONDS, MIN_LIMIT);
+  }
+
+  synchronized void recordStartDelay(long delayNanos) {
+    startDelayNanos = startDelayNanos + START_DELAY_WEIGHT * (delayNanos - startDelayNanos);
+  }
+
+  private synchronized void recordFinish() {
+    long nowNanos = System.nanoTime();
+    double decay =
+        Math.exp(
+            (double) (lastFinishNanos - nowNanos)
+                / TimeUnit.SECONDS.toNanos(THROUGHPUT_WINDOW_SECONDS));
+    lastFinishNanos = nowNanos;
+    queriesPerSecond = decay * queriesPerSecond + 1.0 / THROUGHPUT_WINDOW_SECONDS;
+  }
+
+  private int computeLimit(double targetLatencySeconds, int minLimit) {
+    return Math.clamp((long) (queriesPerSecond * targetLatencySeconds), minLimit, MAX_LIMIT);
+  }
+
+  private boolean isSaturated() {
+    return startDelayNanos >= SATURATED_START_DELAY_NANOS;
+  }
+
+  /** The right of one query to run. Confined to the query's thread. */
+  public final class Permit implements SearchScheduler, ExecutionPermit, AutoCloseable {
+    private final String asker;
+    private final Deadline deadline;
+    private final long grantNanos = System.nanoTime();
+    private boolean isSuspended;
+    private boolean hasSearched;
+    private boolean isLarge;
+
+    private Permit(String asker, Deadline deadline) {
+      this.asker = asker;
+      this.deadline = deadline;
+    }
+
+    /** Records that the query's thread has got a core. */
+    public void recordStart() {
+      recordStartDelay(System.nanoTime() - grantNanos);
+    }
+
+    /** A query resumes without waiting, because its work so far would be lost by a refusal. */
+    @Override
+    public void setSuspended(boolean suspends) {
+      if (suspends != isSuspended) {
+        isSuspended = suspends;
+        if (suspends) {
+          queries.releasePermit(asker);
+        } else {
+          queries.forcePermit(asker);
+        }
+      }
+    }
+
+    @Override
+    public void recordCacheMiss() {
+      setSuspended(true);
+    }
+
+    /** Only the first search of a query waits. */
+    @Override
+    public <T> T runSearch(Supplier<T> search) {
+      if (hasSearched) {
+        searches.forcePermit(asker);
+      } else {
+        awaitPermit(
+            searches, "more queries of new shapes are arriving than can be planned; retry later");
+        hasSearched = true;
+      }
+      try {
+        return search.get();
+      } finally {
+        searches.releasePermit(asker);
+      }
+    }
+
+    @Override
+    public void acquireLargePermit() {
+      if (!isLarge) {
+        awaitPermit(
+            largeQueries,
+            "other queries with many rows are running; retry later, or add a condition or LIMIT");
+        isLarge = true;
+      }
+    }
+
+    @Override
+    public void close() {
+      recordFinish();
+      setSuspended(true);
+      if (isLarge) {
+        largeQueries.releasePermit(asker);
+      }
+    }
+
+    private void awaitPermit(FairQueue queue, String refusalMessage) {
+      try {
+        queue.acquirePermit(asker, QueryBudget.computeQueueMillis(deadline)).join();
+      } catch (CompletionException e) {
+        throw new PeerQueryException(ErrorCode.OVERLOADED, refusalMessage, e);
+      }
+    }
+  }
+}
