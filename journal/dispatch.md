@@ -21,7 +21,7 @@ With 100 processes, relays took 4.4 ms a query at 400 queries/s, and paths 28 ms
 that size is void, because the machine was saturated.
 
 The runs on real databases are single runs of 15 to 25 s on 32 reserved threads, with network seed 4 and the mix without
-churn. [docs/performance.md](../docs/performance.md#dispatch-routes) has those with predicted results. These preceded
+churn. [simple-benchmark.md](simple-benchmark.md#dispatch-routes) has those with predicted results. These preceded
 them (commit 89509af, 200 peers). Each cell holds the p50, the p99 and the CPU per query, in ms:
 
 | Route | 100/s | 400/s |

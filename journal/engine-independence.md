@@ -54,3 +54,10 @@ of the whole schema runs at most once a second, and at most 1% of the time. The 
 The guess that MySQL works wherever MariaDB does was wrong at the first step: 9 of the 10 engine tests failed on MySQL
 9.6. Its default authentication needs TLS or the server's RSA key, and loopback URLs had neither. They now fetch the
 key. The 10 tests then passed, the prefix ranges under three `utf8mb4_0900_*` collations included. MySQL 5.7 and 8 were not run.
+
+## Characters that PostgreSQL cannot convert
+
+One character without a Unicode equivalent fails the whole statement, so the select list tests each value against a pattern
+first. The pattern came from the JDK's charsets, which covered only the single-byte encodings that the JDK knows by
+PostgreSQL's name. Decoding raw bytes in the peer was rejected unmeasured, since any difference between the two tables would change values. Now a
+`DO` block tries every code on the server, once for each process, and returns the ranges that convert.

@@ -4,7 +4,7 @@
 
 A query that took 34 ms through curl took 0.95 s through `peerquery query`, and every other command paid 0.6 to 0.9 s
 too. `peer import` took 17 s for 1,000,000 rows. `bench/time-features` finds such gaps, and
-[docs/performance.md](../docs/performance.md#features) has its current table.
+[simple-benchmark.md](simple-benchmark.md#features) has its last table.
 
 ## Result
 

@@ -441,6 +441,6 @@ No response came after its timeout of 5 s. Goodput can exceed the capacity, beca
 - **Heavy queries.** Beside 11 queries for all letters of the network in 40 s, all lookups were complete, with a median of
   25 to 68 ms and a p99 of 0.3 to 0.8 s. Six of the 11 got partial answers, four 503 and one 429.
 
-800 warm peers on [one machine](../docs/performance.md#one-machine) answered all of 1,600 queries a second, the highest step tried. At
+800 warm peers on [one machine](simple-benchmark.md#one-machine) answered all of 1,600 queries a second, the highest step tried. At
 6,000/s they gave 1,253, 1,567 and 1,656 complete answers a second in each 10 s, and 429 to all other queries, within 3.5 s.
 All lookups beside the greedy asker and the heavy queries were complete there too, the latter with a p99 of 0.8 to 2.7 s.

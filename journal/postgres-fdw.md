@@ -39,7 +39,7 @@ hardly does. Single runs of peerquery for 10 to 12 s, as p99 and CPU per query:
 | 89509af: a minimum interval of 12 ms | 26 ms, 43 ms | 42 ms, 17.6 ms |
 | 173af34: predicted results, and 30 ms | 63 ms, 23 ms | 62 ms, 8.9 ms |
 
-The interval trades one target against the other. [docs/performance.md](../docs/performance.md#against-postgres_fdw) has
+The interval trades one target against the other. [simple-benchmark.md](simple-benchmark.md#against-postgres_fdw) has
 the current figures.
 
 At commit 39db8eb the p99 target held at 400/s, with 35 ms against 173. The CPU target was missed, with 8.4 ms against 61.

@@ -71,6 +71,11 @@ MySQL were complete and right during swaps.
 counters are server-wide. But one statement locks all its MyISAM tables together, so one `UNION ALL` repeats all of a
 subquery's statements and compares checksums. It doubles the server's work for subqueries with several statements.
 
+Views first counted as transactional if every visible table of the database was. A view over a MyISAM table of another
+database then read a mixed state. With `SELECT` alone the tables of a stored view cannot be listed, so every stored view is
+now verified, and cannot hold a state. A view of `peer.yaml` keeps its snapshot unless its SQL names a table without
+transactions, a stored view, a stored function or another database. The cost for stored views over InnoDB was not measured.
+
 ## Poolers
 
 Behind PgBouncer in transaction mode, session settings were lost and leaked: 79 of 500 answers had rows that never

@@ -94,7 +94,7 @@ coordinators, between 2 and 8, so a network with 8 large coordinators is unchang
 
 ## 800 machines
 
-[docs/performance.md](../docs/performance.md) has the figures. The 10-minute run by role:
+[simple-benchmark.md](simple-benchmark.md) has the figures. The 10-minute run by role:
 
 | Role | Machines | CPU a query | Mean PSS | Machine busy by its own kernel: median, busiest |
 | --- | --- | --- | --- | --- |
@@ -145,7 +145,7 @@ of 290 s on 200 machines, with one pause and two kills, had a p99 of 168 ms.
 
 ## 200 machines with 2 GB each
 
-[docs/performance.md](../docs/performance.md#200-machines-with-2-gb-each) has the figures.
+[simple-benchmark.md](simple-benchmark.md#200-machines-with-2-gb-each) has the figures.
 
 **Returning roles stalled the network.** A hub, a relay and the registry leader were killed together. Their absence cost
 little, but their return did: those 10 s had a median of 2,953 ms, and 5.7% of the minute's queries failed. In another run a
@@ -227,7 +227,7 @@ Not built:
 | A lower priority for the filter builder | On a saturated machine the filters are what ends the overload, and a starved builder holds a read lock. |
 | Not waiting for the handshake of a peer that was down | The first query after a restart could be partial. |
 
-[docs/performance.md](../docs/performance.md#role-faults-on-one-core-machines) has the result on real machines.
+[simple-benchmark.md](simple-benchmark.md#role-faults-on-one-core-machines) has the result on real machines.
 
 ### What is left
 

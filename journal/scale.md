@@ -26,7 +26,7 @@ cost of a wake-up. With a core for each peer the conflict does not arise.
 | Coordinators on G1, searches that timed out gated, peers compile at start | 400/s from cold | All complete after 50 s, p99 635 ms, 55 ms of CPU |
 | The same with a shorter interval, while other work took 10 threads | 400/s | 99.97% complete, p99 2,032 ms |
 
-[docs/performance.md](../docs/performance.md) has the figures of the idle machine.
+[simple-benchmark.md](simple-benchmark.md) has the figures of the idle machine.
 
 ## Four feedback loops
 
@@ -84,4 +84,4 @@ start on 8 cores, memory was still at 49 GB after two minutes of load. That run 
 ## A relay that returns
 
 With a hub, a relay and the registry leader killed, the outage itself cost little. The restarted relay got its whole load
-in a cold JVM, though, and those 10 s had a p99 of 1,564 ms. It now regains its share over 20 s. [docs/performance.md](../docs/performance.md) has the result.
+in a cold JVM, though, and those 10 s had a p99 of 1,564 ms. It now regains its share over 20 s. [simple-benchmark.md](simple-benchmark.md) has the result.
