@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import org.peerquery.model.Deadline;
 import org.peerquery.model.MappingPath;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.rewrite.factor.FactorContainment;
+import org.peerquery.rewrite.factor.FactoredGoal;
 import org.peerquery.rewrite.factor.GoalAssembler;
 import org.peerquery.rewrite.factor.GoalFactorizer;
 import org.peerquery.rewrite.graph.CompiledGraph;
@@ -61,8 +63,8 @@ final class GoalPlanner {
 
   Result planGoal() {
     runSearch();
-    gaps.addAll(search.listGaps());
     List<PeerSubquery> subqueries = buildSubqueries();
+    gaps.addAll(search.listGaps());
     List<GoalPlan.Derivation> derivations = listDerivations();
     PlanGaps planGaps = new PlanGaps(graph);
     for (RewritingSearch.Gap gap : gaps) {
@@ -97,19 +99,19 @@ final class GoalPlanner {
         workspace.replaceCodeAtoms(
             new Unfolder.Unfolding(List.of(root.goal()), true),
             peer.getCodeRules(graph.getConstantTables(peerIndex)));
-    search.searchFrom(
-        roots.goals().stream()
-            .map(workspace::minimizeGoal)
-            .map(
-                goal ->
-                    GoalFactorizer.factorizeRoot(goal, strictColumns, peer.getFactors(), workspace))
-            .toList(),
-        peerIndex);
+    search.searchFrom(roots.goals().stream().map(this::factorizeRoot).toList(), peerIndex);
+  }
+
+  private FactoredGoal factorizeRoot(Goal goal) {
+    CompiledPeer peer = graph.getPeer(graph.getPeerIndex(root.peer()));
+    return GoalFactorizer.factorizeRoot(
+        workspace.minimizeGoal(goal), strictColumns, peer.getFactors(), workspace);
   }
 
   private List<PeerSubquery> buildSubqueries() {
     List<PeerSubquery> subqueries = new ArrayList<>(graph.getPeerCount());
     List<Rewriting> rewritings = new ArrayList<>();
+    Map<Integer, List<Rewriting>> codePeers = new TreeMap<>();
     for (int peerIndex = 0; peerIndex < graph.getPeerCount(); peerIndex++) {
       rewritings.clear();
       // A superseded goal adds no row, but can spare an equivalent one its longer path.
@@ -123,9 +125,49 @@ final class GoalPlanner {
       PeerSubquery subquery = subqueryBuilder.buildSubquery(graph.getPeer(peerIndex), rewritings);
       if (subquery != null) {
         subqueries.add(subquery);
+      } else if (!graph.getConstantTables(peerIndex).isEmpty()) {
+        codePeers.put(peerIndex, new ArrayList<>());
       }
     }
+    if (!codePeers.isEmpty()) {
+      addCodeTableSubqueries(codePeers, subqueries);
+    }
     return List.copyOf(subqueries);
+  }
+
+  /**
+   * The search reads code rows from the layouts, and a database can have newer ones. A peer with a
+   * subquery reports that as a changed layout. One that only its code rows left without a subquery
+   * gets the goals that still read its code tables.
+   */
+  private void addCodeTableSubqueries(
+      Map<Integer, List<Rewriting>> rewritingsByPeer, List<PeerSubquery> subqueries) {
+    int rootIndex = graph.getPeerIndex(root.peer());
+    List<Rewriting> roots = rewritingsByPeer.get(rootIndex);
+    if (roots != null) {
+      roots.add(
+          search.createRoot(factorizeRoot(root.goal()), graph.getNodes(rootIndex).getFirst()));
+    }
+    visitEdges(
+        (node, edge) -> {
+          List<Rewriting> rewritings = rewritingsByPeer.get(edge.source().getPeerIndex());
+          if (rewritings != null
+              && edge.transition() != null
+              && edge.kind() != CompiledGraph.Kind.NETWORK_SCOPE) {
+            for (Rewriting parent : search.getRewritings(node)) {
+              rewritings.addAll(search.unfoldWithCodeTables(parent, edge));
+            }
+          }
+        });
+    rewritingsByPeer.forEach(
+        (peerIndex, rewritings) -> {
+          PeerSubquery subquery =
+              subqueryBuilder.buildSubquery(graph.getPeer(peerIndex), rewritings);
+          if (subquery != null) {
+            subqueries.add(subquery);
+          }
+        });
+    subqueries.sort(Comparator.comparing(PeerSubquery::peer));
   }
 
   /**

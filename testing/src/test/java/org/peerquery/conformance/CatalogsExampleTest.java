@@ -21,6 +21,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerquery.cluster.RoleCounts;
 import org.peerquery.cluster.TestCluster;
+import org.peerquery.lint.MappingChecker;
+import org.peerquery.model.Deadline;
 import org.peerquery.model.Json;
 import org.peerquery.model.Row;
 import org.peerquery.reference.NetworkData;
@@ -48,6 +50,14 @@ final class CatalogsExampleTest {
   @Test
   void referenceEvaluatorGivesTheAnswersOfTheOracle() throws Exception {
     assertOracleAnswers(ring, PEERS, createReferenceRunner(ring));
+  }
+
+  @Test
+  void networkCheckFindsNothing() throws Exception {
+    assertThat(
+            MappingChecker.checkNetwork(
+                NetworkData.loadNetwork(ring).graph(), Deadline.afterMillis(60_000)))
+        .isEmpty();
   }
 
   @Test

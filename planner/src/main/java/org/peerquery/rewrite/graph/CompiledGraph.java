@@ -249,6 +249,11 @@ public final class CompiledGraph {
         : nodes.stream().flatMap(node -> node.edges.stream()).toList();
   }
 
+  /** Returns the rules of {@code mapping} for stored rows, with joins to code tables left in. */
+  public Transition getUnreplacedTransition(String mapping) {
+    return Objects.requireNonNull(mappings.get(mapping)).getFirstTransition(Set.of());
+  }
+
   public KeyColumns getKeyColumns() {
     return keyColumns;
   }

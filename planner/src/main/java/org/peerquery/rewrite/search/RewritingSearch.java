@@ -73,10 +73,9 @@ public final class RewritingSearch {
   public void searchFrom(List<FactoredGoal> roots, int peerIndex) {
     for (CompiledGraph.Node node : graph.getRelayNodes(peerIndex)) {
       for (FactoredGoal root : roots) {
-        rewritingCount++;
+        Rewriting rewriting = createRoot(root, node);
         if (!kept.containsGoal(node, root)) {
-          keepRewriting(
-              new Rewriting(root, node, null, null, MappingPath.Empty.INSTANCE, rewritingCount));
+          keepRewriting(rewriting);
         }
       }
     }
@@ -96,6 +95,27 @@ public final class RewritingSearch {
   /** Returns the goal with the shortest path to a peer, which can be superseded, or null. */
   public @Nullable Rewriting getShortestRewriting(int peerIndex) {
     return shortestRewritings[peerIndex];
+  }
+
+  /** Returns {@code goal} with the empty path. */
+  public Rewriting createRoot(FactoredGoal goal, CompiledGraph.Node node) {
+    return new Rewriting(goal, node, null, null, MappingPath.Empty.INSTANCE, ++rewritingCount);
+  }
+
+  /**
+   * Returns the goals for the stored rows of {@code edge}'s source that still read its code tables.
+   * They take no part in the search.
+   */
+  public List<Rewriting> unfoldWithCodeTables(Rewriting parent, CompiledGraph.Edge edge) {
+    results.clear();
+    if (!unfolder.unfoldGoal(
+        parent.getGoal(), graph.getUnreplacedTransition(edge.mapping()), results)) {
+      gaps.add(new Gap(parent, edge, UnreachedReason.REWRITING_LIMIT));
+    }
+    MappingPath path = extendPath(parent, edge);
+    return results.stream()
+        .map(goal -> new Rewriting(goal, edge.source(), parent, edge, path, ++rewritingCount))
+        .toList();
   }
 
   public List<Gap> listGaps() {
