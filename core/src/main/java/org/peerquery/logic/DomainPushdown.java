@@ -1,5 +1,10 @@
 package org.peerquery.logic;
 
+import org.peerquery.model.ValueType;
+import org.peerquery.model.Values;
+import java.time.LocalDate;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -13,39 +18,78 @@ import org.peerquery.model.ValueFunction;
  * than the exact preimage: they choose probes, and the original condition is tested on every row.
  */
 public final class DomainPushdown {
-  private static final int MAX_CASE_VARIANTS = 16;
-  private static final char LONG_S = 0x17F;
+  
 
-  private DomainPushdown() {}
+  /** A text that {@code PARSE_TEXT} calls read parts of. */
+  private record ParsedText(List<String> segments, Term text) {}
+
+  private final @Nullable Domain[] variableDomains;
+
+  /** The parts of one text are combined, because each by itself yields at most a prefix. */
+  private final Map<ParsedText, @Nullable Domain[]> partDomains = new LinkedHashMap<>();
+
+  private DomainPushdown(@Nullable Domain[] variableDomains) {
+    this.variableDomains = variableDomains;
+  }
 
   /** Narrows {@code variableDomains}, in which null allows every value. */
   public static void pushDomain(Term term, Domain domain, @Nullable Domain[] variableDomains) {
+    pushConstraints(List.of(new Constraint.Member(term, domain)), variableDomains);
+  }
+
+  /** Narrows {@code variableDomains} by the conjunction of {@code constraints}. */
+  public static void pushConstraints(
+      List<? extends Constraint> constraints, @Nullable Domain[] variableDomains) {
+    DomainPushdown pushdown = new DomainPushdown(variableDomains);
+    for (int index = 0; index < constraints.size(); index++) {
+      if (constraints.get(index) instanceof Constraint.Member member) {
+        pushdown.narrowTerm(member.term(), member.domain());
+      }
+    }
+    while (!pushdown.partDomains.isEmpty()) {
+      ParsedText parsed = pushdown.partDomains.keySet().iterator().next();
+      pushdown.narrowTerm(
+          parsed.text(),
+          TemplateDomains.findTextDomain(parsed.segments(), pushdown.partDomains.remove(parsed)));
+    }
+  }
+
+  private void narrowTerm(Term term, Domain domain) {
     if (isUnrestricted(domain)) {
       return;
     }
-    Domain narrowed = domain.patterns().isEmpty() ? domain : narrowByPatterns(domain);
     if (term instanceof Term.Variable variable) {
-      Domain previous = variableDomains[variable.index()];
-      variableDomains[variable.index()] =
-          previous == null ? narrowed : previous.intersectDomain(narrowed);
-    } else if (term instanceof Term.Call call
-        && !pushReformattedPoints(call, narrowed, variableDomains)) {
-      for (int index = 0; index < call.arguments().size(); index++) {
-        Domain preimage = findArgumentDomain(call.function(), index, narrowed);
-        if (preimage != null) {
-          pushDomain(call.arguments().get(index), preimage, variableDomains);
+      narrowEntry(variableDomains, variable.index(), domain);
+    } else if (term instanceof Term.Call call) {
+      if (call.function() instanceof ValueFunction.ParseText parse) {
+        narrowEntry(
+            partDomains.computeIfAbsent(
+                new ParsedText(parse.segments(), call.getArgument(0)),
+                parsed -> new Domain[parsed.segments().size() - 1]),
+            parse.placeholderIndex(),
+            domain);
+      } else if (!pushReformattedPoints(call, domain)) {
+        for (int index = 0; index < call.getArgumentCount(); index++) {
+          Domain preimage = findArgumentDomain(call.function(), index, domain);
+          if (preimage != null) {
+            narrowTerm(call.getArgument(index), preimage);
+          }
         }
       }
     }
   }
 
+  private static void narrowEntry(@Nullable Domain[] domains, int index, Domain domain) {
+    Domain previous = domains[index];
+    domains[index] = previous == null ? domain : previous.intersectDomain(domain);
+  }
+
   /**
    * Inverts a call that fills a template with all parts of one text, as from {@code Kant, I.} to
-   * {@code I. Kant}. Its arguments, taken one by one, would yield at most a prefix. Returns false
+   * {@code I. Kant}. Its arguments, taken one by one, would pair the parts of different values. Returns false
    * if {@code call} has another form or {@code domain} has a range.
    */
-  private static boolean pushReformattedPoints(
-      Term.Call call, Domain domain, @Nullable Domain[] variableDomains) {
+  private boolean pushReformattedPoints(Term.Call call, Domain domain) {
     if (!(call.function() instanceof ValueFunction.FormatText format
         && call.getArgument(0) instanceof Term.Call first
         && first.function() instanceof ValueFunction.ParseText source)) {
@@ -82,7 +126,7 @@ public final class DomainPushdown {
         sourceTexts.add(sourceText);
       }
     }
-    pushDomain(first.getArgument(0), Domain.ofPoints(sourceTexts), variableDomains);
+    narrowTerm(first.getArgument(0), Domain.ofPoints(sourceTexts));
     return true;
   }
 
@@ -97,98 +141,41 @@ public final class DomainPushdown {
   private static @Nullable Domain findArgumentDomain(
       ValueFunction function, int argumentIndex, Domain domain) {
     if (function instanceof ValueFunction.FormatText format) {
-      return findFormattedPart(format.segments(), argumentIndex, domain);
+      return TemplateDomains.findPartDomain(format.segments(), argumentIndex, domain);
     }
-    if (function instanceof ValueFunction.ParseText parse) {
-      return findParsedText(parse, domain);
+    if (function instanceof ValueFunction.Cast cast
+        && (cast.from() == ValueType.DATE || cast.to() == ValueType.DATE)
+        && domain.getPoints() == null) {
+      return castDateRanges(cast.from(), domain);
     }
     return function instanceof ValueFunction.OneWay
         ? null
         : Functions.findPreimage(function, domain);
   }
 
-  private static @Nullable Domain findFormattedPart(
-      List<String> segments, int argumentIndex, Domain domain) {
-    List<Interval> intervals = new ArrayList<>();
+  /** Dates and their canonical spellings have the same order. */
+  private static Domain castDateRanges(ValueType argumentType, Domain domain) {
+    List<Interval> ranges = new ArrayList<>();
     for (Interval interval : domain.intervals()) {
-      if (interval.isPoint() && interval.low() instanceof String text) {
-        List<String> parts = Templates.parseText(segments, text);
-        if (parts != null) {
-          intervals.add(Interval.ofPoint(parts.get(argumentIndex)));
-        }
-        continue;
-      }
-      String prefix = Prefixes.findPrefix(interval);
-      if (prefix == null || argumentIndex > 0 || segments.get(0).startsWith(prefix)) {
-        return null;
-      }
-      if (prefix.startsWith(segments.get(0))) {
-        // The first argument either starts with the rest of the prefix, or ends inside it.
-        String rest = prefix.substring(segments.get(0).length());
-        String separator = segments.get(1);
-        intervals.add(Prefixes.toInterval(rest));
-        for (int end = 0; end < rest.length(); end++) {
-          if (rest.regionMatches(
-              end, separator, 0, Math.min(separator.length(), rest.length() - end))) {
-            intervals.add(Interval.ofPoint(rest.substring(0, end)));
-          }
-        }
+      List<LocalDate> days = argumentType == ValueType.TEXT ? interval.listDays() : null;
+      if (days == null) {
+        ranges.add(
+            new Interval(
+                castDate(interval.low(), argumentType),
+                true,
+                castDate(interval.high(), argumentType),
+                true));
+      } else {
+        days.forEach(day -> ranges.add(Interval.ofPoint(Values.formatValue(day))));
       }
     }
-    return Domain.ofIntervals(intervals);
+    return Domain.ofIntervals(ranges);
   }
 
-  private static @Nullable Domain findParsedText(ValueFunction.ParseText parse, Domain domain) {
-    if (parse.placeholderIndex() > 0) {
-      return null;
-    }
-    List<String> segments = parse.segments();
-    List<Interval> intervals = new ArrayList<>();
-    for (Interval interval : domain.intervals()) {
-      if (interval.isPoint() && interval.low() instanceof String part) {
-        String start = segments.get(0).concat(part).concat(segments.get(1));
-        intervals.add(segments.size() == 2 ? Interval.ofPoint(start) : Prefixes.toInterval(start));
-        continue;
-      }
-      String prefix = Prefixes.findPrefix(interval);
-      if (prefix == null) {
-        return null;
-      }
-      intervals.add(Prefixes.toInterval(segments.get(0).concat(prefix)));
-    }
-    return Domain.ofIntervals(intervals);
-  }
-
-  /** Restricts the intervals to the literal prefix of each pattern. */
-  private static Domain narrowByPatterns(Domain domain) {
-    Domain narrowed = new Domain(false, domain.intervals(), List.of());
-    for (LikePattern pattern : domain.patterns()) {
-      String prefix = pattern.negated() ? "" : pattern.getPrefix();
-      List<Interval> intervals = new ArrayList<>();
-      for (String variant : pattern.ignoreCase() ? listCaseVariants(prefix) : List.of(prefix)) {
-        intervals.add(variant.isEmpty() ? Interval.ALL : Prefixes.toInterval(variant));
-      }
-      narrowed = narrowed.intersectDomain(Domain.ofIntervals(intervals));
-    }
-    return new Domain(false, narrowed.intervals(), domain.patterns());
-  }
-
-  /** Returns the NFC texts that fold to a leading ASCII part of {@code prefix}. */
-  private static List<String> listCaseVariants(String prefix) {
-    List<String> variants = List.of("");
-    for (int index = 0; index < prefix.length() && prefix.charAt(index) < 0x80; index++) {
-      char lower = Character.toLowerCase(prefix.charAt(index));
-      Set<Character> characters =
-          new TreeSet<>(
-              List.of(lower, Character.toUpperCase(lower), lower == 's' ? LONG_S : lower));
-      if (variants.size() * characters.size() > MAX_CASE_VARIANTS) {
-        break;
-      }
-      variants =
-          variants.stream()
-              .flatMap(head -> characters.stream().map(character -> head + character))
-              .toList();
-    }
-    return variants;
+  /** Returns null, the infinite bound, unless {@code bound} is a date or the spelling of one. */
+  private static @Nullable Object castDate(@Nullable Object bound, ValueType type) {
+    String text = bound == null ? "" : Values.formatValue(bound);
+    Object date = Values.parseCanonical(ValueType.DATE, text);
+    return date != null && type == ValueType.TEXT ? text : date;
   }
 }

@@ -1,5 +1,8 @@
 package org.peerquery.logic;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.time.LocalDate;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Values;
 
@@ -8,12 +11,27 @@ public record Interval(
     @Nullable Object low, boolean lowInclusive, @Nullable Object high, boolean highInclusive) {
   public static final Interval ALL = new Interval(null, false, null, false);
 
+  private static final int MAX_LISTED_DAY_COUNT = 31;
+
   public static Interval ofPoint(Object value) {
     return new Interval(value, true, value, true);
   }
 
   public boolean isPoint() {
     return low != null && low.equals(high);
+  }
+
+  /** Returns the dates from bound to bound, or null unless they are those of at most a month. */
+  public @Nullable List<LocalDate> listDays() {
+    if (!(low instanceof LocalDate first && high instanceof LocalDate last)
+        || last.toEpochDay() - first.toEpochDay() > MAX_LISTED_DAY_COUNT) {
+      return null;
+    }
+    List<LocalDate> days = new ArrayList<>();
+    for (LocalDate day = first; !day.isAfter(last); day = day.plusDays(1)) {
+      days.add(day);
+    }
+    return days;
   }
 
   /** Returns a negative number if {@code value} lies below this range, and a positive one above. */

@@ -1,5 +1,8 @@
 package org.peerquery.logic;
 
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * A {@code LIKE} or {@code ILIKE} test, or its negation.
  *
@@ -46,14 +49,29 @@ public record LikePattern(String pattern, boolean ignoreCase, boolean negated) {
 
   /** Returns the literal text before the first wildcard. */
   public String getPrefix() {
-    StringBuilder prefix = new StringBuilder();
-    for (int index = 0;
-        index < pattern.length() && "%_".indexOf(pattern.charAt(index)) < 0;
-        index++) {
-      index = skipEscape(index);
-      prefix.append(pattern.charAt(index));
+    return listLiterals().getFirst();
+  }
+
+  /** Returns the texts before, between and after the wildcards, empty ones included. */
+  public List<String> listLiterals() {
+    List<String> literals = new ArrayList<>(2);
+    StringBuilder literal = new StringBuilder();
+    for (int index = 0; index < pattern.length(); index++) {
+      if (pattern.charAt(index) == '%' || pattern.charAt(index) == '_') {
+        literals.add(literal.toString());
+        literal.setLength(0);
+      } else {
+        index = skipEscape(index);
+        literal.append(pattern.charAt(index));
+      }
     }
-    return prefix.toString();
+    literals.add(literal.toString());
+    return literals;
+  }
+
+  /** Returns the pattern that only {@code text} matches. */
+  static String escapeText(String text) {
+    return text.replace("\\", "\\\\").replace("%", "\\%").replace("_", "\\_");
   }
 
   /** Returns one representative for all code points that simple Unicode case folding equates. */

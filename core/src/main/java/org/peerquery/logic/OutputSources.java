@@ -1,5 +1,7 @@
 package org.peerquery.logic;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import static org.peerquery.wire.Messages.checkIndex;
 import static org.peerquery.wire.Messages.parseMessage;
 
@@ -21,8 +23,8 @@ import org.peerquery.wire.Messages;
 public final class OutputSources {
 
   private static final int CONVERSION_VARIABLE_COUNT = 2;
-  private static final int MAX_SOURCES = 4;
-  private static final int COMPUTED = -1;
+  private static final int MAX_SOURCES = 64;
+  private static final int INVERSION_SLOT_COUNT = 64;
 
   /**
    * @param conversion the output as a term in which variable 0 is this column and variable 1 is any
@@ -38,35 +40,52 @@ public final class OutputSources {
   private record Inversion(ByteString conversion, Domain domain, @Nullable Domain preimage) {}
 
   /**
-   * If the asker's spelling is the unusual one, a relay needs the same inversion for each of its
-   * peers in turn.
+   * A relay needs the same few inversions for each of its peers in turn. Entries are immutable, so a race only loses one.
    */
-  private static volatile @Nullable Inversion lastInversion;
+  private static final @Nullable Inversion[] INVERSIONS = new Inversion[INVERSION_SLOT_COUNT];
 
   private OutputSources() {}
 
   /**
-   * Returns whether {@code encoded} is for the given layout and {@code test} excludes {@code
-   * filter} from each source of its column.
+   * Returns whether {@code encoded} is for the given layout and {@code test} excludes one of {@code
+   * filters} from each source of its column.
    */
-  public static boolean excludesFilter(
-      EncodedSubquery encoded, long layoutFingerprint, Selection.Filter filter, SourceTest test) {
-    SubqueryHeader header = Messages.parseFirstField(SubqueryHeader.parser(), encoded.getBytes());
-    if (header == null
-        || header.getLayoutFingerprint() != layoutFingerprint
-        || !header.getCopiedColumnsList().contains(filter.column())) {
+  public static boolean excludesFilters(
+      EncodedSubquery encoded, long layoutFingerprint, List<Selection.Filter> filters, SourceTest test) {
+    SubqueryHeader header =
+        filters.isEmpty() ? null : Messages.parseFirstField(SubqueryHeader.parser(), encoded.getBytes());
+    if (header == null || header.getLayoutFingerprint() != layoutFingerprint) {
       return false;
     }
     Messages.checkRevision(header.getRequiredRevision());
-    boolean excluded = true;
+    for (Selection.Filter filter : filters) {
+      if (filter.domain().isEmpty() || excludesFilter(header, filter, test)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean excludesFilter(
+      SubqueryHeader header, Selection.Filter filter, SourceTest test) {
+    if (!header.getCopiedColumnsList().contains(filter.column())) {
+      return false;
+    }
+    boolean excludesEarlier = true;
+    boolean excludesCurrent = true;
     int sourceCount = 0;
+    // Every source is tested, so that the peer learns of each column that lacks a filter.
     for (SubqueryHeader.Source source : header.getSourcesList()) {
       if (source.getResultColumn() == filter.column()) {
         checkIndex(sourceCount++, MAX_SOURCES);
-        excluded &= excludesSource(source, filter.domain(), test);
+        if (!source.getExtendsPrevious()) {
+          excludesEarlier &= excludesCurrent;
+          excludesCurrent = false;
+        }
+        excludesCurrent |= excludesSource(source, filter.domain(), test);
       }
     }
-    return excluded;
+    return excludesEarlier && excludesCurrent;
   }
 
   private static boolean excludesSource(
@@ -80,7 +99,8 @@ public final class OutputSources {
 
   @SuppressWarnings("ReferenceEquality") // The peers of one request share its domain.
   private static @Nullable Domain findPreimage(ByteString conversion, Domain domain) {
-    Inversion last = lastInversion;
+    int slot = (conversion.hashCode() + System.identityHashCode(domain)) & (INVERSION_SLOT_COUNT - 1);
+    Inversion last = INVERSIONS[slot];
     if (last != null && last.domain() == domain && last.conversion().equals(conversion)) {
       return last.preimage();
     }
@@ -89,40 +109,49 @@ public final class OutputSources {
         new GoalDecoder(preimages.length, 0)
             .decodeTerm(parseMessage(SubqueryProto.Term.parser(), conversion), 0);
     DomainPushdown.pushDomain(term, domain, preimages);
-    lastInversion = new Inversion(conversion, domain, preimages[0]);
+    INVERSIONS[slot] = new Inversion(conversion, domain, preimages[0]);
     return preimages[0];
   }
 
   static SubqueryHeader createHeader(Subquery subquery) {
     List<Goal> goals = subquery.goals();
     int columnCount = goals.isEmpty() ? 0 : goals.get(0).columnCount();
-    int[] counts = new int[columnCount];
-    Source[] sources = new Source[columnCount * MAX_SOURCES];
+    List<Set<List<Source>>> sourcesByColumn = new ArrayList<>(columnCount);
+    for (int column = 0; column < columnCount; column++) {
+      sourcesByColumn.add(new LinkedHashSet<>());
+    }
     for (Goal goal : goals) {
-      addSources(goal.required(), goal.required(), counts, sources);
+      addSources(goal.required(), goal.required(), sourcesByColumn);
       for (Conjunction[] group : goal.getGroupArrays()) {
         for (Conjunction alternative : group) {
-          addSources(alternative, goal.required(), counts, sources);
+          addSources(alternative, goal.required(), sourcesByColumn);
         }
       }
     }
     SubqueryHeader.Builder header =
         SubqueryHeader.newBuilder().setLayoutFingerprint(subquery.layoutFingerprint());
     for (int column = 0; column < columnCount; column++) {
-      if (counts[column] != COMPUTED) {
-        header.addCopiedColumns(column);
+      Set<List<Source>> outputs = sourcesByColumn.get(column);
+      int sourceCount = 0;
+      for (List<Source> sources : outputs) {
+        sourceCount += sources.size();
       }
-      for (int index = 0; index < counts[column]; index++) {
-        header.addSources(encodeSource(column, sources[column * MAX_SOURCES + index]));
+      if (!outputs.contains(List.<Source>of()) && sourceCount <= MAX_SOURCES) {
+        header.addCopiedColumns(column);
+        for (List<Source> sources : outputs) {
+          for (int index = 0; index < sources.size(); index++) {
+            header.addSources(encodeSource(column, sources.get(index), index > 0));
+          }
+        }
       }
     }
     return header.build();
   }
 
-  private static SubqueryHeader.Source encodeSource(int resultColumn, Source source) {
+  private static SubqueryHeader.Source encodeSource(int resultColumn, Source source, boolean extendsPrevious) {
     Term conversion = source.conversion();
     return SubqueryHeader.Source.newBuilder()
-        .setResultColumn(resultColumn)
+        .setResultColumn(resultColumn).setExtendsPrevious(extendsPrevious)
         .setTableIndex(source.tableIndex())
         .setColumn(source.column())
         .setConversion(
@@ -132,47 +161,52 @@ public final class OutputSources {
         .build();
   }
 
+  /** Adds the sources of each output, which are none if it is computed. */
   private static void addSources(
-      Conjunction part, Conjunction required, int[] counts, Source[] sources) {
+      Conjunction part, Conjunction required, List<Set<List<Source>>> sourcesByColumn) {
     for (Output output : part.getOutputArray()) {
-      int column = output.column();
-      if (column >= counts.length || counts[column] == COMPUTED) {
+      if (output.column() >= sourcesByColumn.size()) {
         continue;
       }
-      Source source = findSource(output.term(), part);
-      source = source == null ? findSource(output.term(), required) : source;
-      int index = 0;
-      while (index < counts[column] && !sources[column * MAX_SOURCES + index].equals(source)) {
-        index++;
+      Term term = output.term();
+      while (term instanceof Term.Call call && call.function() instanceof ValueFunction.NullIf) {
+        term = call.getArgument(0);
       }
-      if (source == null || index == MAX_SOURCES) {
-        counts[column] = COMPUTED;
-      } else if (index == counts[column]) {
-        sources[column * MAX_SOURCES + counts[column]++] = source;
+      List<Integer> variables = new ArrayList<>(1);
+      collectInvertibleVariables(term, variables);
+      List<Source> sources = new ArrayList<>(1);
+      for (int variable : variables) {
+        Source source = findSource(term, variable, part);
+        source = source == null ? findSource(term, variable, required) : source;
+        if (source != null) {
+          sources.add(source);
+        }
+      }
+      sourcesByColumn.get(output.column()).add(sources);
+    }
+  }
+
+  /** A code list is long, and a column of codes has nearly every value that a filter asks for. */
+  private static void collectInvertibleVariables(Term term, List<Integer> variables) {
+    if (term instanceof Term.Variable variable && !variables.contains(variable.index())) {
+      variables.add(variable.index());
+    } else if (term instanceof Term.Call call
+        && !(call.function() instanceof ValueFunction.OneWay)
+        && !(call.function() instanceof ValueFunction.CodeList)) {
+      for (int index = 0; index < call.getArgumentCount(); index++) {
+        collectInvertibleVariables(call.getArgument(index), variables);
       }
     }
   }
 
-  private static @Nullable Source findSource(Term term, Conjunction part) {
-    if (term instanceof Term.Call call && call.function() instanceof ValueFunction.NullIf) {
-      return findSource(call.getArgument(0), part);
-    }
-    Term innermost = term;
-    // A code list is long, and a column of codes has nearly every value that a filter asks for.
-    while (innermost instanceof Term.Call call
-        && !(call.function() instanceof ValueFunction.OneWay)
-        && !(call.function() instanceof ValueFunction.CodeList)) {
-      innermost = call.getArgument(0);
-    }
-    if (innermost instanceof Term.Variable variable) {
-      for (Atom atom : part.getAtomArray()) {
-        for (int column = 0; column < atom.getWidth(); column++) {
-          if (atom.getVariable(column) == variable.index()) {
-            return new Source(
-                atom.getTableIndex(),
-                column,
-                term instanceof Term.Call ? renameVariables(term, variable.index()) : null);
-          }
+  private static @Nullable Source findSource(Term term, int variable, Conjunction part) {
+    for (Atom atom : part.getAtomArray()) {
+      for (int column = 0; column < atom.getWidth(); column++) {
+        if (atom.getVariable(column) == variable) {
+          return new Source(
+              atom.getTableIndex(),
+              column,
+              term instanceof Term.Call ? renameVariables(term, variable) : null);
         }
       }
     }

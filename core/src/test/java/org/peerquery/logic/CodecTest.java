@@ -78,10 +78,10 @@ final class CodecTest {
           bytes -> {
             for (Domain domain : domains) {
               var _ =
-                  OutputSources.excludesFilter(
+                  OutputSources.excludesFilters(
                       new EncodedSubquery(bytes),
                       -42,
-                      new Selection.Filter(0, domain),
+                      List.of(new Selection.Filter(0, domain)),
                       (_, _, _) -> true);
             }
           });

@@ -27,6 +27,8 @@ public record Probe(Kind kind, int column, List<@Nullable Object> parameters) {
      */
     PREFIX,
     RANGE,
+    /** A range, then a pattern that the text matches under {@code LIKE}. Only SQLite gets it. */
+    MATCHING_RANGE,
     /** A range in index order. The engine may return only its first rows. */
     ASCENDING_RANGE,
     /** A range in reverse index order. The engine may return only its first rows. */
@@ -56,9 +58,11 @@ public record Probe(Kind kind, int column, List<@Nullable Object> parameters) {
     if (parameters.get(1) != null) {
       bounds.add(operand + " <= " + placeholder);
     }
-    return " WHERE "
-        + bounds
-        + (kind == Kind.RANGE
+    if (kind == Kind.MATCHING_RANGE) {
+      // LIKE stops reading at a NUL character.
+      return " WHERE " + bounds + " AND (" + operand + " LIKE ? OR instr(" + operand + ", char(0)))";
+    }
+    return " WHERE " + bounds + (kind == Kind.RANGE
             ? ""
             : " ORDER BY " + operand + (kind == Kind.DESCENDING_RANGE ? " DESC" : ""));
   }

@@ -44,6 +44,11 @@ public enum ProbeMethod {
     return this == TEXT_LIKE || this == NOCASE_PREFIX || this == TEXT_RANGE;
   }
 
+  /** Returns whether the engine can test a pattern on each entry of a range. */
+  public boolean supportsPatterns() {
+    return this == NOCASE_PREFIX || this == TEXT_RANGE;
+  }
+
   public boolean supportsRanges() {
     return switch (this) {
       case TEXT_RANGE, SQLITE_NUMBER, NUMBER, DATE_TEXT, DATE, TIMESTAMP -> true;

@@ -35,6 +35,8 @@ public final class ProbePlanner {
   private final List<@Nullable Object> keys = new ArrayList<>();
   private final List<Probe> probes = new ArrayList<>(1);
 
+  private @Nullable String sqlitePattern;
+
   private ProbePlanner(PublishedColumn column, int columnIndex) {
     this.column = column;
     this.columnIndex = columnIndex;
@@ -42,11 +44,13 @@ public final class ProbePlanner {
 
   public static List<Probe> planProbes(PublishedColumn column, int columnIndex, Domain domain) {
     ProbePlanner planner = new ProbePlanner(column, columnIndex);
-    List<Interval> intervals = domain.intervals();
+    if (column.probeMethod().supportsPatterns()) {
+      planner.sqlitePattern = PatternProbes.formatSqlitePattern(domain);
+    }
+    List<Interval> intervals = PatternProbes.narrowIntervals(domain);
     for (int index = 0; index < intervals.size(); index++) {
       if (!planner.addInterval(intervals.get(index))) {
-        return SCAN;
-      }
+        return planner.planScan(); }
     }
     List<@Nullable Object> keys = planner.keys;
     for (int start = 0; start < keys.size(); start += Probe.MAX_KEYS) {
@@ -59,8 +63,11 @@ public final class ProbePlanner {
                   : keys.subList(start, Math.min(keys.size(), start + Probe.MAX_KEYS))));
     }
     return column.stored().indexed() || planner.probes.size() <= MAX_UNINDEXED_PROBES
-        ? planner.probes
-        : SCAN;
+        ? planner.probes : planner.planScan();
+  }
+
+  private List<Probe> planScan() {
+    return sqlitePattern == null ? SCAN : List.of(createRangeProbe(TextRanges.toBounds("", null)));
   }
 
   /** Plans the probes for one value. */
@@ -205,7 +212,17 @@ public final class ProbePlanner {
   }
 
   private void addRange(List<@Nullable Object> bounds) {
-    probes.add(new Probe(Probe.Kind.RANGE, columnIndex, bounds));
+    probes.add(createRangeProbe(bounds));
+    
+  }
+
+  private Probe createRangeProbe(List<@Nullable Object> bounds) {
+    return sqlitePattern == null
+        ? new Probe(Probe.Kind.RANGE, columnIndex, bounds)
+        : new Probe(
+            Probe.Kind.MATCHING_RANGE,
+            columnIndex,
+            Arrays.<@Nullable Object>asList(bounds.get(0), bounds.get(1), sqlitePattern));
   }
 
   /** Converts the bounds of a range of numbers or dates. A bound of another type is ignored. */

@@ -1,5 +1,6 @@
 package org.peerquery.storage.operator;
 
+import org.peerquery.logic.LikePattern;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Domain;
@@ -18,6 +19,9 @@ record AccessPath(int atomIndex, int column, Domain domain, int cost) {
 
   private static final int ROWS_PER_KEY = 10;
   private static final int PREFIX_COST = 300;
+  /** The engine tests a pattern on every entry of the index. */
+  private static final int INFIX_COST = 20_000;
+
   private static final int OPEN_RANGE_COST = 30_000;
   private static final int UNINDEXED_COST = 50_000;
 
@@ -29,15 +33,23 @@ record AccessPath(int atomIndex, int column, Domain domain, int cost) {
     int cost = 0;
     boolean probed = true;
     boolean uniqueKeys = column.isUnique();
+    boolean hasPattern = false;
+    boolean hasPrefix = false;
+    for (LikePattern pattern : domain.patterns()) {
+      hasPattern |= !pattern.negated();
+      hasPrefix |= !pattern.negated() && !pattern.getPrefix().isEmpty();
+    }
     List<Interval> intervals = domain.intervals();
     for (int index = 0; index < intervals.size() && cost < OPEN_RANGE_COST; index++) {
       Interval interval = intervals.get(index);
       if (interval.isPoint()) {
         probed &= column.probeMethod() != ProbeMethod.NONE;
         cost += column.isUnique() ? 1 : ROWS_PER_KEY;
-      } else if (Prefixes.findPrefix(interval) != null) {
+      } else if (hasPrefix || Prefixes.findPrefix(interval) != null) {
         probed &= column.probeMethod().supportsPrefixes();
         cost += PREFIX_COST;
+      } else if (hasPattern && column.probeMethod().supportsPatterns()) {
+        cost += INFIX_COST;
       } else {
         probed &=
             column.probeMethod().supportsRanges()

@@ -49,12 +49,8 @@ final class CompiledGoal {
 
   static @Nullable Domain[] findConstantDomains(Conjunction conjunction, int variableCount) {
     @Nullable Domain[] domains = new Domain[variableCount];
-    for (Constraint constraint : conjunction.constraints()) {
-      if (constraint instanceof Constraint.Member member) {
-        DomainPushdown.pushDomain(member.term(), member.domain(), domains);
-      }
-    }
-    return domains;
+    DomainPushdown.pushConstraints(conjunction.constraints(), domains);
+return domains;
   }
 
   Goal getGoal() {

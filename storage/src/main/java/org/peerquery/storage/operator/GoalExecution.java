@@ -1,5 +1,6 @@
 package org.peerquery.storage.operator;
 
+import org.peerquery.logic.Constraint;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -38,13 +39,14 @@ final class GoalExecution {
     this.variableDomains = new Domain[goal.variableCount()];
     System.arraycopy(
         request.compiled().getConstantDomains(), 0, variableDomains, 0, variableDomains.length);
-    for (int index = 0; index < request.filters().size(); index++) {
-      Selection.Filter filter = request.filters().get(index);
-      DomainPushdown.pushDomain(
-          Objects.requireNonNull(request.compiled().findRequiredOutput(filter.column())).term(),
-          filter.domain(),
-          variableDomains);
+    List<Constraint> constraints = new ArrayList<>(request.filters().size());
+    for (Selection.Filter filter : request.filters()) {
+      constraints.add(
+          new Constraint.Member(
+              Objects.requireNonNull(request.compiled().findRequiredOutput(filter.column())).term(),
+              filter.domain()));
     }
+    DomainPushdown.pushConstraints(constraints, variableDomains);
   }
 
   /** Adds all rows to the collector. */

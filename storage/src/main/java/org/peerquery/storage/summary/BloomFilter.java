@@ -1,5 +1,7 @@
 package org.peerquery.storage.summary;
 
+import java.util.function.IntConsumer;
+import java.time.LocalDate;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -12,13 +14,16 @@ import org.peerquery.model.Values;
 import org.peerquery.wire.Messages;
 
 /**
- * A Bloom filter of one column's values. For text it also holds each value's first word and first
- * three characters, which decide most {@code LIKE} prefixes. All bits of an entry lie in one word,
+ * A Bloom filter of one column's values. For text it also holds each word and its prefixes of 3, 5 and 8 characters, case-folded, which decide most {@code LIKE} and {@code ILIKE} patterns whatever the order of the words. All bits of an entry lie in one word,
  * so a test touches one cache line. Immutable.
  */
 final class BloomFilter {
   private static final int MAX_WORDS = 1 << 18;
-  private static final int SHORT_PREFIX_LENGTH = 3;
+  /** Bit n is set if the prefixes of n characters are entries. */
+  private static final long PREFIX_LENGTHS = 1 << 3 | 1 << 5 | 1 << 8;
+
+  private static final int MAX_PREFIX_LENGTH = 8;
+  private static final int RECENT_HASH_COUNT = 1 << 15;
 
   /** With four bits an entry, this gives about 0.1% false positives. */
   private static final int TARGET_ENTRIES_PER_WORD = 2;
@@ -31,17 +36,14 @@ final class BloomFilter {
     private final IntStream.Builder hashes = IntStream.builder();
     private int entryCount;
 
-    // Values mostly arrive in index order, so equal prefixes are adjacent.
-    private long lastWordHash = Long.MIN_VALUE;
-    private long lastShortPrefixHash = Long.MIN_VALUE;
+    /** Most words recur, and would inflate {@code entryCount}. */
+    private final int[] recentHashes = new int[RECENT_HASH_COUNT];
 
     /** Returns false once the largest filter would be too full to be of use. */
     boolean addValue(Object value) {
       addEntry(hashValue(value));
       if (value instanceof String text) {
-        lastWordHash = addPrefix(text, findWordEnd(text), lastWordHash);
-        lastShortPrefixHash =
-            addPrefix(text, Math.min(text.length(), SHORT_PREFIX_LENGTH), lastShortPrefixHash);
+        visitWords(text, true, true, this::addEntry);
       }
       return entryCount <= MAX_WORDS * MAX_ENTRIES_PER_WORD;
     }
@@ -56,17 +58,13 @@ final class BloomFilter {
       return filter;
     }
 
-    private int addPrefix(String text, int length, long previousHash) {
-      int hash = hashPrefix(text, length);
-      if (hash != previousHash) {
-        addEntry(hash);
-      }
-      return hash;
-    }
-
     private void addEntry(int hash) {
-      hashes.add(hash);
-      entryCount++;
+      int slot = (int) mixHash(hash) & (RECENT_HASH_COUNT - 1);
+      if (hash == 0 || recentHashes[slot] != hash) {
+        recentHashes[slot] = hash;
+        hashes.add(hash);
+        entryCount++;
+      }
     }
   }
 
@@ -103,61 +101,89 @@ final class BloomFilter {
     List<LikePattern> patterns = domain.patterns();
     for (int index = 0; index < patterns.size(); index++) {
       LikePattern pattern = patterns.get(index);
-      if (!pattern.negated() && !pattern.ignoreCase() && excludesPrefix(pattern.getPrefix())) {
-        return true;
+      List<String> literals = pattern.negated() ? List.of() : pattern.listLiterals();
+      for (int literalIndex = 0; literalIndex < literals.size(); literalIndex++) {
+        if (excludesLiteral(
+            literals.get(literalIndex), literalIndex == 0, literalIndex == literals.size() - 1)) {
+          return true;
+        }
       }
     }
     List<Interval> intervals = domain.intervals();
     for (int index = 0; index < intervals.size(); index++) {
-      Interval interval = intervals.get(index);
-      Object value = interval.low();
-      String prefix = Prefixes.findPrefix(interval);
-      if (prefix != null
-          ? !excludesPrefix(prefix)
-          : (value == null || !interval.isPoint() || mayContain(hashValue(value)))) {
+      if (!excludesInterval(intervals.get(index))) {
         return false;
       }
     }
     return true;
   }
 
+  private boolean excludesInterval(Interval interval) {
+    Object value = interval.low();
+    if (value != null && interval.isPoint()) {
+      return !mayContain(hashValue(value));
+    }
+    String prefix = Prefixes.findPrefix(interval);
+    if (prefix != null) {
+      return excludesLiteral(prefix, true, false);
+    }
+    List<LocalDate> days = interval.listDays();
+    return days != null && days.stream().noneMatch(day -> mayContain(hashValue(day)));
+  }
+
   /** Returns whether a filter could exclude {@code domain}. */
   static boolean appliesTo(Domain domain) {
+    Interval interval = domain.intervals().isEmpty() ? Interval.ALL : domain.intervals().getFirst();
     return !domain.patterns().isEmpty()
-        || (!domain.intervals().isEmpty()
-            && (domain.intervals().get(0).isPoint()
-                || Prefixes.findPrefix(domain.intervals().get(0)) != null));
+        || interval.isPoint()
+        || Prefixes.findPrefix(interval) != null
+        || interval.listDays() != null;
   }
 
-  private boolean excludesPrefix(String prefix) {
-    int wordEnd = findWordEnd(prefix);
-    return (wordEnd < prefix.length() && !mayContain(hashPrefix(prefix, wordEnd)))
-        || (prefix.length() >= SHORT_PREFIX_LENGTH
-            && !mayContain(hashPrefix(prefix, SHORT_PREFIX_LENGTH)));
+  private boolean excludesLiteral(String literal, boolean startsText, boolean endsText) {
+    boolean[] isExcluded = {false};
+    visitWords(literal, startsText, endsText, hash -> isExcluded[0] |= !mayContain(hash));
+    return isExcluded[0];
   }
 
-  /** A word ends at a blank or an ASCII punctuation mark below the digits. */
-  private static int findWordEnd(String text) {
-    int end = 0;
-    while (end < text.length() && text.charAt(end) >= '0') {
-      end++;
+  /**
+   * Visits the hashes of the words and word prefixes of every text that contains {@code literal}. A
+   * word is a run of characters from {@code A} upwards, so numbers add no entries.
+   */
+  private static void visitWords(
+      String literal, boolean startsText, boolean endsText, IntConsumer visitor) {
+    boolean isStartKnown = startsText;
+    int length = 0;
+    int hash = 1;
+    for (int index = 0; index < literal.length(); ) {
+      int codePoint = literal.codePointAt(index);
+      index += Character.charCount(codePoint);
+      if (codePoint < 'A') {
+        if (length > 0) {
+          visitor.accept(~hash);
+        }
+        isStartKnown = true;
+        length = 0;
+        hash = 1;
+      } else if (isStartKnown) {
+        hash = 131 * hash + LikePattern.foldCase(codePoint);
+        if (++length <= MAX_PREFIX_LENGTH && (PREFIX_LENGTHS >> length & 1) != 0) {
+          visitor.accept(hash);
+        }
+      }
     }
-    return end;
+    if (endsText && length > 0) {
+      visitor.accept(~hash);
+    }
   }
 
   /** Another JVM tests the filter, so only hash codes that the JDK specifies are used. */
   private static int hashValue(Object value) {
-    return value instanceof String || value instanceof Long
-        ? value.hashCode()
-        : Values.formatValue(value).hashCode();
-  }
-
-  private static int hashPrefix(String text, int length) {
-    int hash = 1;
-    for (int index = 0; index < length; index++) {
-      hash = 131 * hash + text.charAt(index);
-    }
-    return hash;
+    return switch (value) {
+      case String _, Long _ -> value.hashCode();
+      case LocalDate date -> Long.hashCode(date.toEpochDay());
+      default -> Values.formatValue(value).hashCode();
+    };
   }
 
   private void addHash(int hash) {

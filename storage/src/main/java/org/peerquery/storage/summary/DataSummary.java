@@ -19,7 +19,7 @@ import org.peerquery.storage.catalog.Schema;
  * empty for that version, at the peer or at its relay. Immutable, and compared by identity.
  */
 public final class DataSummary {
-  private static final int MAX_FILTERS = 8;
+  private static final int MAX_FILTERS = 12;
 
   private final long stateId;
   private final long fingerprint;
@@ -108,15 +108,8 @@ public final class DataSummary {
 
   /** Returns true only if {@code subquery} has no row in {@code selection}. */
   public boolean excludesRequest(EncodedSubquery subquery, Selection selection) {
-    List<Selection.Filter> conditions = selection.filters();
     try {
-      for (int index = 0; index < conditions.size(); index++) {
-        if (OutputSources.excludesFilter(
-            subquery, fingerprint, conditions.get(index), sourceTest)) {
-          return true;
-        }
-      }
-      return false;
+      return OutputSources.excludesFilters(subquery, fingerprint, selection.filters(), sourceTest);
     } catch (PeerQueryException malformed) {
       // The worker decodes the subquery and reports it.
       return false;
