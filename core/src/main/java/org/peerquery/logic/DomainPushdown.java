@@ -1,24 +1,21 @@
 package org.peerquery.logic;
 
-import org.peerquery.model.ValueType;
-import org.peerquery.model.Values;
 import java.time.LocalDate;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ValueFunction;
+import org.peerquery.model.ValueType;
+import org.peerquery.model.Values;
 
 /**
  * Derives, from a domain that a term lies in, domains that its variables lie in. They can be wider
  * than the exact preimage: they choose probes, and the original condition is tested on every row.
  */
 public final class DomainPushdown {
-  
 
   /** A text that {@code PARSE_TEXT} calls read parts of. */
   private record ParsedText(List<String> segments, Term text) {}
@@ -86,8 +83,8 @@ public final class DomainPushdown {
 
   /**
    * Inverts a call that fills a template with all parts of one text, as from {@code Kant, I.} to
-   * {@code I. Kant}. Its arguments, taken one by one, would pair the parts of different values. Returns false
-   * if {@code call} has another form or {@code domain} has a range.
+   * {@code I. Kant}. Its arguments, taken one by one, would pair the parts of different values.
+   * Returns false if {@code call} has another form or {@code domain} has a range.
    */
   private boolean pushReformattedPoints(Term.Call call, Domain domain) {
     if (!(call.function() instanceof ValueFunction.FormatText format

@@ -1,8 +1,8 @@
 package org.peerquery.logic;
 
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
-import java.time.LocalDate;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Values;
 

@@ -1,13 +1,13 @@
 package org.peerquery.logic;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import static org.peerquery.wire.Messages.checkIndex;
 import static org.peerquery.wire.Messages.parseMessage;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ValueFunction;
 import org.peerquery.proto.SubqueryProto;
@@ -40,7 +40,8 @@ public final class OutputSources {
   private record Inversion(ByteString conversion, Domain domain, @Nullable Domain preimage) {}
 
   /**
-   * A relay needs the same few inversions for each of its peers in turn. Entries are immutable, so a race only loses one.
+   * A relay needs the same few inversions for each of its peers in turn. Entries are immutable, so
+   * a race only loses one.
    */
   private static final @Nullable Inversion[] INVERSIONS = new Inversion[INVERSION_SLOT_COUNT];
 
@@ -51,9 +52,14 @@ public final class OutputSources {
    * filters} from each source of its column.
    */
   public static boolean excludesFilters(
-      EncodedSubquery encoded, long layoutFingerprint, List<Selection.Filter> filters, SourceTest test) {
+      EncodedSubquery encoded,
+      long layoutFingerprint,
+      List<Selection.Filter> filters,
+      SourceTest test) {
     SubqueryHeader header =
-        filters.isEmpty() ? null : Messages.parseFirstField(SubqueryHeader.parser(), encoded.getBytes());
+        filters.isEmpty()
+            ? null
+            : Messages.parseFirstField(SubqueryHeader.parser(), encoded.getBytes());
     if (header == null || header.getLayoutFingerprint() != layoutFingerprint) {
       return false;
     }
@@ -99,7 +105,8 @@ public final class OutputSources {
 
   @SuppressWarnings("ReferenceEquality") // The peers of one request share its domain.
   private static @Nullable Domain findPreimage(ByteString conversion, Domain domain) {
-    int slot = (conversion.hashCode() + System.identityHashCode(domain)) & (INVERSION_SLOT_COUNT - 1);
+    int slot =
+        (conversion.hashCode() + System.identityHashCode(domain)) & (INVERSION_SLOT_COUNT - 1);
     Inversion last = INVERSIONS[slot];
     if (last != null && last.domain() == domain && last.conversion().equals(conversion)) {
       return last.preimage();
@@ -148,10 +155,12 @@ public final class OutputSources {
     return header.build();
   }
 
-  private static SubqueryHeader.Source encodeSource(int resultColumn, Source source, boolean extendsPrevious) {
+  private static SubqueryHeader.Source encodeSource(
+      int resultColumn, Source source, boolean extendsPrevious) {
     Term conversion = source.conversion();
     return SubqueryHeader.Source.newBuilder()
-        .setResultColumn(resultColumn).setExtendsPrevious(extendsPrevious)
+        .setResultColumn(resultColumn)
+        .setExtendsPrevious(extendsPrevious)
         .setTableIndex(source.tableIndex())
         .setColumn(source.column())
         .setConversion(

@@ -13,16 +13,24 @@ import org.peerquery.model.Row;
 
 /** Removes the rows that add no fact to a set of rows. */
 public final class Subsumption {
+  /** Up to here, comparing all pairs is faster than hashing a projection for each NULL pattern. */
+  private static final int MAX_PAIRWISE_ROW_COUNT = 2048;
+
   private Subsumption() {}
 
   /**
    * Returns the distinct rows that have a known cell and that no other row subsumes, in their
-   * order. The cost is the number of rows times the number of distinct NULL patterns.
+   * order. For many rows, the cost is the number of rows times the number of distinct NULL
+   * patterns.
    */
   public static List<Row> removeSubsumed(Collection<Row> rows) {
     // Only a row with a NULL can be subsumed, and a large answer often has none.
     if (rows instanceof Set && rows.stream().allMatch(Subsumption::isFullyKnown)) {
       return new ArrayList<>(rows);
+    }
+    if (rows.size() <= MAX_PAIRWISE_ROW_COUNT) {
+      return removePairwise(
+          new ArrayList<>(rows instanceof Set ? rows : new LinkedHashSet<>(rows)));
     }
     Map<BitSet, List<Row>> rowsByKnownColumns = new HashMap<>();
     for (Row row : rows) {
@@ -41,6 +49,49 @@ public final class Subsumption {
           }
         });
     return new ArrayList<>(kept);
+  }
+
+  /**
+   * A row's signature has a bit for each known cell, so it includes those of the rows it subsumes.
+   */
+  private static List<Row> removePairwise(List<Row> distinctRows) {
+    long[] signatures = new long[distinctRows.size()];
+    for (int index = 0; index < signatures.length; index++) {
+      Row row = distinctRows.get(index);
+      for (int column = 0; column < row.size(); column++) {
+        Object cell = row.get(column);
+        if (cell != null) {
+          signatures[index] |= 1L << ((cell.hashCode() + column) * 0x9E3779B9 >>> 26);
+        }
+      }
+    }
+    List<Row> kept = new ArrayList<>(signatures.length);
+    for (int index = 0; index < signatures.length; index++) {
+      Row row = distinctRows.get(index);
+      long signature = signatures[index];
+      boolean isSubsumed = signature == 0;
+      int otherCount = isFullyKnown(row) ? 0 : signatures.length;
+      for (int other = 0; other < otherCount && !isSubsumed; other++) {
+        isSubsumed =
+            (signature & ~signatures[other]) == 0
+                && other != index
+                && hasKnownCellsOf(distinctRows.get(other), row);
+      }
+      if (!isSubsumed) {
+        kept.add(row);
+      }
+    }
+    return kept;
+  }
+
+  private static boolean hasKnownCellsOf(Row row, Row other) {
+    for (int column = 0; column < row.size(); column++) {
+      Object cell = other.get(column);
+      if (cell != null && !cell.equals(row.get(column))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static boolean isFullyKnown(Row row) {

@@ -85,7 +85,10 @@ final class TemplateDomains {
     return character < 0x80 && !Character.isLetter(character);
   }
 
-  /** Returns the first index at which the rest of {@code prefix} can be a start of {@code separator}. */
+  /**
+   * Returns the first index at which the rest of {@code prefix} can be a start of {@code
+   * separator}.
+   */
   private static int findSeparatorStart(String prefix, int start, String separator) {
     int end = Math.max(start, prefix.length() - separator.length());
     while (!prefix.regionMatches(end, separator, 0, prefix.length() - end)) {
@@ -122,7 +125,9 @@ final class TemplateDomains {
     return Domain.ofPoints(heads);
   }
 
-  /** Returns the template filled with a pattern for each part, unless all of those are wildcards. */
+  /**
+   * Returns the template filled with a pattern for each part, unless all of those are wildcards.
+   */
   private static List<LikePattern> listPatterns(List<String> segments, @Nullable Domain[] parts) {
     StringBuilder text = new StringBuilder(LikePattern.escapeText(segments.getFirst()));
     boolean ignoreCase = false;
@@ -140,7 +145,8 @@ final class TemplateDomains {
 
   /** Returns a pattern that all of {@code domain} matches, or null. */
   private static @Nullable LikePattern findPattern(Domain domain) {
-    Interval interval = domain.intervals().size() == 1 ? domain.intervals().getFirst() : Interval.ALL;
+    Interval interval =
+        domain.intervals().size() == 1 ? domain.intervals().getFirst() : Interval.ALL;
     if (interval.isPoint() && interval.low() instanceof String text) {
       return new LikePattern(LikePattern.escapeText(text), false, false);
     }
@@ -151,6 +157,8 @@ final class TemplateDomains {
       }
     }
     String prefix = Prefixes.findPrefix(interval);
-    return prefix == null ? null : new LikePattern(LikePattern.escapeText(prefix) + "%", false, false);
+    return prefix == null
+        ? null
+        : new LikePattern(LikePattern.escapeText(prefix) + "%", false, false);
   }
 }

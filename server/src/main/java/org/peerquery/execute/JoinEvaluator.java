@@ -3,7 +3,9 @@ package org.peerquery.execute;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -12,9 +14,9 @@ import org.peerquery.rewrite.JoinPlan.Component;
 /**
  * Orders the components of a join and fetches each with the values bound so far (a bind join).
  *
- * <p>The coordinator has no statistics, and the form of a filter cannot tell {@code name = ?} from
- * {@code kind = ?}. So when several components have filters that an index can serve, all are
- * requested at once with a small row limit, and the join starts from one that fits.
+ * <p>When several components have filters that an index can serve, the one that {@link
+ * FilterStatistics} favors is requested with a small row limit. If it exceeds that, so are the
+ * others, and the join starts from the one that fits best.
  */
 final class JoinEvaluator {
   private static final int PROBE_ROW_LIMIT = 128;
@@ -96,19 +98,42 @@ final class JoinEvaluator {
   /** Returns the first of the components that exceed the probe's limit on the fewest peers. */
   private CompletableFuture<Component> probeComponents(
       JoinState state, List<Component> components) {
-    List<CompletableFuture<Integer>> probes =
+    Map<Component, Double> knownShares = new HashMap<>();
+    for (Component component : components) {
+      knownShares.put(
+          component,
+          tables.getStatistics().getOverflowShare(component.root(), state.getFilters(component)));
+    }
+    List<Component> ordered =
         components.stream()
-            .map(
-                component ->
-                    tables
-                        .getTable(component.root())
-                        .probeStoredRows(state.getFilters(component), PROBE_ROW_LIMIT))
+            .sorted(Comparator.comparingDouble(each -> knownShares.getOrDefault(each, 0.0)))
             .toList();
-    return Execution.combineFutures(probes)
+    return probeComponent(state, ordered.getFirst())
+        .thenCompose(
+            firstShare -> {
+              if (firstShare == 0) {
+                return CompletableFuture.completedFuture(ordered.getFirst());
+              }
+              List<CompletableFuture<Double>> probes =
+                  ordered.stream().map(component -> probeComponent(state, component)).toList();
+              return Execution.combineFutures(probes)
+                  .thenApply(
+                      _ -> {
+                        List<Double> shares = probes.stream().map(CompletableFuture::join).toList();
+                        return ordered.get(shares.indexOf(Collections.min(shares)));
+                      });
+            });
+  }
+
+  private CompletableFuture<Double> probeComponent(JoinState state, Component component) {
+    Filters filters = state.getFilters(component);
+    return tables
+        .getTable(component.root())
+        .probeStoredRows(filters, PROBE_ROW_LIMIT)
         .thenApply(
-            _ -> {
-              List<Integer> overflowCounts = probes.stream().map(CompletableFuture::join).toList();
-              return components.get(overflowCounts.indexOf(Collections.min(overflowCounts)));
+            share -> {
+              tables.getStatistics().recordOverflowShare(component.root(), filters, share);
+              return share;
             });
   }
 
@@ -116,6 +141,6 @@ final class JoinEvaluator {
     Filters filters = state.getFilters(component);
     return tables.getTable(component.root()).isRequested(filters)
         ? Selectivity.REQUESTED
-        : Selectivity.classifyComponent(component.root().goal(), filters);
+        : Selectivity.classifyFilters(filters);
   }
 }

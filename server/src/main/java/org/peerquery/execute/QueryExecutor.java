@@ -28,6 +28,7 @@ public final class QueryExecutor {
       Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
 
   private final AtomicLong nextPlanId = new AtomicLong();
+  private final FilterStatistics statistics = new FilterStatistics();
   private final Cache<List<Long>, Coverage> coverages =
       Caffeine.newBuilder()
           .executor(Runnable::run)
@@ -93,7 +94,7 @@ public final class QueryExecutor {
       RowMerger merger =
           new RowMerger(
               execution,
-              new RootTables(execution, plan),
+              new RootTables(execution, plan, statistics),
               new RowOrder(query.orderBy()),
               neededRowCount);
       List<Row> merged =

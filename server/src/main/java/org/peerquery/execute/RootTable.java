@@ -1,6 +1,8 @@
 package org.peerquery.execute;
 
+import java.util.HashMap;
 import java.util.Iterator;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.rewrite.GoalPlan;
@@ -18,6 +20,7 @@ final class RootTable {
   private final SourcedRows derivedRows = new SourcedRows();
   private final FilterUnion requested = new FilterUnion();
   private final FilterUnion demanded = new FilterUnion();
+  private final Map<Filters, CompletableFuture<Double>> probes = new HashMap<>();
   private CompletableFuture<Void> requestsDone = CompletableFuture.completedFuture(null);
 
   RootTable(Execution execution, GoalPlan plan) {
@@ -59,9 +62,13 @@ final class RootTable {
 
   /**
    * Loads the rows that pass {@code filters} if no peer has more than {@code rowLimit}, and returns
-   * the number of peers that do.
+   * the share of the peers that do. Joins that probe with the same filters share one request.
    */
-  CompletableFuture<Integer> probeStoredRows(Filters filters, int rowLimit) {
+  CompletableFuture<Double> probeStoredRows(Filters filters, int rowLimit) {
+    return probes.computeIfAbsent(filters, _ -> sendProbe(filters, rowLimit));
+  }
+
+  private CompletableFuture<Double> sendProbe(Filters filters, int rowLimit) {
     return execution
         .dispatchSubqueries(plan.subqueries(), filters.createProbe(rowLimit))
         .thenApply(
@@ -78,7 +85,7 @@ final class RootTable {
                       plan.subqueries().get(index).peer(), results.get(index), storedRows);
                 }
               }
-              return overflowCount;
+              return (double) overflowCount / Math.max(1, results.size());
             });
   }
 

@@ -22,14 +22,20 @@ import org.peerquery.rewrite.RootGoal;
  */
 final class RootTables {
   private final Execution execution;
+  private final FilterStatistics statistics;
   private final Map<RootGoal, RootTable> tables = new LinkedHashMap<>();
   private CompletableFuture<Void> fixpoint = CompletableFuture.completedFuture(null);
   private boolean needsPass;
 
-  RootTables(Execution execution, QueryPlan plan) {
+  RootTables(Execution execution, QueryPlan plan, FilterStatistics statistics) {
+    this.statistics = statistics;
     this.execution = execution;
     plan.goalPlans()
         .forEach((root, goalPlan) -> tables.put(root, new RootTable(execution, goalPlan)));
+  }
+
+  FilterStatistics getStatistics() {
+    return statistics;
   }
 
   RootTable getTable(RootGoal root) {

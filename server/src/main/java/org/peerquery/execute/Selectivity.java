@@ -1,11 +1,7 @@
 package org.peerquery.execute;
 
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.List;
-import org.peerquery.logic.Constraint;
 import org.peerquery.logic.Domain;
-import org.peerquery.logic.Goal;
 import org.peerquery.logic.Interval;
 
 /**
@@ -21,14 +17,9 @@ enum Selectivity {
   SCAN,
   UNFILTERED;
 
-  static Selectivity classifyComponent(Goal goal, Filters filters) {
-    List<Domain> domains = new ArrayList<>(filters.domains().values());
-    for (Constraint constraint : goal.required().constraints()) {
-      if (constraint instanceof Constraint.Member member) {
-        domains.add(member.domain());
-      }
-    }
-    return domains.stream()
+  /** A goal's own constants do not count. They are codes, such as a role, that many rows have. */
+  static Selectivity classifyFilters(Filters filters) {
+    return filters.domains().values().stream()
         .map(Selectivity::classifyDomain)
         .min(Comparator.naturalOrder())
         .orElse(UNFILTERED);

@@ -28,6 +28,7 @@ import org.peerquery.logic.Output;
 import org.peerquery.logic.RowOrder;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.SubqueryResult;
+import org.peerquery.logic.Subsumption;
 import org.peerquery.logic.Term;
 import org.peerquery.logic.Terms;
 import org.peerquery.model.Column;
@@ -112,7 +113,8 @@ public final class RandomGoals {
       List.of(
           "a%",
           "A%", "M%", "Mu%", "Mü%", "mü%", "K%", "k%", "%ll%", "a\\%", "a\\_%", "_", "Z%", "@%",
-          "s%", "a, %", "a,%", "e%", "ệ%", "하%", "a!%", "a\\\\%", "a %");
+          "s%", "a, %", "a,%", "e%", "ệ%", "하%", "a!%", "a\\\\%", "a %", "%, mü%", "a, m%", "%ant",
+          "%S", "M_ller", "ÜÜü%", "%é%");
   private static final int COLUMN_COUNT = 4;
 
   private final Random random;
@@ -182,9 +184,17 @@ public final class RandomGoals {
                             || order.compare(row, page.after()) > 0)
                 .sorted(order)
                 .toList();
-        assertThat(page == null ? result.rows().stream().sorted(order).toList() : result.rows())
-            .as(description)
-            .isEqualTo(sorted.subList(0, Math.min(sorted.size(), selection.rowLimit())));
+        if (page == null) {
+          assertThat(allRows.containsAll(result.rows())).as(description).isTrue();
+          assertThat(result.rows()).as(description).doesNotHaveDuplicates();
+          assertThat(Subsumption.removeSubsumed(result.rows()).stream().sorted(order).toList())
+              .as(description)
+              .isEqualTo(Subsumption.removeSubsumed(sorted));
+        } else {
+          assertThat(result.rows())
+              .as(description)
+              .isEqualTo(sorted.subList(0, Math.min(sorted.size(), selection.rowLimit())));
+        }
         assertThat(result.hasMore())
             .as(description)
             .isEqualTo(sorted.size() > selection.rowLimit());

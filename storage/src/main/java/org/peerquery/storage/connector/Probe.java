@@ -60,9 +60,17 @@ public record Probe(Kind kind, int column, List<@Nullable Object> parameters) {
     }
     if (kind == Kind.MATCHING_RANGE) {
       // LIKE stops reading at a NUL character.
-      return " WHERE " + bounds + " AND (" + operand + " LIKE ? OR instr(" + operand + ", char(0)))";
+      return " WHERE "
+          + bounds
+          + " AND ("
+          + operand
+          + " LIKE ? OR instr("
+          + operand
+          + ", char(0)))";
     }
-    return " WHERE " + bounds + (kind == Kind.RANGE
+    return " WHERE "
+        + bounds
+        + (kind == Kind.RANGE
             ? ""
             : " ORDER BY " + operand + (kind == Kind.DESCENDING_RANGE ? " DESC" : ""));
   }

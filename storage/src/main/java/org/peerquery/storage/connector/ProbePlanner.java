@@ -50,7 +50,8 @@ public final class ProbePlanner {
     List<Interval> intervals = PatternProbes.narrowIntervals(domain);
     for (int index = 0; index < intervals.size(); index++) {
       if (!planner.addInterval(intervals.get(index))) {
-        return planner.planScan(); }
+        return planner.planScan();
+      }
     }
     List<@Nullable Object> keys = planner.keys;
     for (int start = 0; start < keys.size(); start += Probe.MAX_KEYS) {
@@ -63,7 +64,8 @@ public final class ProbePlanner {
                   : keys.subList(start, Math.min(keys.size(), start + Probe.MAX_KEYS))));
     }
     return column.stored().indexed() || planner.probes.size() <= MAX_UNINDEXED_PROBES
-        ? planner.probes : planner.planScan();
+        ? planner.probes
+        : planner.planScan();
   }
 
   private List<Probe> planScan() {
@@ -213,7 +215,6 @@ public final class ProbePlanner {
 
   private void addRange(List<@Nullable Object> bounds) {
     probes.add(createRangeProbe(bounds));
-    
   }
 
   private Probe createRangeProbe(List<@Nullable Object> bounds) {

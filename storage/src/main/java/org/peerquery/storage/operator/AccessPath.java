@@ -1,10 +1,10 @@
 package org.peerquery.storage.operator;
 
-import org.peerquery.logic.LikePattern;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Interval;
+import org.peerquery.logic.LikePattern;
 import org.peerquery.logic.Prefixes;
 import org.peerquery.storage.catalog.PublishedColumn;
 import org.peerquery.storage.connector.ProbeMethod;
@@ -19,6 +19,7 @@ record AccessPath(int atomIndex, int column, Domain domain, int cost) {
 
   private static final int ROWS_PER_KEY = 10;
   private static final int PREFIX_COST = 300;
+
   /** The engine tests a pattern on every entry of the index. */
   private static final int INFIX_COST = 20_000;
 

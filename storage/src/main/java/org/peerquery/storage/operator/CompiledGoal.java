@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Conjunction;
-import org.peerquery.logic.Constraint;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.DomainPushdown;
 import org.peerquery.logic.Goal;
@@ -50,7 +49,7 @@ final class CompiledGoal {
   static @Nullable Domain[] findConstantDomains(Conjunction conjunction, int variableCount) {
     @Nullable Domain[] domains = new Domain[variableCount];
     DomainPushdown.pushConstraints(conjunction.constraints(), domains);
-return domains;
+    return domains;
   }
 
   Goal getGoal() {

@@ -1,6 +1,5 @@
 package org.peerquery.storage.operator;
 
-import org.peerquery.logic.Constraint;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Atom;
+import org.peerquery.logic.Constraint;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.DomainPushdown;
 import org.peerquery.logic.Goal;
@@ -28,6 +28,9 @@ final class GoalExecution {
    * index is tried, and the task's other goals reuse them.
    */
   private static final int SELECTIVE_READ_AHEAD_BYTES = 512 << 10;
+
+  /** A given name has far more rows than a surname, although their paths have the same rank. */
+  private static final int TRIAL_BYTES = 8 << 10;
 
   private final GoalRequest request;
   private final Goal goal;
@@ -59,30 +62,43 @@ final class GoalExecution {
     if (paths == null) {
       return;
     }
+    if (request.fetcher().isEmbedded()
+        && paths.stream().filter(path -> path.cost() < AccessPath.RANGE_COST).count() > 1
+        && joinSmallPath(paths, AccessPath.RANGE_COST, TRIAL_BYTES)) {
+      return;
+    }
     AccessPath best = paths.isEmpty() ? null : paths.get(0);
     boolean isSelective = best != null && best.cost() < AccessPath.RANGE_COST;
     try (RowStream rows =
         openRows(best, isSelective ? SELECTIVE_READ_AHEAD_BYTES : RowStream.READ_AHEAD_BYTES)) {
-      if (rows.isFullyBuffered() || !joinAlternativePath(paths)) {
+      if (rows.isFullyBuffered()
+          || !joinSmallPath(
+              paths.subList(Math.min(1, paths.size()), paths.size()),
+              Integer.MAX_VALUE,
+              RowStream.READ_AHEAD_BYTES)) {
         joinRows(best == null ? 0 : best.atomIndex(), rows, false);
       }
     }
   }
 
   /**
-   * The ranks are guesses. If the first of {@code paths} has many rows, another index may have few.
-   * Returns whether one had.
+   * The ranks are guesses, so this starts from the first index below {@code costLimit} whose rows
+   * fit in {@code maxBytes}. Returns whether there was one.
    */
-  private boolean joinAlternativePath(List<AccessPath> paths) throws SQLException {
-    for (int index = 1; index < paths.size(); index++) {
-      AccessPath path = paths.get(index);
-      if (path.usesIndex()) {
-        try (RowStream rows = openRows(path, RowStream.READ_AHEAD_BYTES)) {
-          if (rows.isFullyBuffered()) {
-            joinRows(path.atomIndex(), rows, false);
-            return true;
-          }
-        }
+  private boolean joinSmallPath(List<AccessPath> paths, int costLimit, int maxBytes)
+      throws SQLException {
+    for (AccessPath path : paths) {
+      int tableIndex = goal.required().getAtomArray()[path.atomIndex()].getTableIndex();
+      List<Row> rows =
+          path.usesIndex() && path.cost() < costLimit
+              ? request.fetcher().readFewRows(tableIndex, path, maxBytes)
+              : null;
+      if (rows != null) {
+        joinRows(
+            path.atomIndex(),
+            RowStream.ofRows(request.fetcher(), request.fetcher().getTable(tableIndex), rows),
+            false);
+        return true;
       }
     }
     return false;

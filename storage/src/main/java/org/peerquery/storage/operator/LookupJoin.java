@@ -137,15 +137,15 @@ final class LookupJoin {
     if (key == null) {
       return false;
     }
-    Row[] rows = request.fetcher().lookUpRows(atom.getTableIndex(), keyColumn, key);
+    List<Row> rows = request.fetcher().lookUpRows(atom.getTableIndex(), keyColumn, key);
     if (rows == null) {
       aborted = true;
       return false;
     }
     boolean matched = false;
-    for (int index = 0; index < rows.length && chargeRow(); index++) {
+    for (int index = 0; index < rows.size() && chargeRow(); index++) {
       matched |=
-          bindRow(atom, rows[index], boundVariables)
+          bindRow(atom, rows.get(index), boundVariables)
               && testDomains(part, newVariables)
               && joinAtoms(
                   groupIndex,

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.RowOrder;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.SubqueryResult;
+import org.peerquery.logic.Subsumption;
 import org.peerquery.model.Row;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.storage.scheduler.WorkBudget;
@@ -23,6 +24,9 @@ final class ResultCollector {
   /** Wide rows count as more work, so a time slice also bounds the size of a result. */
   private static final int BYTES_PER_WORK_UNIT = 512;
 
+  /** A larger result is sent as it is, since only its encoding is kept. */
+  private static final int MAX_REDUCED_ROW_COUNT = 1024;
+
   private final Selection selection;
   private final long memoryLimit;
   private final WorkBudget budget;
@@ -30,7 +34,12 @@ final class ResultCollector {
   // The first row creates one of these two, since most tasks have no row.
   private @Nullable EncodedRows unorderedRows;
   private @Nullable NavigableSet<Row> pageRows;
+
+  /** The first of {@code unorderedRows}, before encoding. */
+  private final List<Row> firstRows = new ArrayList<>();
+
   private long bytes;
+  private boolean mayCompact = true;
 
   ResultCollector(Selection selection, long memoryLimit, WorkBudget budget) {
     this.selection = selection;
@@ -58,6 +67,8 @@ final class ResultCollector {
     if (page == null) {
       if (unorderedRows == null) {
         unorderedRows = new EncodedRows();
+      } else if (mayCompact && unorderedRows.size() == selection.rowLimit()) {
+        unorderedRows = compactRows(unorderedRows);
       }
       addUnorderedRow(unorderedRows, row);
     } else {
@@ -81,6 +92,9 @@ final class ResultCollector {
       throw budget.stopAtRowLimit();
     }
     if (rows.addRow(row)) {
+      if (firstRows.size() < MAX_REDUCED_ROW_COUNT) {
+        firstRows.add(row);
+      }
       bytes += rowBytes;
       budget.chargeRows((int) (rowBytes / BYTES_PER_WORK_UNIT));
     }
@@ -108,7 +122,7 @@ final class ResultCollector {
     if (pageRows == null) {
       return unorderedRows == null
           ? SubqueryResult.EMPTY
-          : new SubqueryResult(unorderedRows, false, null);
+          : new SubqueryResult(removeSubsumed(unorderedRows), false, null);
     }
     List<Row> list = new ArrayList<>(pageRows);
     boolean hasMore = list.size() > selection.rowLimit();
@@ -116,6 +130,29 @@ final class ResultCollector {
       list.removeLast();
     }
     return new SubqueryResult(list, hasMore, null);
+  }
+
+  /** Makes room under the row limit, and is tried again only if it frees a quarter of that. */
+  private EncodedRows compactRows(EncodedRows rows) {
+    List<Row> kept = removeSubsumed(rows);
+    mayCompact = 4L * kept.size() <= 3L * rows.size();
+    if (kept.size() == rows.size()) {
+      return rows;
+    }
+    EncodedRows compacted = new EncodedRows();
+    kept.forEach(compacted::addRow);
+    firstRows.clear();
+    firstRows.addAll(kept);
+    return compacted;
+  }
+
+  /** Goals that differ in their lost columns yield the same record several times. */
+  private List<Row> removeSubsumed(EncodedRows rows) {
+    if (rows.size() <= 1 || rows.size() > firstRows.size()) {
+      return rows;
+    }
+    List<Row> kept = Subsumption.removeSubsumed(firstRows);
+    return kept.size() == rows.size() ? rows : kept;
   }
 
   /** The rows of an unfinished page are dropped, since they are not its first rows. */

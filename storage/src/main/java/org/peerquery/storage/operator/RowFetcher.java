@@ -16,28 +16,20 @@ import org.peerquery.storage.connector.Lookup;
 import org.peerquery.storage.connector.Probe;
 import org.peerquery.storage.connector.ProbePlanner;
 import org.peerquery.storage.connector.Session;
+import org.peerquery.storage.operator.SharedRows.Read;
 import org.peerquery.storage.scheduler.WorkBudget;
 import org.peerquery.storage.summary.LookupCache;
 
-/**
- * Reads the tables for one task. It keeps small results, which the task's other goals mostly need
- * too.
- */
+/** Reads the tables for one task. Small results go to its {@link SharedRows}. */
 final class RowFetcher {
   static final int MAX_LOOKUP_ROWS = 32;
 
   private static final int MAX_LOOKUP_BYTES = 32 << 10;
-  private static final int MAX_SHARED_RESULTS = 32;
-  private static final int MAX_SHARED_INTERVALS = 256;
-
-  private record SharedResult(int tableIndex, int column, Domain domain, List<Row> rows) {}
 
   private final Session session;
   private final CompiledSubquery subquery;
   private final WorkBudget budget;
-  private final List<SharedResult> sharedResults = new ArrayList<>(2);
-  private final Lookup[] sharedLookups = new Lookup[MAX_SHARED_RESULTS];
-  private int sharedLookupCount;
+  private final SharedRows sharedRows = new SharedRows();
   private int executionCount;
 
   RowFetcher(Session session, CompiledSubquery subquery, WorkBudget budget) {
@@ -63,36 +55,29 @@ final class RowFetcher {
   }
 
   /** Returns the rows that have {@code key} in {@code column}, or null if there are many. */
-  Row @Nullable [] lookUpRows(int tableIndex, int column, Object key) throws SQLException {
-    Lookup lookup = new Lookup(tableIndex, column, key, subquery.getUsedColumns(tableIndex));
-    Lookup cached = findLookup(lookup);
-    if (cached != null) {
-      return cached.getRows();
+  @Nullable List<Row> lookUpRows(int tableIndex, int column, Object key) throws SQLException {
+    Read read = new Read(tableIndex, column, key);
+    List<Row> known = sharedRows.findRows(read);
+    if (known != null || sharedRows.isKnownToExceed(read, 0)) {
+      return known;
     }
     PublishedTable table = getTable(tableIndex);
-    Row[] rows = readKeyRows(table, column, key);
-    if (rows != null) {
+    // A view can change without a commit, as one that reads the clock does.
+    LookupCache cache = table.view() ? null : session.findLookupCache();
+    Lookup lookup = new Lookup(tableIndex, column, key, subquery.getUsedColumns(tableIndex));
+    Lookup cached = cache == null ? null : cache.findLookup(lookup);
+    Row[] rows = cached != null ? cached.getRows() : readKeyRows(table, column, key);
+    if (rows == null) {
+      sharedRows.recordExcess(read, 0);
+      return null;
+    }
+    if (cache != null && cached == null) {
       lookup.setRows(rows);
-      if (sharedLookupCount < sharedLookups.length) {
-        sharedLookups[sharedLookupCount++] = lookup;
-      }
-      LookupCache cache = session.findLookupCache();
-      // A view can change without a commit, as one that reads the clock does.
-      if (cache != null && !table.view()) {
-        cache.offerLookup(lookup);
-      }
+      cache.offerLookup(lookup);
     }
-    return rows;
-  }
-
-  private @Nullable Lookup findLookup(Lookup request) {
-    for (int index = 0; index < sharedLookupCount; index++) {
-      if (sharedLookups[index].isSameRequest(request)) {
-        return sharedLookups[index];
-      }
-    }
-    LookupCache cache = session.findLookupCache();
-    return cache == null ? null : cache.findLookup(request);
+    known = Arrays.asList(rows);
+    sharedRows.offerRows(read, known);
+    return known;
   }
 
   private Row @Nullable [] readKeyRows(PublishedTable table, int column, Object key)
@@ -125,46 +110,80 @@ final class RowFetcher {
    * Opens the rows on {@code path}, or all rows if it is null. Buffers the first {@code
    * readAheadBytes}.
    */
-  @SuppressWarnings(
-      "ReferenceEquality") // A shortcut for a filter that reaches several goals unchanged.
   RowStream openRows(int tableIndex, @Nullable AccessPath path, int readAheadBytes)
       throws SQLException {
-    int column = path == null ? -1 : path.column();
-    Domain domain = path == null ? Domain.NOT_NULL : path.domain();
-    for (int index = 0; index < sharedResults.size(); index++) {
-      SharedResult shared = sharedResults.get(index);
-      if (shared.tableIndex() == tableIndex
-          && shared.column() == column
-          && (shared.domain() == domain || shared.domain().equals(domain))) {
-        return RowStream.ofRows(this, getTable(tableIndex), shared.rows());
-      }
+    List<Object> keys = path == null ? null : path.domain().getPoints();
+    if (path != null && keys != null) {
+      return openKeyRows(tableIndex, path, keys, readAheadBytes);
     }
-    PublishedTable table = getTable(tableIndex);
-    Object key =
-        domain.intervals().size() == 1 && domain.intervals().get(0).isPoint()
-            ? domain.intervals().get(0).low()
-            : null;
-    Lookup cached =
-        key == null
-            ? null
-            : findLookup(new Lookup(tableIndex, column, key, subquery.getUsedColumns(tableIndex)));
-    if (cached != null) {
-      return RowStream.ofRows(this, table, Arrays.asList(cached.getRows()));
+    Read read = createRead(tableIndex, path);
+    List<Row> known = sharedRows.findRows(read);
+    if (known != null) {
+      return RowStream.ofRows(this, getTable(tableIndex), known);
     }
-    RowStream rows =
-        openProbes(
-            tableIndex,
-            path,
-            path == null
-                ? List.of(Probe.SCAN)
-                : ProbePlanner.planProbes(table.columns().get(column), column, domain));
-    if (readAheadBytes > 0
-        && rows.readAhead(readAheadBytes)
-        && sharedResults.size() < MAX_SHARED_RESULTS
-        && domain.intervals().size() <= MAX_SHARED_INTERVALS) {
-      sharedResults.add(new SharedResult(tableIndex, column, domain, rows.getBufferedRows()));
+    RowStream rows = openProbes(tableIndex, path, planProbes(tableIndex, path));
+    if (readAheadBytes > 0 && rows.readAhead(readAheadBytes)) {
+      sharedRows.offerRows(read, rows.getBufferedRows());
     }
     return rows;
+  }
+
+  /** Returns the rows on {@code path}, or null if they exceed {@code maxBytes}. */
+  @Nullable List<Row> readFewRows(int tableIndex, AccessPath path, int maxBytes)
+      throws SQLException {
+    Read read = createRead(tableIndex, path);
+    if (sharedRows.isKnownToExceed(read, maxBytes)) {
+      return null;
+    }
+    try (RowStream rows = openRows(tableIndex, path, maxBytes)) {
+      if (rows.isFullyBuffered()) {
+        return rows.getBufferedRows();
+      }
+    }
+    sharedRows.recordExcess(read, maxBytes);
+    return null;
+  }
+
+  private static Read createRead(int tableIndex, @Nullable AccessPath path) {
+    return path == null
+        ? new Read(tableIndex, -1, Domain.NOT_NULL)
+        : new Read(tableIndex, path.column(), path.domain());
+  }
+
+  /** Probes only for the {@code keys} that no earlier read has covered. */
+  private RowStream openKeyRows(
+      int tableIndex, AccessPath path, List<Object> keys, int readAheadBytes) throws SQLException {
+    List<Row> knownRows = new ArrayList<>();
+    List<Object> missingKeys = new ArrayList<>();
+    for (Object key : keys) {
+      List<Row> known = sharedRows.findRows(new Read(tableIndex, path.column(), key));
+      if (known == null) {
+        missingKeys.add(key);
+      } else {
+        knownRows.addAll(known);
+      }
+    }
+    if (missingKeys.isEmpty()) {
+      return RowStream.ofRows(this, getTable(tableIndex), knownRows);
+    }
+    AccessPath missing =
+        missingKeys.size() == keys.size()
+            ? path
+            : new AccessPath(
+                path.atomIndex(), path.column(), Domain.ofPoints(missingKeys), path.cost());
+    RowStream rows = openProbes(tableIndex, missing, planProbes(tableIndex, missing));
+    if (readAheadBytes > 0 && rows.readAhead(readAheadBytes)) {
+      sharedRows.offerRowsByKey(tableIndex, path.column(), missingKeys, rows.getBufferedRows());
+    }
+    rows.addBufferedRows(knownRows);
+    return rows;
+  }
+
+  private List<Probe> planProbes(int tableIndex, @Nullable AccessPath path) {
+    return path == null
+        ? List.of(Probe.SCAN)
+        : ProbePlanner.planProbes(
+            getColumn(tableIndex, path.column()), path.column(), path.domain());
   }
 
   RowStream openProbes(int tableIndex, @Nullable AccessPath path, List<Probe> probes) {

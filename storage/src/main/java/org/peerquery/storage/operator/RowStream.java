@@ -62,6 +62,14 @@ final class RowStream implements AutoCloseable {
     }
   }
 
+  /** Adds {@code rows} to a stream that has not been read from. */
+  void addBufferedRows(List<Row> rows) {
+    if (!rows.isEmpty()) {
+      bufferedRows = new ArrayList<>(bufferedRows);
+      bufferedRows.addAll(rows);
+    }
+  }
+
   boolean isFullyBuffered() {
     return cursor == null && probeIndex == probes.size();
   }

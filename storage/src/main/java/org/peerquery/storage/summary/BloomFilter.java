@@ -1,10 +1,10 @@
 package org.peerquery.storage.summary;
 
-import java.util.function.IntConsumer;
-import java.time.LocalDate;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
+import java.time.LocalDate;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Interval;
@@ -14,11 +14,14 @@ import org.peerquery.model.Values;
 import org.peerquery.wire.Messages;
 
 /**
- * A Bloom filter of one column's values. For text it also holds each word and its prefixes of 3, 5 and 8 characters, case-folded, which decide most {@code LIKE} and {@code ILIKE} patterns whatever the order of the words. All bits of an entry lie in one word,
- * so a test touches one cache line. Immutable.
+ * A Bloom filter of one column's values. For text it also holds each word and its prefixes of 3, 5
+ * and 8 characters, case-folded, which decide most {@code LIKE} and {@code ILIKE} patterns whatever
+ * the order of the words. All bits of an entry lie in one word, so a test touches one cache line.
+ * Immutable.
  */
 final class BloomFilter {
   private static final int MAX_WORDS = 1 << 18;
+
   /** Bit n is set if the prefixes of n characters are entries. */
   private static final long PREFIX_LENGTHS = 1 << 3 | 1 << 5 | 1 << 8;
 

@@ -3,7 +3,6 @@ package org.peerquery.storage.summary;
 import static org.peerquery.wire.Messages.checkIndex;
 
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.LongConsumer;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.EncodedSubquery;

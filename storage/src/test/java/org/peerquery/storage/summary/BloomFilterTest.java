@@ -2,11 +2,13 @@ package org.peerquery.storage.summary;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.LocalDate;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.peerquery.logic.Domain;
+import org.peerquery.logic.Interval;
 import org.peerquery.logic.LikePattern;
 import org.peerquery.storage.RandomGoals;
 
@@ -49,5 +51,39 @@ class BloomFilterTest {
             IntStream.range(1_000_000, 1_010_000)
                 .filter(index -> !filter.excludesDomain(Domain.ofPoints(List.of(index + ", J.")))))
         .hasSizeLessThan(500);
+  }
+
+  @Test
+  void excludesPatternsByTheirWordsInAnyCaseAndOrder() {
+    BloomFilter.Entries entries = new BloomFilter.Entries();
+    entries.addValue("Therese Łewonbach");
+    BloomFilter filter = entries.createFilter();
+
+    for (String pattern : List.of("therese łew%", "% ŁEWONBACH", "%wonb%", "_herese %", "th%")) {
+      assertThat(filter.excludesDomain(Domain.ofPattern(new LikePattern(pattern, true, false))))
+          .as(pattern)
+          .isFalse();
+    }
+    for (String pattern : List.of("therese łewski%", "% gijanbach%", "% łewonb")) {
+      assertThat(filter.excludesDomain(Domain.ofPattern(new LikePattern(pattern, true, false))))
+          .as(pattern)
+          .isTrue();
+    }
+  }
+
+  @Test
+  void excludesARangeOfDaysWithoutAValue() {
+    BloomFilter.Entries entries = new BloomFilter.Entries();
+    LocalDate stored = LocalDate.of(1793, 7, 23);
+    entries.addValue(stored);
+    BloomFilter filter = entries.createFilter();
+
+    for (int offset = -9; offset < 3; offset++) {
+      Interval week =
+          new Interval(stored.plusDays(offset), true, stored.plusDays(offset + 6L), true);
+      assertThat(filter.excludesDomain(Domain.ofIntervals(List.of(week))))
+          .as("%s", week)
+          .isEqualTo(offset < -6 || offset > 0);
+    }
   }
 }

@@ -1,0 +1,137 @@
+package org.peerquery.logic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.peerquery.model.ValueFunction;
+import org.peerquery.model.ValueType;
+
+class DomainPushdownTest {
+  private static final Term COLUMN = new Term.Variable(0);
+  private static final List<String> SURNAME_FIRST = List.of("", ", ", "");
+  private static final List<String> GIVEN_FIRST = List.of("", " ", "");
+  private static final List<List<String>> TEMPLATES =
+      List.of(SURNAME_FIRST, GIVEN_FIRST, List.of("", " (", ")"), List.of("a", "b", "%"));
+  private static final List<String> FRAGMENTS =
+      List.of("a", "A", "b", "B", "ü", "Ü", " ", ",", ", ", "(", ")", "%", "\\");
+
+  @Test
+  void keepsEveryMatchingValueOfRandomConversions() {
+    Random random = new Random(1);
+    int matchCount = 0;
+    for (int iteration = 0; iteration < 50_000; iteration++) {
+      List<String> stored = TEMPLATES.get(random.nextInt(TEMPLATES.size()));
+      Object[] values = {Templates.formatText(stored, List.of(drawText(random), drawText(random)))};
+      Term term =
+          random.nextInt(3) == 0
+              ? parsePart(stored, random.nextInt(2))
+              : reorderName(
+                  stored, TEMPLATES.get(random.nextInt(TEMPLATES.size())), random.nextInt(2));
+      if (Terms.evaluateTerm(term, values) instanceof String text) {
+        String prefix = text.substring(0, random.nextInt(text.length() + 1));
+        Domain domain =
+            switch (random.nextInt(4)) {
+              case 0 -> Domain.ofPoints(List.of(text, drawText(random)));
+              case 1 -> Domain.ofIntervals(List.of(Prefixes.toInterval(prefix)));
+              case 2 -> createPattern(LikePattern.escapeText(prefix) + "%", false);
+              default -> createPattern(LikePattern.escapeText(swapCase(prefix)) + "%", true);
+            };
+        Domain[] domains = new Domain[1];
+        DomainPushdown.pushDomain(term, domain, domains);
+        matchCount++;
+        assertThat(domains[0] == null || domains[0].contains(values[0]))
+            .as("%s in %s for %s", term, domain, values[0])
+            .isTrue();
+      }
+    }
+    assertThat(matchCount).isGreaterThan(10_000);
+  }
+
+  @Test
+  void passesAPatternThroughAReorderedName() {
+    Domain[] domains = new Domain[1];
+    DomainPushdown.pushDomain(
+        reorderName(SURNAME_FIRST, GIVEN_FIRST, 1), createPattern("therese łew%", true), domains);
+
+    assertThat(domains[0]).isEqualTo(createPattern("łew%, therese", true));
+  }
+
+  @Test
+  void combinesThePartsOfOneText() {
+    Domain[] domains = new Domain[1];
+    DomainPushdown.pushConstraints(
+        List.of(
+            new Constraint.Member(parsePart(GIVEN_FIRST, 1), Domain.ofPoints(List.of("Kant"))),
+            new Constraint.Member(parsePart(GIVEN_FIRST, 0), Domain.ofPoints(List.of("Immanuel")))),
+        domains);
+
+    assertThat(domains[0].getPoints()).containsExactly("Immanuel Kant");
+  }
+
+  @Test
+  void convertsRangesBetweenDatesAndText() {
+    LocalDate first = LocalDate.of(1793, 7, 23);
+    Domain years = createRange(first, first.plusYears(5));
+    Domain spelledYears = createRange("1793-07-23", "1798-07-23");
+
+    assertThat(pushCast(ValueType.TEXT, ValueType.DATE, years)).isEqualTo(spelledYears);
+    assertThat(pushCast(ValueType.DATE, ValueType.TEXT, spelledYears)).isEqualTo(years);
+    assertThat(
+            pushCast(ValueType.TEXT, ValueType.DATE, createRange(first, first.plusDays(1)))
+                .getPoints())
+        .containsExactly("1793-07-23", "1793-07-24");
+    assertThat(
+            pushCast(ValueType.DATE, ValueType.TEXT, createRange("1793", "1798-07-23"))
+                .contains(first))
+        .isTrue();
+  }
+
+  private static Domain pushCast(ValueType from, ValueType to, Domain domain) {
+    Domain[] domains = new Domain[1];
+    DomainPushdown.pushDomain(
+        new Term.Call(new ValueFunction.Cast(from, to), List.of(COLUMN)), domain, domains);
+    return domains[0];
+  }
+
+  private static Domain createRange(Object low, Object high) {
+    return Domain.ofIntervals(List.of(new Interval(low, true, high, true)));
+  }
+
+  private static Domain createPattern(String pattern, boolean ignoreCase) {
+    return Domain.ofPattern(new LikePattern(pattern, ignoreCase, false));
+  }
+
+  private static Term parsePart(List<String> segments, int index) {
+    return new Term.Call(new ValueFunction.ParseText(segments, index), List.of(COLUMN));
+  }
+
+  private static Term reorderName(List<String> stored, List<String> shown, int firstIndex) {
+    return new Term.Call(
+        new ValueFunction.FormatText(shown),
+        List.of(parsePart(stored, firstIndex), parsePart(stored, 1 - firstIndex)));
+  }
+
+  private static String drawText(Random random) {
+    List<String> fragments = new ArrayList<>();
+    for (int count = random.nextInt(4); count > 0; count--) {
+      fragments.add(FRAGMENTS.get(random.nextInt(FRAGMENTS.size())));
+    }
+    return String.join("", fragments);
+  }
+
+  private static String swapCase(String text) {
+    StringBuilder swapped = new StringBuilder();
+    text.codePoints()
+        .map(
+            each ->
+                Character.isUpperCase(each)
+                    ? Character.toLowerCase(each)
+                    : Character.toUpperCase(each))
+        .forEach(swapped::appendCodePoint);
+    return swapped.toString();
+  }
+}
