@@ -104,7 +104,8 @@ final class PostgresEncodings {
       for (SQLWarning notice = statement.getWarnings();
           notice != null;
           notice = notice.getNextWarning()) {
-        if (notice.getMessage() instanceof String message && message.matches("\\p{XDigit}+")) {
+        String message = String.valueOf(notice.getMessage());
+        if (message.matches("\\p{XDigit}+")) {
           return message;
         }
       }
