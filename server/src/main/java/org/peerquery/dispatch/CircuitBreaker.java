@@ -2,8 +2,11 @@ package org.peerquery.dispatch;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -19,15 +22,22 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a database that cannot keep up from using the deadline of every query. Thread-safe.
  *
- * <p>The breaker opens when many recent tasks have failed after a long wait. While it is open,
- * every task is still tried, but fails with {@code TIMEOUT} after {@link #OPEN_TIMEOUT_MILLIS}, so
- * a database that has recovered is covered by the next query. A few such tasks continue as probes,
- * and the breaker stays open only as long as those fail. See journal/weak-members.md.
+ * <p>The breaker opens when many recent tasks have reached their deadline after a long wait. While
+ * it is open, every task is still tried, but fails with {@code TIMEOUT} after {@link
+ * #OPEN_TIMEOUT_MILLIS}, so a database that has recovered is covered by the next query. A few such
+ * tasks continue as probes, and the breaker stays open only as long as those fail. See
+ * journal/weak-members.md.
  */
 final class CircuitBreaker implements SubqueryEvaluator {
   static final int MIN_FAILURE_COUNT = 8;
   static final int MAX_PROBE_COUNT = 2;
   static final long MIN_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /**
+   * A short first period suffices after a burst. A failed probe or a relapse gives the long one.
+   */
+  static final long FIRST_OPEN_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
+
   static final long OPEN_NANOS = TimeUnit.SECONDS.toNanos(4);
 
   private static final long OPEN_TIMEOUT_MILLIS = 150;
@@ -40,6 +50,7 @@ final class CircuitBreaker implements SubqueryEvaluator {
 
   private final SubqueryEvaluator delegate;
   private final LongSupplier nanoClock;
+  private final List<TrackedBatch> pendingBatches = new ArrayList<>();
 
   /** The tasks of about the last {@link #WINDOW_NANOS}, and those of them that stalled. */
   private double taskCount;
@@ -47,13 +58,13 @@ final class CircuitBreaker implements SubqueryEvaluator {
   private double failureCount;
   private long lastRecordNanos;
   private int probeCount;
-  private volatile long closeNanos;
+  private long closeNanos;
 
   CircuitBreaker(SubqueryEvaluator delegate, LongSupplier nanoClock) {
     this.delegate = delegate;
     this.nanoClock = nanoClock;
     lastRecordNanos = nanoClock.getAsLong();
-    closeNanos = lastRecordNanos;
+    closeNanos = lastRecordNanos - OPEN_NANOS;
   }
 
   @Override
@@ -63,38 +74,34 @@ final class CircuitBreaker implements SubqueryEvaluator {
 
   @Override
   public void submitBatch(List<Task> tasks, Consumer<List<Completion>> listener) {
-    long startNanos = nanoClock.getAsLong();
-    if (isOpen()) {
-      new ShortenedBatch(listener, startNanos).submitTasks(tasks);
-    } else {
-      delegate.submitBatch(
-          tasks,
-          completions -> {
-            recordCompletions(completions, startNanos);
-            listener.accept(completions);
-          });
+    TrackedBatch batch;
+    List<Task> submitted;
+    synchronized (this) {
+      // A task that waits for a lock can complete long after its deadline.
+      pendingBatches.removeIf(TrackedBatch::recordOverdueTasks);
+      batch = new TrackedBatch(listener);
+      submitted = tasks.stream().map(batch::trackTask).toList();
+      pendingBatches.add(batch);
+    }
+    delegate.submitBatch(submitted, batch::handleCompletions);
+    if (batch.wasOpen) {
+      CompletableFuture.delayedExecutor(OPEN_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS, Runnable::run)
+          .execute(batch::timeOutTasks);
     }
   }
 
-  boolean isOpen() {
+  synchronized boolean isOpen() {
     return nanoClock.getAsLong() - closeNanos < 0;
   }
 
-  private synchronized void recordCompletions(List<Completion> completions, long startNanos) {
-    boolean isLate = nanoClock.getAsLong() - startNanos >= MIN_STALL_NANOS;
-    int stalledCount = 0;
-    for (Completion completion : completions) {
-      UnreachedReason failure = completion.result().failure();
-      if (isLate && failure != null && failure != UnreachedReason.ROW_LIMIT) {
-        stalledCount++;
-      }
-    }
-    addCounts(completions.size(), stalledCount);
+  private void recordStall() {
+    addCounts(1, 1);
     boolean wasOpen = isOpen();
-    if (stalledCount > 0
-        && (wasOpen || failureCount >= MIN_FAILURE_COUNT)
+    if ((wasOpen || failureCount >= MIN_FAILURE_COUNT)
         && failureCount >= MIN_FAILURE_SHARE * taskCount) {
-      closeNanos = lastRecordNanos + OPEN_NANOS;
+      closeNanos =
+          lastRecordNanos
+              + (lastRecordNanos - closeNanos < OPEN_NANOS ? OPEN_NANOS : FIRST_OPEN_NANOS);
       if (!wasOpen) {
         LoggerFactory.getLogger(CircuitBreaker.class)
             .warn(
@@ -107,7 +114,7 @@ final class CircuitBreaker implements SubqueryEvaluator {
     }
   }
 
-  private synchronized void addCounts(int addedTaskCount, int addedFailureCount) {
+  private void addCounts(int addedTaskCount, int addedFailureCount) {
     long nowNanos = nanoClock.getAsLong();
     double decay = Math.exp((lastRecordNanos - nowNanos) / WINDOW_NANOS);
     lastRecordNanos = nowNanos;
@@ -115,92 +122,114 @@ final class CircuitBreaker implements SubqueryEvaluator {
     failureCount = decay * failureCount + addedFailureCount;
   }
 
-  private synchronized boolean tryStartProbe() {
-    if (probeCount == MAX_PROBE_COUNT) {
-      return false;
-    }
-    probeCount++;
-    return true;
-  }
-
-  private synchronized void endProbe() {
-    probeCount--;
-  }
-
-  /** One batch while the breaker is open. Its state is guarded by the breaker's lock. */
-  private final class ShortenedBatch {
+  /** One batch. Its state, like the breaker's, is guarded by the breaker's lock. */
+  private final class TrackedBatch {
     private final Consumer<List<Completion>> listener;
-    private final long startNanos;
+    private final long startNanos = nanoClock.getAsLong();
 
-    /** The deadlines of the tasks that have neither completed nor been timed out, by task id. */
-    private final Map<Long, Deadline> pendingDeadlines = new HashMap<>();
+    /** The deadlines of the tasks that have not been counted, by task id. */
+    private final Map<Long, Deadline> uncountedTasks = new HashMap<>();
 
-    /** Whether each task that was timed out continues as a probe, by task id. */
-    private final Map<Long, Boolean> timedOutTasks = new HashMap<>();
+    private final Set<Long> shortenedIds = new HashSet<>();
+    private final Set<Long> timedOutIds = new HashSet<>();
+    private final boolean wasOpen = isOpen();
 
-    ShortenedBatch(Consumer<List<Completion>> listener, long startNanos) {
+    TrackedBatch(Consumer<List<Completion>> listener) {
       this.listener = listener;
-      this.startNanos = startNanos;
-    }
-
-    void submitTasks(List<Task> tasks) {
-      delegate.submitBatch(tasks.stream().map(this::shortenTask).toList(), this::handleCompletions);
-      CompletableFuture.delayedExecutor(OPEN_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS, Runnable::run)
-          .execute(this::timeOutTasks);
     }
 
     /** Leaves the tasks of a shared snapshot alone, because each waits for the others. */
-    private Task shortenTask(Task task) {
-      if (task.selection().snapshot() != null
-          || task.deadline().getRemainingMillis() > MAX_SHORTENED_TIMEOUT_MILLIS) {
-        return task;
+    Task trackTask(Task task) {
+      Task tracked = task;
+      if (wasOpen
+          && task.selection().snapshot() == null
+          && task.deadline().getRemainingMillis() <= MAX_SHORTENED_TIMEOUT_MILLIS) {
+        shortenedIds.add(task.id());
+        tracked =
+            new Task(
+                task.id(),
+                task.asker(),
+                task.subquery(),
+                task.selection(),
+                Deadline.afterMillis(PROBE_TIMEOUT_MILLIS));
       }
-      Deadline deadline = Deadline.afterMillis(PROBE_TIMEOUT_MILLIS);
-      pendingDeadlines.put(task.id(), deadline);
-      return new Task(task.id(), task.asker(), task.subquery(), task.selection(), deadline);
+      uncountedTasks.put(task.id(), tracked.deadline());
+      return tracked;
     }
 
-    private void handleCompletions(List<Completion> completions) {
-      List<Completion> timely = new ArrayList<>();
-      synchronized (CircuitBreaker.this) {
-        for (Completion completion : completions) {
-          pendingDeadlines.remove(completion.taskId());
-          Boolean isProbe = timedOutTasks.remove(completion.taskId());
-          if (isProbe == null) {
-            timely.add(completion);
-          } else if (isProbe) {
-            endProbe();
-            recordCompletions(List.of(completion), startNanos);
+    /** Returns whether all tasks have been counted. */
+    boolean recordOverdueTasks() {
+      if (isLate()) {
+        for (long taskId : List.copyOf(uncountedTasks.keySet())) {
+          if (Objects.requireNonNull(uncountedTasks.get(taskId)).isExpired()) {
+            countTask(taskId, /* hasStalled= */ true);
           }
         }
-        recordCompletions(timely, startNanos);
+      }
+      return uncountedTasks.isEmpty();
+    }
+
+    void handleCompletions(List<Completion> completions) {
+      List<Completion> timely = new ArrayList<>(completions.size());
+      synchronized (CircuitBreaker.this) {
+        for (Completion completion : completions) {
+          UnreachedReason failure = completion.result().failure();
+          countTask(
+              completion.taskId(),
+              failure != null && failure != UnreachedReason.ROW_LIMIT && isLate());
+          shortenedIds.remove(completion.taskId());
+          if (!timedOutIds.contains(completion.taskId())) {
+            timely.add(completion);
+          }
+        }
       }
       if (!timely.isEmpty()) {
         listener.accept(timely);
       }
     }
 
-    private void timeOutTasks() {
+    void timeOutTasks() {
       List<Completion> timeouts = new ArrayList<>();
       List<Deadline> cancelled = new ArrayList<>();
       synchronized (CircuitBreaker.this) {
-        pendingDeadlines.forEach(
-            (taskId, deadline) -> {
-              timeouts.add(
-                  new Completion(taskId, SubqueryResult.ofFailure(UnreachedReason.TIMEOUT)));
-              boolean isProbe = tryStartProbe();
-              timedOutTasks.put(taskId, isProbe);
-              if (!isProbe) {
-                cancelled.add(deadline);
-              }
-            });
-        pendingDeadlines.clear();
-        addCounts(cancelled.size(), cancelled.size());
+        for (long taskId : shortenedIds) {
+          timeouts.add(new Completion(taskId, SubqueryResult.ofFailure(UnreachedReason.TIMEOUT)));
+          timedOutIds.add(taskId);
+          if (uncountedTasks.containsKey(taskId)) {
+            if (probeCount < MAX_PROBE_COUNT) {
+              probeCount++;
+            } else {
+              cancelled.add(uncountedTasks.remove(taskId));
+              addCounts(1, 1);
+            }
+          }
+        }
       }
       if (!timeouts.isEmpty()) {
         listener.accept(timeouts);
       }
       cancelled.forEach(Deadline::cancel);
+    }
+
+    private void countTask(long taskId, boolean hasStalled) {
+      if (uncountedTasks.remove(taskId) == null) {
+        return;
+      }
+      if (timedOutIds.contains(taskId)) {
+        probeCount--;
+      }
+      if (!hasStalled) {
+        addCounts(1, 0);
+      } else if (wasOpen || !isOpen()) {
+        recordStall();
+      } else {
+        // A task from before the opening is no evidence that the stall continues.
+        addCounts(1, 1);
+      }
+    }
+
+    private boolean isLate() {
+      return nanoClock.getAsLong() - startNanos >= MIN_STALL_NANOS;
     }
   }
 }

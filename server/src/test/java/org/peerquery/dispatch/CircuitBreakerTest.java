@@ -57,12 +57,22 @@ final class CircuitBreakerTest {
   @Test
   void breakerStaysOpenOnlyWhileProbesFail() {
     openBreaker();
-    nowNanos.addAndGet(CircuitBreaker.OPEN_NANOS / 2);
+    nowNanos.addAndGet(CircuitBreaker.FIRST_OPEN_NANOS / 2);
     assertThat(submitTasks(STALLED_ASKER, 1, 2_000).getFirst().join()).isEqualTo(TIMEOUT);
     failStalledTasks();
     nowNanos.addAndGet(CircuitBreaker.OPEN_NANOS - 1);
     assertThat(breaker.isOpen()).isTrue();
     nowNanos.incrementAndGet();
+    assertThat(breaker.isOpen()).isFalse();
+  }
+
+  @Test
+  void overdueTasksOpenItBrieflyAlthoughTheyNeverComplete() {
+    submitTasks(STALLED_ASKER, 2 * CircuitBreaker.MIN_FAILURE_COUNT, 0);
+    nowNanos.addAndGet(CircuitBreaker.MIN_STALL_NANOS);
+    submitTasks("bonn", 1, 2_000);
+    assertThat(breaker.isOpen()).isTrue();
+    nowNanos.addAndGet(CircuitBreaker.FIRST_OPEN_NANOS);
     assertThat(breaker.isOpen()).isFalse();
   }
 
