@@ -153,10 +153,19 @@ final class Coordinator implements AutoCloseable {
         mayDecline ? QueryBudget.createFirstConfirmationDeadline(deadline) : deadline);
   }
 
+  /** Refuses a query whose answer would only report healthy peers as timed out. */
   private CompletableFuture<byte[]> runOnVersion(QueryCall call, long version, Deadline deadline) {
     return graphs
         .getGraph(version, deadline)
-        .thenCompose(graph -> runOnGraph(call, graph, deadline));
+        .thenCompose(
+            graph ->
+                QueryBudget.hasTimeToExecute(deadline, call.body().timeoutMillis())
+                    ? runOnGraph(call, graph, deadline)
+                    : createFailure(
+                        ErrorCode.VERSION_UNCONFIRMED,
+                        "obtained version "
+                            + version
+                            + " too late to ask the peers within timeout_ms"));
   }
 
   private CompletableFuture<byte[]> runOnGraph(

@@ -2,6 +2,7 @@ package org.peerquery.coordinate;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -9,7 +10,9 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.dispatch.Dispatcher;
 import org.peerquery.logic.SubqueryResult;
@@ -19,7 +22,6 @@ import org.peerquery.model.Layout;
 import org.peerquery.model.Mapping;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.model.PeerQueryException;
-import org.peerquery.model.Rule;
 import org.peerquery.model.Table;
 import org.peerquery.model.ValueType;
 import org.peerquery.registry.GraphSource;
@@ -27,9 +29,10 @@ import org.peerquery.rewrite.SearchScheduler;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs queries that it derives from the mappings, without sending a message, so that the JIT has
- * compiled the planner, and its memos are filled, before users wait for them. It runs on the first
- * graph, and again whenever the mappings have doubled, as they do while a network is set up.
+ * Runs queries that it derives from the layouts of the mappings' targets, without sending a
+ * message, so that the JIT has compiled the planner, and its memos are filled, before users wait
+ * for them. It runs on the first graph, and again whenever the mappings have doubled, as they do
+ * while a network is set up.
  */
 final class WarmUp {
   /** How long the warm-up runs although users' queries need this coordinator. */
@@ -41,14 +44,14 @@ final class WarmUp {
   /** How long after the first run a coordinator still passes on the queries that would wait. */
   private static final long RAMP_UP_MILLIS = 20_000;
 
-  private static final int MAX_JOIN_COUNT = 3;
-  private static final int MAX_SELECTED_COUNT = 8;
+  private static final int MAX_JOIN_COUNT = 6;
+  private static final int MAX_SELECTED_COUNT = 11;
 
   /** How long the warm-up continues while no user's query takes over. */
   private static final long MAX_DURATION_MILLIS = 60_000;
 
-  private static final int MAX_TABLE_COUNT = 150;
-  private static final int QUERIES_PER_TABLE = 4;
+  private static final int MAX_MAPPING_COUNT = 150;
+  private static final int QUERIES_PER_MAPPING = 3;
   private static final Dispatcher EMPTY_DISPATCHER =
       (_, subqueries, _, _) ->
           CompletableFuture.completedFuture(
@@ -92,40 +95,49 @@ final class WarmUp {
   }
 
   /**
-   * Returns a query with a filter on one text column, or null if there is none. It reads the table
-   * that {@code rule} fills, and those that are joined to it by foreign keys in either direction.
+   * Returns a wide query on the table that has the most foreign keys to and from it, or null if it
+   * would select no shared text column. The filter is on that table or its one inner join, and
+   * further tables are optional.
    */
-  static @Nullable String deriveQuery(Layout layout, Rule rule, Random random) {
-    List<Table> joined = new ArrayList<>(List.of(layout.tables().get(rule.targetTableIndex())));
+  static @Nullable String deriveQuery(Layout layout, Random random) {
     List<Table> candidates = new ArrayList<>(layout.tables());
     Collections.shuffle(candidates, random);
+    List<Table> joined =
+        new ArrayList<>(
+            List.of(
+                Collections.max(
+                    candidates, Comparator.comparingLong(table -> countNeighbors(layout, table)))));
     int joinCount = 1 + random.nextInt(MAX_JOIN_COUNT);
     StringBuilder from = new StringBuilder(quoteName(joined.getFirst().name()));
     for (int index = 0; index < joined.size(); index++) {
       Table table = joined.get(index);
       for (Table candidate : candidates) {
-        Optional<String> condition =
-            findJoinCondition(table, candidate).or(() -> findJoinCondition(candidate, table));
+        Optional<String> condition = findJoinCondition(table, candidate);
         if (joined.size() <= joinCount && !joined.contains(candidate) && condition.isPresent()) {
           joined.add(candidate);
-          from.append(" JOIN ")
+          from.append(joined.size() == 2 ? " JOIN " : " LEFT JOIN ")
               .append(quoteName(candidate.name()))
               .append(" ON ")
               .append(condition.get());
         }
       }
     }
-    List<String> cells = new ArrayList<>();
-    joined.forEach(table -> cells.addAll(listTextColumns(table)));
+    List<Table> required = joined.subList(0, Math.min(2, joined.size()));
+    List<String> filtered =
+        required.stream()
+            .flatMap(table -> listColumns(table, column -> column.type() == ValueType.TEXT))
+            .toList();
+    List<String> cells =
+        new ArrayList<>(joined.stream().flatMap(table -> listColumns(table, _ -> true)).toList());
     Collections.shuffle(cells, random);
-    return cells.isEmpty()
+    return filtered.isEmpty()
         ? null
         : "SELECT "
             + String.join(", ", cells.subList(0, Math.min(MAX_SELECTED_COUNT, cells.size())))
             + " FROM "
             + from
             + " WHERE "
-            + cells.getLast()
+            + filtered.get(random.nextInt(filtered.size()))
             + " = ?";
   }
 
@@ -150,7 +162,7 @@ final class WarmUp {
       Deadline blockingEnd = Deadline.afterMillis(BLOCKING_MILLIS);
       Deadline decliningEnd = Deadline.afterMillis(MAX_DECLINING_MILLIS);
       Deadline end = Deadline.afterMillis(MAX_DURATION_MILLIS);
-      for (Mapping mapping : mappings.subList(0, Math.min(MAX_TABLE_COUNT, mappings.size()))) {
+      for (Mapping mapping : mappings.subList(0, Math.min(MAX_MAPPING_COUNT, mappings.size()))) {
         if (blockingEnd.isExpired()) {
           readiness.complete(null);
         }
@@ -161,7 +173,7 @@ final class WarmUp {
             && !(blockingEnd.isExpired() && pipeline.get().hasAnsweredQueries())
             && !Thread.currentThread().isInterrupted()
             && !mapping.rules().isEmpty()) {
-          runTableQueries(graph, mapping, random);
+          runTargetQueries(graph, mapping, random);
         }
       }
     } finally {
@@ -181,11 +193,11 @@ final class WarmUp {
     firstRun.complete(null);
   }
 
-  private void runTableQueries(MappingGraph graph, Mapping mapping, Random random) {
+  private void runTargetQueries(MappingGraph graph, Mapping mapping, Random random) {
     QueryPipeline offline = pipeline.get().withDispatcher(EMPTY_DISPATCHER);
-    Rule rule = mapping.rules().get(random.nextInt(mapping.rules().size()));
-    for (int index = 0; index < QUERIES_PER_TABLE; index++) {
-      String sql = deriveQuery(graph.getLayout(mapping.target()), rule, random);
+
+    for (int index = 0; index < QUERIES_PER_MAPPING; index++) {
+      String sql = deriveQuery(graph.getLayout(mapping.target()), random);
       if (sql != null) {
         runQuery(offline, graph, mapping.target(), sql, random.nextBoolean());
       }
@@ -210,9 +222,16 @@ final class WarmUp {
     }
   }
 
+  private static Optional<String> findJoinCondition(Table first, Table second) {
+    return findReference(first, second).or(() -> findReference(second, first));
+  }
+
   /** Returns the equality of a foreign key of {@code child} with the key of {@code parent}. */
-  private static Optional<String> findJoinCondition(Table child, Table parent) {
-    Optional<Column> key = parent.columns().stream().filter(Column::local).findFirst();
+  private static Optional<String> findReference(Table child, Table parent) {
+    Optional<Column> key =
+        parent.columns().stream()
+            .filter(column -> column.local() && column.referencedTable() == null)
+            .findFirst();
     return child.columns().stream()
         .filter(column -> column.local() && parent.name().equals(column.referencedTable()))
         .findFirst()
@@ -227,11 +246,16 @@ final class WarmUp {
     return quoteName(table.name()) + "." + quoteName(column.name());
   }
 
-  private static List<String> listTextColumns(Table table) {
+  private static Stream<String> listColumns(Table table, Predicate<Column> condition) {
     return table.columns().stream()
-        .filter(column -> !column.local() && column.type() == ValueType.TEXT)
-        .map(column -> quoteColumn(table, column))
-        .toList();
+        .filter(column -> !column.local() && condition.test(column))
+        .map(column -> quoteColumn(table, column));
+  }
+
+  private static long countNeighbors(Layout layout, Table table) {
+    return layout.tables().stream()
+        .filter(other -> findJoinCondition(table, other).isPresent())
+        .count();
   }
 
   private static String quoteName(String name) {

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a database that cannot keep up from using the deadline of every query. Thread-safe.
  *
- * <p>The breaker opens when many recent tasks have reached their deadline after a long wait. While
+ * <p>The breaker opens when most recent tasks have reached their deadline after a long wait. While
  * it is open, every task is still tried, but fails with {@code TIMEOUT} after {@link
  * #OPEN_TIMEOUT_MILLIS}, so a database that has recovered is covered by the next query. A few such
  * tasks continue as probes, and the breaker stays open only as long as those fail. See
@@ -42,7 +42,7 @@ final class CircuitBreaker implements SubqueryEvaluator {
 
   private static final long OPEN_TIMEOUT_MILLIS = 150;
   private static final long PROBE_TIMEOUT_MILLIS = 1_000;
-  private static final double MIN_FAILURE_SHARE = 0.2;
+  private static final double MIN_FAILURE_SHARE = 0.5;
   private static final double WINDOW_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** A query with more time than this has asked to wait for slow peers. */
@@ -116,7 +116,9 @@ final class CircuitBreaker implements SubqueryEvaluator {
 
   private void addCounts(int addedTaskCount, int addedFailureCount) {
     long nowNanos = nanoClock.getAsLong();
-    double decay = Math.exp((lastRecordNanos - nowNanos) / WINDOW_NANOS);
+    // The tasks that the breaker timed out itself must not open it again.
+    boolean hasJustClosed = lastRecordNanos - closeNanos < 0 && nowNanos - closeNanos >= 0;
+    double decay = hasJustClosed ? 0 : Math.exp((lastRecordNanos - nowNanos) / WINDOW_NANOS);
     lastRecordNanos = nowNanos;
     taskCount = decay * taskCount + addedTaskCount;
     failureCount = decay * failureCount + addedFailureCount;
@@ -173,10 +175,7 @@ final class CircuitBreaker implements SubqueryEvaluator {
       List<Completion> timely = new ArrayList<>(completions.size());
       synchronized (CircuitBreaker.this) {
         for (Completion completion : completions) {
-          UnreachedReason failure = completion.result().failure();
-          countTask(
-              completion.taskId(),
-              failure != null && failure != UnreachedReason.ROW_LIMIT && isLate());
+          countTask(completion.taskId(), isStall(completion.result().failure()));
           shortenedIds.remove(completion.taskId());
           if (!timedOutIds.contains(completion.taskId())) {
             timely.add(completion);
@@ -226,6 +225,13 @@ final class CircuitBreaker implements SubqueryEvaluator {
         // A task from before the opening is no evidence that the stall continues.
         addCounts(1, 1);
       }
+    }
+
+    /** An evaluator whose queue is stuck refuses tasks at once, so no probe would get through. */
+    private boolean isStall(@Nullable UnreachedReason failure) {
+      return failure != null
+          && failure != UnreachedReason.ROW_LIMIT
+          && (isLate() || (wasOpen && failure == UnreachedReason.OVERLOADED));
     }
 
     private boolean isLate() {

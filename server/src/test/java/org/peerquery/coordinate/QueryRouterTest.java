@@ -86,6 +86,16 @@ final class QueryRouterTest {
   }
 
   @Test
+  void versionThatIsConfirmedTooLateGivesARefusalInsteadOfTimeouts() {
+    asker.graphs.latestGraph = FakeGraphSource.GRAPHS.getFirst();
+    asker.graphs.confirmation = new CompletableFuture<>();
+    CompletableFuture<QueryResponse> response =
+        submitBody(BODY.replace("60000", "2000"), TimeUnit.MILLISECONDS.toNanos(1_350));
+    asker.graphs.confirmation.complete(2L);
+    assertFailure(response, ErrorCode.VERSION_UNCONFIRMED);
+  }
+
+  @Test
   void errorFromAStaleGraphIsDiscarded() throws Exception {
     asker.graphs.latestGraph =
         new MappingGraph(0, new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
