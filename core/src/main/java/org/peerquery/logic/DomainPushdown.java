@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ValueFunction;
 import org.peerquery.model.ValueType;
@@ -16,6 +17,9 @@ import org.peerquery.model.Values;
  * than the exact preimage: they choose probes, and the original condition is tested on every row.
  */
 public final class DomainPushdown {
+  private static final int YEAR_LENGTH = 4;
+  private static final Term ONE = new Term.Constant(1L);
+
 
   /** A text that {@code PARSE_TEXT} calls read parts of. */
   private record ParsedText(List<String> segments, Term text) {}
@@ -67,7 +71,7 @@ public final class DomainPushdown {
             domain);
       } else if (!pushReformattedPoints(call, domain)) {
         for (int index = 0; index < call.getArgumentCount(); index++) {
-          Domain preimage = findArgumentDomain(call.function(), index, domain);
+          Domain preimage = findArgumentDomain(call, index, domain);
           if (preimage != null) {
             narrowTerm(call.getArgument(index), preimage);
           }
@@ -136,18 +140,60 @@ public final class DomainPushdown {
   }
 
   private static @Nullable Domain findArgumentDomain(
-      ValueFunction function, int argumentIndex, Domain domain) {
+      Term.Call call, int argumentIndex, Domain domain) {
+    ValueFunction function = call.function();
     if (function instanceof ValueFunction.FormatText format) {
       return TemplateDomains.findPartDomain(format.segments(), argumentIndex, domain);
     }
     if (function instanceof ValueFunction.Cast cast
         && (cast.from() == ValueType.DATE || cast.to() == ValueType.DATE)
         && domain.getPoints() == null) {
-      return castDateRanges(cast.from(), domain);
+      Domain years =
+          cast.from() == ValueType.DATE ? mapPrefixes(domain, DomainPushdown::findYear) : null;
+      return years != null ? years : castDateRanges(cast.from(), domain);
     }
-    return function instanceof ValueFunction.OneWay
+    if (function instanceof ValueFunction.OneWay) {
+      return argumentIndex == 0 && returnsPrefix(call)
+          ? mapPrefixes(domain, Prefixes::toInterval)
+          : null;
+    }
+    return Functions.findPreimage(function, domain);
+  }
+
+  /** Returns whether the result of {@code call} is a prefix of its first argument. */
+  private static boolean returnsPrefix(Term.Call call) {
+    return (call.function() == ValueFunction.OneWay.SUBSTR && call.getArgument(1).equals(ONE))
+        || (call.function() == ValueFunction.OneWay.SPLIT_PART && call.getArgument(2).equals(ONE));
+  }
+
+  /**
+   * Applies {@code mapper} to the text with which all values of each interval begin. Returns null
+   * if an interval is neither a point nor a prefix, or if {@code mapper} returns null.
+   */
+  private static @Nullable Domain mapPrefixes(
+      Domain domain, Function<String, @Nullable Interval> mapper) {
+    List<Interval> intervals = new ArrayList<>();
+    for (Interval interval : domain.intervals()) {
+      String prefix =
+          interval.isPoint() && interval.low() instanceof String text
+              ? text
+              : Prefixes.findPrefix(interval);
+      Interval mapped = prefix == null ? null : mapper.apply(prefix);
+      if (mapped == null) {
+        return null;
+      }
+      intervals.add(mapped);
+    }
+    return Domain.ofIntervals(intervals);
+  }
+
+  /** Returns the dates of the year with which {@code prefix} begins, or null if it has none. */
+  private static @Nullable Interval findYear(String prefix) {
+    String year = prefix.substring(0, Math.min(prefix.length(), YEAR_LENGTH));
+    Object first = Values.parseCanonical(ValueType.DATE, year + "-01-01");
+    return first == null
         ? null
-        : Functions.findPreimage(function, domain);
+        : new Interval(first, true, Values.parseCanonical(ValueType.DATE, year + "-12-31"), true);
   }
 
   /** Dates and their canonical spellings have the same order. */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.peerquery.model.ValueFunction;
+import org.peerquery.model.ValueFunction.OneWay;
 import org.peerquery.model.ValueType;
 
 class DomainPushdownTest {
@@ -133,5 +134,38 @@ class DomainPushdownTest {
                     : Character.toUpperCase(each))
         .forEach(swapped::appendCodePoint);
     return swapped.toString();
+  }
+
+  private static Domain createPrefix(String prefix) {
+    return Domain.ofIntervals(List.of(Prefixes.toInterval(prefix)));
+  }
+
+  private static Domain pushThroughCall(Domain domain, ValueFunction function, Object... constants) {
+    List<Term> arguments = new ArrayList<>(List.of(COLUMN));
+    for (Object constant : constants) {
+      arguments.add(new Term.Constant(constant));
+    }
+    Domain[] domains = new Domain[1];
+    DomainPushdown.pushDomain(new Term.Call(function, arguments), domain, domains);
+    return domains[0];
+  }
+
+  @Test
+  void narrowsATextByItsLeadingPartOnly() {
+    Domain year = createPrefix("1793");
+    assertThat(pushThroughCall(year, OneWay.SPLIT_PART, "/", 1L)).isEqualTo(year);
+    assertThat(pushThroughCall(Domain.ofPoints(List.of("1793")), OneWay.SUBSTR, 1L, 4L)).isEqualTo(year);
+    assertThat(pushThroughCall(year, OneWay.SPLIT_PART, "/", 2L)).isNull();
+    assertThat(pushThroughCall(year, OneWay.SUBSTR, 2L, 1L)).isNull();
+    Domain range = Domain.ofIntervals(List.of(new Interval("1790", true, "1793", true)));
+    assertThat(pushThroughCall(range, OneWay.SPLIT_PART, "/", 1L)).isNull();
+  }
+
+  @Test
+  void narrowsADateByTheYearOfItsText() {
+    ValueFunction cast = new ValueFunction.Cast(ValueType.DATE, ValueType.TEXT);
+    Interval year = new Interval(LocalDate.of(1793, 1, 1), true, LocalDate.of(1793, 12, 31), true);
+    assertThat(pushThroughCall(createPrefix("1793-0"), cast)).isEqualTo(Domain.ofIntervals(List.of(year)));
+    assertThat(pushThroughCall(createPrefix("179"), cast)).isNull();
   }
 }

@@ -92,6 +92,30 @@ class MappingCheckerTest {
   }
 
   @Test
+  void acceptsAnEmptyRowForARoleThatWasNotSent() {
+    graph.addPeers("r", "letter: id, title", "party: id, letter_id letter, role, name");
+    graph.addPeers("s", "party: letter, role, name");
+    graph.saveMapping(
+        """
+        INSERT INTO s.party (letter, role, name)
+        SELECT title, CASE p.role WHEN 'aut' THEN 'from' WHEN 'rcp' THEN 'to' END, p.name
+        FROM r.letter l JOIN r.party p ON p.letter_id = l.id
+        """);
+    String back =
+        """
+        INSERT INTO r.letter (id, title) SELECT MAKE_KEY('l', p.*), letter FROM s.party p;
+        INSERT INTO r.party (letter_id, role, name)
+        SELECT MAKE_KEY('l', p.*), CASE role WHEN 'from' THEN 'aut' WHEN 'to' THEN 'rcp' END, name FROM s.party p;
+        INSERT INTO r.party (letter_id, role, name)
+        SELECT MAKE_KEY('l', p.*), CASE role WHEN 'from' THEN 'rcp' END, %s FROM s.party p
+        """;
+    graph.saveMapping(back.formatted("NULL"));
+    assertThat(graph.checkNetwork()).isEmpty();
+    graph.saveMapping(back.formatted("name"));
+    assertThat(graph.checkNetwork()).extracting(Finding::kind).contains(Finding.Kind.ROUND_TRIP);
+  }
+
+  @Test
   void warnsOfSwappedColumns() {
     copyColumns("a", "b", "sender, recipient", "sender, recipient");
     assertThat(copyColumns("b", "a", "sender, recipient", "sender, recipient")).isEmpty();

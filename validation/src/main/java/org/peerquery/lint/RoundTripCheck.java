@@ -142,11 +142,19 @@ final class RoundTripCheck {
           position < reader.outputs().size() && !evaluator.isExhausted();
           position++) {
         Set<Object> sentValues = collectValues(sentRows, position);
-        for (Object value : collectValues(returnedRows, position)) {
-          if (!sentValues.contains(value) && !writtenLiterals.contains(value)) {
+        Set<Object> returnedValues = collectValues(returnedRows, position);
+        ColumnRef column = (ColumnRef) reader.outputs().get(position);
+        Set<Row> table =
+            returned.getOrDefault(reader.from().get(column.fromIndex()).tableIndex(), Set.of());
+        for (Object value : returnedValues) {
+          boolean isPlaceholder =
+              probe.findColumn(value) == null
+                  && returnedValues.containsAll(sentValues)
+                  && isSoleValue(value, column.columnIndex(), table);
+          if (!sentValues.contains(value) && !writtenLiterals.contains(value) && !isPlaceholder) {
             reportValue(
                 reader,
-                (ColumnRef) reader.outputs().get(position),
+                column,
                 value,
                 sentValues,
                 probed,
@@ -157,11 +165,25 @@ final class RoundTripCheck {
     }
   }
 
+  /**
+   * Returns whether the rows with {@code value} in the column have no other known cell. A layout
+   * with a column for each role returns such a row for a role that was not sent.
+   */
+  private static boolean isSoleValue(Object value, int columnIndex, Set<Row> rows) {
+    return rows.stream()
+        .filter(row -> value.equals(row.get(columnIndex)))
+        .allMatch(row -> row.toList().stream().filter(RoundTripCheck::isValue).count() == 1);
+  }
+
+  private static boolean isValue(@Nullable Object cell) {
+    return cell != null && !(cell instanceof Key);
+  }
+
   private static Set<Object> collectValues(List<Row> rows, int position) {
     Set<Object> values = new LinkedHashSet<>();
     for (Row row : rows) {
       Object cell = row.get(position);
-      if (cell != null && !(cell instanceof Key)) {
+      if (isValue(cell)) {
         values.add(cell);
       }
     }

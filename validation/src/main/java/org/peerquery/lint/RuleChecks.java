@@ -70,6 +70,7 @@ final class RuleChecks {
       Column column = table.columns().get(columnIndex);
       if (rule.select().outputs().get(columnIndex) instanceof Expression.Literal(Object value)
           && value != null
+          && !value.equals(column.defaultValue())
           && !graph.getLayout(mapping.target()).referencesCodeTable(column)
           && !isClassifier(mapping, rule, table, columnIndex, value)) {
         String sourceTable =

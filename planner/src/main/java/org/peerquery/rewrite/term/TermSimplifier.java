@@ -107,6 +107,8 @@ public final class TermSimplifier {
     }
     return switch (function) {
       case NullIf _ -> addGuard(first, call, guards);
+      case FormatText format when format.segments().equals(List.of("", "")) ->
+          addGuard(first, first, guards);
       case FormatText format when isReassembly(format, arguments) ->
           addGuard(getFirstArgument(first), first, guards);
       case Cast cast -> simplifyCast(cast, first, guards);
