@@ -78,4 +78,6 @@ has no `peer_scoped`, which three case files cover, and it crosses the rows of `
 
 `network check` reports clauses 2 and 3 always. Clause 1 changes rows only if two derived rows of the source can share a primary
 key, so it is reported only if an incoming mapping writes that table with several rules or with a join that its key does not
-determine. That is still many: 1,341 of the 3,200 mappings of a generated network of 800 peers.
+determine. That still named 1,341 of the 3,200 mappings of a generated network of 800 peers, and four of examples/catalogs, none
+of which an upgrade can change. Now only mappings that release 0.1.0 saved are named: their revisions have no version hash. Neither
+network has such a finding now.

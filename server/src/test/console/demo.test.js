@@ -170,6 +170,8 @@ test("an administrator edits a mapping, and a link keeps its version", async (co
   await editor.fill(originalSql.replace(";", " WHERE l.year < 1790;"));
   await findButton(page, "Check").press("Enter");
   await waitForText(page, "On folk songs");
+  await waitForText(page, "Whose rows would reach bonn");
+  await waitForText(page, "All columns");
   await saveScreenshot(page, "mapping-check");
   await findButton(page, "Save").press("Enter");
   await waitForText(page, "Saved in version 2");

@@ -110,9 +110,12 @@ class MappingCheckerTest {
         SELECT MAKE_KEY('l', p.*), CASE role WHEN 'from' THEN 'rcp' END, %s FROM s.party p
         """;
     graph.saveMapping(back.formatted("NULL"));
-    assertThat(graph.checkNetwork()).isEmpty();
+    assertThat(graph.checkNetwork()).extracting(Finding::mapping).doesNotContain("r_to_s");
     graph.saveMapping(back.formatted("name"));
-    assertThat(graph.checkNetwork()).extracting(Finding::kind).contains(Finding.Kind.ROUND_TRIP);
+    assertThat(graph.checkNetwork())
+        .filteredOn(finding -> finding.mapping().equals("r_to_s"))
+        .extracting(Finding::kind)
+        .containsExactly(Finding.Kind.ROUND_TRIP);
   }
 
   @Test
