@@ -187,6 +187,10 @@ test("an administrator edits a mapping, and a link keeps its version", async (co
     method: "DELETE",
     headers: { Authorization: `Bearer ${admin_token}` },
   });
+  const withoutWeimar = await openBonn(context, GOETHE_SEARCH, "query_token");
+  await waitForText(withoutWeimar, /[1-9] excluded/);
+  await withoutWeimar.getByText("Why archives are excluded").press("Enter");
+  await waitForText(withoutWeimar, /vienna.*: no mapping leads here/);
   await page.getByText("Show version 1").press("Enter");
   await findButton(page, "Copy to the editor").press("Enter");
   await findButton(page, "Save").press("Enter");

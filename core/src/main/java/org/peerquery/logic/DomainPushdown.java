@@ -20,7 +20,6 @@ public final class DomainPushdown {
   private static final int YEAR_LENGTH = 4;
   private static final Term ONE = new Term.Constant(1L);
 
-
   /** A text that {@code PARSE_TEXT} calls read parts of. */
   private record ParsedText(List<String> segments, Term text) {}
 

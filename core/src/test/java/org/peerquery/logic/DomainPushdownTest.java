@@ -140,7 +140,8 @@ class DomainPushdownTest {
     return Domain.ofIntervals(List.of(Prefixes.toInterval(prefix)));
   }
 
-  private static Domain pushThroughCall(Domain domain, ValueFunction function, Object... constants) {
+  private static Domain pushThroughCall(
+      Domain domain, ValueFunction function, Object... constants) {
     List<Term> arguments = new ArrayList<>(List.of(COLUMN));
     for (Object constant : constants) {
       arguments.add(new Term.Constant(constant));
@@ -154,7 +155,8 @@ class DomainPushdownTest {
   void narrowsATextByItsLeadingPartOnly() {
     Domain year = createPrefix("1793");
     assertThat(pushThroughCall(year, OneWay.SPLIT_PART, "/", 1L)).isEqualTo(year);
-    assertThat(pushThroughCall(Domain.ofPoints(List.of("1793")), OneWay.SUBSTR, 1L, 4L)).isEqualTo(year);
+    assertThat(pushThroughCall(Domain.ofPoints(List.of("1793")), OneWay.SUBSTR, 1L, 4L))
+        .isEqualTo(year);
     assertThat(pushThroughCall(year, OneWay.SPLIT_PART, "/", 2L)).isNull();
     assertThat(pushThroughCall(year, OneWay.SUBSTR, 2L, 1L)).isNull();
     Domain range = Domain.ofIntervals(List.of(new Interval("1790", true, "1793", true)));
@@ -165,7 +167,8 @@ class DomainPushdownTest {
   void narrowsADateByTheYearOfItsText() {
     ValueFunction cast = new ValueFunction.Cast(ValueType.DATE, ValueType.TEXT);
     Interval year = new Interval(LocalDate.of(1793, 1, 1), true, LocalDate.of(1793, 12, 31), true);
-    assertThat(pushThroughCall(createPrefix("1793-0"), cast)).isEqualTo(Domain.ofIntervals(List.of(year)));
+    assertThat(pushThroughCall(createPrefix("1793-0"), cast))
+        .isEqualTo(Domain.ofIntervals(List.of(year)));
     assertThat(pushThroughCall(createPrefix("179"), cast)).isNull();
   }
 }

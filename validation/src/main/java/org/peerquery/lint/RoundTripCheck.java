@@ -152,13 +152,7 @@ final class RoundTripCheck {
                   && returnedValues.containsAll(sentValues)
                   && isSoleValue(value, column.columnIndex(), table);
           if (!sentValues.contains(value) && !writtenLiterals.contains(value) && !isPlaceholder) {
-            reportValue(
-                reader,
-                column,
-                value,
-                sentValues,
-                probed,
-                probe.findColumn(value));
+            reportValue(reader, column, value, sentValues, probed, probe.findColumn(value));
           }
         }
       }
