@@ -114,7 +114,7 @@ final class GoalExecution {
     if (output == null
         || !(output.term() instanceof Term.Variable variable)
         || paths == null
-        || (!paths.isEmpty() && paths.get(0).cost() < AccessPath.RANGE_COST)) {
+        || hasSelectivePath(paths, variable.index())) {
       return;
     }
     Domain domain =
@@ -150,6 +150,21 @@ final class GoalExecution {
         }
       }
     }
+  }
+
+  /** A sample would read most of the sort column's index to find the few rows on such a path. */
+  private boolean hasSelectivePath(List<AccessPath> paths, int sortVariable) throws SQLException {
+    for (AccessPath path : paths) {
+      Atom atom = goal.required().getAtomArray()[path.atomIndex()];
+      if (path.cost() < AccessPath.RANGE_COST
+          || (path.usesIndex()
+              && path.isFromRequest()
+              && atom.getVariable(path.column()) != sortVariable
+              && request.fetcher().readFewRows(atom.getTableIndex(), path, RowStream.READ_AHEAD_BYTES) != null)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the paths to start from, the best first, or null if the goal has no row. */
