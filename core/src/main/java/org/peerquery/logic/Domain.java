@@ -57,9 +57,10 @@ public record Domain(boolean allowsKeys, List<Interval> intervals, List<LikePatt
     return !allowsKeys && intervals.isEmpty();
   }
 
+  @SuppressWarnings("ReferenceEquality") // A shortcut for the shared constants.
   public boolean contains(@Nullable Object value) {
-    if (value == null) {
-      return false;
+    if (value == null || this == VALUES || this == NOT_NULL) {
+      return value != null;
     }
     int low = 0;
     int high = intervals.size() - 1;

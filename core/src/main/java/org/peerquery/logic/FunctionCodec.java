@@ -65,43 +65,42 @@ final class FunctionCodec {
     return encoded.build();
   }
 
-  /** Decodes a function, and checks that it takes {@code argumentCount} arguments. */
-  static ValueFunction decodeFunction(FunctionProto.Function encoded, int argumentCount) {
-    ValueFunction function =
-        switch (encoded.getKindCase()) {
-          case CODE_LIST ->
-              new CodeList(
-                  convertAll(encoded.getCodeList().getCodesList(), FunctionCodec::decodeCode),
-                  unpackNullableValue(encoded.getCodeList().getOtherwise()));
-          case NULL_IF -> new NullIf(unpackValue(encoded.getNullIf()));
-          case FORMAT_TEXT ->
-              new FormatText(List.copyOf(encoded.getFormatText().getSegmentsList()));
-          case PARSE_TEXT -> {
-            var parse = encoded.getParseText();
-            yield new ParseText(
-                List.copyOf(parse.getSegmentsList()),
-                checkIndex(parse.getPlaceholderIndex(), parse.getSegmentsCount() - 1));
-          }
-          case CAST ->
-              new Cast(
-                  VALUE_TYPES.decodeConstant(encoded.getCast().getFrom()),
-                  VALUE_TYPES.decodeConstant(encoded.getCast().getTo()));
-          case ARITHMETIC -> {
-            var arithmetic = encoded.getArithmetic();
-            yield new Arithmetic(
-                OPERATORS.decodeConstant(arithmetic.getOperator()),
-                unpackValue(arithmetic.getOperand()),
-                arithmetic.getOperandFirst(),
-                VALUE_TYPES.decodeConstant(arithmetic.getResultType()));
-          }
-          case ONE_WAY -> ONE_WAY_FUNCTIONS.decodeConstant(encoded.getOneWay());
-          case KIND_NOT_SET -> throw Messages.createUnknownError("value function");
-        };
+  static ValueFunction decodeFunction(FunctionProto.Function encoded) {
+    return switch (encoded.getKindCase()) {
+      case CODE_LIST ->
+          new CodeList(
+              convertAll(encoded.getCodeList().getCodesList(), FunctionCodec::decodeCode),
+              unpackNullableValue(encoded.getCodeList().getOtherwise()));
+      case NULL_IF -> new NullIf(unpackValue(encoded.getNullIf()));
+      case FORMAT_TEXT -> new FormatText(List.copyOf(encoded.getFormatText().getSegmentsList()));
+      case PARSE_TEXT -> {
+        var parse = encoded.getParseText();
+        yield new ParseText(
+            List.copyOf(parse.getSegmentsList()),
+            checkIndex(parse.getPlaceholderIndex(), parse.getSegmentsCount() - 1));
+      }
+      case CAST ->
+          new Cast(
+              VALUE_TYPES.decodeConstant(encoded.getCast().getFrom()),
+              VALUE_TYPES.decodeConstant(encoded.getCast().getTo()));
+      case ARITHMETIC -> {
+        var arithmetic = encoded.getArithmetic();
+        yield new Arithmetic(
+            OPERATORS.decodeConstant(arithmetic.getOperator()),
+            unpackValue(arithmetic.getOperand()),
+            arithmetic.getOperandFirst(),
+            VALUE_TYPES.decodeConstant(arithmetic.getResultType()));
+      }
+      case ONE_WAY -> ONE_WAY_FUNCTIONS.decodeConstant(encoded.getOneWay());
+      case KIND_NOT_SET -> throw Messages.createUnknownError("value function");
+    };
+  }
+
+  static void checkCall(ValueFunction function, int argumentCount) {
     if (argumentCount == 0 || !isWellFormed(function, argumentCount)) {
       throw Messages.createError(
           "invalid call of " + function + " with " + argumentCount + " arguments");
     }
-    return function;
   }
 
   private static FunctionProto.CodeList.Code encodeCode(Code code) {

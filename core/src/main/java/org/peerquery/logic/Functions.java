@@ -23,15 +23,14 @@ public final class Functions {
 
   /** Applies {@code function} to values. An argument of the wrong type makes the result NULL. */
   public static @Nullable Object applyFunction(ValueFunction function, List<Object> arguments) {
-    Object first = arguments.getFirst();
+    Object first = arguments.get(0);
     return switch (function) {
       case CodeList codeList -> lookUpCode(codeList, first);
       case NullIf nullIf -> first.equals(nullIf.value()) ? null : first;
       case FormatText format -> Templates.formatText(format.segments(), arguments);
-      case ParseText parse -> {
-        List<String> parts = Templates.parseText(parse.segments(), Values.formatValue(first));
-        yield parts == null ? null : parts.get(parse.placeholderIndex());
-      }
+      case ParseText parse ->
+          Templates.parsePart(
+              parse.segments(), Values.formatValue(first), parse.placeholderIndex());
       case Cast cast ->
           first instanceof Fraction
               ? null

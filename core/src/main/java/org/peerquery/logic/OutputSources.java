@@ -1,7 +1,6 @@
 package org.peerquery.logic;
 
 import static org.peerquery.wire.Messages.checkIndex;
-import static org.peerquery.wire.Messages.parseMessage;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -10,15 +9,14 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ValueFunction;
-import org.peerquery.proto.SubqueryProto;
 import org.peerquery.proto.SubqueryProto.SubqueryHeader;
 import org.peerquery.wire.Messages;
 
 /**
- * The header of an encoded subquery that names, for each result column, the stored columns that all
- * its values are copied or reversibly converted from. A peer that has the preimage of a filter's
- * value in none of them can reply without decoding the goals. A false header only costs its sender
- * rows.
+ * The header of an encoded subquery that names, for each result column that all goals output from
+ * their required part, as they do the filtered ones, the stored columns that all its values are
+ * copied or reversibly converted from. A peer that has the preimage of a filter's value in none of
+ * them can reply without decoding the goals. A false header only costs its sender rows.
  */
 public final class OutputSources {
 
@@ -112,9 +110,7 @@ public final class OutputSources {
       return last.preimage();
     }
     @Nullable Domain[] preimages = new Domain[CONVERSION_VARIABLE_COUNT];
-    Term term =
-        new GoalDecoder(preimages.length, 0)
-            .decodeTerm(parseMessage(SubqueryProto.Term.parser(), conversion), 0);
+    Term term = GoalCodec.decodeConversion(conversion, preimages.length);
     DomainPushdown.pushDomain(term, domain, preimages);
     INVERSIONS[slot] = new Inversion(conversion, domain, preimages[0]);
     return preimages[0];
@@ -123,27 +119,11 @@ public final class OutputSources {
   static SubqueryHeader createHeader(Subquery subquery) {
     List<Goal> goals = subquery.goals();
     int columnCount = goals.isEmpty() ? 0 : goals.get(0).columnCount();
-    List<Set<List<Source>>> sourcesByColumn = new ArrayList<>(columnCount);
-    for (int column = 0; column < columnCount; column++) {
-      sourcesByColumn.add(new LinkedHashSet<>());
-    }
-    for (Goal goal : goals) {
-      addSources(goal.required(), goal.required(), sourcesByColumn);
-      for (Conjunction[] group : goal.getGroupArrays()) {
-        for (Conjunction alternative : group) {
-          addSources(alternative, goal.required(), sourcesByColumn);
-        }
-      }
-    }
     SubqueryHeader.Builder header =
         SubqueryHeader.newBuilder().setLayoutFingerprint(subquery.layoutFingerprint());
     for (int column = 0; column < columnCount; column++) {
-      Set<List<Source>> outputs = sourcesByColumn.get(column);
-      int sourceCount = 0;
-      for (List<Source> sources : outputs) {
-        sourceCount += sources.size();
-      }
-      if (!outputs.contains(List.<Source>of()) && sourceCount <= MAX_SOURCES) {
+      Set<List<Source>> outputs = collectSources(goals, column);
+      if (outputs != null) {
         header.addCopiedColumns(column);
         for (List<Source> sources : outputs) {
           for (int index = 0; index < sources.size(); index++) {
@@ -155,6 +135,27 @@ public final class OutputSources {
     return header.build();
   }
 
+  /**
+   * Returns the sources of each distinct output of {@code column}, or null if the header omits it.
+   */
+  private static @Nullable Set<List<Source>> collectSources(List<Goal> goals, int column) {
+    Set<List<Source>> outputs = new LinkedHashSet<>();
+    int sourceCount = 0;
+    for (Goal goal : goals) {
+      List<Source> sources = List.of();
+      for (Output output : goal.required().getOutputArray()) {
+        if (output.column() == column) {
+          sources = listSources(output.term(), goal.required());
+        }
+      }
+      sourceCount += outputs.add(sources) ? sources.size() : 0;
+      if (sources.isEmpty() || sourceCount > MAX_SOURCES) {
+        return null;
+      }
+    }
+    return outputs;
+  }
+
   private static SubqueryHeader.Source encodeSource(
       int resultColumn, Source source, boolean extendsPrevious) {
     Term conversion = source.conversion();
@@ -164,35 +165,25 @@ public final class OutputSources {
         .setTableIndex(source.tableIndex())
         .setColumn(source.column())
         .setConversion(
-            conversion == null
-                ? ByteString.EMPTY
-                : GoalCodec.convertTerm(conversion).toByteString())
+            conversion == null ? ByteString.EMPTY : GoalCodec.encodeConversion(conversion))
         .build();
   }
 
-  /** Adds the sources of each output, which are none if it is computed. */
-  private static void addSources(
-      Conjunction part, Conjunction required, List<Set<List<Source>>> sourcesByColumn) {
-    for (Output output : part.getOutputArray()) {
-      if (output.column() >= sourcesByColumn.size()) {
-        continue;
-      }
-      Term term = output.term();
-      while (term instanceof Term.Call call && call.function() instanceof ValueFunction.NullIf) {
-        term = call.getArgument(0);
-      }
-      List<Integer> variables = new ArrayList<>(1);
-      collectInvertibleVariables(term, variables);
-      List<Source> sources = new ArrayList<>(1);
-      for (int variable : variables) {
-        Source source = findSource(term, variable, part);
-        source = source == null ? findSource(term, variable, required) : source;
-        if (source != null) {
-          sources.add(source);
-        }
-      }
-      sourcesByColumn.get(output.column()).add(sources);
+  /** Returns no source if {@code term} is computed. */
+  private static List<Source> listSources(Term term, Conjunction part) {
+    if (term instanceof Term.Call call && call.function() instanceof ValueFunction.NullIf) {
+      return listSources(call.getArgument(0), part);
     }
+    List<Integer> variables = new ArrayList<>(1);
+    collectInvertibleVariables(term, variables);
+    List<Source> sources = new ArrayList<>(1);
+    for (int variable : variables) {
+      Source source = findSource(term, variable, part);
+      if (source != null) {
+        sources.add(source);
+      }
+    }
+    return sources;
   }
 
   /** A code list is long, and a column of codes has nearly every value that a filter asks for. */

@@ -43,13 +43,47 @@ public final class Templates {
     return parts;
   }
 
+  /** Returns one element of {@link #parseText}. */
+  static @Nullable String parsePart(List<String> segments, String text, int partIndex) {
+    if (segments.size() != 3) {
+      List<String> parts = parseText(segments, text);
+      return parts == null ? null : parts.get(partIndex);
+    }
+    // Names have two parts, and a peer converts several of them for each row of each goal.
+    String head = segments.get(0);
+    String separator = segments.get(1);
+    String tail = segments.get(2);
+    int end = text.length() - tail.length();
+    int index = findOnlySeparator(text, head.length(), end, separator);
+    if (index < 0 || !text.startsWith(head) || !text.endsWith(tail)) {
+      return null;
+    }
+    return partIndex == 0
+        ? text.substring(head.length(), index)
+        : text.substring(index + separator.length(), end);
+  }
+
+  /** Returns the index of {@code separator} if it occurs once between the bounds, and else -1. */
+  private static int findOnlySeparator(String text, int start, int end, String separator) {
+    int index = text.indexOf(separator, start);
+    return index == text.lastIndexOf(separator, end - separator.length()) && start <= end
+        ? index
+        : -1;
+  }
+
   /** Returns the filled template, or null unless it can be parsed in exactly one way. */
   public static @Nullable String formatText(List<String> segments, List<?> parts) {
-    StringBuilder builder = new StringBuilder(segments.getFirst());
+    StringBuilder builder = new StringBuilder(64).append(segments.get(0));
     for (int index = 0; index < parts.size(); index++) {
       builder.append(Values.formatValue(parts.get(index))).append(segments.get(index + 1));
     }
     String text = builder.toString();
+    if (parts.size() == 2) {
+      int end = text.length() - segments.get(2).length();
+      return findOnlySeparator(text, segments.get(0).length(), end, segments.get(1)) < 0
+          ? null
+          : text;
+    }
     return parts.size() < 2 || parseText(segments, text) != null ? text : null;
   }
 

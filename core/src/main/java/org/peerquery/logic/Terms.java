@@ -1,7 +1,6 @@
 package org.peerquery.logic;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -10,22 +9,22 @@ public final class Terms {
   private Terms() {}
 
   public static @Nullable Object evaluateTerm(Term term, @Nullable Object[] bindings) {
-    return switch (term) {
-      case Term.Variable variable -> bindings[variable.index()];
-      case Term.Constant constant -> constant.value();
-      case Term.Call call -> {
-        List<Object> arguments = new ArrayList<>(call.arguments().size());
-        for (int index = 0; index < call.getArgumentCount(); index++) {
-          Term argument = call.getArgument(index);
-          Object value = evaluateTerm(argument, bindings);
-          if (value == null) {
-            yield null;
-          }
-          arguments.add(value);
-        }
-        yield Functions.applyFunction(call.function(), arguments);
+    // Code from the C1 compiler runs a pattern switch and a growing list several times slower.
+    if (term instanceof Term.Variable variable) {
+      return bindings[variable.index()];
+    }
+    if (!(term instanceof Term.Call call)) {
+      return ((Term.Constant) term).value();
+    }
+    Object[] arguments = new Object[call.getArgumentCount()];
+    for (int index = 0; index < arguments.length; index++) {
+      Object value = evaluateTerm(call.getArgument(index), bindings);
+      if (value == null) {
+        return null;
       }
-    };
+      arguments[index] = value;
+    }
+    return Functions.applyFunction(call.function(), Arrays.asList(arguments));
   }
 
   public static @Nullable Object evaluateOutput(Output output, @Nullable Object[] bindings) {

@@ -160,7 +160,10 @@ final class GoalExecution {
           || (path.usesIndex()
               && path.isFromRequest()
               && atom.getVariable(path.column()) != sortVariable
-              && request.fetcher().readFewRows(atom.getTableIndex(), path, RowStream.READ_AHEAD_BYTES) != null)) {
+              && request
+                      .fetcher()
+                      .readFewRows(atom.getTableIndex(), path, RowStream.READ_AHEAD_BYTES)
+                  != null)) {
         return true;
       }
     }
