@@ -28,6 +28,9 @@ final class Coordinator implements AutoCloseable {
   /** Below the relays' minimum batch interval, which a query under load waits for in any case. */
   private static final long CONFIRMATION_INTERVAL_MILLIS = 20;
 
+  /** A query that may not be declined shows for this long that no other coordinator has room. */
+  private static final long NEEDED_MILLIS = 2_000;
+
   private final String name;
   private final GraphSource graphs;
   private final Dispatcher dispatcher;
@@ -40,6 +43,7 @@ final class Coordinator implements AutoCloseable {
   private final Object pipelineLock = new Object();
   private volatile @Nullable QueryPipeline pipeline;
   private volatile @Nullable WarmUp warmUp;
+  private volatile Deadline neededUntil = Deadline.afterMillis(0);
 
   Coordinator(String name, GraphSource graphs, Dispatcher dispatcher, QueryCounters counters) {
     this.name = name;
@@ -76,8 +80,12 @@ final class Coordinator implements AutoCloseable {
    * @param mayDecline whether to fail at once with {@code UNAVAILABLE} while starting
    */
   CompletableFuture<byte[]> submitQuery(QueryCall call, boolean mayDecline, Deadline deadline) {
-    if (mayDecline && isStarting()) {
-      return createFailure(ErrorCode.UNAVAILABLE, "is starting");
+    if (isStarting()) {
+      if (!mayDecline) {
+        neededUntil = Deadline.afterMillis(NEEDED_MILLIS);
+      } else if (neededUntil.isExpired()) {
+        return createFailure(ErrorCode.UNAVAILABLE, "is starting");
+      }
     }
     if (activeCount.get() >= MAX_ACTIVE_COUNT) {
       return createFailure(ErrorCode.OVERLOADED, "is busy");

@@ -29,10 +29,9 @@ import org.peerquery.rewrite.SearchScheduler;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs queries that it derives from the layouts of the mappings' targets, without sending a
- * message, so that the JIT has compiled the planner, and its memos are filled, before users wait
- * for them. It runs on the first graph, and again whenever the mappings have doubled, as they do
- * while a network is set up.
+ * Runs queries that it derives from the mappings, without sending a message, so that the JIT has
+ * compiled the planner, and its memos are filled, before users wait for them. It runs on the first
+ * graph, and again whenever the mappings have doubled, as they do while a network is set up.
  */
 final class WarmUp {
   /** How long the warm-up runs although users' queries need this coordinator. */
@@ -95,18 +94,20 @@ final class WarmUp {
   }
 
   /**
-   * Returns a wide query on the table that has the most foreign keys to and from it, or null if it
-   * would select no shared text column. The filter is on that table or its one inner join, and
-   * further tables are optional.
+   * Returns a wide query on the widest of the {@code filled} tables that have the most foreign keys
+   * to and from them, or null if it would select no shared text column. The filter is on that table
+   * or its one inner join, and further tables are optional.
    */
-  static @Nullable String deriveQuery(Layout layout, Random random) {
-    List<Table> candidates = new ArrayList<>(layout.tables());
+  static @Nullable String deriveQuery(Layout layout, List<Table> filled, Random random) {
+    List<Table> candidates = new ArrayList<>(filled);
     Collections.shuffle(candidates, random);
     List<Table> joined =
         new ArrayList<>(
             List.of(
                 Collections.max(
-                    candidates, Comparator.comparingLong(table -> countNeighbors(layout, table)))));
+                    candidates,
+                    Comparator.comparingLong((Table table) -> countNeighbors(layout, table))
+                        .thenComparingInt(table -> table.columns().size()))));
     int joinCount = 1 + random.nextInt(MAX_JOIN_COUNT);
     StringBuilder from = new StringBuilder(quoteName(joined.getFirst().name()));
     for (int index = 0; index < joined.size(); index++) {
@@ -195,9 +196,14 @@ final class WarmUp {
 
   private void runTargetQueries(MappingGraph graph, Mapping mapping, Random random) {
     QueryPipeline offline = pipeline.get().withDispatcher(EMPTY_DISPATCHER);
-
+    Layout layout = graph.getLayout(mapping.target());
+    List<Table> filled =
+        mapping.rules().stream()
+            .map(rule -> layout.tables().get(rule.targetTableIndex()))
+            .distinct()
+            .toList();
     for (int index = 0; index < QUERIES_PER_MAPPING; index++) {
-      String sql = deriveQuery(graph.getLayout(mapping.target()), random);
+      String sql = deriveQuery(layout, filled, random);
       if (sql != null) {
         runQuery(offline, graph, mapping.target(), sql, random.nextBoolean());
       }

@@ -227,11 +227,11 @@ final class CircuitBreaker implements SubqueryEvaluator {
       }
     }
 
-    /** An evaluator whose queue is stuck refuses tasks at once, so no probe would get through. */
+    /**
+     * While open, the lighter load lets tasks fail sooner, as on a lock timeout or a full queue.
+     */
     private boolean isStall(@Nullable UnreachedReason failure) {
-      return failure != null
-          && failure != UnreachedReason.ROW_LIMIT
-          && (isLate() || (wasOpen && failure == UnreachedReason.OVERLOADED));
+      return failure != null && failure != UnreachedReason.ROW_LIMIT && (isLate() || wasOpen);
     }
 
     private boolean isLate() {

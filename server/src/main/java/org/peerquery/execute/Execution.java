@@ -65,7 +65,8 @@ final class Execution {
   private final boolean hasSeveralRounds;
   private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
   private final Set<Runnable> timeoutActions = new HashSet<>();
-  private final Set<CompletableFuture<?>> stragglingDispatches = new HashSet<>();
+  private final Set<Object> stragglingDispatches =
+      Collections.newSetFromMap(new IdentityHashMap<>());
   private final SortedMap<String, UnreachedReason> unreached = new TreeMap<>();
   private final Set<String> timedOutPeers = new HashSet<>();
   private final Set<List<PeerSubquery>> dispatchedLists =

@@ -33,7 +33,7 @@ final class CircuitBreakerTest {
   void failuresAmongManySuccessesLeaveItClosed() {
     submitTasks("bonn", 10 * CircuitBreaker.MIN_FAILURE_COUNT, 2_000);
     submitTasks(STALLED_ASKER, CircuitBreaker.MIN_FAILURE_COUNT, 2_000);
-    failStalledTasks();
+    failStalledTasks(CircuitBreaker.MIN_STALL_NANOS);
     assertThat(breaker.isOpen()).isFalse();
   }
 
@@ -59,7 +59,7 @@ final class CircuitBreakerTest {
     openBreaker();
     nowNanos.addAndGet(CircuitBreaker.FIRST_OPEN_NANOS / 2);
     assertThat(submitTasks(STALLED_ASKER, 1, 2_000).getFirst().join()).isEqualTo(TIMEOUT);
-    failStalledTasks();
+    failStalledTasks(0);
     nowNanos.addAndGet(CircuitBreaker.OPEN_NANOS - 1);
     assertThat(breaker.isOpen()).isTrue();
     nowNanos.incrementAndGet();
@@ -78,12 +78,12 @@ final class CircuitBreakerTest {
 
   private void openBreaker() {
     submitTasks(STALLED_ASKER, CircuitBreaker.MIN_FAILURE_COUNT, 2_000);
-    failStalledTasks();
+    failStalledTasks(CircuitBreaker.MIN_STALL_NANOS);
     assertThat(breaker.isOpen()).isTrue();
   }
 
-  private void failStalledTasks() {
-    nowNanos.addAndGet(CircuitBreaker.MIN_STALL_NANOS);
+  private void failStalledTasks(long delayNanos) {
+    nowNanos.addAndGet(delayNanos);
     stalledTasks.forEach(
         stalled ->
             stalled.listener().accept(List.of(new Completion(stalled.task().id(), TIMEOUT))));
