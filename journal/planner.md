@@ -1,5 +1,7 @@
 # The planner
 
+This is the search over whole goals, last in 147c370. [factor-planner.md](factor-planner.md) replaced it.
+
 ## Problem
 
 A query must be rewritten through 3,200 mappings with cycles, for 800 peers, and a tenth of all queries have a shape

@@ -1,5 +1,7 @@
 # Wide plans
 
+Deleted with the [factor planner](factor-planner.md); last in 147c370.
+
 ## Problem
 
 A tenth of the benchmark's queries have a shape that no cache has seen, so the overall p99 is the 90th percentile of those.

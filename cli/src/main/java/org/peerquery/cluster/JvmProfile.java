@@ -26,10 +26,12 @@ enum JvmProfile {
   /** Holds the log and compiles each change. A pause here delays every query. */
   VOTER("planning", JvmProfile.G1_OPTIONS + " -Xms64m -Xmx1g"),
   /**
-   * Holds the compiled graph and the plan cache. A search allocates tens of megabytes, which only a
-   * generational collector frees cheaply.
+   * Holds the compiled graph, its memos and the plan cache. A search allocates tens of megabytes,
+   * which only a generational collector frees cheaply.
    */
-  COORDINATOR("planning", JvmProfile.G1_OPTIONS + " -Xms128m -Xmx2g"),
+  COORDINATOR(
+      "planning",
+      JvmProfile.G1_OPTIONS + " -Xms128m -XX:MaxRAMPercentage=60 -XX:ErgoHeapSizeLimit=5g"),
   /** Does every job, in a network that has no coordinator. */
   GENERAL("planning", JvmProfile.SERIAL_OPTIONS + " -XX:CICompilerCount=2 -Xms32m -Xmx2g");
 
@@ -108,7 +110,7 @@ enum JvmProfile {
                 + entry
                 + "' must have the form ROLE=OPTION, where ROLE is "
                 + roles
-                + ", as in coordinator=-Xmx4g");
+                + ", as in coordinator=-Xmx8g");
       }
     }
   }

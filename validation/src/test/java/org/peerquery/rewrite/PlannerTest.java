@@ -37,6 +37,8 @@ final class PlannerTest {
       new TreeMap<>(Map.of("a", LAYOUT, "b", LAYOUT, "c", LAYOUT, "d", LAYOUT));
   private final NavigableMap<String, Mapping> mappings = new TreeMap<>();
   private final NavigableMap<String, BrokenMapping> brokenMappings = new TreeMap<>();
+  private final Planner planner = new Planner();
+  private long version;
 
   @Test
   void cycleOfTemplatesThatCancelOnlyTogetherCloses() {
@@ -51,6 +53,22 @@ final class PlannerTest {
         .containsExactly("SELECT DISTINCT PARSE_TEXT('http://x/{}', t1.x, 1) FROM t t1");
     assertThat(printGoals(plan, "c"))
         .containsExactly("SELECT DISTINCT PARSE_TEXT('https://x/{}', t1.x, 1) FROM t t1");
+  }
+
+  @Test
+  void planFollowsEachEditAlthoughMemosOutliveIt() {
+    addMapping("b", "a", "(x) SELECT x FROM b.t");
+    addMapping("c", "b", "(x, y) SELECT x, y FROM c.t");
+    assertThat(printGoals(planGoal("SELECT x FROM t"), "c"))
+        .containsExactly("SELECT DISTINCT t1.x FROM t t1");
+    addMapping("b", "a", "(x) SELECT y FROM b.t");
+    assertThat(printGoals(planGoal("SELECT x FROM t"), "c"))
+        .containsExactly("SELECT DISTINCT t1.y FROM t t1");
+    addMapping("c", "b", "(y) SELECT x FROM c.t WHERE n = 1");
+    assertThat(printGoals(planGoal("SELECT x FROM t"), "c"))
+        .containsExactly("SELECT DISTINCT t1.x FROM t t1 WHERE t1.n = 1");
+    mappings.remove("c_to_b");
+    assertThat(printGoals(planGoal("SELECT x FROM t"), "c")).isEmpty();
   }
 
   @Test
@@ -104,13 +122,13 @@ final class PlannerTest {
   }
 
   private MappingGraph buildGraph() {
-    return new MappingGraph(1, layouts, mappings, brokenMappings);
+    return new MappingGraph(++version, layouts, new TreeMap<>(mappings), brokenMappings);
   }
 
   private GoalPlan planGoal(String sql) {
     Query query = new QueryParser().parseQuery(sql, List.of(), "a", LAYOUT);
     Collection<GoalPlan> plans =
-        new Planner()
+        planner
             .planQuery(buildGraph(), "a", query, Deadline.afterMillis(120_000))
             .goalPlans()
             .values();

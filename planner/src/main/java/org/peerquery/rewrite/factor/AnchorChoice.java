@@ -17,9 +17,9 @@ final class AnchorChoice {
   private AnchorChoice() {}
 
   /**
-   * Returns {@code goal}, which has no anchor, with the best one if it can have any. The best has
-   * slots in the most directions and is joined by its record key, and among equals has the largest
-   * table.
+   * Returns {@code goal}, which has no anchor, with the best one if it can have any. The best
+   * spreads the slots over the most factors, where a join by its record key counts as one more, and
+   * among equals has the largest table.
    */
   static Goal markBestAnchor(Goal goal, Layout layout) {
     Goal best = goal;
@@ -30,7 +30,7 @@ final class AnchorChoice {
       if (!table.isCodeTable()) {
         Goal anchored = Anchors.markAnchor(goal, index, layout);
         int keyScore = usesRecordKey(atoms[index], table) ? 1 : 0;
-        int[] score = {countDirections(anchored) + keyScore, keyScore, measureTable(table, layout)};
+        int[] score = {countOutputFactors(anchored) + keyScore, measureTable(table, layout)};
         if (Arrays.compare(score, bestScore) > 0) {
           best = anchored;
           bestScore = score;
@@ -40,19 +40,12 @@ final class AnchorChoice {
     return best;
   }
 
-  /** The anchor's own slots count as one direction. */
-  private static int countDirections(Goal anchored) {
-    int branchCount = 0;
-    boolean hasOwnSlots = false;
+  private static int countOutputFactors(Goal anchored) {
+    int count = 0;
     for (Goal component : FactorSplitter.splitGoal(anchored, new BitSet())) {
-      if (FactorOrder.orderColumns(component).length > 0) {
-        boolean isOwn =
-            component.required().getAtomArray().length + component.getGroupArrays().length == 1;
-        hasOwnSlots |= isOwn;
-        branchCount += isOwn ? 0 : 1;
-      }
+      count += FactorOrder.orderColumns(component).length > 0 ? 1 : 0;
     }
-    return branchCount + (hasOwnSlots ? 1 : 0);
+    return count;
   }
 
   private static boolean usesRecordKey(Atom atom, Table table) {

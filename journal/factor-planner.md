@@ -1,0 +1,91 @@
+# The factor planner
+
+## Problem
+
+The search over whole goals was tuned to the first generator. On an independent network at 800 peers and 400 queries a second,
+92% of the queries were refused. [Record keys](record-keys.md) made plans finish there. On a second independent network, with
+value functions on most links and a dozen optional columns, 95% were refused again.
+
+The [hard generator](hard-generator.md) reproduces that. With the record-key and cycle patches and 40 times its work budget, the
+old search had not finished 38 of 40 plans after 10 s at 800 peers, nor 29 at 24 peers. It takes 0.19 s on the simple profile.
+The generator is thus far harder than the second per query that was asked for. We did not weaken it.
+
+The goals at a peer differed in which columns they had lost, converted or filtered. Each was unfolded, minimized and compared as
+a whole, so no work carried over between them.
+
+## Options measured before
+
+Throwaway prototypes on the first independent network, in process, for a query that its peer never sent. Repeats vary twofold.
+
+| Design | Median, p99 | Heap |
+| --- | --- | --- |
+| Record keys, the old planner, warm | 21, 989 ms | 710 MB |
+| Factors beside the old planner: 96 distinct ones at a peer that saw 1,192 goals | 15, 105 ms | 136 MB |
+| + six wide subqueries for each origin. Rejected: they cover 12% of the catalogs' subqueries, and lose `LIMIT` pushdown. | 8.4, 100 ms | 109 MB |
+| + non-NULL row keys | 3.1, 30 ms | 82 MB |
+| Rejected: one interned graph of whole goals | p99 725 ms | 559 MB |
+| Rejected: shared plans at a hub; 41% of the goals fall back | 1.6, 81 ms | 117 MB |
+
+That prototype handed goals with functions or unusual joins to the old search. Without a plan cache it made the cluster slower:
+9.7% refused against 0.3%.
+
+## Design
+
+[docs/architecture.md](../docs/architecture.md#the-planner) describes it. It takes every goal, so the old search, its goal memos,
+plan repair and [wide plans](wide-plans.md) are deleted. What it needed beyond the prototype:
+
+- **Conversions leave the factor.** Otherwise each chain of value functions makes a new factor at every peer behind it.
+- **Factors that read the same branch of a rule's body are joined first,** or rows cross. That alone merged most factors of an
+  attribute-value layout. A memoized test now finds the factors whose result does not depend on the branch's row.
+- **Code tables are replaced by their rows.** A join with one added an atom in each round, so such cycles did not close.
+- **Containment across anchors.** A query for persons otherwise kept "senders of letters" beside "all persons".
+- **Size limits apply only behind a cycle that a probe has shown to grow.** The other limit, 1,024 goals at a peer, bounds memory.
+- **A failed test skips other tests.** Whether a conversion or a factor covers a goal does not depend on its neighbours, so
+  `GoalIndex` skips each goal with a feature that has failed. Its gain was not measured alone.
+
+## The anchor
+
+Any required atom gives the same rows, but the choice decides the cost.
+
+| Choice | Result |
+| --- | --- |
+| In a rule: the table that the primary key is made from | Paths disagreed on the anchor, and their goals could not prune each other. |
+| In a rule: the table with the most joins | The anchor drifted to link tables; 250 goals at a peer. |
+| **In a rule: the table that separates the most target columns** | The same table in most rules that read a layout. |
+| Choose again whenever a goal is one large factor | Cut a few outliers, but caused drift elsewhere. Removed. |
+| In a query: slots in the most directions, where the anchor's own count as one | Took the person in "letters of a person", since only its key is joined. All columns of the letter were then one factor, and a redundant anchor became a self-join. |
+| **In a query: the most factors with slots, plus one for a joined record key** | See below. |
+| The same without the key; the largest table | As good on the independent network, but took attribute rows on the hard one. |
+
+The last change by itself, on the independent network at 800 peers, seed 1, queries 401 to 500 against 401 to 600, one run each:
+mean 156 to 62 ms, 10,600 to 8,000 rewritings, memos 647 to 242 MB. Plans on the hard generator did not change.
+
+## What failed
+
+- Interning the join of a containment test's premises filled the heap with goals that were used once. `FactorList` memoizes the
+  result under a list of ids, and joins only on a miss.
+- Assuming that derived rows respect primary keys, which is unsound, gained only 1.5 times. So self-joins are not the cause of
+  what remains.
+- Keys and values of `MemoTable` in parallel arrays: `get` is 22 to 27% of a warm search, all cache misses, but the mean went from
+  57 to 54 ms in two runs each, which is noise. Reverted.
+- Minimizing each assembled subquery goal as a whole is now done only where the anchor's table repeats.
+- A coordinator's heap of 2 GB was too small: the memos of 800 peers reached their third of it, and every search was cold again.
+
+## Where it stands
+
+[docs/performance.md](../docs/performance.md#main-job) has the figures. A cold unfolding of a factor takes about 100 µs, and a warm
+rewriting 4 to 8 µs. The roofline for any search that visits each of 3,200 mappings once is about 10 ms.
+
+The wrong guess was that factors would also shrink the number of goals. They make each goal cheap, but the goals that no other
+contains are real: 2 to 3 at a peer on the independent network, and 10 to 45 on the hard one, where a query of twelve columns made
+262,641 rewritings. Each is also a path in `covered` and a goal for the peer to run. **The target of 100 ms for a new query is
+missed, and at 800 peers of the hard generator most new queries do not finish planning within a timeout of 2 s.**
+
+Designs not yet tried, in the order of their expected gain:
+
+1. Send a peer its factors once, and the goals as combinations of them. Assembling and encoding goals is 27% of a warm plan.
+2. Keep for each peer the set of choices for each column, not their combinations, wherever they combine freely.
+3. Lift constraints on converted values into the conversions, as was done for outputs.
+4. Keep a plan across an edit when the edited mapping's results are contained in what its source already has. Today each edit
+   costs one warm search for each cached plan that is used again.
+5. Plan lazily: ask a relay which peers can match the bound values, and assemble subqueries for those alone.
