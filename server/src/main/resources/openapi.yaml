@@ -508,7 +508,7 @@ components:
             properties:
               kind:
                 type: string
-                enum: [stamped_literal, local_comparison, unfilled_lookup, round_trip, ambiguous_template, second_identifier, ambiguous_key, record_keys, unbounded_cycle, broken_mapping]
+                enum: [stamped_literal, local_comparison, unfilled_lookup, round_trip, ambiguous_template, recursive_cycle, ambiguous_key, record_keys, unbounded_cycle, broken_mapping]
               mapping: {type: string}
               message: {type: string}
     History:

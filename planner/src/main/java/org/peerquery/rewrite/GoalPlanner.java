@@ -86,8 +86,9 @@ final class GoalPlanner {
     return new Result(plan, listStops(), search.isTimedOut());
   }
 
-  /** Runs the search alone, and returns the cycles on which it does not close. */
+  /** Runs the search alone, and returns the first cycles on which it does not close. */
   List<Recursion> findRecursions() {
+    search.stopAtRecursion();
     runSearch();
     return search.getRecursions();
   }

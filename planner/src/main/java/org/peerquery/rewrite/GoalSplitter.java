@@ -58,6 +58,19 @@ final class GoalSplitter {
   static List<JoinPlan> splitQuery(Query query, CompiledGraph graph, CompiledPeer peer) {
     Workspace workspace = new Workspace();
     GoalSplitter splitter = new GoalSplitter(graph, peer, workspace);
+    Unfolder.Unfolding unfolding = unfoldQuery(query, peer, workspace);
+    if (!unfolding.complete()
+        || !unfolding.goals().stream()
+            .allMatch(goal -> splitter.splitGoal(workspace.minimizeGoal(goal)))) {
+      throw new PeerQueryException(
+          ErrorCode.TOO_LARGE,
+          "the query has too many combinations of UNION, OR and LEFT JOIN on shared columns; split it into several queries");
+    }
+    return splitter.getJoins();
+  }
+
+  /** Returns the goals whose union is {@code query}, before any split. */
+  static Unfolder.Unfolding unfoldQuery(Query query, CompiledPeer peer, Workspace workspace) {
     int columnCount = query.columnNames().size();
     Atom resultRow = new Atom(0, IntStream.range(0, columnCount).toArray(), false);
     List<Output> outputs =
@@ -69,22 +82,13 @@ final class GoalSplitter {
             .map(branch -> KeyCompiler.compileQuery(branch, peer.getPublishedLayout()))
             .flatMap(branch -> RuleCompiler.compileSelect(branch, peer.getLayout()).stream())
             .toArray(CompiledRule[]::new);
-    Unfolder.Unfolding unfolding =
-        workspace.unfoldGoal(
-            new Goal(
-                columnCount,
-                columnCount,
-                new Conjunction(List.of(resultRow), List.of(), outputs),
-                List.of()),
-            new RuleSet(_ -> rules, Map.of(), null));
-    if (!unfolding.complete()
-        || !unfolding.goals().stream()
-            .allMatch(goal -> splitter.splitGoal(workspace.minimizeGoal(goal)))) {
-      throw new PeerQueryException(
-          ErrorCode.TOO_LARGE,
-          "the query has too many combinations of UNION, OR and LEFT JOIN on shared columns; split it into several queries");
-    }
-    return splitter.getJoins();
+    return workspace.unfoldGoal(
+        new Goal(
+            columnCount,
+            columnCount,
+            new Conjunction(List.of(resultRow), List.of(), outputs),
+            List.of()),
+        new RuleSet(_ -> rules, Map.of(), null));
   }
 
   List<JoinPlan> getJoins() {

@@ -75,9 +75,9 @@ final class PlanGaps {
     }
     for (Recursion recursion : recursions) {
       warnings.add(
-          "recursive_cycle: each round through the mappings "
+          "rewriting does not close on the cycle of the mappings "
               + String.join(", ", recursion.mappings().reversed())
-              + " can link more records, so the answer may lack rows; run 'peerquery network check' for an example and the remedy");
+              + ", so the answer may lack rows; if each round can link more records, 'peerquery network check' reports recursive_cycle with an example and the remedy");
     }
     if (timedOut && !limited.isEmpty()) {
       warnings.add("rewriting ran out of time; repeat the query, or use a larger timeout_ms");

@@ -37,7 +37,7 @@ final class Chase {
 
   private record Arrival(String peer, Instance instance, boolean stored) {}
 
-  private static final class LimitException extends RuntimeException {
+  static final class LimitException extends RuntimeException {
     private static final long serialVersionUID = 1L;
   }
 
@@ -167,7 +167,7 @@ final class Chase {
    * Runs the {@code ONLY} rules of {@code mapping} on {@code storedRows} and the others on {@code
    * input}. Past a limit it yields no rows and adds the target to {@code unfinishedPeers}.
    */
-  private Instance applyMapping(
+  Instance applyMapping(
       Mapping mapping, Instance input, Instance storedRows, Set<String> unfinishedPeers) {
     CompiledGraph.CompiledMapping compiled = compiledGraph.compileMapping(mapping, input.links());
     List<List<Row>> tables = compiledGraph.createCodeTables(mapping.target());

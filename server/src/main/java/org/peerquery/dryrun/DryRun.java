@@ -90,7 +90,7 @@ final class DryRun {
     }
     MappingGraph edited =
         new MappingGraph(graph.version(), graph.layouts(), mappings, graph.brokenMappings());
-    MappingChecker.checkKeys(edited, name, () -> replaced);
+    MappingChecker.refuseMistakes(edited, name, () -> replaced);
     List<String> warnings = MappingChecker.checkMapping(edited, name);
     return new MappingReport(
         graph.version(),

@@ -189,28 +189,6 @@ class MappingCheckerTest {
     assertThat(copyColumns("a", "b", "sender", "FORMAT_TEXT(' {}, {}', sender, title)")).isEmpty();
   }
 
-  @Test
-  void namesTheMappingWithTheSecondIdentifier() {
-    String toFlat =
-        "INSERT INTO TARGET.letter (title, code, holder) SELECT l.title, l.code, r.name FROM n.letter l JOIN n.repository r ON r.code = l.code";
-    String fromFlat =
-        "INSERT INTO n.letter (title, code) SELECT title, code FROM %1$s.letter; INSERT INTO n.repository (id, code, name) SELECT MAKE_KEY('r', %2$s), code, holder FROM %1$s.letter l";
-    for (String peer : List.of("a", "b")) {
-      assertThat(graph.saveMapping(toFlat.replace("TARGET", peer))).isEmpty();
-      assertThat(graph.saveMapping(fromFlat.formatted(peer, "code"))).isEmpty();
-    }
-    assertThat(graph.saveMapping(fromFlat.formatted("b", "holder")))
-        .singleElement()
-        .asString()
-        .contains("mapping 'b_to_n'", "by b.letter.holder", "rewriting_limit");
-    assertThat(graph.checkNetwork()).extracting(Finding::mapping).containsExactly("b_to_n");
-    assertThat(MappingChecker.explainRewritingLimit(graph.getGraph()))
-        .singleElement()
-        .asString()
-        .endsWith("in: b_to_n");
-    assertThat(graph.saveMapping(fromFlat.formatted("b", "l.*"))).isEmpty();
-  }
-
   /** Its rules select attributes by the terms of code tables, and convert names on cycles. */
   @Test
   void refusesNoMappingOfAHardGeneratedNetwork() {

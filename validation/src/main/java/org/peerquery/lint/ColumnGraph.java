@@ -23,7 +23,7 @@ final class ColumnGraph {
   /** A flow of {@code mapping} between two nodes. */
   record Edge(Mapping mapping, Flow flow, int from, int to) {}
 
-  private record CachedFlows(Layout source, Layout target, List<Flow> flows) {}
+  private record CachedFlows(Layout source, List<Flow> flows) {}
 
   private static final Cache<Mapping, CachedFlows> FLOWS =
       Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
@@ -47,10 +47,6 @@ final class ColumnGraph {
                 targetNodes[flow.rule().targetTableIndex()] + flow.targetColumn()));
       }
     }
-  }
-
-  int getNodeCount() {
-    return nodeCount;
   }
 
   List<Edge> getEdges() {
@@ -108,10 +104,9 @@ final class ColumnGraph {
 
   private List<Flow> getFlows(Mapping mapping) {
     Layout source = graph.getLayout(mapping.source());
-    Layout target = graph.getLayout(mapping.target());
     CachedFlows cached = FLOWS.getIfPresent(mapping);
-    if (cached == null || !cached.source().equals(source) || !cached.target().equals(target)) {
-      cached = new CachedFlows(source, target, Flow.listFlows(mapping, source, target));
+    if (cached == null || !cached.source().equals(source)) {
+      cached = new CachedFlows(source, Flow.listFlows(mapping, source));
       FLOWS.put(mapping, cached);
     }
     return cached.flows();

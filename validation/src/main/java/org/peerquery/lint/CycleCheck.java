@@ -56,11 +56,9 @@ final class CycleCheck {
    * satisfies {@code isChanged}.
    */
   static List<Finding> findUnboundedCycles(ColumnGraph columns, Predicate<String> isChanged) {
-    List<Edge> valueEdges =
-        columns.getEdges().stream().filter(edge -> !edge.flow().lookup()).toList();
     List<Finding> findings = new ArrayList<>();
     for (List<Edge> component :
-        columns.findCyclicEdges(valueEdges, edge -> !edge.flow().steps().isEmpty())) {
+        columns.findCyclicEdges(columns.getEdges(), edge -> !edge.flow().steps().isEmpty())) {
       List<Edge> starts =
           component.stream().filter(edge -> isChanged.test(edge.mapping().name())).toList();
       Finding finding =

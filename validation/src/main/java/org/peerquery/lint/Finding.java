@@ -14,7 +14,7 @@ public record Finding(Kind kind, String mapping, String message) {
     UNFILLED_LOOKUP,
     ROUND_TRIP,
     AMBIGUOUS_TEMPLATE,
-    SECOND_IDENTIFIER,
+    RECURSIVE_CYCLE,
     AMBIGUOUS_KEY,
     RECORD_KEYS,
     UNBOUNDED_CYCLE,

@@ -21,7 +21,7 @@ public final class LintGraphValidator implements GraphValidator {
   @Override
   public List<String> checkEdit(
       MappingGraph graph, String name, Supplier<@Nullable Mapping> previousVersion) {
-    MappingChecker.checkKeys(graph, name, previousVersion);
+    MappingChecker.refuseMistakes(graph, name, previousVersion);
     return MappingChecker.checkMapping(graph, name);
   }
 

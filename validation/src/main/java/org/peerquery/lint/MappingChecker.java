@@ -22,10 +22,11 @@ import org.peerquery.model.PeerQueryException;
 
 /**
  * Checks mappings for cycles that must be refused and for likely mistakes. The results depend only
- * on the arguments. Thread-safe.
+ * on the arguments, except that the search for recursive cycles has a timeout. Thread-safe.
  */
 public final class MappingChecker {
   private static final int MAX_WARNING_COUNT = 50;
+  private static final long MAX_RECURSION_SEARCH_MILLIS = 20_000;
 
   private MappingChecker() {}
 
@@ -36,7 +37,10 @@ public final class MappingChecker {
    * @throws PeerQueryException {@code INVALID_MAPPING}, naming the cycle
    */
   public static void checkCycles(MappingGraph graph, Collection<String> changedMappings) {
-    refuseUnboundedCycles(new ColumnGraph(graph), Set.copyOf(changedMappings));
+    List<Finding> cycles = findUnboundedCycles(graph, Set.copyOf(changedMappings));
+    if (!cycles.isEmpty()) {
+      throw new PeerQueryException(ErrorCode.INVALID_MAPPING, cycles.getFirst().message());
+    }
   }
 
   /**
@@ -50,39 +54,31 @@ public final class MappingChecker {
   }
 
   /**
-   * Refuses the mapping {@code name} in {@code graph} if it has an ambiguous key that the version
-   * from {@code previousVersion}, which gives null for a new mapping, did not have.
+   * Refuses the mapping {@code name} in {@code graph} as {@link #checkCycles} does, or if it has an
+   * ambiguous key or closes a recursive cycle that the version from {@code previousVersion}, which
+   * gives null for a new mapping, did not have.
    *
-   * @throws PeerQueryException {@code INVALID_MAPPING}, naming the key and the remedy
+   * @throws PeerQueryException {@code INVALID_MAPPING}, naming the key or cycle and the remedy
    */
-  public static void checkKeys(
+  public static void refuseMistakes(
       MappingGraph graph, String name, Supplier<@Nullable Mapping> previousVersion) {
-    KeyCheck.refuseAmbiguousKeys(
-        Objects.requireNonNull(graph.mappings().get(name), name), graph, previousVersion);
+    Mapping mapping = Objects.requireNonNull(graph.mappings().get(name), name);
+    KeyCheck.refuseAmbiguousKeys(mapping, graph, previousVersion);
+    // A value that changes in each round looks like a recursion too, and has another remedy.
+    checkCycles(graph, Set.of(name));
+    RecursionCheck.refuseRecursion(mapping, graph, previousVersion);
   }
 
   /**
    * Returns the warnings for saving the mapping {@code name}, which {@code graph} already holds.
    * They include those that it newly causes in the mappings that read its target.
-   *
-   * @throws PeerQueryException as {@link #checkCycles} does
    */
   public static List<String> checkMapping(MappingGraph graph, String name) {
     Mapping mapping = Objects.requireNonNull(graph.mappings().get(name), name);
-    ColumnGraph columns = new ColumnGraph(graph);
-    refuseUnboundedCycles(columns, Set.of(name));
     GraphIndex index = GraphIndex.getIndex(graph);
     Set<String> warnings = new LinkedHashSet<>();
     Consumer<Finding> addWarning = finding -> warnings.add(finding.message());
     checkRules(mapping, graph, index).forEach(addWarning);
-    for (IdentifierCheck.Conflict conflict : IdentifierCheck.findConflicts(columns)) {
-      List<Finding> own =
-          conflict.findings().stream().filter(finding -> finding.mapping().equals(name)).toList();
-      own.forEach(addWarning);
-      if (own.isEmpty() && conflict.mappings().contains(name)) {
-        warnings.add("mapping '" + name + "': " + conflict.summary());
-      }
-    }
     checkRoundTrips(mapping, graph, index, true).forEach(addWarning);
     BitSet filledBefore = index.findTablesFilledWithout(mapping);
     BitSet filledNow = index.getFilledTables(mapping.target());
@@ -122,8 +118,6 @@ public final class MappingChecker {
                   + "' no longer fits the layouts, so the peers behind it are unreached until it is saved again: "
                   + broken.problem()));
     }
-    IdentifierCheck.findConflicts(columns)
-        .forEach(conflict -> findings.addAll(conflict.findings()));
     for (Mapping mapping : graph.mappings().values()) {
       if (deadline.isExpired()) {
         throw new PeerQueryException(
@@ -136,23 +130,20 @@ public final class MappingChecker {
       findings.addAll(KeyCheck.checkKeys(mapping, graph, index));
       findings.addAll(checkRoundTrips(mapping, graph, index, false));
     }
+    long remainingMillis = deadline.getRemainingMillis();
+    long searchMillis = Math.min(remainingMillis / 3, MAX_RECURSION_SEARCH_MILLIS);
+    streamRecursiveCycles(graph, deadline.shortenBy(remainingMillis - searchMillis))
+        .forEach(findings::add);
     return findings.stream().sorted(Comparator.comparing(Finding::mapping)).toList();
   }
 
-  /** Returns the warnings that explain {@code rewriting_limit}. It analyzes the whole graph. */
-  public static List<String> explainRewritingLimit(MappingGraph graph) {
-    return IdentifierCheck.findConflicts(new ColumnGraph(graph)).stream()
-        .map(IdentifierCheck.Conflict::summary)
-        .distinct()
-        .limit(MAX_WARNING_COUNT)
-        .toList();
-  }
-
-  private static void refuseUnboundedCycles(ColumnGraph columns, Set<String> changedMappings) {
-    List<Finding> cycles = CycleCheck.findUnboundedCycles(columns, changedMappings::contains);
-    if (!cycles.isEmpty()) {
-      throw new PeerQueryException(ErrorCode.INVALID_MAPPING, cycles.getFirst().message());
-    }
+  /** Lazily finds the cycles on which each round can link more records, as far as time allows. */
+  public static Stream<Finding> streamRecursiveCycles(MappingGraph graph, Deadline deadline) {
+    return new RecursionCheck(graph, deadline)
+        .streamFindings(
+            findUnboundedCycles(graph, graph.mappings().keySet()).stream()
+                .map(Finding::mapping)
+                .toList());
   }
 
   private static List<Finding> checkRules(Mapping mapping, MappingGraph graph, GraphIndex index) {

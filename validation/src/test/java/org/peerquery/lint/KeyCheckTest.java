@@ -63,14 +63,4 @@ final class KeyCheckTest {
     graph.saveMapping(titles + titles.replace("title", "sender"));
     assertThat(graph.checkUpgradedNetwork()).extracting(Finding::mapping).containsExactly("a_to_n");
   }
-
-  @Test
-  void findsNoSecondIdentifierInKeysThatStandForRows() {
-    graph.saveMapping("SET KEYS BY ROW;" + SPLIT_BY_SHELFMARK.formatted(""));
-    assertThat(
-            graph.saveMapping("INSERT INTO a.letter (mark, title) SELECT title, title FROM n.item"))
-        .noneMatch(warning -> warning.contains("rewriting_limit"));
-    assertThat(graph.saveMapping("SET KEYS BY VALUE;" + SPLIT_BY_SHELFMARK.formatted("")))
-        .anyMatch(warning -> warning.contains("rewriting_limit"));
-  }
 }

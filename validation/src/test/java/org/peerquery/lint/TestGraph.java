@@ -28,11 +28,22 @@ final class TestGraph {
    * graph.
    */
   List<String> saveMapping(String sql) {
-    MappingParser.Endpoints endpoints = MappingParser.readEndpoints(sql);
-    String name = endpoints.source() + "_to_" + endpoints.target();
-    Mapping previous = mappings.put(name, MappingParser.parseMapping(name, sql, layouts::get));
-    MappingChecker.checkKeys(getGraph(), name, () -> previous);
+    String name = formatName(sql);
+    Mapping previous = mappings.get(name);
+    loadMapping(sql);
+    MappingChecker.refuseMistakes(getGraph(), name, () -> previous);
     return MappingChecker.checkMapping(getGraph(), name);
+  }
+
+  /** Adds {@code sql} as source_to_target without any check. */
+  void loadMapping(String sql) {
+    String name = formatName(sql);
+    mappings.put(name, MappingParser.parseMapping(name, sql, layouts::get));
+  }
+
+  private static String formatName(String sql) {
+    MappingParser.Endpoints endpoints = MappingParser.readEndpoints(sql);
+    return endpoints.source() + "_to_" + endpoints.target();
   }
 
   MappingGraph getGraph() {

@@ -25,6 +25,11 @@ final class CycleProbe {
   /** A bounded recursion stops growing within a few rounds, since each adds a copy of its rules. */
   private static final int MAX_GROWING_ROUND_COUNT = 4;
 
+  /** A goal past this size usually doubles in each round, and gets fewer growing rounds. */
+  private static final int MAX_SMALL_SIZE = 20;
+
+  private static final int MAX_LARGE_ROUND_COUNT = 2;
+
   /** Rounds without growth permute columns or codes. */
   private static final int MAX_ROUND_COUNT = 64;
 
@@ -52,12 +57,13 @@ final class CycleProbe {
     if (start == null) {
       return null;
     }
-    List<CompiledGraph.Edge> cycle = new ArrayList<>();
-    for (Rewriting step = rewriting;
-        !step.equals(start);
-        step = Objects.requireNonNull(step.getParent())) {
-      cycle.addFirst(Objects.requireNonNull(step.getEdge()));
+    List<Recursion.Step> steps = new ArrayList<>();
+    for (Rewriting step = rewriting; step.getParent() != null; step = step.getParent()) {
+      steps.addFirst(
+          new Recursion.Step(Objects.requireNonNull(step.getEdge()), List.of(step.getGoal())));
     }
+    List<CompiledGraph.Edge> cycle =
+        steps.stream().skip(start.getDepth()).map(Recursion.Step::edge).toList();
     List<String> mappings = cycle.stream().map(CompiledGraph.Edge::mapping).toList();
     int size = rewriting.getGoal().measureSize();
     if (!closedProbes.add(new Probe(mappings, size))) {
@@ -65,46 +71,58 @@ final class CycleProbe {
     }
     Map<CompiledGraph.Node, List<FactoredGoal>> seen = new HashMap<>();
     List<FactoredGoal> frontier = List.of(rewriting.getGoal());
-    List<FactoredGoal> rounds = new ArrayList<>(List.of(start.getGoal(), rewriting.getGoal()));
-    for (int growingCount = 0;
-        growingCount < MAX_GROWING_ROUND_COUNT && rounds.size() < MAX_ROUND_COUNT; ) {
+    for (int roundCount = 0, growingCount = 0;
+        growingCount < (size > MAX_SMALL_SIZE ? MAX_LARGE_ROUND_COUNT : MAX_GROWING_ROUND_COUNT)
+            && roundCount < MAX_ROUND_COUNT;
+        roundCount++) {
       for (CompiledGraph.Edge edge : cycle) {
         frontier =
-            followEdge(frontier, edge, seen.computeIfAbsent(edge.source(), _ -> new ArrayList<>()));
+            followEdge(
+                frontier,
+                edge,
+                seen.computeIfAbsent(edge.source(), _ -> new ArrayList<>()),
+                deadline);
         if (frontier == null) {
-          return new Recursion(rewriting, mappings, rounds);
+          return new Recursion(rewriting, mappings, steps);
         }
         if (frontier.isEmpty() || deadline.isExpired()) {
           return null;
         }
+        steps.add(new Recursion.Step(edge, frontier));
       }
-      rounds.add(frontier.getFirst());
       growingCount += frontier.getFirst().measureSize() > size ? 1 : 0;
       size = Math.max(size, frontier.getFirst().measureSize());
     }
-    return new Recursion(rewriting, mappings, rounds);
+    return new Recursion(rewriting, mappings, steps);
   }
 
   /** Returns the largest new goals, the largest first, or null if an unfolding was cut short. */
   private @Nullable List<FactoredGoal> followEdge(
-      List<FactoredGoal> goals, CompiledGraph.Edge edge, List<FactoredGoal> seen) {
+      List<FactoredGoal> goals,
+      CompiledGraph.Edge edge,
+      List<FactoredGoal> seen,
+      Deadline deadline) {
+    List<FactoredGoal> added = new ArrayList<>();
     List<FactoredGoal> results = new ArrayList<>();
-    for (FactoredGoal goal : goals) {
-      if (!unfolder.unfoldGoal(goal, Objects.requireNonNull(edge.transition()), results)) {
+    for (int index = 0;
+        index < goals.size() && added.size() < MAX_FRONTIER_SIZE && !deadline.isExpired();
+        index++) {
+      results.clear();
+      if (!unfolder.unfoldGoal(
+          goals.get(index), Objects.requireNonNull(edge.transition()), results)) {
         return null;
       }
-    }
-    List<FactoredGoal> added = new ArrayList<>();
-    for (FactoredGoal raw : results) {
-      if (!kept.containsGoal(edge.source(), raw)
-          && seen.stream().noneMatch(other -> containment.containsGoal(other, raw))) {
-        FactoredGoal goal = containment.minimizeGoal(raw);
-        if (goal == null) {
-          continue;
+      for (FactoredGoal raw : results) {
+        boolean isNew =
+            !deadline.isExpired()
+                && !kept.containsGoal(edge.source(), raw)
+                && seen.stream().noneMatch(other -> containment.containsGoal(other, raw));
+        FactoredGoal goal = isNew ? containment.minimizeGoal(raw) : null;
+        if (goal != null) {
+          added.removeIf(other -> containment.containsGoal(goal, other));
+          added.add(goal);
+          seen.add(goal);
         }
-        added.removeIf(other -> containment.containsGoal(goal, other));
-        added.add(goal);
-        seen.add(goal);
       }
     }
     added.sort(Comparator.comparingInt(FactoredGoal::measureSize).reversed());

@@ -54,6 +54,7 @@ public final class RewritingSearch {
   private int rewritingCount;
   private int keptCount;
   private boolean timedOut;
+  private boolean stopsAtRecursion;
 
   public RewritingSearch(
       CompiledGraph graph,
@@ -68,6 +69,11 @@ public final class RewritingSearch {
     cycleProbe = new CycleProbe(unfolder, containment, kept);
     shortestRewritings = new Rewriting[graph.getPeerCount()];
     goalCounts = new int[graph.getNodeCount()];
+  }
+
+  /** Makes the search end at its first recursion, which leaves no usable plan. */
+  public void stopAtRecursion() {
+    stopsAtRecursion = true;
   }
 
   public void searchFrom(List<FactoredGoal> roots, int peerIndex) {
@@ -142,6 +148,9 @@ public final class RewritingSearch {
   }
 
   private void followEdge(Rewriting parent, CompiledGraph.Edge edge) {
+    if (stopsAtRecursion && (timedOut || !recursions.isEmpty())) {
+      return;
+    }
     Transition transition = edge.transition();
     timedOut |= deadline.isExpired();
     if (transition == null) {

@@ -3,6 +3,7 @@ package org.peerquery.rewrite.term;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.SymbolicText;
 import org.peerquery.logic.Templates;
@@ -114,6 +115,26 @@ final class TemplateTerms {
       return flattened != null && !SymbolicText.canSpell(flattened.text.toString(), cast.to());
     }
     return false;
+  }
+
+  /**
+   * Returns true only if {@code call} fills a template with two placeholders, and has a value
+   * wherever both arguments have one. A separator that overlaps itself could also match across the
+   * end of an argument.
+   */
+  static boolean isUnambiguous(Term.Call call) {
+    if (!(call.function() instanceof FormatText format) || format.segments().size() != 3) {
+      return false;
+    }
+    String separator = format.segments().get(1);
+    return call.arguments().stream()
+            .allMatch(
+                argument ->
+                    argument instanceof Term.Call part
+                        && part.function() instanceof ParseText
+                        && !canContain(part, separator))
+        && IntStream.range(1, separator.length())
+            .noneMatch(length -> separator.endsWith(separator.substring(0, length)));
   }
 
   private static boolean isAmbiguous(List<String> segments, Term term) {

@@ -144,6 +144,10 @@ public final class TermSimplifier {
       return simplifyMember(call, Domain.VALUES, members)
           && simplifyMember(call.getArgument(0), dates, members);
     }
+    if (values.containsAll(Domain.VALUES) && TemplateTerms.isUnambiguous(call)) {
+      return simplifyMember(call.getArgument(0), values, members)
+          && simplifyMember(call.getArgument(1), values, members);
+    }
     // A text has all parts of a template or none, so the first part stands for each.
     Term tested =
         call.function() instanceof ParseText parse && values.containsAll(Domain.VALUES)

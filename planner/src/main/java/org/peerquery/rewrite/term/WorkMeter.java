@@ -9,6 +9,10 @@ public final class WorkMeter {
     return ++spentWork;
   }
 
+  public void spendWork(int stepCount) {
+    spentWork += stepCount;
+  }
+
   public long getSpentWork() {
     return spentWork;
   }

@@ -108,6 +108,7 @@ final class PrefixPruner {
             new BodySnapshot(unifier, builder, readVariables)
                 .buildRequired(outputs.toArray(Output[]::new)),
             List.of());
+    meter.spendWork(unifier.getVariableCount());
     List<Goal> earlier = prefixesBySignature.computeIfAbsent(signature, _ -> new ArrayList<>());
     return earlier.reversed().stream().noneMatch(other -> containment.containsGoal(other, prefix))
         && earlier.add(prefix);

@@ -1,0 +1,84 @@
+package org.peerquery.reference;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Mapping;
+import org.peerquery.model.MappingGraph;
+import org.peerquery.model.Row;
+import org.peerquery.model.Select;
+
+/**
+ * Moves rows along paths that the caller chooses, one mapping at a time, whatever its join scope.
+ * {@code ONLY} rules yield nothing. Thread-safe.
+ */
+public final class PathChase {
+  /** The rows that one path yields at its last peer. */
+  public final class Arrival {
+    private final String peer;
+    private final Instance instance;
+
+    private Arrival(String peer, Instance instance) {
+      this.peer = peer;
+      this.instance = instance;
+    }
+
+    /** Returns null if one of {@code mappings} passes a limit. */
+    public @Nullable Arrival followMappings(List<Mapping> mappings) {
+      Arrival arrival = this;
+      Set<String> unfinishedPeers = new HashSet<>();
+      for (Mapping mapping : mappings) {
+        Instance storedRows = Instance.createEmpty(graph.getLayout(mapping.source()));
+        arrival =
+            new Arrival(
+                mapping.target(),
+                chase.applyMapping(mapping, arrival.instance, storedRows, unfinishedPeers));
+      }
+      return unfinishedPeers.isEmpty() ? arrival : null;
+    }
+
+    /**
+     * Returns the rows of {@code select}, with keys as NULL, or null if they pass the row limit.
+     */
+    public @Nullable Set<Row> evaluateSelect(Select select) {
+      Set<Row> rows = new LinkedHashSet<>();
+      AtomicInteger rowCount = new AtomicInteger();
+      try {
+        SelectEvaluator.evaluateSelect(
+            compiledGraph.compileQuery(peer, select),
+            instance,
+            new HashMap<>(),
+            row -> {
+              if (rowCount.incrementAndGet() > limits.rowCount()) {
+                throw new Chase.LimitException();
+              }
+              rows.add(Rows.replaceKeys(row, _ -> null));
+            });
+      } catch (Chase.LimitException e) {
+        return null;
+      }
+      return rows;
+    }
+  }
+
+  private final MappingGraph graph;
+  private final ChaseLimits limits;
+  private final CompiledGraph compiledGraph;
+  private final Chase chase;
+
+  public PathChase(MappingGraph graph, ChaseLimits limits) {
+    this.graph = graph;
+    this.limits = limits;
+    compiledGraph = new CompiledGraph(graph);
+    chase = new Chase(graph, compiledGraph, limits);
+  }
+
+  /** Starts a path at the rows that {@code peer} stores, by table. */
+  public Arrival startPath(String peer, List<List<Row>> tables) {
+    return new Arrival(peer, compiledGraph.extendStoredRows(peer, tables));
+  }
+}
