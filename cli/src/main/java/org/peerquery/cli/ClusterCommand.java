@@ -43,7 +43,7 @@ final class ClusterCommand {
     }
   }
 
-  abstract static class FoundingCommand extends StateCommand {
+  abstract static class BootstrapCommand extends StateCommand {
     @Parameters(paramLabel = "NETWORK", description = "The directory with peers/ and mappings/.")
     Path networkDirectory = Path.of("");
 
@@ -83,7 +83,7 @@ final class ClusterCommand {
       name = "up",
       description =
           "Starts one process for each peer. On an existing DIR, restarts the members and keeps the saved graph.")
-  static final class Up extends FoundingCommand {
+  static final class Up extends BootstrapCommand {
     @Option(
         names = "--host",
         paramLabel = "NAME",
@@ -152,7 +152,7 @@ final class ClusterCommand {
       name = "init",
       description =
           "Spreads the peers over several hosts and writes DIR. Copy DIR to each host and run 'cluster up --host NAME' there.")
-  static final class Init extends FoundingCommand {
+  static final class Init extends BootstrapCommand {
     @Option(
         names = "--hosts",
         required = true,

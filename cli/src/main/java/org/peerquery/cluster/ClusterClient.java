@@ -79,7 +79,7 @@ final class ClusterClient implements AutoCloseable {
     }
   }
 
-  /** Saves the founding mappings that could not be compiled before the layouts were published. */
+  /** Saves the bootstrap mappings that could not be compiled before the layouts were published. */
   void savePendingMappings(List<ClusterFile.Peer> targets, ClusterFile cluster, Deadline deadline)
       throws IOException, InterruptedException {
     Set<String> unpublished =

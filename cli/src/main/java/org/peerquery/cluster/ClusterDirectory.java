@@ -34,7 +34,7 @@ record ClusterDirectory(Path root) {
     return root.resolve("hosts").resolve(host + ".pem");
   }
 
-  /** Returns the file that exists until the founding mappings into {@code peer} are saved. */
+  /** Returns the file that exists until the bootstrap mappings into {@code peer} are saved. */
   Path getPendingMappingsFile(String peer) {
     return getCredentials(peer).path().resolve("pending-mappings.json");
   }

@@ -34,7 +34,7 @@ final class StartupWatcher {
     this.log = log;
   }
 
-  /** Waits until {@code running} are ready, then saves the founding mappings that are pending. */
+  /** Waits until {@code running} are ready, then saves the bootstrap mappings that are pending. */
   void awaitMembers(ClusterFile cluster, List<Peer> running, Deadline deadline)
       throws IOException, InterruptedException {
     List<Peer> pendingTargets =

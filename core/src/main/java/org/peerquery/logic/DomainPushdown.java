@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ValueFunction;
 import org.peerquery.model.ValueType;
@@ -50,7 +51,8 @@ public final class DomainPushdown {
       ParsedText parsed = pushdown.partDomains.keySet().iterator().next();
       pushdown.narrowTerm(
           parsed.text(),
-          TemplateDomains.findTextDomain(parsed.segments(), pushdown.partDomains.remove(parsed)));
+          TemplateDomains.findTextDomain(
+              parsed.segments(), Objects.requireNonNull(pushdown.partDomains.remove(parsed))));
     }
   }
 

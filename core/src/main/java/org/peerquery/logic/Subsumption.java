@@ -61,7 +61,7 @@ public final class Subsumption {
       for (int column = 0; column < row.size(); column++) {
         Object cell = row.get(column);
         if (cell != null) {
-          signatures[index] |= 1L << ((cell.hashCode() + column) * 0x9E3779B9 >>> 26);
+          signatures[index] |= 1L << (((cell.hashCode() + column) * 0x9E3779B9) >>> 26);
         }
       }
     }

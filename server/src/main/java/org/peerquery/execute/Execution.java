@@ -36,6 +36,7 @@ import org.peerquery.rewrite.QueryPlan;
  * <p>Replies arrive on any thread, but every future that this class returns completes inside {@link
  * #awaitFuture} on the query's own thread. Joins therefore overlap their round trips without locks.
  */
+@SuppressWarnings("UndefinedEquals") // Futures are compared by identity.
 final class Execution {
   /** How long past the deadline a dispatcher may take before its peers count as timed out. */
   private static final long GRACE_MILLIS = 20;

@@ -73,7 +73,7 @@ class LogStoreTest {
         .build();
   }
 
-  /** Returns a store with the founding snapshot at index 1 and entries 2 to 4 of term 1. */
+  /** Returns a store with the bootstrap snapshot at index 1 and entries 2 to 4 of term 1. */
   private LogStore createStore() throws IOException {
     InitialLog.createForNewNetwork(
             new LintGraphValidator(),
