@@ -35,5 +35,5 @@ and HTTP clients do not pay this, and all other classes still load from the cach
 
 `bin/check` starts one test JVM for every four cores. The first run with three JVMs failed three registry tests on ports that
 were in use: each JVM began at a port derived from its process id, 20 ports apart, and used hundreds. A check that a port is free
-does not help while a test's peer is down. `TestPorts` now reserves a block for each JVM by listening on its first port.
+does not help while a test's peer is down. `TestPorts` now reserves blocks for each JVM by listening on a lock port.
 `UpgradeTest` keeps the ports 19900 to 19907 of its stored log, so two checkouts cannot run it at once.
