@@ -54,10 +54,12 @@ Any required atom gives the same rows, but the choice decides the cost.
 | **In a rule: the table that separates the most target columns** | The same table in most rules that read a layout. |
 | Choose again whenever a goal is one large factor | Cut a few outliers, but caused drift elsewhere. Removed. |
 | In a query: slots in the most directions, where the anchor's own count as one | Took the person in "letters of a person", since only its key is joined. All columns of the letter were then one factor, and a redundant anchor became a self-join. |
-| **In a query: the most factors with slots, plus one for a joined record key** | See below. |
+| In a query: the most factors with slots, plus one for a joined record key | Fixed that; see below. Both took a sender's row over its letter when the name had three columns. |
 | The same without the key; the largest table | As good on the independent network, but took attribute rows on the hard one. |
+| The table with the most neighbours in the layout | Best on the hard generator, but twice the memos on the independent network. |
+| **First a row whose key joins several branches, then the most factors** | The best counts of each. At 24 hard peers, seed 31, limited plans fell from 12 to 5 of 300. |
 
-The last change by itself, on the independent network at 800 peers, seed 1, queries 401 to 500 against 401 to 600, one run each:
+Counting factors by itself, on the independent network at 800 peers, seed 1, queries 401 to 500 against 401 to 600, one run each:
 mean 156 to 62 ms, 10,600 to 8,000 rewritings, memos 647 to 242 MB. Plans on the hard generator did not change.
 
 ## What failed
@@ -68,7 +70,8 @@ mean 156 to 62 ms, 10,600 to 8,000 rewritings, memos 647 to 242 MB. Plans on the
   what remains.
 - Keys and values of `MemoTable` in parallel arrays: `get` is 22 to 27% of a warm search, all cache misses, but the mean went from
   57 to 54 ms in two runs each, which is noise. Reverted.
-- Minimizing each assembled subquery goal as a whole is now done only where the anchor's table repeats.
+- Without minimizing the assembled goal, a redundant anchor reaches the peer as a self-join. That step is back where the anchor's
+  table repeats.
 - A coordinator's heap of 2 GB was too small: the memos of 800 peers reached their third of it, and every search was cold again.
 
 ## Where it stands

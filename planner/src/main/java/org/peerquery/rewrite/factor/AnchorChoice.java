@@ -3,6 +3,7 @@ package org.peerquery.rewrite.factor;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.peerquery.logic.Atom;
 import org.peerquery.logic.Goal;
 import org.peerquery.model.Layout;
@@ -16,11 +17,7 @@ import org.peerquery.model.Table;
 final class AnchorChoice {
   private AnchorChoice() {}
 
-  /**
-   * Returns {@code goal}, which has no anchor, with the best one if it can have any. The best
-   * spreads the slots over the most factors, where a join by its record key counts as one more, and
-   * among equals has the largest table.
-   */
+  /** Returns {@code goal}, which has no anchor, with the best one if it can have any. */
   static Goal markBestAnchor(Goal goal, Layout layout) {
     Goal best = goal;
     int[] bestScore = {};
@@ -29,8 +26,7 @@ final class AnchorChoice {
       Table table = layout.tables().get(atoms[index].getTableIndex());
       if (!table.isCodeTable()) {
         Goal anchored = Anchors.markAnchor(goal, index, layout);
-        int keyScore = usesRecordKey(atoms[index], table) ? 1 : 0;
-        int[] score = {countOutputFactors(anchored) + keyScore, measureTable(table, layout)};
+        int[] score = scoreAnchor(anchored, table, layout);
         if (Arrays.compare(score, bestScore) > 0) {
           best = anchored;
           bestScore = score;
@@ -40,17 +36,28 @@ final class AnchorChoice {
     return best;
   }
 
-  private static int countOutputFactors(Goal anchored) {
-    int count = 0;
-    for (Goal component : FactorSplitter.splitGoal(anchored, new BitSet())) {
-      count += FactorOrder.orderColumns(component).length > 0 ? 1 : 0;
-    }
-    return count;
-  }
-
-  private static boolean usesRecordKey(Atom atom, Table table) {
+  /**
+   * A row whose record key joins several branches comes first. Next is the one that spreads the
+   * slots over the most factors, where a join by its key counts as one more, and then the largest
+   * table.
+   */
+  private static int[] scoreAnchor(Goal anchored, Table table, Layout layout) {
     List<Integer> key = table.primaryKey().isEmpty() ? table.recordColumns() : table.primaryKey();
-    return key.size() == 1 && atom.getVariable(key.getFirst()) != Atom.UNUSED;
+    int outputFactorCount = 0;
+    int keyJoinCount = 0;
+    for (Goal factor : FactorSplitter.splitGoal(anchored, new BitSet())) {
+      outputFactorCount += FactorOrder.orderColumns(factor).length > 0 ? 1 : 0;
+      boolean isBranch =
+          factor.required().getAtomArray().length + factor.getGroupArrays().length > 1;
+      Atom anchor = Objects.requireNonNull(Anchors.findAnchor(factor));
+      keyJoinCount +=
+          isBranch && key.size() == 1 && anchor.getVariable(key.getFirst()) != Atom.UNUSED ? 1 : 0;
+    }
+    return new int[] {
+      keyJoinCount > 1 ? 1 : 0,
+      outputFactorCount + Math.min(keyJoinCount, 1),
+      measureTable(table, layout)
+    };
   }
 
   /** Counts the columns of {@code table}, and twice those that reference it. */
