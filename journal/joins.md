@@ -27,6 +27,8 @@ to prove right; deep recursions over many rows were not measured.
 All rounds of a query are driven by its one thread, which drains a queue of replies. That needs no lock and no thread for
 each join.
 
+The probes were later made sequential; see [execution on the hard generator](hard-execution.md).
+
 ## Coverage when a round is skipped
 
 If the first round finds nothing, the second has nothing to ask. Its peers contribute no row either way, so listing them

@@ -1,5 +1,6 @@
 package org.peerquery.rewrite;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -37,7 +38,7 @@ import org.peerquery.rewrite.unfold.Workspace;
  * <p>Atoms that are joined on a local column match on one path, because each path makes its own
  * keys. A join on a shared column has two cases. On values, its sides can come from different
  * paths, and the coordinator joins them. On keys, they stay in one component. An optional group
- * stays in a component if local columns attach it, and otherwise becomes a union.
+ * stays in a component if local columns attach it. Otherwise it becomes an {@link OuterJoin} if it has one join on values, and else a union.
  */
 final class GoalSplitter {
   private static final int MAX_CASE_COUNT = 512;
@@ -45,7 +46,7 @@ final class GoalSplitter {
   private final CompiledGraph graph;
   private final CompiledPeer peer;
   private final Workspace workspace;
-  private final Set<JoinPlan> joins = new LinkedHashSet<>();
+  private Set<JoinPlan> joins = new LinkedHashSet<>();
   private int remainingCases = MAX_CASE_COUNT;
 
   GoalSplitter(CompiledGraph graph, CompiledPeer peer, Workspace workspace) {
@@ -116,7 +117,7 @@ final class GoalSplitter {
       groupComponents[index] =
           findGroupComponent(goal.groups().get(index), goal.required(), componentVariables);
       if (groupComponents[index] < 0) {
-        return splitGroup(goal, index);
+        return splitGroup(goal, index, componentVariables);
       }
     }
     joins.add(
@@ -151,7 +152,109 @@ final class GoalSplitter {
         goal.getGroupArrays());
   }
 
-  private boolean splitGroup(Goal goal, int groupIndex) {
+  private boolean splitGroup(Goal goal, int groupIndex, List<BitSet> componentVariables) {
+    Conjunction required = goal.required();
+    List<Conjunction> attachedGroup = new ArrayList<>();
+    List<OuterJoin> outerJoins = new ArrayList<>();
+    int columnCount = goal.columnCount();
+    for (Conjunction alternative : goal.groups().get(groupIndex)) {
+      Conjunction joined = Goals.joinParts(required, alternative);
+      List<Atom> remoteAtoms = findRemoteAtoms(required, alternative);
+      if (remoteAtoms.isEmpty()) {
+        attachedGroup.add(alternative);
+        continue;
+      }
+      List<Atom> otherAtoms = new ArrayList<>(joined.atoms());
+      remoteAtoms.forEach(otherAtoms::remove);
+      BitSet shared = Variables.collectFromAtoms(remoteAtoms);
+      shared.and(Variables.collectFromAtoms(otherAtoms));
+      int variable = shared.nextSetBit(0);
+      OuterJoin outerJoin =
+          shared.cardinality() == 1
+              ? OuterJoin.cutAlternative(alternative, remoteAtoms, variable, columnCount)
+              : null;
+      if (outerJoin == null) {
+        return splitIntoUnion(goal, groupIndex);
+      }
+      outerJoins.add(outerJoin);
+      attachedGroup.add(outerJoin.attached());
+      columnCount = outerJoin.getColumnLimit();
+      if (canHoldKeys(joined.atoms(), variable) && !requiresValue(joined, variable)) {
+        attachedGroup.add(constrainPart(alternative, variable, Domain.KEYS));
+      }
+    }
+    if (outerJoins.isEmpty() || findGroupComponent(attachedGroup, required, componentVariables) < 0) {
+      return splitIntoUnion(goal, groupIndex);
+    }
+    List<List<Conjunction>> groups = new ArrayList<>(goal.groups());
+    groups.set(groupIndex, attachedGroup);
+    return addOuterJoins(
+        new Goal(goal.variableCount(), columnCount, required, groups), outerJoins, goal.columnCount());
+  }
+
+  /** Adds the joins of {@code attached}, each by itself and with each remote half. */
+  private boolean addOuterJoins(Goal attached, List<OuterJoin> outerJoins, int resultColumnCount) {
+    List<JoinPlan> leftJoins = listJoins(attached);
+    if (leftJoins == null) {
+      return false;
+    }
+    leftJoins.forEach(left -> joins.add(OuterJoin.removeAuxiliaryColumns(left, resultColumnCount)));
+    for (OuterJoin outerJoin : outerJoins) {
+      List<JoinPlan> rightJoins =
+          listJoins(new Goal(attached.variableCount(), attached.columnCount(), outerJoin.remote(), List.of()));
+      if (rightJoins == null) {
+        return false;
+      }
+      for (JoinPlan left : leftJoins) {
+        for (JoinPlan right : rightJoins) {
+          if (--remainingCases < 0) {
+            return false;
+          }
+          JoinPlan combined = outerJoin.combineJoins(left, right);
+          if (combined != null) {
+            joins.add(OuterJoin.removeAuxiliaryColumns(combined, resultColumnCount));
+          }
+        }
+      }
+    }
+    return true;
+  }
+
+  /** Returns the joins of {@code goal} without adding them, or null if there are too many cases. */
+  private @Nullable List<JoinPlan> listJoins(Goal goal) {
+    Set<JoinPlan> outerJoins = joins;
+    joins = new LinkedHashSet<>();
+    List<JoinPlan> result = splitGoal(workspace.minimizeGoal(goal)) ? getJoins() : null;
+    joins = outerJoins;
+    return result;
+  }
+
+  /** Returns the atoms of {@code alternative} that are in no component with a required atom. */
+  private List<Atom> findRemoteAtoms(Conjunction required, Conjunction alternative) {
+    List<Atom> atoms = Lists.concatenateLists(required.atoms(), alternative.atoms());
+    int[] components = findComponents(atoms, findPathVariables(Goals.joinParts(required, alternative)));
+    BitSet requiredComponents = new BitSet();
+    List<Atom> remoteAtoms = new ArrayList<>();
+    for (int index = 0; index < components.length; index++) {
+      if (index < required.getAtomArray().length) {
+        requiredComponents.set(components[index]);
+      } else if (!requiredComponents.get(components[index])) {
+        remoteAtoms.add(atoms.get(index));
+      }
+    }
+    return remoteAtoms;
+  }
+
+  private static boolean requiresValue(Conjunction part, int variable) {
+    return part.constraints().stream()
+        .anyMatch(
+            constraint ->
+                constraint instanceof Constraint.Member(Term.Variable member, Domain domain)
+                    && member.index() == variable
+                    && !domain.allowsKeys());
+  }
+
+  private boolean splitIntoUnion(Goal goal, int groupIndex) {
     List<List<Conjunction>> others = Lists.copyWithout(goal.groups(), groupIndex);
     Conjunction required = goal.required();
     boolean complete =
@@ -305,16 +408,19 @@ final class GoalSplitter {
   }
 
   private Goal constrainVariable(Goal goal, int variable, Domain domain) {
-    Conjunction required = goal.required();
-    List<Constraint> constraints =
-        Lists.concatenateLists(
-            required.constraints(),
-            List.of(new Constraint.Member(Variables.getVariable(variable), domain)));
     return workspace.minimizeGoal(
         new Goal(
             goal.variableCount(),
             goal.columnCount(),
-            new Conjunction(required.atoms(), constraints, required.outputs()),
+            constrainPart(goal.required(), variable, domain),
             goal.groups()));
+  }
+
+  private static Conjunction constrainPart(Conjunction part, int variable, Domain domain) {
+    List<Constraint> constraints =
+        Lists.concatenateLists(
+            part.constraints(),
+            List.of(new Constraint.Member(Variables.getVariable(variable), domain)));
+    return new Conjunction(part.atoms(), constraints, part.outputs());
   }
 }

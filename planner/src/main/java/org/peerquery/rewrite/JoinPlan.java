@@ -18,6 +18,12 @@ public record JoinPlan(
     List<Component> components,
     List<Constraint> constraints,
     List<Output> outputs) {
+  public JoinPlan {
+    if (outputs.stream().mapToInt(Output::column).distinct().count() < outputs.size()) {
+      throw new IllegalArgumentException("outputs name a column twice: " + outputs);
+    }
+  }
+
   /** The rows of {@code root}, with column i bound to the variable {@code variables.get(i)}. */
   public record Component(RootGoal root, List<Integer> variables) {}
 }

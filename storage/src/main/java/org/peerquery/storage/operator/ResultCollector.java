@@ -28,6 +28,10 @@ final class ResultCollector {
   private static final int MAX_REDUCED_ROW_COUNT = 1024;
 
   private final Selection selection;
+  
+  /** More rows than a page holds, because each goal can yield a subsumed copy of a record. */
+  private final int pageCapacity;
+
   private final long memoryLimit;
   private final WorkBudget budget;
 
@@ -41,7 +45,9 @@ final class ResultCollector {
   private long bytes;
   private boolean mayCompact = true;
 
-  ResultCollector(Selection selection, long memoryLimit, WorkBudget budget) {
+  ResultCollector(Selection selection, int goalCount, long memoryLimit, WorkBudget budget) {
+    this.pageCapacity =
+        (int) Math.max(selection.rowLimit(), Math.min(MAX_REDUCED_ROW_COUNT, (long) selection.rowLimit() * goalCount));
     this.selection = selection;
     this.memoryLimit = memoryLimit;
     this.budget = budget;
@@ -102,7 +108,7 @@ final class ResultCollector {
 
   private void addPageRow(NavigableSet<Row> sorted, @Nullable Row after, Row row) {
     Comparator<? super Row> order = Objects.requireNonNull(sorted.comparator());
-    boolean full = sorted.size() > selection.rowLimit();
+    boolean full = sorted.size() > pageCapacity;
     if ((full && order.compare(row, sorted.last()) >= 0)
         || (after != null && order.compare(row, after) <= 0)
         || !sorted.add(row)) {
@@ -115,7 +121,7 @@ final class ResultCollector {
 
   /** Returns a row that no row of the page follows, or null while the page is not full. */
   @Nullable Row findPageBound() {
-    return pageRows != null && pageRows.size() > selection.rowLimit() ? pageRows.last() : null;
+    return pageRows != null && pageRows.size() > pageCapacity ? pageRows.last() : null;
   }
 
   SubqueryResult buildResult() {
@@ -125,9 +131,16 @@ final class ResultCollector {
           : new SubqueryResult(removeSubsumed(unorderedRows), false, null);
     }
     List<Row> list = new ArrayList<>(pageRows);
-    boolean hasMore = list.size() > selection.rowLimit();
+    boolean hasMore = list.size() > pageCapacity;
     if (hasMore) {
       list.removeLast();
+    }
+    if (pageCapacity > selection.rowLimit() && list.size() > 1) {
+      list = Subsumption.removeSubsumed(list);
+    }
+    if (list.size() > selection.rowLimit()) {
+      hasMore = true;
+      list = new ArrayList<>(list.subList(0, selection.rowLimit()));
     }
     return new SubqueryResult(list, hasMore, null);
   }
