@@ -72,6 +72,22 @@ final class PlannerTest {
   }
 
   @Test
+  void optionalJoinsOnValuesShareTheRootGoalOfTheRequiredTable() {
+    addMapping("b", "a", "(x, y, n) SELECT x, y, n FROM b.t");
+    String sql =
+        "SELECT l.n, s.n AS first, r.n AS second FROM t l LEFT JOIN t s ON s.y = l.x LEFT JOIN t r ON r.x = l.y";
+    QueryPlan plan =
+        planner.planQuery(
+            buildGraph(),
+            "a",
+            new QueryParser().parseQuery(sql, List.of(), "a", LAYOUT),
+            Deadline.afterMillis(120_000));
+    assertThat(plan.joins()).hasSize(4);
+    assertThat(plan.joins().stream().map(join -> join.components().getFirst().root()).distinct())
+        .hasSize(1);
+  }
+
+  @Test
   void brokenMappingReportsEachPeerBehindIt() {
     addMapping("b", "a", "(x) SELECT x FROM b.t");
     addMapping("d", "c", "(x) SELECT x FROM d.t");
