@@ -57,7 +57,8 @@ public record Selection(
   public record Filter(int column, Domain domain) {}
 
   /**
-   * Asks for the first {@code rowLimit} distinct rows that sort after the row {@code after}. A peer may omit each that an earlier one subsumes, so a page can be short although more follow.
+   * Asks for the first {@code rowLimit} distinct rows that sort after the row {@code after}. A peer
+   * may omit each that an earlier one subsumes, so a page can be short although more follow.
    *
    * @param order the leading sort keys; the other columns break ties, ascending from left to right
    */

@@ -1,6 +1,5 @@
 package org.peerquery.rewrite;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.keys.KeyCompiler;
 import org.peerquery.logic.Atom;
 import org.peerquery.logic.Conjunction;
@@ -38,7 +38,8 @@ import org.peerquery.rewrite.unfold.Workspace;
  * <p>Atoms that are joined on a local column match on one path, because each path makes its own
  * keys. A join on a shared column has two cases. On values, its sides can come from different
  * paths, and the coordinator joins them. On keys, they stay in one component. An optional group
- * stays in a component if local columns attach it. Otherwise it becomes an {@link OuterJoin} if it has one join on values, and else a union.
+ * stays in a component if local columns attach it. Otherwise it becomes an {@link OuterJoin} if it
+ * has one join on values, and else a union.
  */
 final class GoalSplitter {
   private static final int MAX_CASE_COUNT = 512;
@@ -183,13 +184,16 @@ final class GoalSplitter {
         attachedGroup.add(constrainPart(alternative, variable, Domain.KEYS));
       }
     }
-    if (outerJoins.isEmpty() || findGroupComponent(attachedGroup, required, componentVariables) < 0) {
+    if (outerJoins.isEmpty()
+        || findGroupComponent(attachedGroup, required, componentVariables) < 0) {
       return splitIntoUnion(goal, groupIndex);
     }
     List<List<Conjunction>> groups = new ArrayList<>(goal.groups());
     groups.set(groupIndex, attachedGroup);
     return addOuterJoins(
-        new Goal(goal.variableCount(), columnCount, required, groups), outerJoins, goal.columnCount());
+        new Goal(goal.variableCount(), columnCount, required, groups),
+        outerJoins,
+        goal.columnCount());
   }
 
   /** Adds the joins of {@code attached}, each by itself and with each remote half. */
@@ -201,7 +205,9 @@ final class GoalSplitter {
     leftJoins.forEach(left -> joins.add(OuterJoin.removeAuxiliaryColumns(left, resultColumnCount)));
     for (OuterJoin outerJoin : outerJoins) {
       List<JoinPlan> rightJoins =
-          listJoins(new Goal(attached.variableCount(), attached.columnCount(), outerJoin.remote(), List.of()));
+          listJoins(
+              new Goal(
+                  attached.variableCount(), attached.columnCount(), outerJoin.remote(), List.of()));
       if (rightJoins == null) {
         return false;
       }
@@ -232,7 +238,8 @@ final class GoalSplitter {
   /** Returns the atoms of {@code alternative} that are in no component with a required atom. */
   private List<Atom> findRemoteAtoms(Conjunction required, Conjunction alternative) {
     List<Atom> atoms = Lists.concatenateLists(required.atoms(), alternative.atoms());
-    int[] components = findComponents(atoms, findPathVariables(Goals.joinParts(required, alternative)));
+    int[] components =
+        findComponents(atoms, findPathVariables(Goals.joinParts(required, alternative)));
     BitSet requiredComponents = new BitSet();
     List<Atom> remoteAtoms = new ArrayList<>();
     for (int index = 0; index < components.length; index++) {

@@ -1,11 +1,11 @@
 package org.peerquery.rewrite;
 
-import java.util.TreeMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Atom;
@@ -26,11 +26,14 @@ import org.peerquery.rewrite.term.Variables;
  * @param columnsByAuxiliary the result column of each further auxiliary column
  */
 record OuterJoin(
-    Conjunction attached, Conjunction remote, int joinColumn, Map<Integer, Integer> columnsByAuxiliary) {
+    Conjunction attached,
+    Conjunction remote,
+    int joinColumn,
+    Map<Integer, Integer> columnsByAuxiliary) {
 
   /**
-   * Numbers the auxiliary columns from {@code joinColumn}. Returns null if a constraint or an output
-   * reads both halves.
+   * Numbers the auxiliary columns from {@code joinColumn}. Returns null if a constraint or an
+   * output reads both halves.
    */
   static @Nullable OuterJoin cutAlternative(
       Conjunction alternative, List<Atom> remoteAtoms, int joinVariable, int joinColumn) {
@@ -125,7 +128,9 @@ record OuterJoin(
               component.root(), component.variables().stream().map(renaming::applyAsInt).toList()));
     }
     List<Constraint> constraints = new ArrayList<>(left.constraints());
-    right.constraints().forEach(each -> constraints.add(Variables.renameConstraint(each, renaming)));
+    right
+        .constraints()
+        .forEach(each -> constraints.add(Variables.renameConstraint(each, renaming)));
     // The group's other alternatives output the same columns, which are NULL in the joined rows.
     Map<Integer, Output> outputs = new TreeMap<>();
     left.outputs().forEach(output -> outputs.put(output.column(), output));
@@ -135,8 +140,14 @@ record OuterJoin(
         outputs.put(column, Outputs.moveOutput(output, column));
       }
     }
-    right.outputs().forEach(each -> outputs.put(each.column(), Variables.renameOutput(each, renaming)));
+    right
+        .outputs()
+        .forEach(each -> outputs.put(each.column(), Variables.renameOutput(each, renaming)));
     return new JoinPlan(
-        left.variableCount() + right.variableCount(), left.columnCount(), components, constraints, List.copyOf(outputs.values()));
+        left.variableCount() + right.variableCount(),
+        left.columnCount(),
+        components,
+        constraints,
+        List.copyOf(outputs.values()));
   }
 }

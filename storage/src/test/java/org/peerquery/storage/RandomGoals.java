@@ -190,15 +190,19 @@ public final class RandomGoals {
           assertThat(Subsumption.removeSubsumed(result.rows()).stream().sorted(order).toList())
               .as(description)
               .isEqualTo(Subsumption.removeSubsumed(sorted));
-        assertThat(result.hasMore()).as(description).isFalse();
+          assertThat(result.hasMore()).as(description).isFalse();
         } else if (goals.length == 1) {
           assertThat(result.rows())
               .as(description)
               .isEqualTo(sorted.subList(0, Math.min(sorted.size(), selection.rowLimit())));
-          assertThat(result.hasMore()).as(description).isEqualTo(sorted.size() > selection.rowLimit());
+          assertThat(result.hasMore())
+              .as(description)
+              .isEqualTo(sorted.size() > selection.rowLimit());
         } else {
           List<Row> covered =
-              result.hasMore() ? sorted.subList(0, sorted.indexOf(result.rows().getLast()) + 1) : sorted;
+              result.hasMore()
+                  ? sorted.subList(0, sorted.indexOf(result.rows().getLast()) + 1)
+                  : sorted;
           assertThat(result.rows())
               .as(description)
               .hasSizeLessThanOrEqualTo(selection.rowLimit())

@@ -28,7 +28,7 @@ final class ResultCollector {
   private static final int MAX_REDUCED_ROW_COUNT = 1024;
 
   private final Selection selection;
-  
+
   /** More rows than a page holds, because each goal can yield a subsumed copy of a record. */
   private final int pageCapacity;
 
@@ -47,7 +47,10 @@ final class ResultCollector {
 
   ResultCollector(Selection selection, int goalCount, long memoryLimit, WorkBudget budget) {
     this.pageCapacity =
-        (int) Math.max(selection.rowLimit(), Math.min(MAX_REDUCED_ROW_COUNT, (long) selection.rowLimit() * goalCount));
+        (int)
+            Math.max(
+                selection.rowLimit(),
+                Math.min(MAX_REDUCED_ROW_COUNT, (long) selection.rowLimit() * goalCount));
     this.selection = selection;
     this.memoryLimit = memoryLimit;
     this.budget = budget;

@@ -36,7 +36,8 @@ public final class SubqueryExecution {
     this.selection = selection;
     this.budget = budget;
     this.fetcher = new RowFetcher(session, subquery, budget);
-    this.collector = new ResultCollector(selection, subquery.getGoals().size(), memoryLimit, budget);
+    this.collector =
+        new ResultCollector(selection, subquery.getGoals().size(), memoryLimit, budget);
   }
 
   public int getExecutionCount() {
