@@ -42,7 +42,10 @@ public final class DatabaseServer implements AutoCloseable {
   private static final boolean IS_ROOT = System.getProperty("user.name").equals("root");
 
   private final Engine engine;
+
+  /** Also the {@code tmpdir}, since a starting server deletes all temporary tables in that. */
   private final Path directory;
+
   private final int port;
   private Process process;
   private Process pooler;
@@ -177,6 +180,7 @@ public final class DatabaseServer implements AutoCloseable {
                 engine.serverProgram,
                 "--no-defaults",
                 "--datadir=" + getDataPath(),
+                "--tmpdir=" + directory,
                 "--port=" + port,
                 "--bind-address=127.0.0.1",
                 "--socket=" + directory.resolve("socket"),
@@ -248,6 +252,7 @@ public final class DatabaseServer implements AutoCloseable {
                     "mariadb-install-db",
                     "--no-defaults",
                     "--datadir=" + getDataPath(),
+                    "--tmpdir=" + directory,
                     "--auth-root-authentication-method=normal",
                     "--skip-test-db",
                     "--innodb-log-file-size=16M");
@@ -271,6 +276,7 @@ public final class DatabaseServer implements AutoCloseable {
         "--no-defaults",
         "--initialize-insecure",
         "--datadir=" + getDataPath(),
+        "--tmpdir=" + directory,
         "--user=" + System.getProperty("user.name"),
         "--init-file=" + script);
   }
