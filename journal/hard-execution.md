@@ -35,6 +35,10 @@ Seed 1, on which they were tuned; 250 queries; means for one query.
 On seed 5, with 400 queries, steps 4 and 5 together took the CPU from 45 to 28 ms, the rows from 168 to 144, the subquery from
 2.8 to 1.6 kB, and the dispatches from 1.7 to 1.4. The parts of one step were not measured separately.
 
+On a cluster of that second network, with writes and edits at 10 queries/s, all 400 answers after a minute of warm-up were complete
+and right, with a p50 of 41 ms and a p99 of 351 ms. The CPU a query was 161 ms, of which 46 at the ordinary peers; at this rate it includes
+much compilation and idle cost. In the first 20 s of the cold cluster, 18 of 192 queries timed out or were refused.
+
 **Patterns.** A pattern passes through a template, since a text matches that in one way only: `therese łew%` on a stored
 `Surname, Given` becomes `łew%, therese`. Conditions on the parts of one text combine into a point. SQLite tests a superset of the
 pattern on the index entries, with a wildcard for each character that has several spellings. A surname after the given name still
