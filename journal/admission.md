@@ -179,3 +179,49 @@ unless it says otherwise, adds to the rows above. Other work on the code entered
 - The first 10 s of a burst are the worst, while clients open connections and the JVMs compile the refusal path.
 - An asker learns of congestion only from a refusal or a timeout, and a coordinator queues for a second before it
   refuses. About one refusal in a hundred therefore takes one to two seconds.
+
+## One controller
+
+The sections above describe `AskerLimit`, `ConcurrencyLimit`, `QueryPipeline.classifyLoad`, the planning backlog and `SearchGate`.
+Commit `1e4a88c` is the last that has them.
+
+They read congestion from the outcome of queries, so one weak member lowered everyone's limit. The two windows also fed each other:
+the history check found 429s up to 6 s after a fault had ended, while the limit climbed from 8 by a quarter for each answer.
+
+`AdmissionController` keeps the one rule that the forty machines had shown to work, Little's law on the coordinator's own throughput,
+and applies it always. What makes that safe is that a query gives up its permit while it waits for a plan, or has waited 100 ms for the
+last tenth of its peers. The time that is counted is then that of the coordinator and of the bulk of the network. Searches and large
+queries use the same fair queue with fixed limits. The asker only repeats a refusal for 250 ms.
+
+A limit on computing threads alone was considered and not built: it cannot see saturated relays, or peers that share the cores.
+
+All runs: 24 peers of the hard generator, timeout 2 s, on 32 cores that other work kept at a load average of 55 to 85. The
+builds alternated, but the noise is as large as many differences. `OverloadBenchmark`, 1,500 lookups a second for 15 s:
+
+| Build | Complete a second, in each 5 s | Median 429 in each 5 s, ms | 429 a second in the next 5 s, at 60/s |
+| --- | --- | --- | --- |
+| Before | 90, 85, 224 | 1,139; 12; 7 | 6.0 |
+| Before | 63, 99, 157 | 1,490; 14; 8 | 4.8 |
+| After | 183, 231, 201 | 32; 8; 6 | 0.8 |
+| After | 122, 191, 267 | 1,381; 15; 10 | 2.0 |
+| After | 71, 123, 272 | 1,647; 15; 9 | 2.2 |
+
+The first 5 s are as bad as before. In 90 s of the history check's `faults` phase, refusals without a cause fell from 32 to 0, in
+every run. Nothing else in these changes can remove a 429, so that gain is the controller's. It has not run on several machines.
+
+### Starting coordinators
+
+Refused queries in the first 5 s of a cold cluster, of 284: 14 and 44 before. With a warm-up of up to 20 s during which coordinators
+decline, 80, because each query visited both and came back. Once a coordinator stopped declining while no other had room, 4.
+
+The warm-up now plans wide queries around the best-connected table that a mapping fills. It gains little at 800 peers. In process,
+on two busy cores, 20 s sufficed for 8 queries and 89 MB of memos. The next 8 queries of the workload took 76 s instead of 90 s
+to plan, and the first 3.9 s instead of 8.1 s. The memos are too specific to the asker and the shape for so few queries to fill them.
+
+Planning gets three quarters of the deadline instead of half, and searches half of the cores instead of a quarter. Neither was measured.
+
+### One budget and one pool
+
+`QueryBudget` holds the cuts of the deadline. Rows, dispatch buffers and large requests had a third, a quarter and in effect
+another third of the heap, and now share 40% in `MemoryPool`. Large queries may fill five sixths of it, so that they cannot fail
+a small query's dispatch. The caches of the planner and the relays keep their own bounds.

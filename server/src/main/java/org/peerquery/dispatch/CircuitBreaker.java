@@ -33,13 +33,15 @@ final class CircuitBreaker implements SubqueryEvaluator {
   static final int MAX_PROBE_COUNT = 2;
   static final long MIN_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /**
-   * A short first period suffices after a burst. A failed probe or a relapse gives the long one.
-   */
+  /** A short first period suffices after a burst. A failed probe gives the long one. */
   static final long FIRST_OPEN_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
 
   static final long OPEN_NANOS = TimeUnit.SECONDS.toNanos(4);
 
+  /** A database that answers the probes but not the full load relapses after every period. */
+  private static final long MAX_OPEN_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  private static final int RELAPSE_FACTOR = 4;
   private static final long OPEN_TIMEOUT_MILLIS = 150;
   private static final long PROBE_TIMEOUT_MILLIS = 1_000;
   private static final double MIN_FAILURE_SHARE = 0.5;
@@ -59,6 +61,7 @@ final class CircuitBreaker implements SubqueryEvaluator {
   private long lastRecordNanos;
   private int probeCount;
   private long closeNanos;
+  private long periodNanos = FIRST_OPEN_NANOS;
 
   CircuitBreaker(SubqueryEvaluator delegate, LongSupplier nanoClock) {
     this.delegate = delegate;
@@ -99,10 +102,15 @@ final class CircuitBreaker implements SubqueryEvaluator {
     boolean wasOpen = isOpen();
     if ((wasOpen || failureCount >= MIN_FAILURE_COUNT)
         && failureCount >= MIN_FAILURE_SHARE * taskCount) {
-      closeNanos =
-          lastRecordNanos
-              + (lastRecordNanos - closeNanos < OPEN_NANOS ? OPEN_NANOS : FIRST_OPEN_NANOS);
-      if (!wasOpen) {
+      if (wasOpen) {
+        closeNanos = lastRecordNanos + Math.max(OPEN_NANOS, closeNanos - lastRecordNanos);
+      } else {
+        periodNanos =
+            lastRecordNanos - closeNanos < OPEN_NANOS
+                ? Math.min(MAX_OPEN_NANOS, RELAPSE_FACTOR * periodNanos)
+                : FIRST_OPEN_NANOS;
+        closeNanos = lastRecordNanos + periodNanos;
+
         LoggerFactory.getLogger(CircuitBreaker.class)
             .warn(
                 "{} of the last {} subqueries stalled in the database, so each now gets {} ms; look"

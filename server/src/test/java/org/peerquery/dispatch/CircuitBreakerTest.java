@@ -76,6 +76,16 @@ final class CircuitBreakerTest {
     assertThat(breaker.isOpen()).isFalse();
   }
 
+  @Test
+  void relapseKeepsItOpenLonger() {
+    openBreaker();
+    nowNanos.addAndGet(CircuitBreaker.FIRST_OPEN_NANOS);
+    assertThat(breaker.isOpen()).isFalse();
+    openBreaker();
+    nowNanos.addAndGet(CircuitBreaker.OPEN_NANOS);
+    assertThat(breaker.isOpen()).isTrue();
+  }
+
   private void openBreaker() {
     submitTasks(STALLED_ASKER, CircuitBreaker.MIN_FAILURE_COUNT, 2_000);
     failStalledTasks(CircuitBreaker.MIN_STALL_NANOS);

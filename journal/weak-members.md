@@ -1,0 +1,52 @@
+# Weak members
+
+## Problem
+
+A member whose database is locked or lacks an index still answers pings, so every query waited for it until its deadline.
+Admission control took that for congestion. At 400 queries a second, one such PostgreSQL member among 23 healthy peers made the
+network refuse 97% of all queries without an index, and 66% with a locked table.
+
+## Design
+
+- **A circuit breaker at the member.** It sees all coordinators' subqueries, and needs no change to their cached target lists.
+- **It shortens subqueries instead of refusing them.** Refusing would let one asker's heavy queries shut out everyone's cheap ones,
+  and would delay recovery until a probe. The price is a wait of 150 ms in each query, and some load on the weak database.
+- **Queries that wait for stragglers hold no permit**, which covers the seconds until the breaker opens; see [admission](admission.md#one-controller).
+
+## Measurements
+
+24 peers, one on PostgreSQL with 200 MB; 60 lookups by person a second, timeout 2 s. Other work kept the 32 cores at a load average
+of 55 to 85. Figures are for 550 queries, from 5 s after the fault began. Without a fault the p99 was 103 to 409 ms.
+
+| Build | Locked: refused; p50; p99 | No index: refused; p50; p99 |
+| --- | --- | --- |
+| Before | 0; 1,510; 1,574 ms | 0; 1,502; 1,534 ms |
+| Before | 0; 1,509; 1,550 ms | 23%; 1,527; 2,000 ms |
+| Opens at a fifth of the subqueries | 0; 178; 1,492 ms | 0; 177; 256 ms |
+| Opens at half | 0; 211; 1,518 ms | 0; 182; 1,525 ms |
+| Any failed probe keeps it open | 0; 182; 246 ms | 0; 188; 1,518 ms |
+LASTROW
+
+## What went wrong
+
+- **A threshold of a fifth opened it on healthy members** of a starved machine, and the subqueries that it cut then opened it
+  again. The history check had 1,518 unreached peers without a cause, against 180 before; another cluster was starting on the machine. It now needs half,
+  forgets its counts when it closes, and first opens for only 1.5 s.
+- **It closed every 6 s on a locked table.** The first guess, that subqueries complete long after their deadline, and the second, that the
+  full queue refuses the probes, each changed nothing. Counting every failed probe, however quick, ended it. Under the lighter load, probes
+  probably fail on the lock timeout within 500 ms.
+- **Without an index the probes succeed** although the full load does not, so it closed and relapsed. Each relapse now lengthens the period.
+
+## Healthy peers that timed out
+
+The guess was that each round of a join waits for a stalled peer. It does not: a peer that timed out is skipped in later
+rounds. In the recorded histories, most such queries had begun while the machine was starved or the voters were away. Four changes, not
+measured alone:
+
+- A query that gets its version with less than a fifth of its timeout, at most 400 ms, is refused.
+- A round in the last 400 ms keeps no reserve for later rounds.
+- One peer's late pong raised the silence limit of all by up to 3 s. That now takes two peers.
+- The subqueries of a relay that sends nothing take a second route too.
+
+In 90 s of the `faults` phase, unreached peers without a cause were 180 before, and HISTORY after. All 85 were in 14 joins that began
+within 0.6 s, as the voters returned and the waiting queries ran again at once.
