@@ -25,7 +25,7 @@ of 55 to 85. Figures are for 550 queries, from 5 s after the fault began. Withou
 | Opens at a fifth of the subqueries | 0; 178; 1,492 ms | 0; 177; 256 ms |
 | Opens at half | 0; 211; 1,518 ms | 0; 182; 1,525 ms |
 | Any failed probe keeps it open | 0; 182; 246 ms | 0; 188; 1,518 ms |
-LASTROW
+| A relapse lengthens the period | Not run | 0; 204; 372 ms |
 
 ## What went wrong
 
@@ -48,5 +48,6 @@ measured alone:
 - One peer's late pong raised the silence limit of all by up to 3 s. That now takes two peers.
 - The subqueries of a relay that sends nothing take a second route too.
 
-In 90 s of the `faults` phase, unreached peers without a cause were 180 before, and HISTORY after. All 85 were in 14 joins that began
-within 0.6 s, as the voters returned and the waiting queries ran again at once.
+They showed no gain. In 90 s of the `faults` phase, unreached peers without a cause were 180 before, and 85 and 232 after, in 14 and
+30 queries. Most were joins that began in the 3 s in which five voters' JVMs started on the busy machine and the waiting queries ran again
+at once. How much of that remains on an idle machine is not known.
