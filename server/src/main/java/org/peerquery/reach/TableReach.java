@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import org.peerquery.model.Column;
 import org.peerquery.model.Condition;
 import org.peerquery.model.Deadline;
@@ -12,7 +13,6 @@ import org.peerquery.model.Layout;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.model.Query;
 import org.peerquery.model.Select;
-import org.peerquery.model.Table;
 import org.peerquery.rewrite.Planner;
 
 /** The reach of the query for all values in {@code table}. */
@@ -30,19 +30,35 @@ public record TableReach(String table, @JsonUnwrapped Reach reach) {
         deadline.shortenBy(Math.max(remainingMillis - TIMEOUT_MILLIS, remainingMillis / 2));
     // The planner of the queries must not take an unsaved graph for the current version.
     Planner planner = new Planner();
+    planner.prepareGraph(graph);
+    int[] tableIndexes =
+        IntStream.range(0, layout.tables().size())
+            .filter(index -> !layout.tables().get(index).isCodeTable())
+            .toArray();
+    // A slow table must not take the time of the others, so each first gets an equal share. A
+    // second search replays the memos of the first.
     List<TableReach> tables = new ArrayList<>();
-    for (int tableIndex = 0; tableIndex < layout.tables().size(); tableIndex++) {
-      Table table = layout.tables().get(tableIndex);
-      if (!table.isCodeTable()) {
-        Query query = createQuery(layout, tableIndex);
-        tables.add(
-            new TableReach(
-                table.name(),
-                Reach.describePlan(
-                    planner.planQuery(graph, peer, query, planDeadline), query.columnNames())));
+    for (int tableIndex : tableIndexes) {
+      long millis = planDeadline.getRemainingMillis();
+      Deadline share =
+          planDeadline.shortenBy(millis - millis / (tableIndexes.length - tables.size()));
+      tables.add(planTable(planner, graph, peer, tableIndex, share));
+    }
+    for (int index = 0; index < tables.size() && !planDeadline.isExpired(); index++) {
+      if (!tables.get(index).reach().unplanned().isEmpty()) {
+        tables.set(index, planTable(planner, graph, peer, tableIndexes[index], planDeadline));
       }
     }
     return List.copyOf(tables);
+  }
+
+  private static TableReach planTable(
+      Planner planner, MappingGraph graph, String peer, int tableIndex, Deadline deadline) {
+    Layout layout = graph.getLayout(peer);
+    Query query = createQuery(layout, tableIndex);
+    return new TableReach(
+        layout.tables().get(tableIndex).name(),
+        Reach.describePlan(planner.planQuery(graph, peer, query, deadline), query.columnNames()));
   }
 
   /** Selects the columns that can hold another member's values, and a constant. */
