@@ -81,3 +81,39 @@ key, so it is reported only if an incoming mapping writes that table with severa
 determine. That still named 1,341 of the 3,200 mappings of a generated network of 800 peers, and four of examples/catalogs, none
 of which an upgrade can change. Now only mappings that release 0.1.0 saved are named: their revisions have no version hash. Neither
 network has such a finding now.
+
+## The cost of a two-way ring
+
+The target: "letters of 1793" (about 10,000 of 205,000 letters, four SQLite members) takes at most 1.5 times as long on the two-way
+ring as on the acyclic network that leads to the asking peer, and is complete within the default timeout. Each figure is the first query
+of a fresh cluster. The two clusters ran side by side and were asked in alternating order. The load average was 45 to 97 on 32 cores, so
+single times are noisy. The last column is for 1792 and 1794, asked next. All answers in the tables were complete and equal to the oracle's.
+
+examples/catalogs:
+
+| Asked at | Goals: ring, acyclic | Ring, ms | Acyclic, ms | Ratio of medians | Ratio, later queries |
+| --- | --- | --- | --- | --- | --- |
+| `aspace` | 8, 4 | 2002, 2377, 2976 | 596, 1023, 1175 | **2.3** | **2.4** |
+| `atom` | 8, 5 | 1258, 1983, 2952 | 1025, 2368, 3154 | 0.8 | 1.4 |
+| `omeka` | 5, 4 | 526, 1084, 1783 | 499, 1071, 2110 | 1.0 | 1.0 |
+| `koha` | 7, 5 | 1355, 1369, 1757 | 1061, 1136, 1666 | 1.2 | 1.0 |
+
+An earlier, independent set of 65 rules for the same four systems, without code tables or defaults, and with one index added at `atom`:
+
+| Asked at | Goals: ring, acyclic | Ring, ms | Acyclic, ms | Ratio of medians | Ratio, later queries |
+| --- | --- | --- | --- | --- | --- |
+| `aspace` | 28, 7 | 1951, 2240, 3146 | 913, 1138, 1682 | **2.0** | **2.6** |
+| `atom` | 25, 7 | 1951, 2305, 3090 | 1074, 1105, 1623 | **2.1** | **2.1** |
+| `omeka` | 16, 7 | 1269, 2069, 2261 | 1216, 1417, 1759 | 1.5 | 0.9 |
+| `koha` | 23, 7 | 1384, 1676, 2255 | 1175, 1552, 1579 | 1.1 | **1.8** |
+
+The ratio is missed where it is bold. Without the added index, the ring is `partial` at all peers but `omeka`, and the acyclic network at
+`aspace` and `koha`: SQLite alone takes over 20 s for the range join in `atom`'s view of holders.
+
+- The ring's further goals add no row on this data, but nearly all could on other data. A round trip through `omeka` derives the date
+  from its free text, and containment cannot know that this agrees with the stored date. In the example only one is redundant, at `atom`,
+  where the test of whole goals would find it and the test of their factors does not.
+- Reading `CAST(text AS text)` as the identity took the second set from 57, 54, 16 and 53 goals to 28, 25, 16 and 23.
+- Pushing the filter through `SPLIT_PART(x, '/', 1)` took the example's ratio at `aspace` from 2.8 to 2.3, which is within the noise.
+  The column has no index, and each goal joins `atom`'s views again.
+- Not tried: evaluating the joins that a peer's goals share only once.
