@@ -1,5 +1,7 @@
 package org.peerquery.rewrite.containment;
 
+import org.peerquery.logic.Terms;
+
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Atom;
@@ -13,9 +15,13 @@ import org.peerquery.rewrite.term.WorkMeter;
  * Searches for a map from a conjunction's variables to those of {@link Premises} under which each
  * atom is a premise and each constraint is implied. The problem is NP-complete, so the search gives
  * up after a fixed amount of work; every caller treats that as the safe answer.
+ *
+ * <p>It uses conflict-directed backjumping, since goals are mostly trees: a failure in one branch
+ * must not retry the choices of all the others.
  */
 final class Homomorphism {
   private static final int WORK_LIMIT = 5_000;
+  private static final long ALL_DEPTHS = -1;
 
   private final Premises premises;
   private final WorkMeter meter;
@@ -25,6 +31,14 @@ final class Homomorphism {
 
   private @Nullable Domain[] pendingDomains = new Domain[0];
   private int[] mappedVariables = new int[0];
+
+  /** For each mapped variable, the bit of the depth that mapped it. */
+  private long[] depthBits = new long[0];
+
+  /** The bits of the depths whose choices caused the last failure. A surplus bit only costs work. */
+  private long conflicts;
+
+  private long currentDepthBit;
   private int mappedCount;
   private long workLimit;
 
@@ -41,6 +55,7 @@ final class Homomorphism {
       images = new int[2 * variableCount];
       pendingDomains = new Domain[2 * variableCount];
       mappedVariables = new int[2 * variableCount];
+      depthBits = new long[2 * variableCount];
     }
   }
 
@@ -78,6 +93,7 @@ final class Homomorphism {
       return false;
     }
     images[variable] = image + 1;
+    depthBits[variable] = currentDepthBit;
     mappedVariables[mappedCount++] = variable;
     return true;
   }
@@ -125,7 +141,12 @@ final class Homomorphism {
       Conjunction source, Atom[] atoms, int depth, @Nullable BooleanSupplier acceptance) {
     int next = acceptance == null ? findMovedAtom(atoms, depth) : findMostMappedAtom(atoms, depth);
     if (next == atoms.length) {
-      return impliesCallConstraints(source) && (acceptance == null || acceptance.getAsBoolean());
+      if (!impliesCallConstraints(source)) {
+        return false;
+      }
+      boolean isAccepted = acceptance == null || acceptance.getAsBoolean();
+      conflicts = ALL_DEPTHS;
+      return isAccepted;
     }
     Atom atom = atoms[next];
     atoms[next] = atoms[depth];
@@ -137,22 +158,33 @@ final class Homomorphism {
       Conjunction source, Atom[] atoms, int depth, @Nullable BooleanSupplier acceptance) {
     Atom atom = atoms[depth];
     int mark = mappedCount;
+    // Depths 64 apart share a bit, which therefore is never cleared.
+    long depthBit = 1L << (depth % Long.SIZE);
+    long causes = 0;
     for (int index = 0; index < premises.getAtomCount(); index++) {
       Atom target = premises.getAtom(index);
       if (target != null
           && target.getTableIndex() == atom.getTableIndex()
           && (target.isStoredOnly() || !atom.isStoredOnly())) {
         if (!spendWork()) {
+          conflicts = 0;
           return false;
         }
-        boolean found =
-            mapColumns(atom, target, index) && mapAtoms(source, atoms, depth + 1, acceptance);
+        currentDepthBit = depthBit;
+        boolean matches = mapColumns(atom, target, index);
+        boolean found = matches && mapAtoms(source, atoms, depth + 1, acceptance);
         undoMappings(mark);
-        if (found) {
-          return true;
+        if (found || (matches && (conflicts & depthBit) == 0)) {
+          return found;
         }
+        causes |= matches ? conflicts : 0;
       }
     }
+    for (int column = 0; column < atom.getWidth(); column++) {
+      int variable = atom.getVariable(column);
+      causes |= variable != Atom.UNUSED && images[variable] != 0 ? depthBits[variable] : 0;
+    }
+    conflicts = causes;
     return false;
   }
 
@@ -206,6 +238,10 @@ final class Homomorphism {
     for (Constraint constraint : source.getOtherConstraints()) {
       if (!spendWork()
           || !premises.impliesConstraint(Variables.renameConstraint(constraint, this::getImage))) {
+        conflicts = 0;
+        Terms.visitVariables(
+            constraint,
+            variable -> conflicts |= images[variable] == 0 ? ALL_DEPTHS : depthBits[variable]);
         return false;
       }
     }
