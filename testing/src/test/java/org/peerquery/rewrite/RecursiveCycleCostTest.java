@@ -6,8 +6,8 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -76,13 +76,13 @@ final class RecursiveCycleCostTest {
             .map(Column::name)
             .toList();
     String columns = String.join(", ", names);
-    SortedMap<String, Layout> layouts = new TreeMap<>(graph.layouts());
+    NavigableMap<String, Layout> layouts = new TreeMap<>(graph.layouts());
     layouts.put("extra", new Layout(List.of(new Table("sheet", listSharedColumns(table)))));
     String crossed =
         names.stream()
             .map(column -> (column.equals(texts.getFirst()) ? "p." : "r.") + column)
             .collect(Collectors.joining(", "));
-    SortedMap<String, Mapping> mappings = new TreeMap<>(graph.mappings());
+    NavigableMap<String, Mapping> mappings = new TreeMap<>(graph.mappings());
     Map.of(
             "to_extra",
             "INSERT INTO extra.sheet (%1$s) SELECT %1$s FROM %2$s.%3$s"

@@ -1,13 +1,12 @@
 package org.peerquery.rewrite.containment;
 
-import org.peerquery.logic.Terms;
-
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Atom;
 import org.peerquery.logic.Conjunction;
 import org.peerquery.logic.Constraint;
 import org.peerquery.logic.Domain;
+import org.peerquery.logic.Terms;
 import org.peerquery.rewrite.term.Variables;
 import org.peerquery.rewrite.term.WorkMeter;
 
@@ -35,7 +34,9 @@ final class Homomorphism {
   /** For each mapped variable, the bit of the depth that mapped it. */
   private long[] depthBits = new long[0];
 
-  /** The bits of the depths whose choices caused the last failure. A surplus bit only costs work. */
+  /**
+   * The bits of the depths whose choices caused the last failure. A surplus bit only costs work.
+   */
   private long conflicts;
 
   private long currentDepthBit;

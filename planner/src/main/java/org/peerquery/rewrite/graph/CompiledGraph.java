@@ -195,7 +195,7 @@ public final class CompiledGraph {
                         node,
                         Kind.RELAY,
                         compiled.getRelayTransition(links, constants))));
-    if (compiled.hasStoredOnlyRules()) {
+    if (compiled.needsFirstTransition()) {
       Node stored =
           sourceNodes.size() > relayNodes.get(sourceIndex).size()
               ? sourceNodes.getLast()

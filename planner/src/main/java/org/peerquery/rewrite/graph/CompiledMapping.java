@@ -1,19 +1,23 @@
 package org.peerquery.rewrite.graph;
 
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.keys.KeyCompiler;
 import org.peerquery.keys.KeyLinks;
 import org.peerquery.keys.KeyedRule;
 import org.peerquery.model.Expression;
+import org.peerquery.model.Expressions;
 import org.peerquery.model.Mapping;
 import org.peerquery.model.Rule;
 import org.peerquery.model.Select;
+import org.peerquery.model.ValueFunction;
 import org.peerquery.rewrite.term.Lists;
 import org.peerquery.rewrite.unfold.CompiledRule;
 import org.peerquery.rewrite.unfold.RuleCompiler;
@@ -30,6 +34,7 @@ final class CompiledMapping {
   private final KeyLinks targetLinks;
   private final boolean hasStoredOnlyRules;
   private final boolean makesSharedKeys;
+  private volatile boolean hasMixedKeys;
   private final AtomicLong byteCount = new AtomicLong();
 
   /**
@@ -75,8 +80,9 @@ final class CompiledMapping {
     return targetLinks;
   }
 
-  boolean hasStoredOnlyRules() {
-    return hasStoredOnlyRules;
+  /** Returns whether stored rows can yield more than the relay transitions so far give them. */
+  boolean needsFirstTransition() {
+    return hasStoredOnlyRules || hasMixedKeys;
   }
 
   boolean makesSharedKeys() {
@@ -92,12 +98,56 @@ final class CompiledMapping {
   Transition getRelayTransition(KeyLinks sourceLinks, Set<Integer> constantTables) {
     return transitions.computeIfAbsent(
         new Context(sourceLinks, constantTables),
-        _ ->
-            createTransition(
-                constantTables,
-                compileKeys(sourceLinks).stream()
-                    .filter(rule -> !rule.select().storedOnly())
-                    .toList()));
+        _ -> {
+          List<KeyedRule> rules =
+              compileKeys(sourceLinks).stream()
+                  .filter(rule -> !rule.select().storedOnly())
+                  .toList();
+          if (!sourceLinks.equals(KeyLinks.NONE) && mixesFunctionsInKey(rules)) {
+            hasMixedKeys = true;
+          }
+          return createTransition(constantTables, rules);
+        });
+  }
+
+  /**
+   * Returns whether one key is made from a hidden key and from different functions of values.
+   * Stored rows then meet where {@code f(x) = g(y)}, although the hidden keys of x and y differ.
+   */
+  private boolean mixesFunctionsInKey(List<KeyedRule> rules) {
+    Map<String, List<List<ValueFunction>>> functionsByLabel = new HashMap<>();
+    for (KeyedRule rule : rules) {
+      for (Expression output : rule.select().outputs()) {
+        if (output instanceof Expression.MakeKey key
+            && key.arguments().stream().anyMatch(argument -> isHidden(argument, rule.select()))) {
+          List<List<ValueFunction>> functions =
+              key.arguments().stream().map(CompiledMapping::listFunctions).toList();
+          if (!functionsByLabel.computeIfAbsent(key.label(), _ -> functions).equals(functions)) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean isHidden(Expression expression, Select select) {
+    return expression instanceof Expression.ColumnRef column
+        && column.columnIndex()
+            >= source
+                .getPublishedLayout()
+                .tables()
+                .get(select.from().get(column.fromIndex()).tableIndex())
+                .columns()
+                .size();
+  }
+
+  private static List<ValueFunction> listFunctions(Expression expression) {
+    return Expressions.streamNodes(expression)
+        .flatMap(
+            node ->
+                node instanceof Expression.Call call ? Stream.of(call.function()) : Stream.empty())
+        .toList();
   }
 
   /**

@@ -1,0 +1,67 @@
+# Refusing recursive cycles
+
+## Problem
+
+A cycle that joins records on two identifiers in turn defines a transitive closure. No finite union of goals expresses it, so
+each query that follows it is partial. The earlier warning `second_identifier` was a heuristic on column flows: it had no
+evidence and refused nothing. A refusal needs data, because the planner also fails to close some finite cycles.
+
+All figures are single runs on a machine with two to three times more busy threads than cores.
+
+## Options
+
+The test set is the 23 networks of seeds 0 to 159 of `CycleEnumeration` that had a limited plan.
+
+| Evidence | Networks with data |
+| --- | --- |
+| Freeze the goal of the fourth round, and chase it | 2, with 108 and 150 rows |
+| Also chains of records, 12 at each peer of the cycle | 7, with 24 to 106 rows |
+| 48 chains, and a chase that stops at the first round without a new row | 7 in 4 s, and 3 more of the 6 that were given 8 s |
+
+**Wrong guess:** that a late goal freezes into a few rows. Each round multiplies a goal by the rules' side conditions (every
+letter needs a sender and a recipient, each with all attributes), and the unfolding reaches its limits in the second round. Letting the
+probe continue with partial unfoldings turned 15 of the 23 into timeouts. Frozen goals remain the first attempt, since they
+give the smallest example and also cover a rule that joins a table to itself.
+
+**Chains** stay linear. The goal is folded into one complete record, which is copied 12 times. Each cell is shared either by
+records 0 and 1, 2 and 3, or by 1 and 2, 3 and 4, or by none. Two identifiers land in different phases for a fair share of the
+random choices. Finite cycles added rows in rounds 1 and 2 (one only in round 2), so a refusal needs new rows in rounds 2, 3 and 4.
+
+The first chase unrolled the path into a graph for the reference evaluator, and compiled each copy of a mapping again.
+`PathChase` compiles once and stops early.
+
+## Where to search
+
+The queries are the bodies of the cycle's own rules, which name exactly the joins that matter. They run on small subgraphs,
+so the cost does not grow with the network. Of 20 mappings of a generated network of 800 peers, none was refused; the
+search took 0.26 to 1.3 s, and 1.6 s as a process's first. Of 25 of an independently written network of 200 peers, none was refused, in
+0.05 to 1.25 s. At 800 peers `network check` does not finish its subgraphs in 10 s, so it starts with mappings that group by value.
+
+## Closing more finite cycles
+
+- `FORMAT_TEXT` of two parsed parts that cannot contain its separator has a value whenever both have one. That normal form
+  cut the rewritings of five queries at 200 peers from 32,912 to 30,877 each, together with the shorter probe. It closed none of the 23.
+- The homomorphism search reached its work limit up to 2,284 times in one network, because a failure in one branch retried all
+  others. Backjumping cut that to 0 there, and moved the first limited query of three of 11 networks to a later one. It completed none.
+- A work limit 40 times higher and more rounds completed none of the 11 either.
+
+## What remains
+
+Seeds 0 to 599, planned without the reference evaluator, with 8 s for the search:
+
+| | Networks | No limited plan | Limited, with data | Limited, without data |
+| --- | --- | --- | --- | --- |
+| Pairs, features and triples | 300 | 293 | 1 | 6 |
+| Rings | 300 | 226 | 25 | 49 |
+
+Of the 26 with data, 19 were found within the 1.2 s of a save. The six enumerated networks without data all have an attribute-value member whose
+person key groups by value. In the one that was traced, each attribute can come from the sender's or the recipient's rule, so a goal with k
+attributes has 2^k unfoldings, none of which contains another. No containment test helps there. They need goals with shared
+unions (nonrecursive Datalog), or an origin that chases its own rows through the cycle. Neither is built. Some of the rings without data
+may be recursions that the chains miss.
+
+## A wrong answer that the random test found
+
+Seed 51093 lacked rows in a `complete` answer, with the earlier planner code too. One mapping made a natural key from `price` in
+one rule and from `3 / price` in another. Stored rows meet there by value, but the planner read them with the rules for
+derived rows, which also compare hidden keys. A mapping whose key mixes functions now gets the edge for stored rows that `ONLY` rules have.
