@@ -26,6 +26,7 @@ import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
 final class FairQueue {
   private static final int MAX_QUEUED_TASKS = 256;
   private static final long IDLE_TIMEOUT_MILLIS = 10_000;
+  private static final long CLOSE_TIMEOUT_MILLIS = 1000;
 
   /** Tasks for one snapshot, which stays open afterwards if {@code held} is not null. */
   private record Group(Batch batch, @Nullable HeldSnapshot held) {
@@ -84,11 +85,16 @@ final class FairQueue {
     }
   }
 
-  /** Fails the queued tasks and interrupts the running ones. */
+  /**
+   * Fails the queued tasks, and interrupts the running ones and waits for them. A lock that
+   * outlived this call could keep an SQLite file's owner from deleting its log.
+   */
   void closeQueue() {
     List<Group> dropped = new ArrayList<>();
+    List<Thread> runningThreads;
     synchronized (this) {
       closed = true;
+      runningThreads = List.copyOf(threads);
       queuesByAsker.values().forEach(dropped::addAll);
       queuesByAsker.clear();
       threads.forEach(Thread::interrupt);
@@ -96,6 +102,13 @@ final class FairQueue {
     dropped.forEach(group -> group.failTasks(UnreachedReason.UNREACHABLE));
     if (nextQueue != null) {
       nextQueue.closeQueue();
+    }
+    try {
+      for (Thread thread : runningThreads) {
+        thread.join(CLOSE_TIMEOUT_MILLIS);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     }
   }
 
