@@ -33,8 +33,11 @@ public final class Unfolder {
   /** The most rule choices and alternatives that one unfolding may try. */
   private static final int WORK_LIMIT = 100_000;
 
-  /** The most parts in a goal before it is minimized, which takes quadratic time. */
+  /** The most required parts in a goal before it is minimized, which takes quadratic time. */
   private static final int MAX_PART_COUNT = 2_000;
+
+  /** The same with its alternatives, which are minimized one by one and are mostly redundant. */
+  private static final int MAX_TOTAL_PART_COUNT = 30_000;
 
   /** The most combinations of alternatives in groups that become one group without a split. */
   private static final int MAX_COMBINATION_COUNT = 4;
@@ -246,11 +249,13 @@ public final class Unfolder {
               groupCount == parts.size()
                   ? unfoldedGroups
                   : Arrays.copyOf(unfoldedGroups, groupCount));
-      if (Goals.countParts(goal) > MAX_PART_COUNT) {
+      Goal withoutGroups = new Goal(peakVariableCount, columnCount, required, NO_GROUPS);
+      if (Goals.countParts(withoutGroups) > MAX_PART_COUNT) {
         complete = false;
-        goal = new Goal(peakVariableCount, columnCount, required, NO_GROUPS);
-      }
-      if (Goals.countParts(goal) <= MAX_PART_COUNT) {
+      } else if (Goals.countParts(goal) > MAX_TOTAL_PART_COUNT) {
+        complete = false;
+        results.add(withoutGroups);
+      } else {
         results.add(goal);
       }
       unifier.swapRequiredAtomCount(outerRequiredCount);
