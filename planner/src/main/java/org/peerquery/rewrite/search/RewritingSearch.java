@@ -30,8 +30,8 @@ public final class RewritingSearch {
   /** An edge at and behind which rows can be missing, unless {@code parent} is superseded. */
   public record Gap(Rewriting parent, CompiledGraph.Edge edge, UnreachedReason reason) {}
 
-  /** Bounds memory, and the time of the containment tests at one node. */
-  private static final int MAX_GOALS_PER_NODE = 1024;
+  /** Ends a growth that no single cycle shows. Only the deadline bounds the other goals. */
+  private static final int MAX_RETURNS_PER_NODE = 1024;
 
   private final CompiledGraph graph;
   private final Deadline deadline;
@@ -42,7 +42,10 @@ public final class RewritingSearch {
   private final PriorityQueue<Rewriting> queue = new PriorityQueue<>();
   private final List<FactoredGoal> results = new ArrayList<>();
   private final @Nullable Rewriting[] shortestRewritings;
-  private final int[] goalCounts;
+
+  /** By node, the kept goals whose path had been there before. */
+  private final int[] returnCounts;
+
   private final List<Gap> gaps = new ArrayList<>();
   private final List<Gap> finalGaps = new ArrayList<>();
   private final List<Recursion> recursions = new ArrayList<>();
@@ -68,7 +71,7 @@ public final class RewritingSearch {
     kept = new KeptRewritings(graph.getNodeCount(), containment);
     cycleProbe = new CycleProbe(unfolder, containment, kept);
     shortestRewritings = new Rewriting[graph.getPeerCount()];
-    goalCounts = new int[graph.getNodeCount()];
+    returnCounts = new int[graph.getNodeCount()];
   }
 
   /** Makes the search end at its first recursion, which leaves no usable plan. */
@@ -174,7 +177,7 @@ public final class RewritingSearch {
   }
 
   private boolean isClosed(CompiledGraph.Node node) {
-    return goalCounts[node.getIndex()] > 0 && (timedOut || closedPeers.get(node.getPeerIndex()));
+    return (timedOut || closedPeers.get(node.getPeerIndex())) && !kept.getRewritings(node).isEmpty();
   }
 
   /** Tests containment before it minimizes, because most goals are pruned. */
@@ -196,11 +199,12 @@ public final class RewritingSearch {
     if (recursion != null) {
       recursions.add(recursion);
     }
-    if (recursion != null || goalCounts[node.getIndex()] == MAX_GOALS_PER_NODE) {
+    boolean isFull = rewriting.findPreviousVisit() != null && ++returnCounts[node.getIndex()] == MAX_RETURNS_PER_NODE;
+    if (recursion != null || isFull) {
       finalGaps.add(new Gap(parent, edge, UnreachedReason.REWRITING_LIMIT));
       markUpstreamPeers(node.getPeerIndex(), limitedPeers);
     }
-    if (goalCounts[node.getIndex()] == MAX_GOALS_PER_NODE) {
+    if (isFull) {
       markUpstreamPeers(node.getPeerIndex(), closedPeers);
     }
   }
@@ -220,7 +224,6 @@ public final class RewritingSearch {
     kept.addRewriting(rewriting);
     queue.add(rewriting);
     keptCount++;
-    goalCounts[rewriting.getNode().getIndex()]++;
     int peerIndex = rewriting.getNode().getPeerIndex();
     Rewriting shortest = shortestRewritings[peerIndex];
     if (shortest == null || rewriting.getDepth() < shortest.getDepth()) {
