@@ -123,6 +123,10 @@ final class GoalPlanner {
       for (CompiledGraph.Node node : graph.getNodes(peerIndex)) {
         rewritings.addAll(search.getRewritings(node));
       }
+      if (shortest != null && search.isCutOff()) {
+        subqueryBuilder.skipPeer(shortest);
+        continue;
+      }
       PeerSubquery subquery = subqueryBuilder.buildSubquery(graph.getPeer(peerIndex), rewritings);
       if (subquery != null) {
         subqueries.add(subquery);

@@ -24,7 +24,7 @@ import org.peerquery.rewrite.graph.Transition;
  *
  * <p>Goals have no size limit until a {@link CycleProbe} shows a recursion. The peers from which
  * that cycle can be reached are then a gap, and get no goal larger than those that they have. Past
- * the deadline, only nodes without a goal get one.
+ * the deadline, only nodes without a goal get one, and only for an eighth of the time more.
  */
 public final class RewritingSearch {
   /** An edge at and behind which rows can be missing, unless {@code parent} is superseded. */
@@ -33,8 +33,11 @@ public final class RewritingSearch {
   /** Ends a growth that no single cycle shows. Only the deadline bounds the other goals. */
   private static final int MAX_RETURNS_PER_NODE = 1024;
 
+  private static final long MIN_OVERRUN_MILLIS = 50;
+
   private final CompiledGraph graph;
   private final Deadline deadline;
+  private final Deadline cutoff;
   private final FactorUnfolder unfolder;
   private final FactorContainment containment;
   private final KeptRewritings kept;
@@ -68,6 +71,7 @@ public final class RewritingSearch {
     this.unfolder = unfolder;
     this.containment = containment;
     this.deadline = deadline;
+    cutoff = deadline.shortenBy(-Math.max(MIN_OVERRUN_MILLIS, deadline.getRemainingMillis() / 8));
     kept = new KeptRewritings(graph.getNodeCount(), containment);
     cycleProbe = new CycleProbe(unfolder, containment, kept);
     shortestRewritings = new Rewriting[graph.getPeerCount()];
@@ -145,6 +149,11 @@ public final class RewritingSearch {
     return timedOut;
   }
 
+  /** Returns whether the search timed out so long ago that no more work should go into its plan. */
+  public boolean isCutOff() {
+    return timedOut && cutoff.isExpired();
+  }
+
   public MappingPath extendPath(Rewriting parent, CompiledGraph.Edge edge) {
     return new MappingPath.Step(
         parent.getPath(), edge.mapping(), graph.getPeer(edge.source().getPeerIndex()).getName());
@@ -177,7 +186,7 @@ public final class RewritingSearch {
   }
 
   private boolean isClosed(CompiledGraph.Node node) {
-    return (timedOut || closedPeers.get(node.getPeerIndex())) && !kept.getRewritings(node).isEmpty();
+    return isCutOff() || ((timedOut || closedPeers.get(node.getPeerIndex())) && !kept.getRewritings(node).isEmpty());
   }
 
   /** Tests containment before it minimizes, because most goals are pruned. */

@@ -35,6 +35,11 @@ public final class GoalUnion {
     }
   }
 
+  /** Adds {@code goal} as it is, without a test. */
+  public void appendGoal(Goal goal, int originIndex) {
+    members.add(new Member(goal, originIndex));
+  }
+
   /** Merges the goals that differ only in {@link NullTests tests for NULL}. */
   @SuppressWarnings("ReferenceEquality") // An unchanged part is the same instance.
   void mergeNullCases() {
