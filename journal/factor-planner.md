@@ -74,6 +74,9 @@ mean 156 to 62 ms, 10,600 to 8,000 rewritings, memos 647 to 242 MB. Plans on the
   57 to 54 ms in two runs each, which is noise. Reverted.
 - Without minimizing the assembled goal, a redundant anchor reaches the peer as a self-join. That step is back where the anchor's
   table repeats.
+- Raising the limit on alternatives made one of 2,000 random networks minimize for over 30 s. A group now has a work limit.
+- After a timeout, the search still gave each peer one goal and built all subqueries, which overran a deadline of 5 s by 4 s in
+  a cold planner. Both now stop after another eighth of the time.
 - A coordinator's heap of 2 GB was too small: the memos of 800 peers reached their third of it, and every search was cold again.
 
 ## Where it stands

@@ -23,6 +23,10 @@ import org.peerquery.rewrite.term.WorkMeter;
  * stays. Primary keys play no part, because they do not hold for derived rows.
  */
 public final class Minimizer {
+  /** The most work on one group of alternatives, which past it stays as it is. */
+  private static final int GROUP_WORK_LIMIT = 200_000;
+
+  private final WorkMeter meter;
   private final Premises premises = new Premises();
   private final ConjunctionBuilder builder = new ConjunctionBuilder();
   private final CanonicalForm canonicalForm = new CanonicalForm();
@@ -33,6 +37,7 @@ public final class Minimizer {
   private final OutputCover cover;
 
   public Minimizer(WorkMeter meter) {
+    this.meter = meter;
     homomorphism = new Homomorphism(premises, meter);
     cover = new OutputCover(homomorphism, premises);
   }
@@ -77,7 +82,11 @@ public final class Minimizer {
 
   private Conjunction[] minimizeGroup(Conjunction[] group, Conjunction required) {
     List<Conjunction> kept = new ArrayList<>(group.length);
+    long workLimit = meter.getSpentWork() + GROUP_WORK_LIMIT;
     for (Conjunction candidate : group) {
+      if (meter.getSpentWork() > workLimit) {
+        return group;
+      }
       // A large group has many redundant alternatives, which need not be minimized.
       if (!isSubsumed(candidate, kept)) {
         addAlternative(minimizeConjunction(candidate), kept);

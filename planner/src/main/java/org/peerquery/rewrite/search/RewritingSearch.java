@@ -186,7 +186,9 @@ public final class RewritingSearch {
   }
 
   private boolean isClosed(CompiledGraph.Node node) {
-    return isCutOff() || ((timedOut || closedPeers.get(node.getPeerIndex())) && !kept.getRewritings(node).isEmpty());
+    return isCutOff()
+        || ((timedOut || closedPeers.get(node.getPeerIndex()))
+            && !kept.getRewritings(node).isEmpty());
   }
 
   /** Tests containment before it minimizes, because most goals are pruned. */
@@ -208,7 +210,9 @@ public final class RewritingSearch {
     if (recursion != null) {
       recursions.add(recursion);
     }
-    boolean isFull = rewriting.findPreviousVisit() != null && ++returnCounts[node.getIndex()] == MAX_RETURNS_PER_NODE;
+    boolean isFull =
+        rewriting.findPreviousVisit() != null
+            && ++returnCounts[node.getIndex()] == MAX_RETURNS_PER_NODE;
     if (recursion != null || isFull) {
       finalGaps.add(new Gap(parent, edge, UnreachedReason.REWRITING_LIMIT));
       markUpstreamPeers(node.getPeerIndex(), limitedPeers);

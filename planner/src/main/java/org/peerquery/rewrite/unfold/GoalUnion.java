@@ -18,6 +18,7 @@ public final class GoalUnion {
 
   private final Workspace workspace;
   private final List<Member> members = new ArrayList<>(2);
+  private boolean complete = true;
 
   public GoalUnion(Workspace workspace) {
     this.workspace = workspace;
@@ -30,14 +31,20 @@ public final class GoalUnion {
   public void addGoal(Goal raw, int originIndex) {
     if (!containsGoal(raw)) {
       Goal goal = workspace.minimizeGoal(raw);
-      members.removeIf(member -> workspace.containsGoal(goal, member.goal()));
-      members.add(new Member(goal, originIndex));
+      if (!isOversized(goal)) {
+        members.removeIf(member -> workspace.containsGoal(goal, member.goal()));
+      }
+      appendGoal(goal, originIndex);
     }
   }
 
-  /** Adds {@code goal} as it is, without a test. */
+  /** Adds {@code goal} as it is, unless it is too large. */
   public void appendGoal(Goal goal, int originIndex) {
-    members.add(new Member(goal, originIndex));
+    if (isOversized(goal)) {
+      complete = false;
+    } else {
+      members.add(new Member(goal, originIndex));
+    }
   }
 
   /** Merges the goals that differ only in {@link NullTests tests for NULL}. */
@@ -58,13 +65,13 @@ public final class GoalUnion {
     }
   }
 
-  public static boolean isOversized(Goal goal) {
+  private static boolean isOversized(Goal goal) {
     return Goals.countParts(goal) > MAX_PART_COUNT;
   }
 
-  /** Returns whether there was one. */
-  public boolean removeOversizedGoals() {
-    return members.removeIf(member -> isOversized(member.goal()));
+  /** Returns false if a goal was left out for its size. */
+  public boolean isComplete() {
+    return complete;
   }
 
   public List<Member> getMembers() {

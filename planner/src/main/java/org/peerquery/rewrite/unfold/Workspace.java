@@ -65,7 +65,7 @@ public final class Workspace {
       CodeJoins.splitJoins(raw).forEach(goal -> union.addGoal(goal, 0));
     }
     union.mergeNullCases();
-    complete &= !union.removeOversizedGoals();
+    complete &= union.isComplete();
     return new Unfolder.Unfolding(union.listGoals(), complete);
   }
 
