@@ -60,8 +60,17 @@ attributes has 2^k unfoldings, none of which contains another. No containment te
 unions (nonrecursive Datalog), or an origin that chases its own rows through the cycle. Neither is built. Some of the rings without data
 may be recursions that the chains miss.
 
-## A wrong answer that the random test found
+## Two wrong answers that the random test found
 
 Seed 51093 lacked rows in a `complete` answer, with the earlier planner code too. One mapping made a natural key from `price` in
 one rule and from `3 / price` in another. Stored rows meet there by value, but the planner read them with the rules for
 derived rows, which also compare hidden keys. A mapping whose key mixes functions now gets the edge for stored rows that `ONLY` rules have.
+
+Seed 91468 lacked a row too. `NullTests` removed the test for NULL of a filtered column, since a rule with a literal subsumed the
+padded rows. The next `LEFT JOIN` made that column optional, and the goal was dropped after it had superseded the right one.
+`ConversionLifter` now restores the test of each strict slot. The random test's planning timeout of 100 ms hid this fault in a new process.
+
+## The cost of a cycle that does not close
+
+`RecursiveCycleCostTest` adds one recursive cycle to a generated network. At 200 peers, eight queries made 326,738 rewritings with
+it and 326,298 without. Their searches took 20.3 s and then 4.8 s with it, and 25.3 s and then 10.7 s without, under a falling load.

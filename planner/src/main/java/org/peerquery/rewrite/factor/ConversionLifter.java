@@ -5,12 +5,14 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.PrimitiveIterator;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Conjunction;
 import org.peerquery.logic.Constraint;
+import org.peerquery.logic.Domain;
 import org.peerquery.logic.Goal;
 import org.peerquery.logic.Output;
 import org.peerquery.logic.Term;
@@ -54,6 +56,17 @@ final class ConversionLifter {
                     && Guards.impliesTest(output, member));
       }
     }
+    // NullTests can have removed the test of a strict slot, which a LEFT JOIN would make optional.
+    strictSlots.stream()
+        .mapToObj(slot -> slots.getElement(slot).getFirst())
+        .filter(output -> output != null && output.getCopiedVariable() != Output.COMPUTED)
+        .mapToInt(output -> Objects.requireNonNull(output).getCopiedVariable())
+        .distinct()
+        .filter(variable -> Goals.findDomain(goal.required(), variable) == null)
+        .forEach(
+            variable ->
+                constraints.add(
+                    new Constraint.Member(Variables.getVariable(variable), Domain.VALUES)));
     Conjunction required =
         new Conjunction(goal.required().atoms(), constraints, goal.required().outputs());
     PrimitiveIterator.OfInt partIndexes = IntStream.range(0, parts.size()).iterator();
