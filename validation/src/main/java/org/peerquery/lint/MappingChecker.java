@@ -26,7 +26,7 @@ import org.peerquery.model.PeerQueryException;
  */
 public final class MappingChecker {
   private static final int MAX_WARNING_COUNT = 50;
-  private static final long MAX_RECURSION_SEARCH_MILLIS = 20_000;
+  private static final long MAX_RECURSION_SEARCH_MILLIS = 10_000;
 
   private MappingChecker() {}
 
