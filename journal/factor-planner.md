@@ -40,7 +40,7 @@ plan repair and [wide plans](wide-plans.md) are deleted. What it needed beyond t
 - **Code tables are replaced by their rows.** A join with one added an atom in each round, so such cycles did not close.
 - **Containment across anchors.** A query for persons otherwise kept "senders of letters" beside "all persons".
 - **Size limits apply only behind a cycle that a probe has shown to grow.** A limit of 1,024 goals at a peer cut wide
-  queries at 200 hard peers, so it now counts only goals that came around a cycle. One of 2,000 parts before minimization cut a group
+  queries at 200 hard peers, so it now counts only goals that grew around a cycle. One of 2,000 parts before minimization cut a group
   of 96 alternatives and then looked like a recursion; it now counts the required part alone.
 - **A failed test skips other tests.** Whether a conversion or a factor covers a goal does not depend on its neighbours, so
   `GoalIndex` skips each goal with a feature that has failed. Its gain was not measured alone.

@@ -46,7 +46,7 @@ public final class RewritingSearch {
   private final List<FactoredGoal> results = new ArrayList<>();
   private final @Nullable Rewriting[] shortestRewritings;
 
-  /** By node, the kept goals whose path had been there before. */
+  /** By node, the kept goals that are larger than when their path was there before. */
   private final int[] returnCounts;
 
   private final List<Gap> gaps = new ArrayList<>();
@@ -210,8 +210,10 @@ public final class RewritingSearch {
     if (recursion != null) {
       recursions.add(recursion);
     }
+    Rewriting previous = rewriting.findPreviousVisit();
     boolean isFull =
-        rewriting.findPreviousVisit() != null
+        previous != null
+            && goal.measureSize() > previous.getGoal().measureSize()
             && ++returnCounts[node.getIndex()] == MAX_RETURNS_PER_NODE;
     if (recursion != null || isFull) {
       finalGaps.add(new Gap(parent, edge, UnreachedReason.REWRITING_LIMIT));
