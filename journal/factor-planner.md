@@ -79,6 +79,16 @@ mean 156 to 62 ms, 10,600 to 8,000 rewritings, memos 647 to 242 MB. Plans on the
   a cold planner. Both now stop after another eighth of the time.
 - A coordinator's heap of 2 GB was too small: the memos of 800 peers reached their third of it, and every search was cold again.
 
+## Checks
+
+`RandomNetworkTest` on other seeds found two wrong `complete` answers, both fixed and now case files. After that,
+NETS further networks gave no wrong row and no wrong `complete` answer. What they did find is open:
+
+| Seeds | Finding |
+| --- | --- |
+| 223265, 301996, 333446 | A `partial` answer lacks a row that needs a code table of an unreached peer. Mappings also write to that table, so it is not replaced by its rows. |
+| 333838 | Planning overran its deadline by more than 30 s. One unfolding or containment test has work limits, but does not look at the clock. |
+
 ## Where it stands
 
 [docs/performance.md](../docs/performance.md#main-job) has the figures. A cold unfolding of a factor takes about 100 µs, and a warm

@@ -318,6 +318,9 @@ have three kinds. They have not been repeated on an idle machine.
 2. **429 outlasts a fault**, by up to 6 s, at 60 queries a second.
 3. **`rewriting_limit`** in four answers, 1.5 s after a coordinator had returned with an empty disk.
 
+At `cc70f38`, on 8 cores with no other work, all four phases at 120 s each had no violation and no event without a cause: 25,442
+queries, 19 faults and 178 saved edits.
+
 ## The enumeration of cycles
 
 With the same shelfmarks and identifiers at all peers, a sample of 200 networks did not finish in 280 s. The time went to the

@@ -2,7 +2,9 @@ package org.peerquery.execute;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.peerquery.logic.PeerSubquery;
@@ -31,12 +33,10 @@ public final class Coverage {
     SortedMap<String, List<MappingPath>> pathsByPeer = new TreeMap<>();
     for (RootUse use : RootUse.listUses(plan)) {
       for (PeerSubquery subquery : use.plan().subqueries()) {
-        pathsByPeer.merge(
-            subquery.peer(), use.prefixPaths(subquery.paths()), Coverage::concatenatePaths);
+        pathsByPeer.computeIfAbsent(subquery.peer(), _ -> new ArrayList<>(2)).addAll(use.prefixPaths(subquery.paths()));
       }
       for (GoalPlan.UnplannedPeer peer : use.plan().unplanned()) {
-        pathsByPeer.merge(
-            peer.peer(), use.prefixPaths(List.of(peer.path())), Coverage::concatenatePaths);
+        pathsByPeer.computeIfAbsent(peer.peer(), _ -> new ArrayList<>(2)).addAll(use.prefixPaths(List.of(peer.path())));
       }
     }
     return new Coverage(pathsByPeer, plan.exclusions().get());
@@ -64,17 +64,15 @@ public final class Coverage {
 
   /** Returns the mapping names of each distinct path in {@code paths}. */
   public static List<List<String>> listMappingNames(List<MappingPath> paths) {
-    List<List<String>> distinctPaths = new ArrayList<>(paths.size());
+    Set<List<String>> distinctPaths = new LinkedHashSet<>();
     for (MappingPath path : paths) {
       List<String> names = new ArrayList<>();
       for (MappingPath.Step step : path.listSteps()) {
         names.add(step.mapping());
       }
-      if (!distinctPaths.contains(names)) {
-        distinctPaths.add(names);
-      }
+      distinctPaths.add(names);
     }
-    return distinctPaths;
+    return List.copyOf(distinctPaths);
   }
 
   /** Estimates the memory that a cached coverage keeps alive, its serialized text included. */
@@ -86,12 +84,5 @@ public final class Coverage {
       }
     }
     return byteCount;
-  }
-
-  private static List<MappingPath> concatenatePaths(
-      List<MappingPath> first, List<MappingPath> second) {
-    List<MappingPath> all = new ArrayList<>(first);
-    all.addAll(second);
-    return all;
   }
 }
