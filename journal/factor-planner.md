@@ -82,7 +82,8 @@ mean 156 to 62 ms, 10,600 to 8,000 rewritings, memos 647 to 242 MB. Plans on the
 ## Checks
 
 `RandomNetworkTest` on other seeds found two wrong `complete` answers, both fixed and now case files. After that,
-NETS further networks gave no wrong row and no wrong `complete` answer. What they did find is open:
+36,000 further networks gave no wrong row and no wrong `complete` answer; four more batches of 2,000 did not finish, because the
+reference evaluator was too slow. One network stalled the collection of the coverage, which was quadratic and is fixed. These are open:
 
 | Seeds | Finding |
 | --- | --- |
@@ -107,3 +108,17 @@ Designs not yet tried, in the order of their expected gain:
 4. Keep a plan across an edit when the edited mapping's results are contained in what its source already has. Today each edit
    costs one warm search for each cached plan that is used again.
 5. Plan lazily: ask a relay which peers can match the bound values, and assemble subqueries for those alone.
+
+## On running clusters
+
+The independent `peak` workload at 200 peers, 50 queries a second, on 8 cores; one run each, seed 11. Other changes landed between
+the runs, so no row is the gain of one change.
+
+| Build | p50, p99 | Refused | CPU a query |
+| --- | --- | --- | --- |
+| The first factor planner, without start-up caches, after 20 s of warm-up | 302 ms, the timeout | 8% | 144 ms |
+| + one admission controller; start-up caches and 60 s of warm-up | 131, 926 ms | 0 | 114 ms |
+| + the anchor choice, the larger heap and the [join changes](hard-execution.md) | 39, 466 ms | 0 | 84 ms |
+
+The hard generator at 200 peers did not hold 5 queries a second on those cores with the second build: 43% complete, and 1.4 s of CPU
+a query, about half at the coordinators and half at the peers.

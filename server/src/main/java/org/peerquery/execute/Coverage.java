@@ -33,10 +33,14 @@ public final class Coverage {
     SortedMap<String, List<MappingPath>> pathsByPeer = new TreeMap<>();
     for (RootUse use : RootUse.listUses(plan)) {
       for (PeerSubquery subquery : use.plan().subqueries()) {
-        pathsByPeer.computeIfAbsent(subquery.peer(), _ -> new ArrayList<>(2)).addAll(use.prefixPaths(subquery.paths()));
+        pathsByPeer
+            .computeIfAbsent(subquery.peer(), _ -> new ArrayList<>(2))
+            .addAll(use.prefixPaths(subquery.paths()));
       }
       for (GoalPlan.UnplannedPeer peer : use.plan().unplanned()) {
-        pathsByPeer.computeIfAbsent(peer.peer(), _ -> new ArrayList<>(2)).addAll(use.prefixPaths(List.of(peer.path())));
+        pathsByPeer
+            .computeIfAbsent(peer.peer(), _ -> new ArrayList<>(2))
+            .addAll(use.prefixPaths(List.of(peer.path())));
       }
     }
     return new Coverage(pathsByPeer, plan.exclusions().get());
