@@ -21,19 +21,32 @@ public record PeerConfig(
     Map<Name, String> views,
     Declarations declarations,
     LoadLimit loadLimit,
+    Publishing publishing,
     List<SavedSearch> searches) {
   public static final String FILE_NAME = "peer.yaml";
   public static final String DEFAULT_DATABASE = "catalog.db";
 
   /** Throws {@code INVALID_CONFIGURATION} with the line and the remedy. */
   public static PeerConfig loadFile(Path peerYaml) {
-    return new PeerConfigParser(peerYaml).parseConfig();
+    return loadFile(peerYaml, Publishing.DEFAULT);
+  }
+
+  /** {@code defaults} supplies the snapshot settings that the file omits. */
+  public static PeerConfig loadFile(Path peerYaml, Publishing defaults) {
+    return new PeerConfigParser(peerYaml, defaults).parseConfig();
   }
 
   /** Returns the configuration of a {@code file} that names a database and publishes nothing. */
   public static PeerConfig ofDatabase(Path file, Database database) {
     return new PeerConfig(
-        file, database, List.of(), Map.of(), Declarations.NONE, LoadLimit.DEFAULT, List.of());
+        file,
+        database,
+        List.of(),
+        Map.of(),
+        Declarations.NONE,
+        LoadLimit.DEFAULT,
+        Publishing.DEFAULT,
+        List.of());
   }
 
   /** A table name or {@code table.column}, with its line for error messages. */

@@ -5,6 +5,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,6 +15,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
@@ -42,6 +45,28 @@ final class PeerConfigParser {
   private static final long MAX_FILE_BYTES = 1 << 20;
   private static final int MAX_CONNECTIONS = 64;
   private static final char NO_BREAK_SPACE = '\u00A0';
+  private static final Duration MAX_REFRESH_INTERVAL = Duration.ofDays(365);
+  private static final Pattern QUANTITY = Pattern.compile("(\\d{1,12}(?:\\.\\d{1,2})?) ?([a-z]+)");
+  private static final Map<String, Long> SECONDS_BY_UNIT =
+      Map.of("s", 1L, "m", 60L, "min", 60L, "h", 3600L, "d", 86_400L);
+  private static final Map<String, Long> BYTES_BY_UNIT =
+      Map.of(
+          "kb",
+          1000L,
+          "mb",
+          1_000_000L,
+          "gb",
+          1_000_000_000L,
+          "tb",
+          1_000_000_000_000L,
+          "kib",
+          1L << 10,
+          "mib",
+          1L << 20,
+          "gib",
+          1L << 30,
+          "tib",
+          1L << 40);
   private static final List<String> TOP_LEVEL_KEYS =
       List.of(
           "tables",
@@ -62,12 +87,18 @@ final class PeerConfigParser {
           "code_tables",
           "links",
           "load_limit",
+          "publish",
+          "refresh",
+          "mirrors",
+          "mirror_capacity",
           "searches");
 
   private final Path file;
+  private final Publishing publishingDefaults;
 
-  PeerConfigParser(Path file) {
+  PeerConfigParser(Path file, Publishing publishingDefaults) {
     this.file = file;
+    this.publishingDefaults = publishingDefaults;
   }
 
   PeerConfig parseConfig() {
@@ -106,6 +137,7 @@ final class PeerConfigParser {
         readMap(settings.get("views"), this::readText),
         parseDeclarations(settings),
         parseLoadLimit(settings.get("load_limit")),
+        parsePublishing(settings),
         readList(settings.get("searches"), this::parseSearch));
   }
 
@@ -207,6 +239,95 @@ final class PeerConfigParser {
     return new PeerConfig.LoadLimit(
         readInteger(settings, "connections", 2, MAX_CONNECTIONS, defaults.connections()),
         readInteger(settings, "busy_percent", 1, 100, defaults.busyPercent()));
+  }
+
+  private Publishing parsePublishing(Map<String, Node> settings) {
+    Node mode = settings.get("publish");
+    Node refresh = settings.get("refresh");
+    Node mirrors = settings.get("mirrors");
+    Node capacity = settings.get("mirror_capacity");
+    return new Publishing(
+        mode == null ? publishingDefaults.mode() : parseMode(mode),
+        refresh == null ? publishingDefaults.refreshInterval() : parseRefreshInterval(refresh),
+        mirrors == null ? publishingDefaults.mirrors() : parseMirrors(settings, mirrors),
+        capacity == null ? publishingDefaults.mirrorCapacityBytes() : parseCapacity(capacity));
+  }
+
+  private Publishing.Mode parseMode(Node node) {
+    String name = readText(node);
+    for (Publishing.Mode mode : Publishing.Mode.values()) {
+      if (mode.name().equalsIgnoreCase(name)) {
+        return mode;
+      }
+    }
+    throw createError(node, "`publish` is `" + name + "`. Use live or snapshot.");
+  }
+
+  private @Nullable Duration parseRefreshInterval(Node node) {
+    String text = readText(node);
+    if (text.equalsIgnoreCase("manual")) {
+      return null;
+    }
+    long seconds = parseQuantity(text, SECONDS_BY_UNIT);
+    if (seconds < 1 || seconds > MAX_REFRESH_INTERVAL.toSeconds()) {
+      throw createError(
+          node,
+          "`refresh` is `%s`. Use manual, or an interval from 1s to %dd with the unit s, m, h or d, such as 30m."
+              .formatted(text, MAX_REFRESH_INTERVAL.toDays()));
+    }
+    return Duration.ofSeconds(seconds);
+  }
+
+  private long parseCapacity(Node node) {
+    String text = readText(node);
+    long bytes = isNone(node) || text.equals("0") ? 0 : parseQuantity(text, BYTES_BY_UNIT);
+    if (bytes < 0) {
+      throw createError(
+          node,
+          "`mirror_capacity` is `%s`. Use none, or a size with the unit kB, MB, GB or TB, such as 50GB."
+              .formatted(text));
+    }
+    return bytes;
+  }
+
+  /** Returns -1 unless {@code text} is a number and one of the units in {@code factors}. */
+  private static long parseQuantity(String text, Map<String, Long> factors) {
+    Matcher matcher = QUANTITY.matcher(text.toLowerCase(Locale.ROOT));
+    Long factor = matcher.matches() ? factors.get(matcher.group(2)) : null;
+    return factor == null ? -1 : Math.round(Double.parseDouble(matcher.group(1)) * factor);
+  }
+
+  private Publishing.Mirrors parseMirrors(Map<String, Node> settings, Node node) {
+    if (isNone(node)) {
+      return Publishing.Mirrors.NONE;
+    }
+    if (node instanceof ScalarNode scalar && scalar.getValue().matches("[+-]?\\d.*")) {
+      return new Publishing.Mirrors(
+          List.of(), readInteger(settings, "mirrors", 0, Publishing.MAX_MIRRORS, 0));
+    }
+    List<String> names = readList(node, this::parsePeerName).stream().distinct().toList();
+    if (names.size() > Publishing.MAX_MIRRORS) {
+      throw createError(
+          node,
+          "`mirrors` lists %d members. List at most %d."
+              .formatted(names.size(), Publishing.MAX_MIRRORS));
+    }
+    return new Publishing.Mirrors(names, names.size());
+  }
+
+  private String parsePeerName(Node node) {
+    String name = readText(node).toLowerCase(Locale.ROOT);
+    if (!name.matches("[a-z][a-z0-9_]*")) {
+      throw createError(
+          node,
+          "`mirrors` lists `%s`, which is no member name. Separate the names with commas, as in `[jena, bonn]`."
+              .formatted(name));
+    }
+    return name;
+  }
+
+  private static boolean isNone(Node node) {
+    return node instanceof ScalarNode scalar && scalar.getValue().equalsIgnoreCase("none");
   }
 
   private PeerConfig.SavedSearch parseSearch(Node node) {

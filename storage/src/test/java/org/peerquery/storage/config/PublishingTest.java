@@ -1,0 +1,71 @@
+package org.peerquery.storage.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PublishingTest {
+  private static final Publishing CLUSTER_DEFAULTS =
+      Publishing.createClusterDefaults(Publishing.Mode.SNAPSHOT, 2);
+
+  @TempDir Path directory;
+
+  @Test
+  void readsAllSettings() throws IOException {
+    assertThat(
+            parseSettings(
+                "publish: Snapshot\nrefresh: 1.5h\nmirrors: [Jena, bonn]\nmirror_capacity: 50 GB",
+                Publishing.DEFAULT))
+        .isEqualTo(
+            new Publishing(
+                Publishing.Mode.SNAPSHOT,
+                Duration.ofMinutes(90),
+                new Publishing.Mirrors(List.of("jena", "bonn"), 2),
+                50_000_000_000L));
+    assertThat(parseSettings("mirrors: 3", Publishing.DEFAULT).mirrors())
+        .isEqualTo(new Publishing.Mirrors(List.of(), 3));
+  }
+
+  @Test
+  void fileOverridesDefaults() throws IOException {
+    assertThat(parseSettings("", CLUSTER_DEFAULTS)).isEqualTo(CLUSTER_DEFAULTS);
+    assertThat(
+            parseSettings(
+                "publish: live\nrefresh: manual\nmirrors: none\nmirror_capacity: none",
+                CLUSTER_DEFAULTS))
+        .isEqualTo(new Publishing(Publishing.Mode.LIVE, null, Publishing.Mirrors.NONE, 0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "publish: yes",
+        "refresh: 60",
+        "refresh: 0s",
+        "refresh: 400d",
+        "mirrors: 9",
+        "mirrors: -1",
+        "mirrors: jena",
+        "mirrors: [jena bonn]",
+        "mirror_capacity: 50",
+        "mirror_capacity: 1.000GB"
+      })
+  void namesTheLineOfAnInvalidValue(String line) {
+    assertThatThrownBy(() -> parseSettings(line, Publishing.DEFAULT))
+        .hasMessageContaining("line 2");
+  }
+
+  private Publishing parseSettings(String lines, Publishing defaults) throws IOException {
+    Path file = Files.writeString(directory.resolve("peer.yaml"), "tables: all\n" + lines + "\n");
+    return PeerConfig.loadFile(file, defaults).publishing();
+  }
+}
