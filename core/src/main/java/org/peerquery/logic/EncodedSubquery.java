@@ -1,10 +1,11 @@
 package org.peerquery.logic;
 
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Subquery} in wire format. It compares by content, so it serves as a cache key. */
-public final class EncodedSubquery {
+public final class EncodedSubquery implements PeerSubquery.Body {
   private final byte[] bytes;
   private final int hash;
 
@@ -17,6 +18,17 @@ public final class EncodedSubquery {
   /** Returns the backing array, which the caller must not modify. */
   public byte[] getBytes() {
     return bytes;
+  }
+
+  @Override
+  public EncodedSubquery getEncoding() {
+    return this;
+  }
+
+  @Override
+  public boolean excludesFilters(
+      long layoutFingerprint, List<Selection.Filter> filters, OutputSources.SourceTest test) {
+    return OutputSources.excludesFilters(this, layoutFingerprint, filters, test);
   }
 
   @Override
