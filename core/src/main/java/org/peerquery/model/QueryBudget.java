@@ -17,6 +17,7 @@ public final class QueryBudget {
 
   private static final long MAX_REPLY_MARGIN_MILLIS = 100;
   private static final long MIN_EXECUTION_MILLIS = 400;
+  private static final long MIN_ABORT_DELAY_MILLIS = 100;
   private static final long MAX_MERGE_MARGIN_MILLIS = 500;
 
   /** A shorter reserve would not suffice for another round. */
@@ -67,6 +68,14 @@ public final class QueryBudget {
     long remainingMillis = coordinator.getRemainingMillis();
     return coordinator.shortenBy(
         Math.clamp(MIN_EXECUTION_MILLIS, remainingMillis / 4, remainingMillis / 2));
+  }
+
+  /**
+   * Returns when a search ends even within one unfolding. Until then it can still turn the goals
+   * that it has into subqueries.
+   */
+  public static Deadline createAbortDeadline(Deadline planning) {
+    return planning.shortenBy(-Math.max(MIN_ABORT_DELAY_MILLIS, planning.getRemainingMillis() / 6));
   }
 
   /** Reserves the time to merge and write a partial answer. */

@@ -11,10 +11,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.peerquery.logic.Goal;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.MappingPath;
+import org.peerquery.model.QueryBudget;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.rewrite.factor.FactorContainment;
 import org.peerquery.rewrite.factor.FactoredGoal;
@@ -27,6 +29,7 @@ import org.peerquery.rewrite.search.Recursion;
 import org.peerquery.rewrite.search.Rewriting;
 import org.peerquery.rewrite.search.RewritingSearch;
 import org.peerquery.rewrite.term.Goals;
+import org.peerquery.rewrite.term.WorkMeter;
 import org.peerquery.rewrite.unfold.GoalUnion;
 import org.peerquery.rewrite.unfold.Unfolder;
 import org.peerquery.rewrite.unfold.Workspace;
@@ -41,6 +44,7 @@ final class GoalPlanner {
   private final CompiledGraph graph;
   private final RootGoal root;
   private final Workspace workspace = new Workspace();
+  private final Deadline abortDeadline;
   private final BitSet strictColumns;
   private final RewritingSearch search;
   private final SubqueryBuilder subqueryBuilder;
@@ -53,6 +57,7 @@ final class GoalPlanner {
       Deadline deadline) {
     this.graph = graph;
     this.root = root;
+    abortDeadline = QueryBudget.createAbortDeadline(deadline);
     strictColumns = GoalFactorizer.findStrictColumns(root.goal());
     FactorUnfolder unfolder = new FactorUnfolder(workspace, strictColumns);
     FactorContainment containment = new FactorContainment(workspace);
@@ -62,6 +67,37 @@ final class GoalPlanner {
   }
 
   Result planGoal() {
+    return runUntilAborted(this::assemblePlan, this::createAbortedPlan);
+  }
+
+  private <T> T runUntilAborted(Supplier<T> work, Supplier<T> abortedResult) {
+    workspace.setDeadline(abortDeadline);
+    try {
+      return work.get();
+    } catch (WorkMeter.DeadlineException e) {
+      return abortedResult.get();
+    } finally {
+      workspace.setDeadline(null);
+    }
+  }
+
+  private Result createAbortedPlan() {
+    PlanGaps planGaps = new PlanGaps(graph);
+    planGaps.addGap(
+        graph.getPeerIndex(root.peer()),
+        MappingPath.Empty.INSTANCE,
+        UnreachedReason.REWRITING_LIMIT);
+    GoalPlan plan =
+        new GoalPlan(
+            List.of(),
+            List.of(),
+            planGaps.listUnplannedPeers(),
+            planGaps.listWarnings(search.getRecursions(), /* timedOut= */ true),
+            search.getStatistics());
+    return new Result(plan, List.of(), /* timedOut= */ true);
+  }
+
+  private Result assemblePlan() {
     runSearch();
     List<PeerSubquery> subqueries = buildSubqueries();
     gaps.addAll(search.listGaps());
@@ -89,8 +125,12 @@ final class GoalPlanner {
   /** Runs the search alone, and returns the first cycles on which it does not close. */
   List<Recursion> findRecursions() {
     search.stopAtRecursion();
-    runSearch();
-    return search.getRecursions();
+    return runUntilAborted(
+        () -> {
+          runSearch();
+          return search.getRecursions();
+        },
+        search::getRecursions);
   }
 
   private void runSearch() {

@@ -79,7 +79,7 @@ final class PlanGaps {
               + String.join(", ", recursion.mappings().reversed())
               + ", so the answer may lack rows; if each round can link more records, 'peerquery network check' reports recursive_cycle with an example and the remedy");
     }
-    if (timedOut && !limited.isEmpty()) {
+    if (timedOut && !(gaps.isEmpty() && singlePeers.isEmpty())) {
       warnings.add("rewriting ran out of time; repeat the query, or use a larger timeout_ms");
     } else if (recursions.isEmpty() && !limited.isEmpty()) {
       warnings.add(

@@ -31,8 +31,8 @@ final class PrefixPruner {
   /** The work on containment past which no further prefix is pruned. */
   private static final int WORK_LIMIT = 2_000_000;
 
-  private final WorkMeter meter = new WorkMeter();
-  private final Containment containment = new Containment(meter);
+  private final WorkMeter meter;
+  private final Containment containment;
   private final ConjunctionBuilder builder = new ConjunctionBuilder();
   private final VariableSet readVariables = new VariableSet();
   private final Map<List<Object>, List<Goal>> prefixesBySignature = new HashMap<>();
@@ -40,7 +40,7 @@ final class PrefixPruner {
   private final Conjunction orderedPart;
 
   /** Returns null if {@code goal} has too few rule combinations to need pruning. */
-  static @Nullable PrefixPruner createPruner(Goal goal, RuleSet rules) {
+  static @Nullable PrefixPruner createPruner(Goal goal, RuleSet rules, WorkMeter meter) {
     double combinationCount = 1;
     for (Atom atom : goal.required().getAtomArray()) {
       int ruleCount = 0;
@@ -49,11 +49,15 @@ final class PrefixPruner {
       }
       combinationCount *= Math.max(1, ruleCount);
     }
-    return combinationCount > MAX_UNPRUNED_COMBINATION_COUNT ? new PrefixPruner(goal, rules) : null;
+    return combinationCount > MAX_UNPRUNED_COMBINATION_COUNT
+        ? new PrefixPruner(goal, rules, meter.createSibling())
+        : null;
   }
 
   /** Orders the required atoms greedily by the size of the frontier, with code atoms last. */
-  private PrefixPruner(Goal goal, RuleSet rules) {
+  private PrefixPruner(Goal goal, RuleSet rules, WorkMeter meter) {
+    this.meter = meter;
+    containment = new Containment(meter);
     Conjunction required = goal.required();
     BitSet pinned = new BitSet();
     required.outputs().forEach(output -> Terms.visitVariables(output, pinned::set));
@@ -71,6 +75,7 @@ final class PrefixPruner {
           index < remaining.size()
               && rules.isCodeAtom(remaining.get(index)) == rules.isCodeAtom(remaining.getFirst());
           index++) {
+        meter.spendWork();
         BitSet needed = Variables.collectFromAtoms(Lists.copyWithout(remaining, index));
         needed.or(pinned);
         BitSet frontier = (BitSet) bound.clone();

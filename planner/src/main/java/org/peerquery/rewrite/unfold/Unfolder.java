@@ -65,7 +65,7 @@ public final class Unfolder {
   Unfolding unfoldGoal(Goal goal, RuleSet rules) {
     substitution.reserveVariables(goal.variableCount());
     unifier.setIgnoresFilters(rules.ignoresFilters());
-    PrefixPruner pruner = PrefixPruner.createPruner(goal, rules);
+    PrefixPruner pruner = PrefixPruner.createPruner(goal, rules, meter);
     Enumeration enumeration = new Enumeration(rules, goal.columnCount(), pruner);
     enumeration.unfoldAtoms(
         pruner == null ? rules.moveCodeAtomsLast(goal.required()) : pruner.getOrderedPart(),

@@ -3,9 +3,11 @@ package org.peerquery.rewrite.unfold;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Atom;
 import org.peerquery.logic.Goal;
 import org.peerquery.logic.Output;
+import org.peerquery.model.Deadline;
 import org.peerquery.rewrite.containment.CanonicalForm;
 import org.peerquery.rewrite.containment.Containment;
 import org.peerquery.rewrite.containment.Minimizer;
@@ -22,6 +24,11 @@ public final class Workspace {
   private final Unfolder unfolder = new Unfolder(meter);
   private final Containment containment = new Containment(meter);
   private final Minimizer minimizer = new Minimizer(meter);
+
+  /** See {@link WorkMeter#setDeadline}. */
+  public void setDeadline(@Nullable Deadline deadline) {
+    meter.setDeadline(deadline);
+  }
 
   public Unfolder.Unfolding unfoldGoal(Goal goal, RuleSet rules) {
     return unfolder.unfoldGoal(goal, rules);
