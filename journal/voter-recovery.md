@@ -55,7 +55,37 @@ The final design has no violation with two groups of three holders and seven epo
 groups the search did not finish.
 Variants without a joint step, without following later policies, or that count any reply as stored, fail. A
 fence at enough witnesses to block their quorum stops a former voter (12,318 states). The product refuses the fallback
-as soon as one member reports the fence, but `peer recover` does not wait for the fence.
+as soon as one member reports the fence.
+
+### Waiting for the fence
+
+At first the new voter spread the fence after its start, so it could acknowledge changes while returning voters still
+found six uninformed witnesses each. `peer recover` now sends the directory itself, and rewrites the log only afterwards.
+Each member syncs the directory before it replies with the marks that it holds. Four informed witnesses of nine overlap every
+quorum of six, so the replies also reveal any later group. Waiting for all members was rejected: among 800, some are always down.
+
+### Four of five voters, without witnesses
+
+The models leave this case out, so here is its proof. Assume at most one old or empty disk, and a fixed set of five voters.
+
+1. An entry that was committed before a disk was lost had been synced by three voters, and a start compares the logs of four. These
+   sets share two voters, so an intact log in the comparison holds the entry.
+2. The start takes the log with the highest last (term, index). As in Raft's election argument, a log that ends at or
+   after one with a committed entry holds that entry too. The starting voter thus regains all those entries.
+3. Likewise, an intact voter in the comparison has reached the term of each elected leader. The starting voter adopts the
+   highest term and abstains in it, so it neither votes twice in such a term nor follows a deposed leader.
+4. An open election could count a vote that the disk forgot. `VoteVerifier` makes the candidate check that a majority holds its votes at
+   one time, which reduces this to step 3.
+5. A leader that is absent from the comparison could count an acknowledgement that the disk forgot, and commit an entry with
+   two copies. But it answers the client only once three voters report the entry as applied, and these copies are real.
+
+So no acknowledged change is lost. Writing step 5 exposed a gap: the leader compared only version numbers, so voters that had
+applied a later leader's entry counted too. They now count only in the leader's term, or with the same hash. This was not reproduced.
+
+One case rests on timing. In step 5 a query could see the unacknowledged entry before it is overwritten. The leader would have to keep
+its role for the 10 s of the start's wait while no other follower stores the entry. The hash chain then refuses the reused number.
+
+With two old disks, step 1 fails. That is the documented bound.
 
 ## Cost
 

@@ -3,8 +3,10 @@ package org.peerquery.cli.peer;
 import java.nio.file.Path;
 import org.peerquery.cli.Main;
 import org.peerquery.cli.ReportingCommand;
-import org.peerquery.registry.node.NetworkBootstrap;
+import org.peerquery.model.Deadline;
+import org.peerquery.registry.node.NetworkRecovery;
 import org.peerquery.registry.voter.InitialLog;
+import org.peerquery.security.Identity;
 import org.peerquery.server.StateDirectory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -13,9 +15,12 @@ import picocli.CommandLine.Option;
     name = "recover",
     description = {
       "Restarts a registry whose voters can never form a majority again. This stopped voter becomes the only one.",
-      "Stop all voters first. Run it at one only: the one whose log has the highest term and, within that term, the highest index. Changes that its log lacks are lost."
+      "Stop all voters first. Run it at one only: the one whose log has the highest term and, within that term, the highest index. Changes that its log lacks are lost.",
+      "Leave the other members running: it first waits up to 30 s until enough of them refuse the former voters."
     })
 final class PeerRecoverCommand extends ReportingCommand {
+  private static final long FENCE_TIMEOUT_MILLIS = 30_000;
+
   @Option(
       names = "--state",
       required = true,
@@ -29,6 +34,12 @@ final class PeerRecoverCommand extends ReportingCommand {
           "Rewrites the log. Without it, the command only prints the last term and index of the log.")
   boolean acceptsDataLoss;
 
+  @Option(
+      names = "--without-fence",
+      description =
+          "Does not wait until enough members refuse the former voters. Use it only if those members or voters are gone for good.")
+  boolean skipsFence;
+
   @Override
   public Integer call() throws Exception {
     StateDirectory state = new StateDirectory(stateDirectory);
@@ -39,7 +50,11 @@ final class PeerRecoverCommand extends ReportingCommand {
             .println(
                 name
                     + " is the only voter as of version "
-                    + NetworkBootstrap.recoverNetwork(name, state.path())
+                    + NetworkRecovery.recoverNetwork(
+                        Identity.loadFile(state.getIdentityFile()),
+                        state.path(),
+                        !skipsFence,
+                        Deadline.afterMillis(FENCE_TIMEOUT_MILLIS))
                     + "; start it, then the other peers, and grant the voter role to four of them");
       } else {
         getOut()

@@ -21,7 +21,7 @@ import org.peerquery.transport.Transport;
 /**
  * Tells other members what they cannot learn from the voters in their directory: that this member
  * has moved while no majority can save its address, or that it is the only voter, as after {@code
- * peer recover}. The latter fences the former voters, whose witnesses then refuse their marks.
+ * peer recover}. The latter reaches the members that were down when the former voters were fenced.
  * Thread-safe.
  */
 final class Announcer implements AutoCloseable {

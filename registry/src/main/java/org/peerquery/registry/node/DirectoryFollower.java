@@ -1,15 +1,21 @@
 package org.peerquery.registry.node;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.PeerQueryException;
 import org.peerquery.registry.protocol.Protocol;
 import org.peerquery.registry.protocol.QuorumReader;
 import org.peerquery.registry.protocol.Tasks;
 import org.peerquery.registry.state.Directory;
+import org.peerquery.registry.witness.MarkStore;
+import org.peerquery.transport.Message;
+import org.peerquery.transport.Role;
 import org.peerquery.transport.Transport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,6 +71,39 @@ final class DirectoryFollower implements AutoCloseable {
 
   CompletableFuture<Long> fetchVersion(String voter, long version) {
     return fetcher.fetchVersion(voter, version);
+  }
+
+  /** Takes the directory of a recovery from a voter, and replies once it is stored. */
+  CompletableFuture<byte[]> handleFence(Message request) {
+    if (!directory.hasRole(request.sender(), Role.VOTER)) {
+      throw new PeerQueryException(
+          ErrorCode.FORBIDDEN,
+          "peer '"
+              + transport.getLocalName()
+              + "' does not know '"
+              + request.sender()
+              + "' as a voter");
+    }
+    Directory recovered = Directory.decodeDirectory(request.payload());
+    return Tasks.submitTask(
+        directoryThread,
+        () -> {
+          directory.offerDirectory(recovered);
+          try {
+            if (applyDirectory() && directory.getDirectory().equals(recovered)) {
+              return MarkStore.encodeFenceReply(directory.getStateDirectory());
+            }
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+          throw new PeerQueryException(
+              ErrorCode.UNAVAILABLE,
+              "peer '"
+                  + transport.getLocalName()
+                  + "' has not stored version "
+                  + recovered.version()
+                  + " of the member directory");
+        });
   }
 
   @Override

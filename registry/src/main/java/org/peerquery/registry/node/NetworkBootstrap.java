@@ -33,20 +33,6 @@ public final class NetworkBootstrap {
         InitialLog.createForNewNetwork(graphValidator, members, layouts, sqlByMapping));
   }
 
-  /**
-   * Restarts a network whose voters cannot form a majority again, from the log of the stopped
-   * {@code voter}. Changes that never reached that log are lost.
-   *
-   * @return the version from which the network continues
-   */
-  public static long recoverNetwork(String voter, Path stateDirectory) throws IOException {
-    NetworkBootstrap bootstrap =
-        new NetworkBootstrap(InitialLog.createForSoleVoter(stateDirectory, voter));
-    InitialLog.backUpLog(stateDirectory);
-    bootstrap.writeState(voter, stateDirectory);
-    return bootstrap.log.getState().getVersion();
-  }
-
   /** Writes the member directory, and the log if {@code peer} is a voter. Thread-safe. */
   public void writeState(String peer, Path stateDirectory) throws IOException {
     Member member = Objects.requireNonNull(log.getState().findMember(peer), peer);

@@ -102,6 +102,7 @@ public final class RegistryNode implements Registry, AutoCloseable {
     transport.registerRequestHandler(Protocol.MARK, markStore::handleRequest);
     announcer = new Announcer(transport, timer, directory, directoryFollower);
     transport.registerRequestHandler(Protocol.ANNOUNCE, announcer::handleAnnouncement);
+    transport.registerRequestHandler(Protocol.FENCE, directoryFollower::handleFence);
     service.registerHandlers();
     directory.setRefresher(this::refreshDirectory);
   }

@@ -32,6 +32,9 @@ public final class Protocol {
   /** Any member answers with its directory, reduced to the voters. */
   public static final MessageType VOTERS = new MessageType(29, "registry_voters", true);
 
+  /** Any member stores the directory of a recovery, and answers with the marks that it holds. */
+  public static final MessageType FENCE = new MessageType(47, "registry_fence", true);
+
   /** The longest time for which a {@link #WATCH} request is held. */
   public static final long WATCH_MILLIS = 20_000;
 

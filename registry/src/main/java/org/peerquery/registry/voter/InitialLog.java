@@ -127,6 +127,17 @@ public final class InitialLog {
         + ")";
   }
 
+  /** Lists the voters as of the last entry of a voter's log. */
+  public static List<String> listVoters(Path stateDirectory) throws IOException {
+    return loadImage(stateDirectory)
+        .computeState(Long.MAX_VALUE)
+        .getDirectory()
+        .listVoters()
+        .stream()
+        .map(Member::name)
+        .toList();
+  }
+
   /** Keeps a copy of a voter's log as {@code raft.log.retired}, before it is replaced. */
   public static void backUpLog(Path stateDirectory) throws IOException {
     DurableFiles.replaceFile(

@@ -17,6 +17,7 @@ import org.peerquery.registry.protocol.NodeStatus;
 import org.peerquery.registry.protocol.QuorumReader;
 import org.peerquery.registry.protocol.Tasks;
 import org.peerquery.registry.state.Delta;
+import org.peerquery.registry.state.RegistryState;
 
 /**
  * What the leader of one term can do. Methods block, and throw a {@link PeerQueryException} if the
@@ -54,7 +55,13 @@ final class Leadership {
           ErrorCode.UNAVAILABLE,
           "the registry moved past version " + delta.baseVersion() + " during validation");
     }
-    awaitMajority(status -> true);
+    // In a later term, a voter may have applied another leader's entry under the same version.
+    RegistryState state = applied.getState();
+    awaitMajority(
+        status ->
+            status.term() <= term
+                || (status.versionHash().isPresent()
+                    && status.versionHash().equals(state.findVersionHash(status.version()))));
   }
 
   /** Returns once a majority has applied this node's state and knows no later term. */

@@ -3,6 +3,8 @@ package org.peerquery.registry.witness;
 import static org.peerquery.wire.Messages.parseMessage;
 
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +42,7 @@ public final class MarkStore implements AutoCloseable {
    * Creates a store whose {@code seenVersion} gives the highest version that this process knows.
    */
   public MarkStore(Path stateDirectory, Supplier<Directory> directories, LongSupplier seenVersion) {
-    markDirectory = DurableFiles.resolveRegistryDirectory(stateDirectory).resolve("marks");
+    markDirectory = resolveMarkDirectory(stateDirectory);
     this.directories = directories;
     this.seenVersion = seenVersion;
   }
@@ -65,9 +67,34 @@ public final class MarkStore implements AutoCloseable {
         });
   }
 
+  /** Returns the reply to a fence request, which lists the marks in {@code stateDirectory}. */
+  public static byte[] encodeFenceReply(Path stateDirectory) throws IOException {
+    var reply = WitnessProto.FenceReply.newBuilder();
+    Path markDirectory = resolveMarkDirectory(stateDirectory);
+    if (Files.isDirectory(markDirectory)) {
+      try (DirectoryStream<Path> files =
+          Files.newDirectoryStream(markDirectory, file -> !file.toString().endsWith(".tmp"))) {
+        for (Path file : files) {
+          for (byte[] record : RecordFile.readRecords(file)) {
+            reply
+                .addMarksBuilder()
+                .setVoter(file.getFileName().toString())
+                .setMark(
+                    parseMessage(WitnessProto.StoredMark.parser(), record).getMark().getMark());
+          }
+        }
+      }
+    }
+    return reply.build().toByteArray();
+  }
+
   @Override
   public void close() {
     storePool.close();
+  }
+
+  private static Path resolveMarkDirectory(Path stateDirectory) {
+    return DurableFiles.resolveRegistryDirectory(stateDirectory).resolve("marks");
   }
 
   private WitnessProto.MarkReply answerRequest(Message message) throws IOException {

@@ -88,8 +88,7 @@ class OutageTest {
       assertFails(jena.getCurrentGraph(createDeadline()), ErrorCode.VERSION_UNCONFIRMED);
 
       network.stopNodes("voter");
-      long recoveredVersion =
-          NetworkBootstrap.recoverNetwork("voter", network.resolveState("voter"));
+      long recoveredVersion = network.recoverNetwork("voter", true);
       assertThat(network.startNodes("voter").awaitConfirmation("jena")).isEqualTo(recoveredVersion);
       assertThat(jena.getCurrentGraph(createDeadline()).join().mappings())
           .containsOnlyKeys("jena_to_bonn");

@@ -150,6 +150,14 @@ public final class RegistryNetwork implements AutoCloseable {
                 HOST, getNode(name).getAddressBook().findMember(name).port(), createDeadline());
   }
 
+  long recoverNetwork(String voter, boolean requiresFence) throws IOException {
+    return NetworkRecovery.recoverNetwork(
+        Identity.loadFile(resolveKeyFile(voter)),
+        resolveState(voter),
+        requiresFence,
+        Deadline.afterMillis(3_000));
+  }
+
   void backUpState(String name) throws IOException {
     copyTree(resolveState(name), directory.resolve(name + ".backup"));
   }

@@ -203,7 +203,7 @@ class VoterFaultTest {
       assertUnconfirmed(network.startNodes("a b c").getNode("jena"));
 
       network.stopNodes("a b c");
-      long recoveredVersion = NetworkBootstrap.recoverNetwork("a", network.resolveState("a"));
+      long recoveredVersion = network.recoverNetwork("a", true);
       network.startNodes("a b c").awaitConfirmation("jena");
       assertThat(network.putEdit("b", "jena", 0)).isEqualTo(recoveredVersion + 1);
       assertThat(network.getNode("jena").getCurrentGraph(createDeadline()).join().mappings())

@@ -1,6 +1,7 @@
 package org.peerquery.registry.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.peerquery.Polling.waitUntil;
 import static org.peerquery.registry.node.RegistryNetwork.createDeadline;
 
@@ -92,18 +93,29 @@ class WitnessTest {
   }
 
   @Test
+  void recoveryWithoutFenceInformsTheMembersThatReturnLater() throws IOException {
+    network.stopNodes(MEMBERS + " a b c d e");
+    long recoveredVersion = network.recoverNetwork("a", false);
+    network.startNodes("a").publishAddress("a");
+
+    assertThat(network.startNodes("jena").awaitConfirmation("jena")).isEqualTo(recoveredVersion);
+  }
+
+  @Test
   void recoveryFencesFormerVotersAndKeepsTheirLogs() throws IOException {
     long version = network.putEdit("a", "jena", 0);
     VOTERS.forEach(voter -> network.awaitVersion(voter, version));
     network.stopNodes("a b c d e");
-    long recoveredVersion = NetworkBootstrap.recoverNetwork("a", network.resolveState("a"));
-    network.startNodes("a").publishAddress("a");
-    for (String member : MEMBERS.split(" ", -1)) {
-      waitUntil(
-          member + " knows of the recovery",
-          () -> !network.getNode(member).getAddressBook().findMember("b").hasRole(Role.VOTER));
-    }
-    network.stopNodes("a");
+    network.stopNodes(MEMBERS);
+    byte[] log = Files.readAllBytes(network.resolveLog("a"));
+    assertThatThrownBy(() -> network.recoverNetwork("a", true))
+        .hasMessageContaining("could still form a majority");
+    assertThat(network.resolveLog("a")).hasBinaryContent(log);
+
+    long recoveredVersion = network.startNodes(MEMBERS).recoverNetwork("a", true);
+    // The new voter has not started, and the members know of it only from their disks.
+    network.stopNodes(MEMBERS);
+    network.startNodes(MEMBERS);
 
     network.startNodes("b c d e").awaitOutage("b", "have a later directory");
     for (String voter : VOTERS) {

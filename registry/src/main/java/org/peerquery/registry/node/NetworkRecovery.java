@@ -1,0 +1,88 @@
+package org.peerquery.registry.node;
+
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.peerquery.model.Deadline;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.PeerQueryException;
+import org.peerquery.registry.protocol.Protocol;
+import org.peerquery.registry.protocol.Tasks;
+import org.peerquery.registry.state.Directory;
+import org.peerquery.registry.voter.InitialLog;
+import org.peerquery.registry.witness.Fence;
+import org.peerquery.registry.witness.MarkStore;
+import org.peerquery.security.Identity;
+import org.peerquery.transport.EventLoops;
+import org.peerquery.transport.Member;
+import org.peerquery.transport.NettyTransport;
+import org.peerquery.transport.Transport;
+
+/**
+ * Restarts a network whose voters cannot form a majority again, from the log of one stopped voter.
+ * Changes that never reached that log are lost.
+ */
+public final class NetworkRecovery {
+  private static final long REQUEST_TIMEOUT_MILLIS = 5_000;
+  private static final long RETRY_MILLIS = 500;
+
+  private NetworkRecovery() {}
+
+  /**
+   * Fences the former voters, and only then replaces the log, so that two groups of voters never
+   * run at once. Repeating a failed call is harmless.
+   *
+   * @param requiresFence whether to fail if the fence is not in force by {@code deadline}
+   * @return the version from which the network continues
+   */
+  public static long recoverNetwork(
+      Identity voter, Path stateDirectory, boolean requiresFence, Deadline deadline)
+      throws IOException {
+    InitialLog log = InitialLog.createForSoleVoter(stateDirectory, voter.getName());
+    Directory directory = log.getState().getDirectory();
+    Fence fence = new Fence(InitialLog.listVoters(stateDirectory));
+    fence.addReply(voter.getName(), MarkStore.encodeFenceReply(stateDirectory));
+    EventLoopGroup eventLoops = EventLoops.createGroup(1);
+    try (NettyTransport transport =
+        new NettyTransport(voter, new MemberDirectory(stateDirectory, directory), eventLoops)) {
+      informMembers(transport, directory, fence);
+      while (requiresFence && !fence.listAwaitedMembers().isEmpty()) {
+        if (deadline.isExpired()) {
+          throw createFenceError(fence.listAwaitedMembers());
+        }
+        Tasks.sleepMillis(RETRY_MILLIS);
+        informMembers(transport, directory, fence);
+      }
+    } finally {
+      var _ = eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    }
+    InitialLog.backUpLog(stateDirectory);
+    log.writeLog(stateDirectory);
+    MemberDirectory.saveDirectory(stateDirectory, directory);
+    return log.getState().getVersion();
+  }
+
+  private static void informMembers(Transport transport, Directory directory, Fence fence) {
+    byte[] request = directory.toProto().toByteArray();
+    List<String> members =
+        directory.members().stream()
+            .map(Member::name)
+            .filter(member -> !fence.isInformed(member))
+            .toList();
+    Deadline deadline = Deadline.afterMillis(REQUEST_TIMEOUT_MILLIS);
+    Tasks.collectReplies(
+            members, member -> transport.sendRequest(member, Protocol.FENCE, request, deadline))
+        .forEach(fence::addReply);
+  }
+
+  private static PeerQueryException createFenceError(Set<String> awaitedMembers) {
+    return new PeerQueryException(
+        ErrorCode.UNAVAILABLE,
+        "the former voters could still form a majority, because too few of "
+            + awaitedMembers
+            + " answered. The log is unchanged. Start those members and repeat the command here; if they are gone for good, add --without-fence");
+  }
+}
