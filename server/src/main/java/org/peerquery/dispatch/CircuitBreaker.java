@@ -71,8 +71,8 @@ final class CircuitBreaker implements SubqueryEvaluator {
   }
 
   @Override
-  public @Nullable DataSummary findCurrentSummary() {
-    return delegate.findCurrentSummary();
+  public void findCurrentSummary(Consumer<@Nullable DataSummary> listener) {
+    delegate.findCurrentSummary(listener);
   }
 
   @Override

@@ -48,7 +48,7 @@ final class EvaluationSession extends CallSession {
       if (call.getResendsSummary()) {
         sentSummary = null;
       }
-      addReply(call.getId(), DispatchProto.Reply.newBuilder().setSummaryStatus(checkSummary()));
+      evaluator.findCurrentSummary(summary -> handleSummary(call.getId(), summary));
       return;
     }
     List<Target> targets = dictionary.decodeTargets(call.getTargets());
@@ -58,8 +58,20 @@ final class EvaluationSession extends CallSession {
     batch.add(beginCall(call).createTask(call.getId(), targets.getFirst().subquery()));
   }
 
-  private DispatchProto.SummaryStatus checkSummary() {
-    DataSummary summary = evaluator.findCurrentSummary();
+  /** A database server confirms its summary later, on another thread. */
+  private void handleSummary(long callId, @Nullable DataSummary summary) {
+    if (eventLoop.inEventLoop()) {
+      addReply(callId, DispatchProto.Reply.newBuilder().setSummaryStatus(createStatus(summary)));
+    } else if (!eventLoop.isShuttingDown()) {
+      eventLoop.execute(
+          () -> {
+            handleSummary(callId, summary);
+            flushReplies();
+          });
+    }
+  }
+
+  private DispatchProto.SummaryStatus createStatus(@Nullable DataSummary summary) {
     DispatchProto.SummaryStatus.Builder status =
         DispatchProto.SummaryStatus.newBuilder().setIsCurrent(summary != null);
     if (summary != null && summary != sentSummary) {

@@ -2,6 +2,7 @@ package org.peerquery.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerquery.Polling.waitUntil;
+import static org.peerquery.storage.Subqueries.findSummary;
 
 import java.nio.file.Path;
 import java.util.List;
@@ -116,9 +117,7 @@ class PredictionTest {
     startNetwork(TABLES_ONLY);
     waitUntil(
         "the summary has a filter",
-        () ->
-            database.requestSummary()
-                && database.getEvaluator().findCurrentSummary().getByteCount() > 0);
+        () -> database.requestSummary() && findSummary(database.getEvaluator()).getByteCount() > 0);
     long capacityBytes = 1 << 20;
     MemoryPool budget = new MemoryPool(capacityBytes);
     assertThat(budget.tryReserve(capacityBytes)).isTrue();

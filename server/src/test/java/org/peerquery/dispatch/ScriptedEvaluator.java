@@ -64,9 +64,9 @@ final class ScriptedEvaluator implements SubqueryEvaluator {
   }
 
   @Override
-  public DataSummary findCurrentSummary() {
+  public void findCurrentSummary(Consumer<DataSummary> listener) {
     summaryRequestCount.incrementAndGet();
-    return null;
+    listener.accept(null);
   }
 
   int getSummaryRequestCount() {

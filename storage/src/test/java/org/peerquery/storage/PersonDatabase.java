@@ -1,5 +1,7 @@
 package org.peerquery.storage;
 
+import static org.peerquery.storage.Subqueries.findSummary;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -65,7 +67,7 @@ public final class PersonDatabase implements AutoCloseable {
             subquery,
             selectName("absent"),
             Deadline.afterMillis(Subqueries.TIMEOUT_MILLIS)));
-    return evaluator.findCurrentSummary() != null;
+    return findSummary(evaluator) != null;
   }
 
   public void executeSql(String sql) throws SQLException {

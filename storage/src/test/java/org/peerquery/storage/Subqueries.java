@@ -21,6 +21,7 @@ import org.peerquery.model.Layout;
 import org.peerquery.model.Row;
 import org.peerquery.storage.scheduler.SubqueryEvaluator;
 import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
+import org.peerquery.storage.summary.DataSummary;
 
 /** Builds goals and runs them. */
 public final class Subqueries {
@@ -82,6 +83,13 @@ public final class Subqueries {
 
   public static SubqueryResult runTask(SubqueryEvaluator evaluator, Task task) {
     return submitTask(evaluator, task).join();
+  }
+
+  /** Returns null if {@code evaluator} has no current summary. */
+  public static DataSummary findSummary(SubqueryEvaluator evaluator) {
+    CompletableFuture<DataSummary> summary = new CompletableFuture<>();
+    evaluator.findCurrentSummary(summary::complete);
+    return summary.orTimeout(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS).join();
   }
 
   public static List<String> formatRows(SubqueryResult result) {

@@ -222,8 +222,8 @@ public final class Catalog {
     if (!CodeRows.matchSchema(session, candidate)) {
       return false;
     }
-    // A view can change without a commit, as one that reads the clock does.
-    if (dataVersion != null && candidate.codeTables().stream().noneMatch(PublishedTable::view)) {
+    if (dataVersion != null
+        && candidate.codeTables().stream().noneMatch(PublishedTable::isVolatile)) {
       lastCheck = new CodeRowCheck(candidate, dataVersion);
     }
     return true;

@@ -6,10 +6,15 @@ import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Row;
 
-/** The table at {@code index} in the layout, and how to read it. */
+/**
+ * The table at {@code index} in the layout, and how to read it.
+ *
+ * @param isVolatile whether its rows can change without a commit that the peer detects, as those of
+ *     a view that reads the clock do. Nothing of such a table is cached.
+ */
 public record PublishedTable(
     int index,
-    boolean view,
+    boolean isVolatile,
     String fromSql,
     List<PublishedColumn> columns,
     List<String> signature) {

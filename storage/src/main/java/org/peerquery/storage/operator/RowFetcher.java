@@ -62,8 +62,7 @@ final class RowFetcher {
       return known;
     }
     PublishedTable table = getTable(tableIndex);
-    // A view can change without a commit, as one that reads the clock does.
-    LookupCache cache = table.view() ? null : session.findLookupCache();
+    LookupCache cache = table.isVolatile() ? null : session.findLookupCache();
     Lookup lookup = new Lookup(tableIndex, column, key, subquery.getUsedColumns(tableIndex));
     Lookup cached = cache == null ? null : cache.findLookup(lookup);
     Row[] rows = cached != null ? cached.getRows() : readKeyRows(table, column, key);

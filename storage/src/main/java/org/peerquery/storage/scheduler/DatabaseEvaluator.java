@@ -134,21 +134,19 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
     if (independentTasks.isEmpty()) {
       return;
     }
-    Batch batch = createBatch(independentTasks, listener);
-    if (batch.tasks().isEmpty()) {
-      batch.deliverCompletions(batch.earlyCompletions());
-    } else {
-      batchQueue.submitBatch(batch);
-    }
+    screenTasks(independentTasks, listener);
   }
 
   @Override
-  public @Nullable DataSummary findCurrentSummary() {
+  public void findCurrentSummary(Consumer<@Nullable DataSummary> listener) {
     batchQueue.recordActivity();
     VersionedCache.Contents contents = findContents();
-    return cache != null && contents != null && cache.confirmContents(contents)
-        ? contents.summary()
-        : null;
+    if (cache == null || contents == null) {
+      listener.accept(null);
+    } else {
+      cache.confirmContents(
+          contents, isCurrent -> listener.accept(isCurrent ? contents.summary() : null));
+    }
   }
 
   private VersionedCache.@Nullable Contents findContents() {
@@ -159,8 +157,8 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
     return contents;
   }
 
-  /** Completes the tasks that need no SQL. */
-  private Batch createBatch(List<Task> tasks, Consumer<List<Completion>> listener) {
+  /** Completes the tasks that need no SQL, and queues the others. */
+  private void screenTasks(List<Task> tasks, Consumer<List<Completion>> listener) {
     List<Completion> completions = new ArrayList<>(tasks.size());
     List<Task> remaining = new ArrayList<>();
     VersionedCache.Contents contents = findContents();
@@ -174,15 +172,28 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
         remaining.add(task);
       }
     }
-    if (cache != null
-        && contents != null
-        && !completions.isEmpty()
-        && !cache.confirmContents(contents)) {
-      completions.clear();
-      remaining = new ArrayList<>(tasks);
+    if (cache == null || contents == null || completions.isEmpty()) {
+      queueTasks(tasks, listener, completions);
+    } else {
+      cache.confirmContents(
+          contents,
+          isCurrent ->
+              queueTasks(
+                  isCurrent ? remaining : tasks,
+                  listener,
+                  isCurrent ? completions : new ArrayList<>()));
     }
+  }
+
+  private void queueTasks(
+      List<Task> tasks, Consumer<List<Completion>> listener, List<Completion> completions) {
     counters.addCount(Counter.CACHED_SUBQUERIES, completions.size());
-    return new Batch(remaining, listener, completions, System.nanoTime());
+    Batch batch = new Batch(tasks, listener, completions, System.nanoTime());
+    if (tasks.isEmpty()) {
+      batch.deliverCompletions(completions);
+    } else {
+      batchQueue.submitBatch(batch);
+    }
   }
 
   /**

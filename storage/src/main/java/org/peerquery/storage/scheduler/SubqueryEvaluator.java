@@ -21,11 +21,12 @@ public interface SubqueryEvaluator {
   void submitBatch(List<Task> tasks, Consumer<List<Completion>> listener);
 
   /**
-   * Returns a summary of the database as it is during this call, or null if there is none. An
-   * instance is returned again only if nothing was committed in between. Does not block.
+   * Passes {@code listener} a summary of the database as it is at some time after this call began,
+   * or null if there is none. An instance is passed again only if nothing was committed in between.
+   * Does not block: for a database server, {@code listener} runs later and on another thread.
    */
-  default @Nullable DataSummary findCurrentSummary() {
-    return null;
+  default void findCurrentSummary(Consumer<@Nullable DataSummary> listener) {
+    listener.accept(null);
   }
 
   /** A request for rows. Cancellation or expiry of {@code deadline} interrupts its SQL. */

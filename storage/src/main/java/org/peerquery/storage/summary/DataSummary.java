@@ -51,7 +51,7 @@ public final class DataSummary {
     return new DataSummary(
         stateId,
         schema.fingerprint(),
-        schema.tables().stream().noneMatch(PublishedTable::view),
+        schema.tables().stream().noneMatch(PublishedTable::isVolatile),
         new long[0],
         new BloomFilter[0],
         missingFilterListener);

@@ -15,7 +15,7 @@ import org.peerquery.storage.catalog.Schema;
 import org.peerquery.storage.connector.Cursor;
 import org.peerquery.storage.connector.Probe;
 import org.peerquery.storage.connector.Session;
-import org.peerquery.storage.connector.sqlite.SqliteFileWatch.Version;
+import org.peerquery.storage.connector.StateWatch.Version;
 import org.peerquery.storage.scheduler.WorkBudget;
 import org.slf4j.LoggerFactory;
 
@@ -150,16 +150,12 @@ final class FilterBuilder {
     thread = null;
   }
 
-  /**
-   * A view can change without a commit, as one that reads the clock does, so nothing of it is
-   * cached.
-   */
   private static @Nullable PublishedColumn findIndexedColumn(Schema schema, long key) {
     int tableIndex = (int) (key >>> Integer.SIZE);
     PublishedTable table =
         tableIndex < schema.tables().size() ? schema.tables().get(tableIndex) : null;
     return table != null
-            && !table.view()
+            && !table.isVolatile()
             && (int) key < table.columns().size()
             && table.columns().get((int) key).stored().indexed()
         ? table.columns().get((int) key)

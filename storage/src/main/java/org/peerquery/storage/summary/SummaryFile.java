@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Values;
@@ -16,7 +17,7 @@ import org.peerquery.proto.SummaryProto;
 import org.peerquery.storage.catalog.PublishedColumn;
 import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.Schema;
-import org.peerquery.storage.connector.sqlite.SqliteFileWatch.Version;
+import org.peerquery.storage.connector.StateWatch.Version;
 import org.peerquery.wire.Checksums;
 import org.peerquery.wire.Messages;
 import org.slf4j.LoggerFactory;
@@ -72,7 +73,7 @@ public record SummaryFile(Path path) {
   private static List<String> createKey(Version version, Schema schema) {
     List<String> key = new ArrayList<>();
     key.add(BUILD_ID);
-    key.add(version.describeFiles());
+    key.add(Objects.requireNonNull(version.findPersistentKey()));
     for (PublishedTable table : schema.tables()) {
       key.add(table.fromSql());
       key.add(table.columns().size() + " columns");

@@ -1,16 +1,17 @@
 package org.peerquery.storage.summary;
 
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.catalog.Schema;
-import org.peerquery.storage.connector.sqlite.SqliteFileWatch;
-import org.peerquery.storage.connector.sqlite.SqliteFileWatch.Status;
-import org.peerquery.storage.connector.sqlite.SqliteFileWatch.Version;
+import org.peerquery.storage.connector.StateWatch;
+import org.peerquery.storage.connector.StateWatch.Status;
+import org.peerquery.storage.connector.StateWatch.Version;
 import org.peerquery.storage.scheduler.EvaluatorCounters;
 import org.peerquery.storage.scheduler.EvaluatorCounters.Counter;
 
 /**
- * Holds the {@link DataSummary} of an SQLite file while that is unchanged. Thread-safe.
+ * Holds the {@link DataSummary} of a database while that is unchanged. Thread-safe.
  *
  * <p>A summary begins without filters, which already lets the relay keep results, and gets them
  * from the {@link FilterBuilder} or, after a restart, from the {@link SummaryFile}. An answer
@@ -19,12 +20,12 @@ import org.peerquery.storage.scheduler.EvaluatorCounters.Counter;
  * that was read into the contents, and no commit can be missed.
  */
 public final class VersionedCache {
-  /** What is known about one version of the file. */
+  /** What is known about one version of the database. */
   public record Contents(Version version, Schema schema, DataSummary summary) {}
 
   private final Catalog catalog;
   private final EvaluatorCounters counters;
-  private final SqliteFileWatch watch;
+  private final StateWatch watch;
   private final FilterBuilder builder;
   private final @Nullable SummaryFile summaryFile;
   private boolean hasAdoptedVersion;
@@ -33,7 +34,7 @@ public final class VersionedCache {
   public VersionedCache(
       Catalog catalog,
       EvaluatorCounters counters,
-      SqliteFileWatch watch,
+      StateWatch watch,
       @Nullable SummaryFile summaryFile) {
     this.summaryFile = summaryFile;
     this.catalog = catalog;
@@ -51,7 +52,7 @@ public final class VersionedCache {
           DataSummary.createEmpty(
               stableVersion.stateId(), schema, key -> builder.recordLookup(stableVersion, key));
       DataSummary saved =
-          summaryFile == null || hasAdoptedVersion
+          summaryFile == null || hasAdoptedVersion || stableVersion.findPersistentKey() == null
               ? null
               : summaryFile.loadSummary(stableVersion, schema);
       hasAdoptedVersion = true;
@@ -71,15 +72,18 @@ public final class VersionedCache {
   }
 
   /**
-   * Returns whether the database is unlocked and still as {@code contents} describe it. Drops them
-   * if it has changed.
+   * Tells {@code listener} whether the database is unlocked and still as {@code contents} describe
+   * it, and drops them if it has changed. See {@link StateWatch#checkVersion}.
    */
-  public boolean confirmContents(Contents contents) {
-    Status status = watch.checkVersion(contents.version);
-    if (status == Status.CHANGED) {
-      dropContents(contents.version);
-    }
-    return status == Status.CURRENT;
+  public void confirmContents(Contents contents, Consumer<Boolean> listener) {
+    watch.checkVersion(
+        contents.version,
+        status -> {
+          if (status == Status.CHANGED) {
+            dropContents(contents.version);
+          }
+          listener.accept(status == Status.CURRENT);
+        });
   }
 
   public void closeCache() {
@@ -103,8 +107,15 @@ public final class VersionedCache {
       current = contents;
     }
     // Another process could not tell that the filter was read from a temporary replacement.
-    if (summaryFile != null && watch.checkVersion(version) != Status.CHANGED) {
-      summaryFile.saveSummary(version, contents.schema, contents.summary);
+    SummaryFile file = summaryFile;
+    if (file != null && version.findPersistentKey() != null) {
+      watch.checkVersion(
+          version,
+          status -> {
+            if (status != Status.CHANGED) {
+              file.saveSummary(version, contents.schema, contents.summary);
+            }
+          });
     }
     counters.addCount(Counter.FILTER_BUILDS, 1);
   }

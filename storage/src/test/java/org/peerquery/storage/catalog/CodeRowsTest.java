@@ -7,6 +7,7 @@ import static org.peerquery.storage.SqliteFixture.executeSql;
 import static org.peerquery.storage.Subqueries.createAtom;
 import static org.peerquery.storage.Subqueries.createGoal;
 import static org.peerquery.storage.Subqueries.createTask;
+import static org.peerquery.storage.Subqueries.findSummary;
 import static org.peerquery.storage.Subqueries.formatRows;
 import static org.peerquery.storage.Subqueries.runTask;
 import static org.peerquery.storage.Subqueries.selectAll;
@@ -54,7 +55,7 @@ class CodeRowsTest {
     catalog.addLayoutListener(layouts::add);
     try (DatabaseEvaluator evaluator = new DatabaseEvaluator(catalog)) {
       executeSql(directory, "UPDATE party SET name = 'Heyne'");
-      waitUntil("the file is cached", () -> evaluator.findCurrentSummary() != null);
+      waitUntil("the file is cached", () -> findSummary(evaluator) != null);
       assertThat(formatRows(readParties(evaluator, oldLayout))).containsExactly("[Heyne, 1]");
       assertThat(layouts).isEmpty();
       executeSql(directory, "BEGIN; UPDATE kind SET id = 2; UPDATE party SET kind_id = 2; COMMIT");

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerquery.Polling.waitUntil;
 import static org.peerquery.storage.Subqueries.createAtom;
 import static org.peerquery.storage.Subqueries.createGoal;
+import static org.peerquery.storage.Subqueries.findSummary;
 import static org.peerquery.storage.Subqueries.formatRows;
 import static org.peerquery.storage.Subqueries.selectValue;
 
@@ -141,7 +142,7 @@ class VersionedCacheTest {
     layout = catalog.getLayout();
     evaluator = new DatabaseEvaluator(catalog, summaryFile);
     evaluator.runWarmUp();
-    waitUntil("the file has a stable version", () -> evaluator.findCurrentSummary() != null);
+    waitUntil("the file has a stable version", () -> findSummary(evaluator) != null);
   }
 
   @Test
@@ -184,7 +185,7 @@ class VersionedCacheTest {
   void damagedSummaryFileIsIgnored(boolean keepsLength) throws Exception {
     waitForSavedFilter();
     byte[] content = Files.readAllBytes(summaryFile);
-    int filterByteCount = (int) evaluator.findCurrentSummary().getByteCount();
+    int filterByteCount = (int) findSummary(evaluator).getByteCount();
     byte[] truncated = Arrays.copyOf(content, content.length - filterByteCount);
     Files.write(summaryFile, keepsLength ? Arrays.copyOf(truncated, content.length) : truncated);
     restartEvaluator("tables: all");
@@ -300,7 +301,7 @@ class VersionedCacheTest {
   @Test
   void summaryDoesNotReturnWithItsFileAfterAnotherFileWasRead(@TempDir Path otherDirectory)
       throws Exception {
-    assertThat(evaluator.findCurrentSummary()).isNotNull();
+    assertThat(findSummary(evaluator)).isNotNull();
     // Moving the directory changes none of the file's times.
     Path original = Files.move(directory, otherDirectory.resolve("original"));
     Files.createDirectory(directory);
@@ -309,7 +310,7 @@ class VersionedCacheTest {
     assertThat(runGoals(Subqueries.selectAll(), NAMES)).isEqualTo(SubqueryResult.EMPTY);
     Files.move(directory, otherDirectory.resolve("replacement"));
     Files.move(original, directory);
-    assertThat(evaluator.findCurrentSummary()).isNull();
+    assertThat(findSummary(evaluator)).isNull();
   }
 
   @ParameterizedTest

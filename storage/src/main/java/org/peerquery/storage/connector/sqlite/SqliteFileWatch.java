@@ -18,9 +18,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.storage.connector.Session;
+import org.peerquery.storage.connector.StateWatch;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -34,7 +36,7 @@ import org.slf4j.LoggerFactory;
  * writer could delete a log that it has not applied. So a process has one watch for each path,
  * which closes a descriptor only once its file was replaced and no session holds a lock.
  */
-public final class SqliteFileWatch {
+public final class SqliteFileWatch implements StateWatch {
   /** Network file systems cache a file's pages and attributes until a lock is taken. */
   private static final Set<String> LOCAL_FILE_SYSTEMS =
       Set.of("ext2", "ext3", "ext4", "xfs", "btrfs", "zfs", "f2fs", "tmpfs", "overlay");
@@ -62,9 +64,10 @@ public final class SqliteFileWatch {
    *
    * @param log null if the database file holds every commit
    */
-  public record Version(long stateId, FileStatus database, @Nullable LogStatus log) {
-    /** Returns text that is equal, in any process, only for the same state of the same file. */
-    public String describeFiles() {
+  public record Version(long stateId, FileStatus database, @Nullable LogStatus log)
+      implements StateWatch.Version {
+    @Override
+    public String findPersistentKey() {
       return database + " " + log;
     }
   }
@@ -84,15 +87,6 @@ public final class SqliteFileWatch {
       boolean hasLog,
       boolean isLocked,
       boolean isSelfContained) {}
-
-  /** The state of the database relative to a version. */
-  public enum Status {
-    CURRENT,
-    /** Unchanged so far, but a writer's lock excludes readers. */
-    LOCKED,
-    /** Written, replaced, missing or unreadable. */
-    CHANGED
-  }
 
   /** The descriptors of one database file. {@code locks} is null if it cannot be watched. */
   private static final class OpenFile {
@@ -147,13 +141,18 @@ public final class SqliteFileWatch {
     return observeFiles().version();
   }
 
-  public Status checkVersion(Version version) {
+  @Override
+  public void checkVersion(StateWatch.Version version, Consumer<Status> listener) {
+    listener.accept(checkVersion(version));
+  }
+
+  public Status checkVersion(StateWatch.Version version) {
     try {
       Observation observation = observeFiles();
       if (!version.equals(observation.version())) {
         return Status.CHANGED;
       }
-      return observation.isLocked() ? Status.LOCKED : Status.CURRENT;
+      return observation.isLocked() ? Status.UNKNOWN : Status.CURRENT;
     } catch (IOException unreadable) {
       return Status.CHANGED;
     }

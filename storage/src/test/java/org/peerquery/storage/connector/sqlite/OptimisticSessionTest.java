@@ -136,7 +136,7 @@ class OptimisticSessionTest {
     try (Connection writer = SqliteFixture.openWriter(directory)) {
       Jdbc.executeSql(writer, "BEGIN EXCLUSIVE");
       assertThat(findPerson().failure()).isEqualTo(UnreachedReason.DATABASE_ERROR);
-      assertThat(watch.checkVersion(watch.readVersion())).isEqualTo(SqliteFileWatch.Status.LOCKED);
+      assertThat(watch.checkVersion(watch.readVersion())).isEqualTo(SqliteFileWatch.Status.UNKNOWN);
     }
   }
 
