@@ -20,7 +20,7 @@ import org.peerquery.transport.Role;
  * author is this member. It fails with {@link ErrorCode#OUTCOME_UNKNOWN} if it may have been saved;
  * every other failure means that it was not.
  */
-public interface Registry extends GraphSource {
+public interface Registry extends GraphSource, ManifestRegistry {
   AddressBook getAddressBook();
 
   /** Lists the members that have published a layout, and all mappings. */
@@ -51,7 +51,8 @@ public interface Registry extends GraphSource {
 
   /**
    * Saves this member's layout, unless it is already the saved one. The warnings name the mappings
-   * that no longer fit. Calls must not overlap, since retries could reorder them.
+   * that no longer fit. Calls must not overlap, since retries could reorder them. A snapshot member
+   * changes its layout only with {@link #commitManifest}.
    */
   CompletableFuture<SavedChange> publishLayout(Layout layout, Deadline deadline);
 

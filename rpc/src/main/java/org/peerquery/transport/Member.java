@@ -16,8 +16,15 @@ import org.peerquery.wire.EnumCodec;
  *
  * @param port the port of the peer-to-peer transport
  * @param fingerprint the fingerprint of the only public key that may act as {@code name}
+ * @param mirrorCapacityBytes the disk space that it offers for the snapshots of others
  */
-public record Member(String name, String host, int port, Set<Role> roles, String fingerprint) {
+public record Member(
+    String name,
+    String host,
+    int port,
+    Set<Role> roles,
+    String fingerprint,
+    long mirrorCapacityBytes) {
   public static final EnumCodec<Role, TransportProto.Role> ROLES =
       new EnumCodec<>(Role.class, TransportProto.Role.class);
 
@@ -25,6 +32,11 @@ public record Member(String name, String host, int port, Set<Role> roles, String
 
   public Member {
     roles = Set.copyOf(roles);
+  }
+
+  /** Creates a member that offers no capacity. */
+  public Member(String name, String host, int port, Set<Role> roles, String fingerprint) {
+    this(name, host, port, roles, fingerprint, 0);
   }
 
   public static Member fromProto(TransportProto.Member member) {
@@ -35,7 +47,8 @@ public record Member(String name, String host, int port, Set<Role> roles, String
         member.getRolesList().stream()
             .flatMap(role -> Stream.ofNullable(ROLES.findConstant(role)))
             .collect(Collectors.toSet()),
-        member.getFingerprint());
+        member.getFingerprint(),
+        member.getMirrorCapacityBytes());
   }
 
   public TransportProto.Member toProto() {
@@ -45,6 +58,7 @@ public record Member(String name, String host, int port, Set<Role> roles, String
         .setPort(port)
         .addAllRoles(convertAll(new TreeSet<>(roles), ROLES::encodeConstant))
         .setFingerprint(fingerprint)
+        .setMirrorCapacityBytes(mirrorCapacityBytes)
         .build();
   }
 
@@ -54,6 +68,10 @@ public record Member(String name, String host, int port, Set<Role> roles, String
         && host.equals(other.host)
         && port == other.port
         && fingerprint.equals(other.fingerprint);
+  }
+
+  public Member replaceMirrorCapacity(long byteCount) {
+    return new Member(name, host, port, roles, fingerprint, byteCount);
   }
 
   public boolean hasRole(Role role) {

@@ -14,6 +14,7 @@ import org.peerquery.execute.Coverage;
 import org.peerquery.model.Row;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.model.Values;
+import org.peerquery.model.Versions;
 
 /**
  * Writes the JSON of answers. Thread-safe.
@@ -31,7 +32,7 @@ final class AnswerWriter {
 
   byte[] writeAnswer(
       QueryCall call,
-      long version,
+      Versions versions,
       List<String> columnNames,
       Answer answer,
       List<String> warnings) {
@@ -41,7 +42,8 @@ final class AnswerWriter {
             json -> {
               json.writeStartObject();
               json.writeStringField("status", answer.isComplete() ? "complete" : "partial");
-              json.writeNumberField("version", version);
+              json.writeNumberField("version", versions.version());
+              json.writeNumberField("data_version", versions.dataVersion());
               json.writeStringField("query_id", call.formatId());
               JsonFragment.writeStrings(json, "columns", columnNames);
               writeRows(json, answer.rows());

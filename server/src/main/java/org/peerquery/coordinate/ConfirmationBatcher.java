@@ -4,6 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Versions;
 
 /**
  * Lets concurrent queries share one version confirmation, which takes six messages. Thread-safe.
@@ -14,14 +15,14 @@ import org.jspecify.annotations.Nullable;
  * the query arrived. See journal/postgres-fdw.md.
  */
 final class ConfirmationBatcher {
-  private record Batch(CompletableFuture<Boolean> trigger, CompletableFuture<Long> version) {}
+  private record Batch(CompletableFuture<Boolean> trigger, CompletableFuture<Versions> version) {}
 
-  private final Supplier<CompletableFuture<Long>> confirmation;
+  private final Supplier<CompletableFuture<Versions>> confirmation;
   private final long intervalNanos;
   private long nextStartNanos = System.nanoTime();
   private @Nullable Batch openBatch;
 
-  ConfirmationBatcher(Supplier<CompletableFuture<Long>> confirmation, long intervalMillis) {
+  ConfirmationBatcher(Supplier<CompletableFuture<Versions>> confirmation, long intervalMillis) {
     this.confirmation = confirmation;
     this.intervalNanos = TimeUnit.MILLISECONDS.toNanos(intervalMillis);
   }
@@ -30,7 +31,7 @@ final class ConfirmationBatcher {
    * Returns the result of a confirmation that starts after this call and by the end of {@code
    * execution}.
    */
-  CompletableFuture<Long> confirmVersion(CompletableFuture<?> execution) {
+  CompletableFuture<Versions> confirmVersion(CompletableFuture<?> execution) {
     Batch batch;
     boolean isDue;
     synchronized (this) {
@@ -53,7 +54,7 @@ final class ConfirmationBatcher {
     return batch.version().copy();
   }
 
-  private CompletableFuture<Long> startConfirmation() {
+  private CompletableFuture<Versions> startConfirmation() {
     synchronized (this) {
       openBatch = null;
       nextStartNanos = System.nanoTime() + intervalNanos;

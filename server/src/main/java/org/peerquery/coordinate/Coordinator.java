@@ -10,9 +10,10 @@ import org.peerquery.coordinate.admission.AdmissionController;
 import org.peerquery.dispatch.Dispatcher;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
-import org.peerquery.model.MappingGraph;
+import org.peerquery.model.NetworkView;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.QueryBudget;
+import org.peerquery.model.Versions;
 import org.peerquery.registry.GraphSource;
 
 /**
@@ -48,12 +49,12 @@ final class Coordinator implements AutoCloseable {
   Coordinator(String name, GraphSource graphs, Dispatcher dispatcher, QueryCounters counters) {
     this.name = name;
     this.graphs = graphs;
-    this.dispatcher = new CurrentMemberDispatcher(dispatcher, graphs);
+    this.dispatcher = dispatcher;
     this.counters = counters;
     this.firstConfirmations =
         new ConfirmationBatcher(
             () ->
-                graphs.confirmVersion(Deadline.afterMillis(QueryBudget.FIRST_CONFIRMATION_MILLIS)),
+                graphs.confirmVersions(Deadline.afterMillis(QueryBudget.FIRST_CONFIRMATION_MILLIS)),
             CONFIRMATION_INTERVAL_MILLIS);
   }
 
@@ -109,82 +110,96 @@ final class Coordinator implements AutoCloseable {
   }
 
   /**
-   * Runs the query on the local graph while the version is being confirmed. Its answer, or its
-   * error, counts only if no newer version was acknowledged before the query arrived.
+   * Runs the query on the local view while its versions are being confirmed. Its answer, or its
+   * error, counts only if no newer version or data version was acknowledged before the query
+   * arrived.
    */
   private CompletableFuture<byte[]> runOnCurrentVersion(
       QueryCall call, boolean mayDecline, Deadline deadline) {
-    MappingGraph localGraph = graphs.getLatestGraph();
-    if (localGraph == null) {
+    NetworkView localView = graphs.getLatestView();
+    if (localView == null) {
       return confirmVersion(mayDecline, deadline)
-          .thenCompose(version -> runOnVersion(call, version, deadline));
+          .thenCompose(versions -> runOnConfirmed(call, versions, deadline));
     }
     Deadline speculationDeadline = deadline.shortenBy(0);
-    CompletableFuture<byte[]> speculation = runOnGraph(call, localGraph, speculationDeadline);
+    CompletableFuture<byte[]> speculation = runOnView(call, localView, speculationDeadline);
     if (speculation.isCompletedExceptionally()
         && QueryRouter.getErrorCode(speculation.exceptionNow()) == ErrorCode.OVERLOADED) {
       return speculation;
     }
     // Only queries with the same confirmation timeout can share one.
-    CompletableFuture<Long> confirmation =
+    CompletableFuture<Versions> confirmation =
         mayDecline && deadline.getRemainingMillis() >= 2 * QueryBudget.FIRST_CONFIRMATION_MILLIS
             ? firstConfirmations.confirmVersion(speculation)
             : confirmVersion(mayDecline, deadline);
     return confirmation
         .whenComplete(
-            (version, failure) -> {
-              if (failure != null || version > localGraph.version()) {
+            (versions, failure) -> {
+              if (failure != null || versions.isNewerThan(localView.getVersions())) {
                 speculationDeadline.cancel();
               }
             })
         .thenCompose(
-            version -> {
-              if (version <= localGraph.version()) {
+            versions -> {
+              if (!versions.isNewerThan(localView.getVersions())) {
                 return speculation;
               }
               counters.addCount(Counter.VERSION_RETRIES, 1);
-              return runOnVersion(call, version, deadline);
+              return runOnConfirmed(call, versions, deadline);
             });
   }
 
-  /** Loads the current graph first, since that says which members have left. */
+  /** Loads the current view first, since that fixes the members and their snapshots. */
   private CompletableFuture<byte[]> runOnNamedVersion(
       QueryCall call, long version, boolean mayDecline, Deadline deadline) {
     return confirmVersion(mayDecline, deadline)
-        .thenCompose(currentVersion -> graphs.getGraph(currentVersion, deadline))
-        .thenCompose(_ -> runOnVersion(call, version, deadline));
+        .thenCompose(
+            versions ->
+                graphs
+                    .getGraph(version, deadline)
+                    .thenCompose(
+                        graph ->
+                            graphs
+                                .getView(
+                                    // The named version may be newer than the confirmed one.
+                                    version > versions.version()
+                                        ? new Versions(version, versions.dataVersion())
+                                        : versions,
+                                    deadline)
+                                .thenCompose(
+                                    view -> runInTime(call, view.replaceGraph(graph), deadline))));
   }
 
-  private CompletableFuture<Long> confirmVersion(boolean mayDecline, Deadline deadline) {
+  private CompletableFuture<Versions> confirmVersion(boolean mayDecline, Deadline deadline) {
     // If only this coordinator is cut off from the voters, the asker needs time to try another.
-    return graphs.confirmVersion(
+    return graphs.confirmVersions(
         mayDecline ? QueryBudget.createFirstConfirmationDeadline(deadline) : deadline);
   }
 
-  /** Refuses a query whose answer would only report healthy peers as timed out. */
-  private CompletableFuture<byte[]> runOnVersion(QueryCall call, long version, Deadline deadline) {
-    return graphs
-        .getGraph(version, deadline)
-        .thenCompose(
-            graph ->
-                QueryBudget.hasTimeToExecute(deadline, call.body().timeoutMillis())
-                    ? runOnGraph(call, graph, deadline)
-                    : createFailure(
-                        ErrorCode.VERSION_UNCONFIRMED,
-                        "obtained version "
-                            + version
-                            + " too late to ask the peers within timeout_ms"));
+  private CompletableFuture<byte[]> runOnConfirmed(
+      QueryCall call, Versions versions, Deadline deadline) {
+    return graphs.getView(versions, deadline).thenCompose(view -> runInTime(call, view, deadline));
   }
 
-  private CompletableFuture<byte[]> runOnGraph(
-      QueryCall call, MappingGraph graph, Deadline deadline) {
+  /** Refuses a query whose answer would only report healthy peers as timed out. */
+  private CompletableFuture<byte[]> runInTime(QueryCall call, NetworkView view, Deadline deadline) {
+    return QueryBudget.hasTimeToExecute(deadline, call.body().timeoutMillis())
+        ? runOnView(call, view, deadline)
+        : createFailure(
+            ErrorCode.VERSION_UNCONFIRMED,
+            "obtained version "
+                + view.graph().version()
+                + " too late to ask the peers within timeout_ms");
+  }
+
+  private CompletableFuture<byte[]> runOnView(QueryCall call, NetworkView view, Deadline deadline) {
     return admission
         .admitQuery(call.request().asker(), deadline)
         .thenCompose(
             permit -> {
               try {
                 return CompletableFuture.supplyAsync(
-                    () -> runAdmitted(call, graph, deadline, permit), workers);
+                    () -> runAdmitted(call, view, deadline, permit), workers);
               } catch (RejectedExecutionException e) {
                 permit.close();
                 return createFailure(
@@ -194,10 +209,10 @@ final class Coordinator implements AutoCloseable {
   }
 
   private byte[] runAdmitted(
-      QueryCall call, MappingGraph graph, Deadline deadline, AdmissionController.Permit permit) {
+      QueryCall call, NetworkView view, Deadline deadline, AdmissionController.Permit permit) {
     try (permit) {
       permit.recordStart();
-      return getPipeline().runQuery(call, graph, deadline, permit, permit);
+      return getPipeline().runQuery(call, view, deadline, permit, permit);
     }
   }
 

@@ -9,6 +9,7 @@ import org.peerquery.execute.QueryExecutor;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.MappingGraph;
+import org.peerquery.model.NetworkView;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Query;
 import org.peerquery.rewrite.Planner;
@@ -58,10 +59,11 @@ final class QueryPipeline {
   /** Blocks the calling thread until the response is ready. */
   byte[] runQuery(
       QueryCall call,
-      MappingGraph graph,
+      NetworkView view,
       Deadline deadline,
       SearchScheduler searches,
       ExecutionPermit permit) {
+    MappingGraph graph = view.graph();
     String asker = call.request().asker();
     long startNanos = System.nanoTime();
     try {
@@ -75,11 +77,11 @@ final class QueryPipeline {
       if (call.request().kind() == QueryRequest.Kind.EXPLAIN) {
         return ExplanationWriter.writeExplanation(call, graph, query, plan, warnings);
       }
-      Answer answer = executor.executeQuery(asker, query, plan, deadline, permit);
+      Answer answer = executor.executeQuery(view, asker, query, plan, deadline, permit);
       checkNotCancelled(deadline);
       long executedNanos = counters.addElapsed(Counter.EXECUTION_MICROSECONDS, plannedNanos);
       byte[] body =
-          answerWriter.writeAnswer(call, graph.version(), query.columnNames(), answer, warnings);
+          answerWriter.writeAnswer(call, view.getVersions(), query.columnNames(), answer, warnings);
       counters.addElapsed(Counter.SERIALIZATION_MICROSECONDS, executedNanos);
       recordAnswer(call, graph, answer);
       hasAnswered = true;

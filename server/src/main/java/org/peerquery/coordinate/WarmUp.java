@@ -19,8 +19,10 @@ import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Column;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.Layout;
+import org.peerquery.model.Manifests;
 import org.peerquery.model.Mapping;
 import org.peerquery.model.MappingGraph;
+import org.peerquery.model.NetworkView;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Table;
 import org.peerquery.model.ValueType;
@@ -219,7 +221,7 @@ final class WarmUp {
     try {
       offline.runQuery(
           new QueryCall(0, request, body),
-          graph,
+          NetworkView.createView(graph, Manifests.EMPTY),
           Deadline.afterMillis(BLOCKING_MILLIS),
           SearchScheduler.IMMEDIATE,
           () -> {});

@@ -6,6 +6,7 @@ import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.Manifests;
 
 /** Carries subqueries to their peers and the replies back. The route is independent of mappings. */
 public interface Dispatcher {
@@ -32,6 +33,14 @@ public interface Dispatcher {
    */
   CompletableFuture<List<SubqueryResult>> dispatchSubqueries(
       String asker, List<PeerSubquery> subqueries, Selection selection, Deadline deadline);
+
+  /**
+   * Returns the dispatcher for one query. It reads each snapshot member in {@code manifests} from
+   * the snapshot that its manifest names, and every other peer live.
+   */
+  default Dispatcher pinManifests(Manifests manifests) {
+    return this;
+  }
 
   /** Also reports to {@code listener}, without waiting for the slowest peer. */
   default CompletableFuture<List<SubqueryResult>> dispatchSubqueries(

@@ -13,6 +13,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.dispatch.Dispatcher;
+import org.peerquery.dispatch.PinnedDispatcher;
 import org.peerquery.lint.Finding;
 import org.peerquery.lint.MappingChecker;
 import org.peerquery.model.Deadline;
@@ -20,6 +21,7 @@ import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Json;
 import org.peerquery.model.Layout;
 import org.peerquery.model.MappingGraph;
+import org.peerquery.model.NetworkView;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.proto.ServiceProto;
 import org.peerquery.reach.TableReach;
@@ -144,13 +146,18 @@ public final class CheckService {
   private byte[] handleMappingCheck(Message request) {
     var check = parseMessage(ServiceProto.CheckMappingRequest.parser(), request.payload());
     int rowLimit = checkIndex(check.getRowLimit(), MAX_ROW_LIMIT + 1);
-    MappingGraph graph = graphs.getCurrentGraph(request.deadline()).join();
+    NetworkView view = graphs.getCurrentView(request.deadline()).join();
     // A silent source must cost its sample, not the whole report.
     Deadline sampleDeadline =
         request.deadline().shortenBy(request.deadline().getRemainingMillis() / 4);
     return encodeJson(
-        new DryRun(dispatcher, this::requestCounts, request.sender(), rowLimit, sampleDeadline)
-            .checkMapping(graph, check.getName(), check.getSql(), request.deadline()));
+        new DryRun(
+                PinnedDispatcher.pinView(dispatcher, view),
+                this::requestCounts,
+                request.sender(),
+                rowLimit,
+                sampleDeadline)
+            .checkMapping(view.graph(), check.getName(), check.getSql(), request.deadline()));
   }
 
   private byte[] handleNetworkCheck(Message request) {

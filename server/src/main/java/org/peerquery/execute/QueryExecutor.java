@@ -9,9 +9,11 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.dispatch.Dispatcher;
 import org.peerquery.dispatch.MemoryPool;
+import org.peerquery.dispatch.PinnedDispatcher;
 import org.peerquery.logic.RowOrder;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.MappingPath;
+import org.peerquery.model.NetworkView;
 import org.peerquery.model.Query;
 import org.peerquery.model.Row;
 import org.peerquery.rewrite.GoalPlan;
@@ -58,11 +60,33 @@ public final class QueryExecutor {
   /** Also reports the load of the query to {@code permit}. */
   public Answer executeQuery(
       String asker, Query query, QueryPlan plan, Deadline deadline, ExecutionPermit permit) {
+    return executeQuery(dispatcher, asker, query, plan, deadline, permit);
+  }
+
+  /** Reads the snapshots that {@code view} fixes. */
+  public Answer executeQuery(
+      NetworkView view,
+      String asker,
+      Query query,
+      QueryPlan plan,
+      Deadline deadline,
+      ExecutionPermit permit) {
+    return executeQuery(
+        PinnedDispatcher.pinView(dispatcher, view), asker, query, plan, deadline, permit);
+  }
+
+  private Answer executeQuery(
+      Dispatcher pinned,
+      String asker,
+      Query query,
+      QueryPlan plan,
+      Deadline deadline,
+      ExecutionPermit permit) {
     Coverage coverage = getCoverage(plan);
-    try (ReadLog readLog = new ReadLog(dispatcher, asker)) {
+    try (ReadLog readLog = new ReadLog(pinned, asker)) {
       Answer answer = null;
       while (answer == null) {
-        answer = attemptQuery(asker, query, plan, coverage, readLog, deadline, permit);
+        answer = attemptQuery(pinned, asker, query, plan, coverage, readLog, deadline, permit);
       }
       return answer;
     }
@@ -70,6 +94,7 @@ public final class QueryExecutor {
 
   /** Returns null if the attempt has used several states of a peer. */
   private @Nullable Answer attemptQuery(
+      Dispatcher pinned,
       String asker,
       Query query,
       QueryPlan plan,
@@ -82,7 +107,7 @@ public final class QueryExecutor {
     try (MemoryAccount memory = new MemoryAccount(MemoryPool.SHARED, query.columnNames().size())) {
       Execution execution =
           new Execution(
-              dispatcher,
+              pinned,
               readLog,
               asker,
               coverage,

@@ -33,6 +33,7 @@ import org.peerquery.model.MappingPath;
 import org.peerquery.model.Query;
 import org.peerquery.model.Row;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.model.Versions;
 import org.peerquery.rewrite.GoalPlan;
 import org.peerquery.rewrite.JoinPlan;
 import org.peerquery.rewrite.QueryPlan;
@@ -137,6 +138,7 @@ final class AnswerWriterTest {
             1,
             new QueryRequest(QueryRequest.Kind.QUERY, "peer100", new byte[0], 0, gzip),
             new QueryBody("", List.of(), 1, OptionalLong.empty()));
-    return writer.writeAnswer(call, 1, List.of("a", "b", "c", "d", "e"), answer, List.of());
+    return writer.writeAnswer(
+        call, new Versions(1, 3), List.of("a", "b", "c", "d", "e"), answer, List.of());
   }
 }

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.peerquery.model.Versions;
 
 class ConfirmationBatcherTest {
   private static final long HOUR_MILLIS = 3_600_000;
@@ -25,10 +26,10 @@ class ConfirmationBatcherTest {
     thirdExecution.completeExceptionally(new IllegalStateException("the query failed"));
     var fourth = batcher.confirmVersion(CompletableFuture.completedFuture(true));
     voterReply.complete(true);
-    assertThat(first).isCompletedWithValue(1L);
-    assertThat(second).isCompletedWithValue(2L);
-    assertThat(third).isCompletedWithValue(2L);
-    assertThat(fourth).isCompletedWithValue(3L);
+    assertThat(first).isCompletedWithValue(new Versions(1, 0));
+    assertThat(second).isCompletedWithValue(new Versions(2, 0));
+    assertThat(third).isCompletedWithValue(new Versions(2, 0));
+    assertThat(fourth).isCompletedWithValue(new Versions(3, 0));
   }
 
   @Test
@@ -38,7 +39,7 @@ class ConfirmationBatcherTest {
     for (long expected = 1; expected <= 3; expected++) {
       assertThat(batcher.confirmVersion(new CompletableFuture<>()))
           .succeedsWithin(Duration.ofSeconds(30))
-          .isEqualTo(expected);
+          .isEqualTo(new Versions(expected, 0));
     }
   }
 
@@ -54,8 +55,8 @@ class ConfirmationBatcherTest {
   }
 
   /** The result is the ordinal number of the confirmation. */
-  private CompletableFuture<Long> startConfirmation() {
+  private CompletableFuture<Versions> startConfirmation() {
     long ordinal = startCount.incrementAndGet();
-    return voterReply.thenApply(_ -> ordinal);
+    return voterReply.thenApply(_ -> new Versions(ordinal, 0));
   }
 }

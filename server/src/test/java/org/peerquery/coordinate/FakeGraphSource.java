@@ -10,10 +10,13 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Column;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.Layout;
+import org.peerquery.model.Manifests;
 import org.peerquery.model.Mapping;
 import org.peerquery.model.MappingGraph;
+import org.peerquery.model.NetworkView;
 import org.peerquery.model.Table;
 import org.peerquery.model.ValueType;
+import org.peerquery.model.Versions;
 import org.peerquery.registry.GraphSource;
 import org.peerquery.sql.MappingParser;
 
@@ -43,14 +46,25 @@ final class FakeGraphSource implements GraphSource {
   volatile @Nullable MappingGraph latestGraph = GRAPHS.getLast();
   volatile CompletableFuture<Long> confirmation = CompletableFuture.completedFuture(2L);
 
+  volatile Manifests latestManifests = Manifests.EMPTY;
+  volatile Manifests confirmedManifests = Manifests.EMPTY;
+
   @Override
-  public @Nullable MappingGraph getLatestGraph() {
-    return latestGraph;
+  public @Nullable NetworkView getLatestView() {
+    MappingGraph graph = latestGraph;
+    return graph == null ? null : NetworkView.createView(graph, latestManifests);
   }
 
   @Override
-  public CompletableFuture<Long> confirmVersion(Deadline deadline) {
-    return confirmation;
+  public CompletableFuture<Versions> confirmVersions(Deadline deadline) {
+    return confirmation.thenApply(
+        version -> new Versions(version, confirmedManifests.dataVersion()));
+  }
+
+  @Override
+  public CompletableFuture<NetworkView> getView(Versions minVersions, Deadline deadline) {
+    latestManifests = confirmedManifests;
+    return getGraph(minVersions.version(), deadline).thenApply(_ -> getLatestView());
   }
 
   @Override

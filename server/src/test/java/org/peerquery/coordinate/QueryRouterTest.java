@@ -25,6 +25,7 @@ import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Json;
+import org.peerquery.model.Manifests;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Row;
@@ -83,6 +84,27 @@ final class QueryRouterTest {
     JsonNode answer = Json.MAPPER.readTree(response.get().body());
     assertThat(answer.path("version").asLong()).isEqualTo(2);
     assertThat(answer.path("rows")).hasSize(2);
+  }
+
+  @Test
+  void answerFromStaleManifestsIsDiscarded() throws Exception {
+    asker.graphs.confirmation = new CompletableFuture<>();
+    CompletableFuture<QueryResponse> response = submitBody(BODY);
+    waitUntil("the stale manifests were used", () -> asker.deadlines.size() == 1);
+    asker.graphs.confirmedManifests = new Manifests(7, Map.of());
+    asker.graphs.confirmation.complete(2L);
+    assertThat(Json.MAPPER.readTree(response.get().body()).path("data_version").asLong())
+        .isEqualTo(7);
+    assertThat(asker.pinnedDataVersions).containsExactly(0L, 7L);
+  }
+
+  @Test
+  void queryForAnEarlierVersionReadsTheCurrentSnapshots() throws Exception {
+    asker.graphs.confirmedManifests = new Manifests(7, Map.of());
+    JsonNode answer = requestAnswer(BODY.replace("}", ", \"version\": 1}"));
+    assertThat(answer.path("version").asLong()).isEqualTo(1);
+    assertThat(answer.path("data_version").asLong()).isEqualTo(7);
+    assertThat(asker.pinnedDataVersions).containsExactly(7L);
   }
 
   @Test
@@ -353,6 +375,7 @@ final class QueryRouterTest {
   private static final class Node implements Dispatcher {
     final FakeGraphSource graphs = new FakeGraphSource();
     final List<Deadline> deadlines = new CopyOnWriteArrayList<>();
+    final List<Long> pinnedDataVersions = new CopyOnWriteArrayList<>();
     final StaticAddressBook addressBook;
     final TestPeer peer;
     final QueryRouter router;
@@ -388,6 +411,12 @@ final class QueryRouterTest {
         peer.close();
         router.close();
       }
+    }
+
+    @Override
+    public Dispatcher pinManifests(Manifests manifests) {
+      pinnedDataVersions.add(manifests.dataVersion());
+      return this;
     }
 
     @Override

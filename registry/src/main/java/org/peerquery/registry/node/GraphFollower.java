@@ -15,7 +15,9 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.MappingGraph;
+import org.peerquery.model.NetworkView;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.Versions;
 import org.peerquery.registry.protocol.NodeStatus;
 import org.peerquery.registry.protocol.Protocol;
 import org.peerquery.registry.protocol.StateReads;
@@ -41,12 +43,13 @@ final class GraphFollower implements AutoCloseable {
   private final ExecutorService compilerThread =
       Tasks.createPool("graph-compiler", 1, MAX_QUEUED_TASK_COUNT);
   private final Fetcher fetcher =
-      new Fetcher(this::getVersion, voter -> fetchPages(voter, getState(), null));
+      new Fetcher(() -> countChanges(getVersions()), voter -> fetchPages(voter, getState(), null));
   private final List<Consumer<MappingGraph>> listeners = new CopyOnWriteArrayList<>();
   private final AtomicReference<RegistryState> state = new AtomicReference<>(RegistryState.EMPTY);
   private final AtomicBoolean following = new AtomicBoolean();
   private final Set<GraphRequest> requests = ConcurrentHashMap.newKeySet();
-  private volatile @Nullable MappingGraph latestGraph;
+  private final Set<ViewRequest> viewRequests = ConcurrentHashMap.newKeySet();
+  private volatile @Nullable NetworkView latestView;
 
   /** A version that the voters have saved with another content than this process knows, or 0. */
   private volatile long reusedVersion;
@@ -56,6 +59,8 @@ final class GraphFollower implements AutoCloseable {
   private @Nullable GraphCompiler compiler;
 
   private record GraphRequest(long version, CompletableFuture<MappingGraph> result) {}
+
+  private record ViewRequest(Versions minVersions, CompletableFuture<NetworkView> result) {}
 
   GraphFollower(Transport transport) {
     this.transport = transport;
@@ -78,8 +83,12 @@ final class GraphFollower implements AutoCloseable {
     return getState().getVersion();
   }
 
-  @Nullable MappingGraph getLatestGraph() {
-    return latestGraph;
+  Versions getVersions() {
+    return getState().getVersions();
+  }
+
+  @Nullable NetworkView getLatestView() {
+    return latestView;
   }
 
   void addListener(Consumer<MappingGraph> listener) {
@@ -87,9 +96,9 @@ final class GraphFollower implements AutoCloseable {
   }
 
   @Nullable MappingGraph findCompiledGraph(long version) {
-    MappingGraph latest = latestGraph;
-    if (latest != null && latest.version() == version) {
-      return latest;
+    NetworkView latest = latestView;
+    if (latest != null && latest.graph().version() == version) {
+      return latest.graph();
     }
     return cachedGraphs.stream().filter(graph -> graph.version() == version).findAny().orElse(null);
   }
@@ -107,8 +116,21 @@ final class GraphFollower implements AutoCloseable {
     return request.result;
   }
 
-  CompletableFuture<Long> fetchVersion(String voter, long version) {
-    return fetcher.fetchVersion(voter, version);
+  /**
+   * Like {@link #requestGraph}, for the first view that is at least as new as {@code minVersions}.
+   */
+  CompletableFuture<NetworkView> requestView(Versions minVersions) {
+    ViewRequest request = new ViewRequest(minVersions, new CompletableFuture<>());
+    viewRequests.add(request);
+    var _ = request.result.whenComplete((view, failure) -> viewRequests.remove(request));
+    if (!minVersions.isNewerThan(getVersions())) {
+      scheduleCompilation();
+    }
+    return request.result;
+  }
+
+  CompletableFuture<Long> fetchVersions(String voter, Versions versions) {
+    return fetcher.fetchVersion(voter, countChanges(versions));
   }
 
   /** Throws if {@code status}, or an earlier reply, shows that the voters have reused a version. */
@@ -120,7 +142,8 @@ final class GraphFollower implements AutoCloseable {
   void offerState(RegistryState committedState) {
     state.accumulateAndGet(
         committedState,
-        (known, offered) -> offered.getVersion() > known.getVersion() ? offered : known);
+        (known, offered) ->
+            offered.getVersions().isNewerThan(known.getVersions()) ? offered : known);
     if (isFollowing()) {
       scheduleCompilation();
     }
@@ -129,6 +152,11 @@ final class GraphFollower implements AutoCloseable {
   @Override
   public void close() {
     compilerThread.shutdownNow();
+  }
+
+  /** Returns a number that grows with each state, since no change lowers either version. */
+  private static long countChanges(Versions versions) {
+    return versions.version() + versions.dataVersion();
   }
 
   private RegistryState getState() {
@@ -148,6 +176,7 @@ final class GraphFollower implements AutoCloseable {
                   + reusedVersion
                   + " twice, as after a restore from backups, and have lost acknowledged changes; see 'peerquery peer recover --help'");
       requests.forEach(request -> request.result.completeExceptionally(error));
+      viewRequests.forEach(request -> request.result.completeExceptionally(error));
       throw error;
     }
   }
@@ -157,7 +186,7 @@ final class GraphFollower implements AutoCloseable {
       String voter, RegistryState base, @Nullable Delta received) {
     byte[] request =
         StateReads.encodeDeltaRequest(
-            base.getVersion(), received == null ? 0 : received.revisions().size());
+            base.getVersions(), received == null ? 0 : received.revisions().size());
     return transport
         .sendRequest(voter, Protocol.DELTA, request, Deadline.afterMillis(PAGE_TIMEOUT_MILLIS))
         .thenComposeAsync(
@@ -183,7 +212,7 @@ final class GraphFollower implements AutoCloseable {
                 reusedVersion = 0;
               }
               checkVersion(base.getVersion(), page.baseHash());
-              if (delta.version() > base.getVersion()) {
+              if (delta.getVersions().isNewerThan(base.getVersions())) {
                 offerState(
                     (delta.baseVersion() == 0 ? RegistryState.EMPTY : base).applyDelta(delta));
               }
@@ -209,18 +238,34 @@ final class GraphFollower implements AutoCloseable {
 
   private void compileRequestedGraphs() {
     RegistryState current = getState();
-    MappingGraph latest = latestGraph;
-    if (current.getVersion() > (latest == null ? 0 : latest.version())) {
-      MappingGraph graph = compileGraph(current, current.getVersion());
-      latestGraph = graph;
-      completeRequests(current);
-      listeners.forEach(listener -> listener.accept(graph));
-    } else if (latest != null) {
-      completeRequests(current);
+    NetworkView latest = latestView;
+    if (current.getVersion() == 0) {
+      return;
+    }
+    boolean hasNewGraph = latest == null || current.getVersion() > latest.graph().version();
+    if (latest == null || current.getVersions().isNewerThan(latest.getVersions())) {
+      latest =
+          NetworkView.createView(
+              latest == null || hasNewGraph
+                  ? compileGraph(current, current.getVersion())
+                  : latest.graph(),
+              current.getManifests());
+      latestView = latest;
+    }
+    completeRequests(current, latest);
+    if (hasNewGraph) {
+      for (Consumer<MappingGraph> listener : listeners) {
+        listener.accept(latest.graph());
+      }
     }
   }
 
-  private void completeRequests(RegistryState current) {
+  private void completeRequests(RegistryState current, NetworkView view) {
+    for (ViewRequest request : viewRequests) {
+      if (!request.minVersions.isNewerThan(view.getVersions())) {
+        request.result.complete(view);
+      }
+    }
     for (GraphRequest request : requests) {
       if (request.version <= current.getVersion()) {
         try {

@@ -6,7 +6,9 @@ import java.util.function.LongSupplier;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.MappingGraph;
+import org.peerquery.model.NetworkView;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.Versions;
 import org.peerquery.registry.protocol.Tasks;
 
 /**
@@ -40,8 +42,19 @@ final class GraphLoader {
     if (compiled != null) {
       return CompletableFuture.completedFuture(compiled);
     }
+    return awaitRequest(follower.requestGraph(version), version, deadline);
+  }
+
+  CompletableFuture<NetworkView> loadView(Versions minVersions, Deadline deadline) {
+    NetworkView latest = follower.getLatestView();
+    return latest != null && !minVersions.isNewerThan(latest.getVersions())
+        ? CompletableFuture.completedFuture(latest)
+        : awaitRequest(follower.requestView(minVersions), minVersions.version(), deadline);
+  }
+
+  private <T> CompletableFuture<T> awaitRequest(
+      CompletableFuture<T> request, long version, Deadline deadline) {
     boolean isFetchRunning = !startFollowing() && version <= highestVersion.getAsLong();
-    CompletableFuture<MappingGraph> request = follower.requestGraph(version);
     Tasks.failAtDeadline(
         request,
         deadline,
@@ -70,8 +83,7 @@ final class GraphLoader {
   }
 
   /** Asks the voters until one can supply {@code version}, or a majority shows that none can. */
-  private void pollVersion(
-      CompletableFuture<MappingGraph> request, long version, Deadline deadline) {
+  private void pollVersion(CompletableFuture<?> request, long version, Deadline deadline) {
     var _ =
         confirmer
             .confirmStatus(deadline)

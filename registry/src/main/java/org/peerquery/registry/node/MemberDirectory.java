@@ -140,7 +140,9 @@ public final class MemberDirectory implements AddressBook {
     if (saved == null || (earlier != null && earlier.isFirstHand && !isFirstHand)) {
       return;
     }
-    Member moved = new Member(name, host, port, saved.roles(), saved.fingerprint());
+    Member moved =
+        new Member(
+            name, host, port, saved.roles(), saved.fingerprint(), saved.mirrorCapacityBytes());
     boolean changesAddress = !moved.equals(findMember(name));
     if (moved.equals(saved)) {
       overrides.remove(name);

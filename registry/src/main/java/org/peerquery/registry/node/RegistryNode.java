@@ -13,7 +13,11 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.GraphValidator;
 import org.peerquery.model.Layout;
+import org.peerquery.model.Manifest;
+import org.peerquery.model.Manifests;
 import org.peerquery.model.MappingGraph;
+import org.peerquery.model.NetworkView;
+import org.peerquery.model.Versions;
 import org.peerquery.registry.MappingRevision;
 import org.peerquery.registry.NetworkListing;
 import org.peerquery.registry.OpenInvitation;
@@ -55,6 +59,7 @@ public final class RegistryNode implements Registry, AutoCloseable {
   private final RemoteReads reads;
   private final ChangeSender sender;
   private final MemberChanges memberChanges;
+  private final LocalManifests localManifests = new LocalManifests();
   private final AtomicLong highestVersion = new AtomicLong();
   private final ExecutorService requestPool = Tasks.createPool("registry-request", 16, 1_024);
 
@@ -81,7 +86,9 @@ public final class RegistryNode implements Registry, AutoCloseable {
             reply -> {
               var _ = fetchMissingData(reply);
             });
-    watcher = new Watcher(transport, timer, directory, graphFollower, this::fetchMissingData);
+    watcher =
+        new Watcher(
+            transport, timer, directory, graphFollower, localManifests, this::fetchMissingData);
     confirmer =
         new VersionConfirmer(quorumReader, timer, directory::getVersion, watcher::isLockedOut);
     graphLoader = new GraphLoader(graphFollower, watcher, confirmer, timer, highestVersion::get);
@@ -130,24 +137,29 @@ public final class RegistryNode implements Registry, AutoCloseable {
   }
 
   @Override
-  public @Nullable MappingGraph getLatestGraph() {
-    return graphFollower.getLatestGraph();
+  public @Nullable NetworkView getLatestView() {
+    return graphFollower.getLatestView();
   }
 
   @Override
-  public CompletableFuture<Long> confirmVersion(Deadline deadline) {
+  public CompletableFuture<Versions> confirmVersions(Deadline deadline) {
     return confirmer
         .confirmStatus(deadline)
         .thenApply(
             reply -> {
               graphFollower.checkHistory(reply.status());
-              return reply.status().version();
+              return reply.status().getVersions();
             });
   }
 
   @Override
   public CompletableFuture<MappingGraph> getGraph(long version, Deadline deadline) {
     return graphLoader.loadGraph(version, deadline);
+  }
+
+  @Override
+  public CompletableFuture<NetworkView> getView(Versions minVersions, Deadline deadline) {
+    return graphLoader.loadView(minVersions, deadline);
   }
 
   @Override
@@ -199,6 +211,57 @@ public final class RegistryNode implements Registry, AutoCloseable {
   @Override
   public CompletableFuture<SavedChange> publishLayout(Layout layout, Deadline deadline) {
     return submitChange(new ChangeCommand.PublishLayout(layout), deadline);
+  }
+
+  @Override
+  public Manifests getLocalManifests() {
+    return localManifests.getManifests();
+  }
+
+  @Override
+  public void addManifestListener(Runnable listener) {
+    localManifests.addListener(listener);
+  }
+
+  @Override
+  public CompletableFuture<Manifests> readLocalManifests(Deadline deadline) {
+    return readManifests(transport.getLocalName(), deadline)
+        .thenApply(
+            manifests -> {
+              localManifests.offerManifests(manifests);
+              return manifests;
+            });
+  }
+
+  @Override
+  public CompletableFuture<Manifests> readManifests(@Nullable String member, Deadline deadline) {
+    return Tasks.submitTask(requestPool, () -> reads.readManifests(member, deadline));
+  }
+
+  @Override
+  public CompletableFuture<SavedChange> commitManifest(
+      long baseVersion, Manifest draft, Layout layout, Deadline deadline) {
+    return submitChange(new ChangeCommand.CommitManifest(baseVersion, draft, layout), deadline);
+  }
+
+  @Override
+  public CompletableFuture<SavedChange> assignMirrors(
+      Manifest base, List<String> mirrors, Deadline deadline) {
+    return submitChange(
+        new ChangeCommand.AssignMirrors(base.member(), base.revision(), mirrors), deadline);
+  }
+
+  @Override
+  public CompletableFuture<SavedChange> reportCopy(
+      Manifest manifest, boolean holdsCopy, Deadline deadline) {
+    return submitChange(
+        new ChangeCommand.ReportCopy(manifest.member(), manifest.snapshotId(), holdsCopy),
+        deadline);
+  }
+
+  @Override
+  public CompletableFuture<SavedChange> offerMirrorCapacity(long byteCount, Deadline deadline) {
+    return submitChange(new ChangeCommand.OfferCapacity(byteCount), deadline);
   }
 
   @Override
@@ -266,7 +329,7 @@ public final class RegistryNode implements Registry, AutoCloseable {
     CompletableFuture<Long> directoryFetch = directoryFollower.fetchReportedVersion(reply);
     return graphFollower.isFollowing()
         ? CompletableFuture.allOf(
-            directoryFetch, graphFollower.fetchVersion(reply.voter(), status.version()))
+            directoryFetch, graphFollower.fetchVersions(reply.voter(), status.getVersions()))
         : directoryFetch;
   }
 

@@ -1,29 +1,23 @@
 package org.peerquery.registry.node;
 
-import static org.peerquery.wire.Messages.parseMessage;
-
 import java.io.IOException;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.GraphValidator;
+import org.peerquery.model.Manifests;
 import org.peerquery.model.PeerQueryException;
-import org.peerquery.proto.RegistryProto;
 import org.peerquery.registry.RegistryStatus;
 import org.peerquery.registry.protocol.NodeStatus;
 import org.peerquery.registry.protocol.Protocol;
 import org.peerquery.registry.protocol.QuorumReader;
 import org.peerquery.registry.protocol.StateReads;
-import org.peerquery.registry.protocol.Tasks;
 import org.peerquery.registry.state.Directory;
 import org.peerquery.registry.state.RegistryState;
 import org.peerquery.registry.voter.Voter;
 import org.peerquery.security.Identity;
-import org.peerquery.transport.Message;
 import org.peerquery.transport.Role;
 import org.peerquery.transport.Transport;
 import org.slf4j.Logger;
@@ -41,14 +35,12 @@ final class RegistryService implements AutoCloseable {
   private final Identity identity;
   private final GraphValidator graphValidator;
   private final Transport transport;
-  private final ScheduledExecutorService timer;
+
   private final QuorumReader quorumReader;
   private final Consumer<RegistryState> stateListener;
-  private final Set<Watch> watches = ConcurrentHashMap.newKeySet();
+  private final Watches watches;
   private volatile @Nullable Voter voter;
   private boolean closed;
-
-  private record Watch(long directoryVersion, long version, CompletableFuture<byte[]> reply) {}
 
   RegistryService(
       MemberDirectory directory,
@@ -62,15 +54,16 @@ final class RegistryService implements AutoCloseable {
     this.identity = identity;
     this.graphValidator = graphValidator;
     this.transport = transport;
-    this.timer = timer;
+
     this.quorumReader = quorumReader;
     this.stateListener = stateListener;
+    watches = new Watches(timer, this::getStatus, this::getManifests);
   }
 
   void registerHandlers() {
     transport.registerRequestHandler(
         Protocol.STATUS, _ -> CompletableFuture.completedFuture(getStatus().encodeStatus()));
-    transport.registerRequestHandler(Protocol.WATCH, this::handleWatch);
+    transport.registerRequestHandler(Protocol.WATCH, watches::handleWatch);
     transport.registerRequestHandler(
         Protocol.DIRECTORY,
         _ -> CompletableFuture.completedFuture(directory.getDirectory().toProto().toByteArray()));
@@ -87,6 +80,8 @@ final class RegistryService implements AutoCloseable {
         Protocol.HISTORY, request -> getVoter().answerRead(request, StateReads::answerHistory));
     transport.registerRequestHandler(
         Protocol.LISTING, request -> getVoter().answerRead(request, StateReads::answerListing));
+    transport.registerRequestHandler(
+        Protocol.MANIFESTS, request -> getVoter().answerRead(request, StateReads::answerManifests));
     transport.registerRequestHandler(
         Protocol.INVITATIONS,
         request ->
@@ -109,7 +104,7 @@ final class RegistryService implements AutoCloseable {
             running.handleRaftMessage(message);
           }
         });
-    directory.addChangeListener(this::answerWatches);
+    directory.addChangeListener(watches::answerOutdatedWatches);
   }
 
   /** Starts or stops the voter, as the directory says. It blocks on the disk. */
@@ -192,37 +187,11 @@ final class RegistryService implements AutoCloseable {
   private void handleState(RegistryState state) {
     directory.offerDirectory(state.getDirectory());
     stateListener.accept(state);
-    answerWatches();
+    watches.answerOutdatedWatches();
   }
 
-  private CompletableFuture<byte[]> handleWatch(Message request) {
-    var versions = parseMessage(RegistryProto.WatchRequest.parser(), request.payload());
-    Watch watch =
-        new Watch(versions.getDirectoryVersion(), versions.getVersion(), new CompletableFuture<>());
-    Runnable answer = () -> watch.reply.complete(getStatus().encodeStatus());
-    watches.add(watch);
-    var _ = watch.reply.whenComplete((reply, failure) -> watches.remove(watch));
-    NodeStatus status = getStatus();
-    if (!status.hasLeader() || isNewer(status, watch)) {
-      answer.run();
-    } else {
-      request.deadline().addCancelListener(answer);
-      Tasks.scheduleUnlessDone(watch.reply, timer, Protocol.WATCH_MILLIS, answer);
-    }
-    return watch.reply;
-  }
-
-  private void answerWatches() {
-    NodeStatus status = getStatus();
-    byte[] reply = status.encodeStatus();
-    for (Watch watch : watches) {
-      if (isNewer(status, watch)) {
-        watch.reply.complete(reply);
-      }
-    }
-  }
-
-  private static boolean isNewer(NodeStatus status, Watch watch) {
-    return status.directoryVersion() > watch.directoryVersion || status.version() > watch.version;
+  private Manifests getManifests() {
+    Voter running = voter;
+    return running == null ? Manifests.EMPTY : running.getState().getManifests();
   }
 }

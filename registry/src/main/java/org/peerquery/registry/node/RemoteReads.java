@@ -8,9 +8,11 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Layout;
+import org.peerquery.model.Manifests;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.registry.MappingRevision;
 import org.peerquery.registry.NetworkListing;
@@ -82,6 +84,24 @@ final class RemoteReads {
           ErrorCode.NOT_FOUND, "mapping '" + name + "' does not exist in any retained version");
     }
     return history.stream().map(RemoteReads::convertRevision).toList();
+  }
+
+  /** Reads the manifests that name {@code member}, or all if that is null. */
+  Manifests readManifests(@Nullable String member, Deadline deadline) {
+    while (true) {
+      QuorumReader.Reply confirmed = Tasks.awaitResult(confirmer.confirmStatus(deadline));
+      byte[] request = StateReads.encodeManifestsRequest(confirmed.status().dataVersion(), member);
+      byte[] reply =
+          Tasks.awaitResultOrNull(
+              transport.sendRequest(confirmed.voter(), Protocol.MANIFESTS, request, deadline));
+      if (reply != null) {
+        return StateReads.decodeManifests(reply);
+      }
+      if (deadline.isExpired()) {
+        throw QuorumReader.createUnconfirmedError();
+      }
+      Tasks.sleepMillis(RETRY_MILLIS);
+    }
   }
 
   List<OpenInvitation> listInvitations(Deadline deadline) {

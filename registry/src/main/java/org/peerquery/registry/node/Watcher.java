@@ -12,13 +12,17 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
+import org.peerquery.model.Manifests;
+import org.peerquery.model.Versions;
 import org.peerquery.proto.RegistryProto;
 import org.peerquery.registry.protocol.Configuration;
 import org.peerquery.registry.protocol.NodeStatus;
 import org.peerquery.registry.protocol.Protocol;
 import org.peerquery.registry.protocol.QuorumReader;
 import org.peerquery.registry.protocol.Tasks;
+import org.peerquery.registry.state.ManifestDelta;
 import org.peerquery.transport.Transport;
+import org.peerquery.wire.Messages;
 
 /**
  * Holds one long poll at one voter, so that changes reach this process at once and an idle process
@@ -34,6 +38,7 @@ final class Watcher implements AutoCloseable {
   private final ScheduledExecutorService timer;
   private final MemberDirectory directory;
   private final GraphFollower follower;
+  private final LocalManifests localManifests;
   private final VoterFinder finder;
   private final Function<QuorumReader.Reply, CompletableFuture<?>> replyHandler;
   private final AtomicInteger voterIndex =
@@ -49,11 +54,13 @@ final class Watcher implements AutoCloseable {
       ScheduledExecutorService timer,
       MemberDirectory directory,
       GraphFollower follower,
+      LocalManifests localManifests,
       Function<QuorumReader.Reply, CompletableFuture<?>> replyHandler) {
     this.transport = transport;
     this.timer = timer;
     this.directory = directory;
     this.follower = follower;
+    this.localManifests = localManifests;
     finder = new VoterFinder(transport, directory);
     this.replyHandler = replyHandler;
   }
@@ -93,6 +100,28 @@ final class Watcher implements AutoCloseable {
     lockedOut = new Configuration(0, otherVoters).isMajorityIn(refusingVoters);
   }
 
+  private byte[] encodeRequest() {
+    Manifests local = localManifests.getManifests();
+    var request =
+        RegistryProto.WatchRequest.newBuilder()
+            .setDirectoryVersion(directory.getVersion())
+            .setVersion(Long.MAX_VALUE)
+            .setLocalDataVersion(local.dataVersion())
+            .setLocalManifestCount(local.byMember().size());
+    if (follower.isFollowing()) {
+      Versions known = follower.getVersions();
+      request.setVersion(known.version()).setDataVersion(known.dataVersion());
+    }
+    return request.build().toByteArray();
+  }
+
+  private NodeStatus readReply(byte[] reply) {
+    var status = Messages.parseMessage(RegistryProto.NodeStatus.parser(), reply);
+    localManifests.offerManifests(
+        ManifestDelta.fromProto(status.getLocalManifests()).applyTo(Manifests.EMPTY));
+    return NodeStatus.fromProto(status);
+  }
+
   private void pollVoter(long retryMillis) {
     Deadline deadline = Deadline.afterMillis(Protocol.WATCH_MILLIS + REPLY_MARGIN_MILLIS);
     runningPoll = deadline;
@@ -101,16 +130,10 @@ final class Watcher implements AutoCloseable {
     }
     List<String> voters = directory.listVoterNames();
     String voter = voters.get(Math.floorMod(voterIndex.get(), voters.size()));
-    byte[] request =
-        RegistryProto.WatchRequest.newBuilder()
-            .setDirectoryVersion(directory.getVersion())
-            .setVersion(follower.isFollowing() ? follower.getVersion() : Long.MAX_VALUE)
-            .build()
-            .toByteArray();
     var _ =
         transport
-            .sendRequest(voter, Protocol.WATCH, request, deadline)
-            .thenApply(NodeStatus::decodeStatus)
+            .sendRequest(voter, Protocol.WATCH, encodeRequest(), deadline)
+            .thenApply(this::readReply)
             .thenCompose(
                 status ->
                     replyHandler

@@ -1,10 +1,12 @@
 package org.peerquery.registry.protocol;
 
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.peerquery.model.Layout;
+import org.peerquery.model.Manifest;
 import org.peerquery.transport.Role;
 
 /** What a member asks the leader to change. The author is the authenticated sender. */
@@ -19,6 +21,23 @@ public sealed interface ChangeCommand {
   record DeleteMapping(String name, OptionalLong ifMatch) implements ChangeCommand {}
 
   record PublishLayout(Layout layout) implements ChangeCommand {}
+
+  /**
+   * A command that changes the manifests. It states the manifest that it expects, so a delayed
+   * attempt needs no record of its request id, which would make a version of the graph.
+   */
+  sealed interface ManifestCommand extends ChangeCommand {}
+
+  record CommitManifest(long baseVersion, Manifest draft, Layout layout)
+      implements ManifestCommand {}
+
+  record AssignMirrors(String owner, long baseRevision, List<String> mirrors)
+      implements ManifestCommand {}
+
+  record ReportCopy(String owner, String snapshotId, boolean holdsCopy)
+      implements ManifestCommand {}
+
+  record OfferCapacity(long byteCount) implements ChangeCommand {}
 
   record PublishAddress(String host, int port) implements ChangeCommand {}
 

@@ -34,7 +34,8 @@ public sealed interface ChangeReply {
       case SAVED -> {
         var saved = reply.getSaved();
         yield new Saved(
-            new SavedChange(saved.getVersion(), List.copyOf(saved.getWarningsList())),
+            new SavedChange(
+                saved.getVersion(), saved.getDataVersion(), List.copyOf(saved.getWarningsList())),
             saved.hasDirectory() ? Directory.fromProto(saved.getDirectory()) : null);
       }
       case REFUSED ->
@@ -58,6 +59,7 @@ public sealed interface ChangeReply {
             reply
                 .getSavedBuilder()
                 .setVersion(saved.change().version())
+                .setDataVersion(saved.change().dataVersion())
                 .addAllWarnings(saved.change().warnings());
         Optional.ofNullable(saved.directory())
             .map(Directory::toProto)

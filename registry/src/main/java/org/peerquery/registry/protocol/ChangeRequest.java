@@ -3,11 +3,13 @@ package org.peerquery.registry.protocol;
 import static org.peerquery.wire.Messages.parseMessage;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.proto.RegistryProto;
+import org.peerquery.registry.state.ManifestDelta;
 import org.peerquery.transport.Member;
 import org.peerquery.wire.LayoutCodec;
 import org.peerquery.wire.Messages;
@@ -67,6 +69,26 @@ public record ChangeRequest(long requestId, boolean hasPendingAttempt, ChangeCom
       }
       case ChangeCommand.PublishLayout publish ->
           request.getPublishLayoutBuilder().setLayout(LayoutCodec.encodeLayout(publish.layout()));
+      case ChangeCommand.CommitManifest commit ->
+          request
+              .getCommitManifestBuilder()
+              .setBaseVersion(commit.baseVersion())
+              .setManifest(ManifestDelta.encodeManifest(commit.draft()))
+              .setLayout(LayoutCodec.encodeLayout(commit.layout()));
+      case ChangeCommand.AssignMirrors assign ->
+          request
+              .getAssignMirrorsBuilder()
+              .setOwner(assign.owner())
+              .setBaseRevision(assign.baseRevision())
+              .addAllMirrors(assign.mirrors());
+      case ChangeCommand.ReportCopy report ->
+          request
+              .getReportCopyBuilder()
+              .setOwner(report.owner())
+              .setSnapshotId(report.snapshotId())
+              .setHoldsCopy(report.holdsCopy());
+      case ChangeCommand.OfferCapacity offer ->
+          request.getOfferCapacityBuilder().setByteCount(offer.byteCount());
       case ChangeCommand.PublishAddress publish ->
           request.getPublishAddressBuilder().setHost(publish.host()).setPort(publish.port());
       case ChangeCommand.Invite invite ->
@@ -116,6 +138,25 @@ public record ChangeRequest(long requestId, boolean hasPendingAttempt, ChangeCom
       case PUBLISH_LAYOUT ->
           new ChangeCommand.PublishLayout(
               LayoutCodec.decodeLayout(request.getPublishLayout().getLayout()));
+      case COMMIT_MANIFEST -> {
+        var commit = request.getCommitManifest();
+        yield new ChangeCommand.CommitManifest(
+            commit.getBaseVersion(),
+            ManifestDelta.decodeManifest(commit.getManifest()),
+            LayoutCodec.decodeLayout(commit.getLayout()));
+      }
+      case ASSIGN_MIRRORS -> {
+        var assign = request.getAssignMirrors();
+        yield new ChangeCommand.AssignMirrors(
+            assign.getOwner(), assign.getBaseRevision(), List.copyOf(assign.getMirrorsList()));
+      }
+      case REPORT_COPY -> {
+        var report = request.getReportCopy();
+        yield new ChangeCommand.ReportCopy(
+            report.getOwner(), report.getSnapshotId(), report.getHoldsCopy());
+      }
+      case OFFER_CAPACITY ->
+          new ChangeCommand.OfferCapacity(request.getOfferCapacity().getByteCount());
       case PUBLISH_ADDRESS ->
           new ChangeCommand.PublishAddress(
               request.getPublishAddress().getHost(), request.getPublishAddress().getPort());

@@ -4,6 +4,7 @@ import static org.peerquery.wire.Messages.checkUnsigned;
 import static org.peerquery.wire.Messages.parseMessage;
 
 import java.util.OptionalLong;
+import org.peerquery.model.Versions;
 import org.peerquery.proto.RegistryProto;
 
 /**
@@ -18,6 +19,7 @@ import org.peerquery.proto.RegistryProto;
 public record NodeStatus(
     long directoryVersion,
     long version,
+    long dataVersion,
     boolean canConfirm,
     boolean hasLeader,
     int term,
@@ -28,6 +30,7 @@ public record NodeStatus(
     return new NodeStatus(
         directoryVersion,
         0,
+        0,
         false,
         false,
         0,
@@ -37,10 +40,14 @@ public record NodeStatus(
   }
 
   public static NodeStatus decodeStatus(byte[] payload) {
-    RegistryProto.NodeStatus status = parseMessage(RegistryProto.NodeStatus.parser(), payload);
+    return fromProto(parseMessage(RegistryProto.NodeStatus.parser(), payload));
+  }
+
+  public static NodeStatus fromProto(RegistryProto.NodeStatus status) {
     return new NodeStatus(
         status.getDirectoryVersion(),
         status.getVersion(),
+        status.getDataVersion(),
         status.getCanConfirm(),
         status.getHasLeader(),
         checkUnsigned(status.getTerm()),
@@ -51,21 +58,37 @@ public record NodeStatus(
 
   public NodeStatus replaceDirectoryVersion(long otherVersion) {
     return new NodeStatus(
-        otherVersion, version, canConfirm, hasLeader, term, configuration, versionHash, problem);
+        otherVersion,
+        version,
+        dataVersion,
+        canConfirm,
+        hasLeader,
+        term,
+        configuration,
+        versionHash,
+        problem);
+  }
+
+  public Versions getVersions() {
+    return new Versions(version, dataVersion);
   }
 
   public byte[] encodeStatus() {
+    return toProto().toByteArray();
+  }
+
+  public RegistryProto.NodeStatus toProto() {
     var status = RegistryProto.NodeStatus.newBuilder();
     versionHash.ifPresent(status::setVersionHash);
     return status
         .setProblem(problem)
         .setDirectoryVersion(directoryVersion)
         .setVersion(version)
+        .setDataVersion(dataVersion)
         .setCanConfirm(canConfirm)
         .setHasLeader(hasLeader)
         .setTerm(term)
         .setConfiguration(configuration.toProto())
-        .build()
-        .toByteArray();
+        .build();
   }
 }

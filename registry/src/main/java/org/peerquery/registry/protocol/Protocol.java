@@ -35,6 +35,8 @@ public final class Protocol {
   /** Any member stores the directory of a recovery, and answers with the marks that it holds. */
   public static final MessageType FENCE = new MessageType(47, "registry_fence", true);
 
+  public static final MessageType MANIFESTS = new MessageType(34, "registry_manifests", true);
+
   /** The longest time for which a {@link #WATCH} request is held. */
   public static final long WATCH_MILLIS = 20_000;
 

@@ -207,7 +207,7 @@ public final class QuorumReader {
         result.complete(
             Collections.max(
                 replies.values(),
-                Comparator.comparingLong(accepted -> accepted.status().version())));
+                Comparator.comparing(accepted -> accepted.status().getVersions())));
       }
     }
   }

@@ -5,16 +5,23 @@ import static org.peerquery.wire.Messages.convertAll;
 import static org.peerquery.wire.Messages.parseMessage;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.Manifests;
+import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.Versions;
 import org.peerquery.proto.RegistryProto;
 import org.peerquery.proto.StateProto;
 import org.peerquery.registry.NetworkListing;
 import org.peerquery.registry.state.Change;
 import org.peerquery.registry.state.Delta;
+import org.peerquery.registry.state.ManifestDelta;
 import org.peerquery.registry.state.RegistryState;
 import org.peerquery.registry.state.Revision;
 import org.peerquery.registry.state.StateCodec;
@@ -30,13 +37,14 @@ public final class StateReads {
 
   /**
    * A part of the delta from some version. While {@code oldestVersion} stays the same, the delta
-   * only grows at its end, so an offset into it remains valid.
+   * only grows at its end, so an offset into it remains valid. Each page has all changed manifests.
    */
   public record DeltaPage(Delta delta, boolean isLast, OptionalLong baseHash) {}
 
-  public static byte[] encodeDeltaRequest(long baseVersion, int offset) {
+  public static byte[] encodeDeltaRequest(Versions base, int offset) {
     return RegistryProto.DeltaRequest.newBuilder()
-        .setBaseVersion(baseVersion)
+        .setBaseVersion(base.version())
+        .setBaseDataVersion(base.dataVersion())
         .setOffset(offset)
         .build()
         .toByteArray();
@@ -48,7 +56,9 @@ public final class StateReads {
     OptionalLong baseHash = state.findVersionHash(baseVersion);
     // A base that the receiver cannot verify is replaced by the whole state.
     Delta delta =
-        state.createDelta(baseHash.isEmpty() && baseVersion < state.getVersion() ? 0 : baseVersion);
+        baseHash.isEmpty() && baseVersion < state.getVersion()
+            ? state.createWholeDelta()
+            : state.createDelta(new Versions(baseVersion, request.getBaseDataVersion()));
     List<Revision> revisions = delta.revisions();
     List<Revision> remaining =
         revisions.subList(
@@ -69,6 +79,41 @@ public final class StateReads {
         StateCodec.decodeDelta(page.getDelta()),
         page.getIsLast(),
         page.hasBaseHash() ? OptionalLong.of(page.getBaseHash()) : OptionalLong.empty());
+  }
+
+  /** Encodes a read of the manifests that name {@code member}, or of all if that is null. */
+  public static byte[] encodeManifestsRequest(long minDataVersion, @Nullable String member) {
+    var request = RegistryProto.ManifestsRequest.newBuilder().setMinDataVersion(minDataVersion);
+    Optional.ofNullable(member).ifPresent(request::setMember);
+    return request.build().toByteArray();
+  }
+
+  public static byte[] answerManifests(RegistryState state, byte[] payload) {
+    var request = parseMessage(RegistryProto.ManifestsRequest.parser(), payload);
+    Manifests manifests = state.getManifests();
+    if (manifests.dataVersion() < request.getMinDataVersion()) {
+      throw new PeerQueryException(
+          ErrorCode.UNAVAILABLE,
+          "data version "
+              + request.getMinDataVersion()
+              + " has not reached this replica, which is at "
+              + manifests.dataVersion());
+    }
+    return new ManifestDelta(
+            0,
+            manifests.dataVersion(),
+            manifests.byMember().values().stream()
+                .filter(
+                    manifest ->
+                        !request.hasMember() || manifest.involvesMember(request.getMember()))
+                .toList())
+        .toProto()
+        .toByteArray();
+  }
+
+  public static Manifests decodeManifests(byte[] reply) {
+    return ManifestDelta.fromProto(parseMessage(StateProto.ManifestDelta.parser(), reply))
+        .applyTo(Manifests.EMPTY);
   }
 
   public static byte[] encodeHistoryRequest(Change.Key key, long version, int maxRevisionCount) {

@@ -1,6 +1,7 @@
 package org.peerquery.registry.state;
 
 import java.util.List;
+import org.peerquery.model.Versions;
 
 /**
  * The revisions that turn version {@code baseVersion} into {@code version}. It is the operation of
@@ -15,12 +16,33 @@ public record Delta(
     long version,
     long oldestVersion,
     long directoryVersion,
-    List<Revision> revisions) {
+    List<Revision> revisions,
+    ManifestDelta manifests) {
+
   public Delta {
     revisions = List.copyOf(revisions);
   }
 
+  /** Creates a delta of a registry that has no manifest. */
+  public Delta(
+      long baseVersion,
+      long version,
+      long oldestVersion,
+      long directoryVersion,
+      List<Revision> revisions) {
+    this(baseVersion, version, oldestVersion, directoryVersion, revisions, ManifestDelta.NONE);
+  }
+
+  public Versions getBaseVersions() {
+    return new Versions(baseVersion, manifests.baseDataVersion());
+  }
+
+  public Versions getVersions() {
+    return new Versions(version, manifests.dataVersion());
+  }
+
   public Delta replaceRevisions(List<Revision> otherRevisions) {
-    return new Delta(baseVersion, version, oldestVersion, directoryVersion, otherRevisions);
+    return new Delta(
+        baseVersion, version, oldestVersion, directoryVersion, otherRevisions, manifests);
   }
 }

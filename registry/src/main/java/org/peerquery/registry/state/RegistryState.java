@@ -14,7 +14,10 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Layout;
+import org.peerquery.model.Manifest;
+import org.peerquery.model.Manifests;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.Versions;
 import org.peerquery.transport.Member;
 
 /**
@@ -24,10 +27,14 @@ import org.peerquery.transport.Member;
  *
  * <p>The list is a function of {@code version} and {@code oldestVersion}, so it is the same in
  * every process. Applying a delta copies references, in time linear in the number of revisions.
+ *
+ * <p>The manifests are kept beside the revisions, under their own data version and without history,
+ * so that publishes neither grow the state nor make versions of the graph.
  */
 public final class RegistryState {
   public static final RegistryState EMPTY =
-      new RegistryState(0, 0, new Directory(0, List.of()), List.of(), Map.of(), 0, 0);
+      new RegistryState(
+          0, 0, new Directory(0, List.of()), List.of(), Map.of(), 0, 0, Manifests.EMPTY);
 
   private final long version;
   private final long oldestVersion;
@@ -39,6 +46,7 @@ public final class RegistryState {
 
   private final long totalByteCount;
   private final long currentByteCount;
+  private final Manifests manifests;
 
   private RegistryState(
       long version,
@@ -47,7 +55,9 @@ public final class RegistryState {
       List<Revision> revisions,
       Map<Change.Key, Revision> lastRevisions,
       long totalByteCount,
-      long currentByteCount) {
+      long currentByteCount,
+      Manifests manifests) {
+    this.manifests = manifests;
     this.version = version;
     this.oldestVersion = oldestVersion;
     this.directory = directory;
@@ -64,6 +74,14 @@ public final class RegistryState {
 
   public long getVersion() {
     return version;
+  }
+
+  public Versions getVersions() {
+    return new Versions(version, manifests.dataVersion());
+  }
+
+  public Manifests getManifests() {
+    return manifests;
   }
 
   public long getOldestVersion() {
@@ -92,20 +110,26 @@ public final class RegistryState {
   }
 
   public RegistryState applyDelta(Delta delta) {
-    if (delta.baseVersion() != version) {
+    if (!delta.getBaseVersions().equals(getVersions())) {
       throw new IllegalArgumentException(
-          "delta is based on version " + delta.baseVersion() + ", not on " + version);
+          "delta is based on " + delta.getBaseVersions() + ", not on " + getVersions());
+    }
+    Manifests nextManifests = delta.manifests().applyTo(manifests);
+    if (delta.version() == version && delta.oldestVersion() == oldestVersion) {
+      return replaceManifests(nextManifests);
     }
     List<Revision> nextRevisions = new ArrayList<>(revisions);
     nextRevisions.addAll(delta.revisions());
     if (version > 0 && delta.oldestVersion() > oldestVersion) {
-      return EMPTY.applyDelta(
-          new Delta(
-              0,
-              delta.version(),
-              delta.oldestVersion(),
-              delta.directoryVersion(),
-              dropHistory(nextRevisions, delta.oldestVersion())));
+      return EMPTY
+          .applyDelta(
+              new Delta(
+                  0,
+                  delta.version(),
+                  delta.oldestVersion(),
+                  delta.directoryVersion(),
+                  dropHistory(nextRevisions, delta.oldestVersion())))
+          .replaceManifests(nextManifests);
     }
     LinkedHashMap<Change.Key, Revision> nextLastRevisions = new LinkedHashMap<>(lastRevisions);
     long nextTotalByteCount = totalByteCount;
@@ -128,7 +152,38 @@ public final class RegistryState {
         nextRevisions,
         nextLastRevisions,
         nextTotalByteCount,
-        nextCurrentByteCount);
+        nextCurrentByteCount,
+        nextManifests);
+  }
+
+  /**
+   * Returns the next data version, at which {@code changed} replace the manifests of their members.
+   */
+  public RegistryState appendManifests(List<Manifest> changed) {
+    return replaceManifests(manifests.replaceManifests(manifests.dataVersion() + 1, changed));
+  }
+
+  /** Returns this state with {@code recovered}, all suspended, {@code gap} data versions later. */
+  public RegistryState suspendManifests(Manifests recovered, long gap) {
+    long dataVersion = recovered.dataVersion() + gap;
+    return replaceManifests(
+        recovered.replaceManifests(
+            dataVersion,
+            recovered.byMember().values().stream()
+                .map(manifest -> manifest.assignVersion(dataVersion, manifest.hasSnapshot()))
+                .toList()));
+  }
+
+  private RegistryState replaceManifests(Manifests nextManifests) {
+    return new RegistryState(
+        version,
+        oldestVersion,
+        directory,
+        revisions,
+        lastRevisions,
+        totalByteCount,
+        currentByteCount,
+        nextManifests);
   }
 
   /** Returns the next version, which consists of {@code changes}. */
@@ -152,12 +207,18 @@ public final class RegistryState {
                     change ->
                         new Revision(
                             nextVersion, author, savedAtMillis, requestId, change, versionHash))
-                .toList()));
+                .toList(),
+            ManifestDelta.createDelta(manifests, manifests.dataVersion())));
   }
 
-  /** Returns the delta from {@code baseVersion}, or the whole state if that is not retained. */
-  public Delta createDelta(long baseVersion) {
-    long base = baseVersion < oldestVersion ? 0 : baseVersion;
+  /** Returns the delta that creates this state from {@link #EMPTY}. */
+  public Delta createWholeDelta() {
+    return createDelta(EMPTY.getVersions());
+  }
+
+  /** Returns the delta from {@code baseVersions}, or the whole state if those are not retained. */
+  public Delta createDelta(Versions baseVersions) {
+    long base = baseVersions.version() < oldestVersion ? 0 : baseVersions.version();
     int start = revisions.size();
     while (start > 0 && revisions.get(start - 1).version() > base) {
       start--;
@@ -167,7 +228,8 @@ public final class RegistryState {
         version,
         oldestVersion,
         directory.version(),
-        revisions.subList(start, revisions.size()));
+        revisions.subList(start, revisions.size()),
+        ManifestDelta.createDelta(manifests, base == 0 ? 0 : baseVersions.dataVersion()));
   }
 
   /** Returns the earliest version from which the history takes at most {@code maxHistoryBytes}. */

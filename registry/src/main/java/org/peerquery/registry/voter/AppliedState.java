@@ -33,7 +33,7 @@ final class AppliedState {
 
   /** Takes {@code committedState} if it is newer. */
   void offerState(RegistryState committedState) {
-    if (committedState.getVersion() > state.getVersion()) {
+    if (committedState.getVersions().isNewerThan(state.getVersions())) {
       state = committedState;
       stateListener.accept(committedState);
     }

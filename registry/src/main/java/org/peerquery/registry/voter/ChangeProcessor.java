@@ -167,7 +167,7 @@ final class ChangeProcessor {
         batch.add(queue.remove());
       }
     }
-    if (draft.getVersion() > saved.getVersion()) {
+    if (draft.getVersions().isNewerThan(saved.getVersions())) {
       ChangeReply refusal = diskSpaceCheck.findRefusal(leadership, draft);
       if (refusal == null) {
         leadership.saveDelta(ChangeValidator.createEntry(saved, draft));
@@ -181,6 +181,7 @@ final class ChangeProcessor {
         boolean needsNoEntry =
             replies.get(index) instanceof ChangeReply.Saved earlier
                 && earlier.change().version() <= saved.getVersion()
+                && earlier.change().dataVersion() <= saved.getManifests().dataVersion()
                 && (!change.request().hasPendingAttempt()
                     || saved.findRequest(change.getSender(), change.request().requestId()) != null);
         if (!needsNoEntry) {

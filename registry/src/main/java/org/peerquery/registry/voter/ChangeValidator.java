@@ -3,6 +3,7 @@ package org.peerquery.registry.voter;
 import java.util.List;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.GraphValidator;
+import org.peerquery.model.Manifest;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.registry.SavedChange;
 import org.peerquery.registry.protocol.ChangeCommand;
@@ -47,14 +48,29 @@ final class ChangeValidator {
 
   Outcome applyRequest(RegistryState state, PendingChange change, long nowMillis) {
     try {
-      Revision earlier = state.findRequest(change.getSender(), change.request().requestId());
+      Manifest committed =
+          change.getCommand() instanceof ChangeCommand.CommitManifest commit
+                  && change.isFromMemberOf(state)
+              ? ManifestValidator.findCommitted(state, change.getSender(), commit)
+              : null;
+      if (committed != null) {
+        return createSavedOutcome(
+            state, change, new SavedChange(state.getVersion(), committed.version(), List.of()));
+      }
+      Revision earlier =
+          change.getCommand() instanceof ChangeCommand.ManifestCommand
+              ? null
+              : state.findRequest(change.getSender(), change.request().requestId());
       if (earlier != null) {
         if (earlier.change() instanceof Change.RequestRecord record
             && record.refusalCode() != null) {
           throw new PeerQueryException(record.refusalCode(), record.refusalMessage());
         }
         // The sender may have left by this very request, so a repeat needs no membership.
-        return createSavedOutcome(state, change, new SavedChange(earlier.version(), List.of()));
+        return createSavedOutcome(
+            state,
+            change,
+            new SavedChange(earlier.version(), state.getManifests().dataVersion(), List.of()));
       }
       Proposal proposal = validateRequest(state, change, nowMillis);
       RegistryState draft =
@@ -62,10 +78,16 @@ final class ChangeValidator {
               ? state
               : state.appendVersion(
                   change.getSender(), nowMillis, change.request().requestId(), proposal.changes());
+      if (!proposal.manifests().isEmpty()) {
+        draft = draft.appendManifests(proposal.manifests());
+      }
       checkSize(state, draft);
       checkQuota(state, draft, change);
       return createSavedOutcome(
-          draft, change, new SavedChange(draft.getVersion(), proposal.warnings()));
+          draft,
+          change,
+          new SavedChange(
+              draft.getVersion(), draft.getManifests().dataVersion(), proposal.warnings()));
     } catch (PeerQueryException e) {
       return new Outcome(
           state, new ChangeReply.Refused(e.getCode(), String.valueOf(e.getMessage())));
@@ -87,6 +109,7 @@ final class ChangeValidator {
     RegistryState state = outcome.draft();
     long requestId = change.request().requestId();
     if (!change.request().hasPendingAttempt()
+        || change.getCommand() instanceof ChangeCommand.ManifestCommand
         || !change.isFromMemberOf(state)
         || state.findRequest(change.getSender(), requestId) != null) {
       return outcome;
@@ -132,7 +155,7 @@ final class ChangeValidator {
 
   /** Returns the log entry that turns {@code saved} into {@code draft} and bounds the history. */
   static Delta createEntry(RegistryState saved, RegistryState draft) {
-    Delta delta = draft.createDelta(saved.getVersion());
+    Delta delta = draft.createDelta(saved.getVersions());
     boolean dropsHistory =
         draft.getTotalByteCount() - draft.getCurrentByteCount() > MAX_HISTORY_BYTES;
     return new Delta(
@@ -142,7 +165,8 @@ final class ChangeValidator {
             ? draft.findOldestVersionWithin(RETAINED_HISTORY_BYTES)
             : delta.oldestVersion(),
         delta.directoryVersion(),
-        delta.revisions());
+        delta.revisions(),
+        delta.manifests());
   }
 
   private static Outcome createSavedOutcome(
@@ -166,8 +190,18 @@ final class ChangeValidator {
       case ChangeCommand.PutMappings put -> mappingValidator.validatePut(state, sender, put);
       case ChangeCommand.DeleteMapping delete ->
           mappingValidator.validateDelete(state, sender, delete);
-      case ChangeCommand.PublishLayout publish ->
-          mappingValidator.validateLayout(state, sender, publish.layout());
+      case ChangeCommand.PublishLayout publish -> {
+        ManifestValidator.checkSeparateLayout(state, sender, publish.layout());
+        yield mappingValidator.validateLayout(state, sender, publish.layout());
+      }
+      case ChangeCommand.CommitManifest commit ->
+          ManifestValidator.validateCommit(state, sender, commit, mappingValidator);
+      case ChangeCommand.AssignMirrors assign ->
+          ManifestValidator.validateAssignment(state, sender, assign);
+      case ChangeCommand.ReportCopy report ->
+          ManifestValidator.validateReport(state, sender, report);
+      case ChangeCommand.OfferCapacity offer ->
+          MemberValidator.validateCapacity(author, offer.byteCount());
       case ChangeCommand.PublishAddress publish -> MemberValidator.validateAddress(author, publish);
       case ChangeCommand.Invite invite ->
           MemberValidator.validateInvite(state, author, invite, nowMillis);

@@ -66,7 +66,8 @@ public final class InitialLog {
               new Change.MemberChange(
                   name,
                   MemberValidator.createMember(
-                      name, member.host(), member.port(), member.roles(), member.fingerprint()))));
+                          name, member.host(), member.port(), member.roles(), member.fingerprint())
+                      .replaceMirrorCapacity(member.mirrorCapacityBytes()))));
       if (layouts.containsKey(name)) {
         revisions.add(
             Revision.createInitial(
@@ -102,7 +103,8 @@ public final class InitialLog {
     // A multiple of the snapshot interval keeps MicroRaft's next compaction within its log.
     long index = (image.getLastPosition().index() / RESTART_GAP + 2) * RESTART_GAP;
     return new InitialLog(
-        RegistryState.createInitial(state.getVersion() + RESTART_GAP, revisions),
+        RegistryState.createInitial(state.getVersion() + RESTART_GAP, revisions)
+            .suspendManifests(state.getManifests(), RESTART_GAP),
         index,
         image.vote().term() + RESTART_GAP,
         index);

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.Versions;
 import org.peerquery.registry.protocol.Configuration;
 import org.peerquery.registry.protocol.NodeStatus;
 import org.peerquery.registry.protocol.QuorumReader;
@@ -172,11 +173,11 @@ final class Leadership {
   }
 
   private Predicate<NodeStatus> createCaughtUpCondition() {
-    long version = applied.getState().getVersion();
+    Versions versions = applied.getState().getVersions();
     long configurationIndex = node.getCommittedMembers().getLogIndex();
     return status ->
         status.canConfirm()
-            && status.version() >= version
+            && !versions.isNewerThan(status.getVersions())
             && status.configuration().logIndex() >= configurationIndex;
   }
 

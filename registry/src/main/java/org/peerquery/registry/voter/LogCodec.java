@@ -69,14 +69,15 @@ final class LogCodec {
         .setIndex(snapshot.getIndex())
         .setTerm(snapshot.getTerm())
         .setMembers(encodeMembers(snapshot.getGroupMembersView()))
-        .setState(StateCodec.encodeDelta(((RegistryState) snapshot.getOperation()).createDelta(0)))
+        .setState(
+            StateCodec.encodeDelta(((RegistryState) snapshot.getOperation()).createWholeDelta()))
         .build();
   }
 
   static SnapshotChunk decodeSnapshot(RaftProto.Snapshot snapshot) {
     Delta delta = StateCodec.decodeDelta(snapshot.getState());
-    if (delta.baseVersion() != 0) {
-      throw Messages.createError("snapshot has base version " + delta.baseVersion());
+    if (!delta.getBaseVersions().equals(RegistryState.EMPTY.getVersions())) {
+      throw Messages.createError("snapshot has the base " + delta.getBaseVersions());
     }
     return createSnapshot(
         snapshot.getIndex(),

@@ -131,7 +131,7 @@ record LogImage(
     for (LogEntry entry : entries) {
       if (entry.getIndex() <= lastIndex
           && entry.getOperation() instanceof Delta delta
-          && delta.baseVersion() == state.getVersion()) {
+          && delta.getBaseVersions().equals(state.getVersions())) {
         state = state.applyDelta(delta);
       }
     }

@@ -47,7 +47,16 @@ final class MemberValidator {
     return proposeMember(
         author,
         createMember(
-            author.name(), address.host(), address.port(), author.roles(), author.fingerprint()));
+                author.name(), address.host(), address.port(), author.roles(), author.fingerprint())
+            .replaceMirrorCapacity(author.mirrorCapacityBytes()));
+  }
+
+  static Proposal validateCapacity(Member author, long byteCount) {
+    if (byteCount < 0) {
+      throw new PeerQueryException(
+          ErrorCode.INVALID_REQUEST, "the mirror capacity " + byteCount + " is negative");
+    }
+    return proposeMember(author, author.replaceMirrorCapacity(byteCount));
   }
 
   static Proposal validateInvite(
@@ -171,7 +180,8 @@ final class MemberValidator {
     }
     changes.add(new Change.LayoutChange(peer, null));
     changes.add(new Change.MemberChange(peer, null));
-    return Proposal.createWithoutWarnings(changes);
+    return new Proposal(
+        changes, ManifestValidator.removeMember(state.getManifests(), peer), List.of());
   }
 
   static Proposal validateRole(RegistryState state, Member author, ChangeCommand.SetRole set) {
@@ -192,7 +202,13 @@ final class MemberValidator {
     } else {
       roles.remove(role);
     }
-    return new Member(member.name(), member.host(), member.port(), roles, member.fingerprint());
+    return new Member(
+        member.name(),
+        member.host(),
+        member.port(),
+        roles,
+        member.fingerprint(),
+        member.mirrorCapacityBytes());
   }
 
   static Member createMember(

@@ -192,7 +192,7 @@ final class Replica implements StateMachine {
   @Override
   public Object runOperation(long index, Object operation) {
     Delta delta = (Delta) operation;
-    boolean applies = delta.baseVersion() == state.getVersion();
+    boolean applies = delta.getBaseVersions().equals(state.getVersions());
     advanceState(index, applies ? state.applyDelta(delta) : state);
     return applies;
   }

@@ -127,6 +127,7 @@ public final class Voter implements AutoCloseable {
     return new NodeStatus(
         state.getDirectory().version(),
         state.getVersion(),
+        state.getManifests().dataVersion(),
         canConfirm,
         findLeader() != null,
         image == null ? 0 : image.vote().term(),

@@ -10,6 +10,8 @@ import java.util.OptionalLong;
 import java.util.Random;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.peerquery.model.Manifest;
+import org.peerquery.model.MirrorSet;
 
 class RegistryStateTest {
   /** Compares a compacted state, and a follower of it, with a plain map for each version. */
@@ -31,7 +33,7 @@ class RegistryStateTest {
               0,
               step,
               List.of(new Change.MappingChange(name, "jena", "bonn", sql, OptionalLong.empty())));
-      Delta delta = draft.createDelta(state.getVersion());
+      Delta delta = draft.createDelta(state.getVersions());
       state =
           state.applyDelta(
               new Delta(
@@ -39,7 +41,16 @@ class RegistryStateTest {
                   delta.version(),
                   draft.findOldestVersionWithin(5_000),
                   delta.directoryVersion(),
-                  delta.revisions()));
+                  delta.revisions(),
+                  delta.manifests()));
+      for (int publishCount = random.nextInt(3); publishCount > 0; publishCount--) {
+        Manifest manifest =
+            Manifest.createDraft(
+                "peer" + random.nextInt(20), step, "ab".repeat(16), 0, 0, MirrorSet.NONE);
+        state =
+            state.appendManifests(
+                List.of(manifest.assignVersion(state.getManifests().dataVersion() + 1, false)));
+      }
 
       assertThat(state.getTotalByteCount() - state.getCurrentByteCount())
           .isLessThanOrEqualTo(5_000);
@@ -52,10 +63,10 @@ class RegistryStateTest {
             .isEqualTo(models.get((int) version));
       }
       if (random.nextInt(8) == 0) {
-        Delta missing = state.createDelta(follower.getVersion());
+        Delta missing = state.createDelta(follower.getVersions());
         follower =
             (missing.baseVersion() == 0 ? RegistryState.EMPTY : follower).applyDelta(missing);
-        assertThat(follower.createDelta(0)).isEqualTo(state.createDelta(0));
+        assertThat(follower.createWholeDelta()).isEqualTo(state.createWholeDelta());
       }
     }
     assertThat(state.getVersion() - state.getOldestVersion()).isBetween(5L, 20L);

@@ -24,6 +24,7 @@ import org.peerquery.model.Layout;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Table;
 import org.peerquery.model.ValueType;
+import org.peerquery.model.Versions;
 import org.peerquery.registry.SavedChange;
 import org.peerquery.registry.protocol.ChangeCommand;
 import org.peerquery.registry.protocol.ChangeReply;
@@ -227,7 +228,7 @@ class LogStoreTest {
                     false,
                     new ChangeCommand.PutMappings(Map.of("a", "b"), OptionalLong.of(1), true))
                 .encodeRequest(),
-            new ChangeReply.Saved(new SavedChange(1, List.of("w")), state.getDirectory())
+            new ChangeReply.Saved(new SavedChange(1, 2, List.of("w")), state.getDirectory())
                 .encodeReply(),
             new ReplicaStatus(
                     true,
@@ -241,7 +242,7 @@ class LogStoreTest {
                     "bonn",
                     1)
                 .encodeStatus(),
-            StateReads.encodeDeltaRequest(1, 1),
+            StateReads.encodeDeltaRequest(new Versions(1, 1), 1),
             StateReads.encodeHistoryRequest(new Change.Key(Change.Kind.MEMBER, "bonn"), 1, 1));
     List<Consumer<byte[]>> decoders =
         List.of(

@@ -56,7 +56,7 @@ final class Version1FilesTest {
     }
     assertThat(RecordFile.decodeFile(Files.readAllBytes(file), "log").hasCurrentFormat()).isTrue();
     try (LogStore store = new LogStore(directory)) {
-      assertThat(computeState(store).createDelta(0)).isEqualTo(state.createDelta(0));
+      assertThat(computeState(store).createWholeDelta()).isEqualTo(state.createWholeDelta());
     }
   }
 

@@ -1,0 +1,80 @@
+package org.peerquery.model;
+
+/**
+ * The registry's record of a member's last publish, mode switch or leave.
+ *
+ * @param version the data version that committed it; the next publish compares and sets this
+ * @param revision the data version that last changed it, which a change of its mirrors also does
+ * @param requestId the random id that the owner gave the publish
+ * @param snapshotId the hash of the snapshot's rows and layout in lower-case hexadecimal; empty if
+ *     the member is live or has left
+ * @param exportedAtMillis the owner's wall clock at the export, for display only
+ * @param byteCount the disk space that one copy takes
+ * @param isSuspended set by {@code peer recover}, which can lose a withdrawal: no query reads the
+ *     snapshot until its owner publishes again
+ */
+public record Manifest(
+    String member,
+    long version,
+    long revision,
+    long requestId,
+    String snapshotId,
+    long exportedAtMillis,
+    long byteCount,
+    MirrorSet mirrors,
+    boolean isSuspended) {
+
+  /** Creates a manifest to commit. The registry assigns its version. */
+  public static Manifest createDraft(
+      String member,
+      long requestId,
+      String snapshotId,
+      long exportedAtMillis,
+      long byteCount,
+      MirrorSet mirrors) {
+    return new Manifest(
+        member, 0, 0, requestId, snapshotId, exportedAtMillis, byteCount, mirrors, false);
+  }
+
+  /** Creates the draft that makes {@code member} live, or records that it has left. */
+  public static Manifest createWithoutSnapshot(String member, long requestId) {
+    return createDraft(member, requestId, "", 0, 0, MirrorSet.NONE);
+  }
+
+  public boolean hasSnapshot() {
+    return !snapshotId.isEmpty();
+  }
+
+  /** Returns whether {@code name} is the owner or an assigned mirror. */
+  public boolean involvesMember(String name) {
+    return member.equals(name) || mirrors.assigned().contains(name);
+  }
+
+  /** Returns this manifest as committed at {@code dataVersion}. */
+  public Manifest assignVersion(long dataVersion, boolean suspends) {
+    return new Manifest(
+        member,
+        dataVersion,
+        dataVersion,
+        requestId,
+        snapshotId,
+        exportedAtMillis,
+        byteCount,
+        mirrors,
+        suspends);
+  }
+
+  /** Keeps the manifest version, so that a publish in progress still commits. */
+  public Manifest reviseMirrors(long dataVersion, MirrorSet otherMirrors) {
+    return new Manifest(
+        member,
+        version,
+        dataVersion,
+        requestId,
+        snapshotId,
+        exportedAtMillis,
+        byteCount,
+        otherMirrors,
+        isSuspended);
+  }
+}

@@ -1,0 +1,53 @@
+package org.peerquery.model;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * What one query is pinned to: a mapping graph, and the manifests that fix each snapshot member's
+ * rows. Immutable.
+ *
+ * @param unreadablePeers the peers of {@code graph} whose rows must not be read, with the reason
+ */
+public record NetworkView(
+    MappingGraph graph, Manifests manifests, Map<String, UnreachedReason> unreadablePeers) {
+  public NetworkView {
+    unreadablePeers = Map.copyOf(unreadablePeers);
+  }
+
+  /** Creates the view of a {@code graph} and {@code manifests} from one state of the registry. */
+  public static NetworkView createView(MappingGraph graph, Manifests manifests) {
+    Map<String, UnreachedReason> suspendedPeers = new HashMap<>();
+    for (Manifest manifest : manifests.byMember().values()) {
+      if (manifest.isSuspended()) {
+        suspendedPeers.put(manifest.member(), UnreachedReason.UNREACHABLE);
+      }
+    }
+    return new NetworkView(graph, manifests, suspendedPeers);
+  }
+
+  public Versions getVersions() {
+    return new Versions(graph.version(), manifests.dataVersion());
+  }
+
+  /**
+   * Returns the view of a query that names the version of {@code earlierGraph}. It still reads the
+   * current snapshots, so neither a member that has left nor a snapshot of another layout is read.
+   */
+  public NetworkView replaceGraph(MappingGraph earlierGraph) {
+    Map<String, UnreachedReason> reasons = new HashMap<>(unreadablePeers);
+    earlierGraph
+        .layouts()
+        .forEach(
+            (peer, layout) -> {
+              Layout currentLayout = graph.layouts().get(peer);
+              if (currentLayout == null) {
+                reasons.put(peer, UnreachedReason.UNREACHABLE);
+              } else if (manifests.findSnapshotManifest(peer) != null
+                  && !currentLayout.equals(layout)) {
+                reasons.put(peer, UnreachedReason.LAYOUT_CHANGED);
+              }
+            });
+    return new NetworkView(earlierGraph, manifests, reasons);
+  }
+}

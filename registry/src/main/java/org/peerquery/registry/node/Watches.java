@@ -1,0 +1,127 @@
+package org.peerquery.registry.node;
+
+import static org.peerquery.wire.Messages.parseMessage;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Manifest;
+import org.peerquery.model.Manifests;
+import org.peerquery.proto.RegistryProto;
+import org.peerquery.registry.protocol.NodeStatus;
+import org.peerquery.registry.protocol.Protocol;
+import org.peerquery.registry.protocol.Tasks;
+import org.peerquery.registry.state.ManifestDelta;
+import org.peerquery.transport.Message;
+
+/**
+ * The long polls that this member holds. A publish ends only those of the members that follow the
+ * graph, of its owner and of its mirrors. Thread-safe.
+ */
+final class Watches {
+  private final ScheduledExecutorService timer;
+  private final Supplier<NodeStatus> statuses;
+  private final Supplier<Manifests> manifests;
+  private final Set<Watch> watches = ConcurrentHashMap.newKeySet();
+  private volatile ManifestIndex index = new ManifestIndex(0, Map.of());
+
+  private record Watch(
+      String sender, RegistryProto.WatchRequest known, CompletableFuture<byte[]> reply) {}
+
+  /** For each member, the manifests that name it as owner or mirror. */
+  private record ManifestIndex(long dataVersion, Map<String, List<Manifest>> byInvolvedMember) {
+    /** Returns null unless the manifests that name the sender differ from those that it knows. */
+    @Nullable ManifestDelta findChangedManifests(Watch watch) {
+      long knownVersion = watch.known.getLocalDataVersion();
+      List<Manifest> involved = byInvolvedMember.getOrDefault(watch.sender, List.of());
+      boolean hasChanged =
+          dataVersion > knownVersion
+              && (involved.size() != watch.known.getLocalManifestCount()
+                  || involved.stream().anyMatch(manifest -> manifest.revision() > knownVersion));
+      // A mirror that has just started needs one version, to erase the copies that no manifest
+      // names.
+      return hasChanged || (knownVersion == 0 && dataVersion > 0)
+          ? new ManifestDelta(0, dataVersion, involved)
+          : null;
+    }
+  }
+
+  Watches(
+      ScheduledExecutorService timer,
+      Supplier<NodeStatus> statuses,
+      Supplier<Manifests> manifests) {
+    this.timer = timer;
+    this.statuses = statuses;
+    this.manifests = manifests;
+  }
+
+  CompletableFuture<byte[]> handleWatch(Message request) {
+    Watch watch =
+        new Watch(
+            request.sender(),
+            parseMessage(RegistryProto.WatchRequest.parser(), request.payload()),
+            new CompletableFuture<>());
+    Runnable answer = () -> answerWatch(watch, statuses.get(), getIndex());
+    watches.add(watch);
+    var _ = watch.reply.whenComplete((reply, failure) -> watches.remove(watch));
+    NodeStatus status = statuses.get();
+    if (!status.hasLeader() || isOutdated(watch, status, getIndex())) {
+      answer.run();
+    } else {
+      request.deadline().addCancelListener(answer);
+      Tasks.scheduleUnlessDone(watch.reply, timer, Protocol.WATCH_MILLIS, answer);
+    }
+    return watch.reply;
+  }
+
+  void answerOutdatedWatches() {
+    NodeStatus status = statuses.get();
+    ManifestIndex current = getIndex();
+    for (Watch watch : watches) {
+      if (isOutdated(watch, status, current)) {
+        answerWatch(watch, status, current);
+      }
+    }
+  }
+
+  private static boolean isOutdated(Watch watch, NodeStatus status, ManifestIndex current) {
+    return status.directoryVersion() > watch.known.getDirectoryVersion()
+        || status.version() > watch.known.getVersion()
+        || (watch.known.hasDataVersion() && status.dataVersion() > watch.known.getDataVersion())
+        || current.findChangedManifests(watch) != null;
+  }
+
+  private static void answerWatch(Watch watch, NodeStatus status, ManifestIndex current) {
+    var reply = status.toProto().toBuilder();
+    ManifestDelta changed = current.findChangedManifests(watch);
+    if (changed != null) {
+      reply.setLocalManifests(changed.toProto());
+    }
+    watch.reply.complete(reply.build().toByteArray());
+  }
+
+  private ManifestIndex getIndex() {
+    Manifests current = manifests.get();
+    ManifestIndex known = index;
+    if (known.dataVersion == current.dataVersion()) {
+      return known;
+    }
+    Map<String, List<Manifest>> byInvolvedMember = new HashMap<>();
+    for (Manifest manifest : current.byMember().values()) {
+      Stream.concat(Stream.of(manifest.member()), manifest.mirrors().assigned().stream())
+          .forEach(
+              name -> byInvolvedMember.computeIfAbsent(name, _ -> new ArrayList<>()).add(manifest));
+    }
+    known = new ManifestIndex(current.dataVersion(), byInvolvedMember);
+    index = known;
+    return known;
+  }
+}
