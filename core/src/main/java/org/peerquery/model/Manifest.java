@@ -6,8 +6,7 @@ package org.peerquery.model;
  * @param version the data version that committed it; the next publish compares and sets this
  * @param revision the data version that last changed it, which a change of its mirrors also does
  * @param requestId the random id that the owner gave the publish
- * @param snapshotId the hash of the snapshot's rows and layout in lower-case hexadecimal; empty if
- *     the member is live or has left
+ * @param snapshotId the hash of the snapshot's rows and layout; 0 if the member is live or has left
  * @param exportedAtMillis the owner's wall clock at the export, for display only
  * @param byteCount the disk space that one copy takes
  * @param isSuspended set by {@code peer recover}, which can lose a withdrawal: no query reads the
@@ -18,7 +17,7 @@ public record Manifest(
     long version,
     long revision,
     long requestId,
-    String snapshotId,
+    long snapshotId,
     long exportedAtMillis,
     long byteCount,
     MirrorSet mirrors,
@@ -28,7 +27,7 @@ public record Manifest(
   public static Manifest createDraft(
       String member,
       long requestId,
-      String snapshotId,
+      long snapshotId,
       long exportedAtMillis,
       long byteCount,
       MirrorSet mirrors) {
@@ -38,11 +37,11 @@ public record Manifest(
 
   /** Creates the draft that makes {@code member} live, or records that it has left. */
   public static Manifest createWithoutSnapshot(String member, long requestId) {
-    return createDraft(member, requestId, "", 0, 0, MirrorSet.NONE);
+    return createDraft(member, requestId, 0, 0, 0, MirrorSet.NONE);
   }
 
   public boolean hasSnapshot() {
-    return !snapshotId.isEmpty();
+    return snapshotId != 0;
   }
 
   /** Returns whether {@code name} is the owner or an assigned mirror. */

@@ -34,8 +34,7 @@ public sealed interface ChangeCommand {
   record AssignMirrors(String owner, long baseRevision, List<String> mirrors)
       implements ManifestCommand {}
 
-  record ReportCopy(String owner, String snapshotId, boolean holdsCopy)
-      implements ManifestCommand {}
+  record ReportCopy(String owner, long snapshotId, boolean holdsCopy) implements ManifestCommand {}
 
   record OfferCapacity(long byteCount) implements ChangeCommand {}
 

@@ -2,7 +2,6 @@ package org.peerquery.registry.voter;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Layout;
@@ -18,8 +17,6 @@ import org.peerquery.registry.state.RegistryState;
  * manifest version: a delayed publish could otherwise restore withdrawn rows.
  */
 final class ManifestValidator {
-  private static final Pattern SNAPSHOT_ID_PATTERN = Pattern.compile("([0-9a-f]{16,128})?");
-
   private ManifestValidator() {}
 
   /** Returns the manifest that {@code commit} has already saved, or null if it is no repetition. */
@@ -29,7 +26,7 @@ final class ManifestValidator {
     return saved != null
             && saved.version() > commit.baseVersion()
             && saved.requestId() == commit.draft().requestId()
-            && saved.snapshotId().equals(commit.draft().snapshotId())
+            && saved.snapshotId() == commit.draft().snapshotId()
             && !saved.isSuspended()
         ? saved
         : null;
@@ -47,10 +44,9 @@ final class ManifestValidator {
           ErrorCode.FORBIDDEN,
           "peer '" + author + "' cannot publish for peer '" + draft.member() + "'");
     }
-    if (!SNAPSHOT_ID_PATTERN.matcher(draft.snapshotId()).matches() || draft.byteCount() < 0) {
+    if (draft.byteCount() < 0) {
       throw new PeerQueryException(
-          ErrorCode.INVALID_REQUEST,
-          "a manifest needs a snapshot id of 16 to 128 hexadecimal digits, and a byte count of at least 0");
+          ErrorCode.INVALID_REQUEST, "the byte count " + draft.byteCount() + " is negative");
     }
     if (manifests.getManifestVersion(author) != commit.baseVersion()) {
       throw new PeerQueryException(
@@ -108,7 +104,7 @@ final class ManifestValidator {
   static Proposal validateReport(
       RegistryState state, String author, ChangeCommand.ReportCopy report) {
     Manifest saved = getInvolvingManifest(state, author, report.owner());
-    return saved.snapshotId().equals(report.snapshotId())
+    return saved.snapshotId() == report.snapshotId()
         ? proposeMirrors(state, saved, saved.mirrors().setHolder(author, report.holdsCopy()))
         : Proposal.NO_CHANGE;
   }

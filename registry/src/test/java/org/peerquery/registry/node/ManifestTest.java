@@ -33,8 +33,8 @@ import org.peerquery.transport.AddressBook;
 import org.peerquery.transport.Role;
 
 final class ManifestTest {
-  private static final String FIRST_ID = "a1".repeat(16);
-  private static final String SECOND_ID = "b2".repeat(16);
+  private static final long FIRST_ID = 0xa1;
+  private static final long SECOND_ID = 0xb2;
 
   @TempDir Path directory;
   private RegistryNetwork network;
@@ -85,7 +85,7 @@ final class ManifestTest {
         .as("an unchanged snapshot still commits")
         .isEqualTo(2);
     assertFails(commitManifest(1, SECOND_ID, MirrorSet.NONE), ErrorCode.PRECONDITION_FAILED);
-    assertFails(commitManifest(2, "../file", MirrorSet.NONE), ErrorCode.INVALID_REQUEST);
+
     assertFails(
         network
             .getNode("gotha")
@@ -218,7 +218,7 @@ final class ManifestTest {
   }
 
   private CompletableFuture<SavedChange> commitManifest(
-      long baseVersion, String snapshotId, MirrorSet mirrors) {
+      long baseVersion, long snapshotId, MirrorSet mirrors) {
     return network
         .getNode("jena")
         .commitManifest(

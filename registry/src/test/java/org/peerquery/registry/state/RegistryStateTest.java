@@ -45,8 +45,7 @@ class RegistryStateTest {
                   delta.manifests()));
       for (int publishCount = random.nextInt(3); publishCount > 0; publishCount--) {
         Manifest manifest =
-            Manifest.createDraft(
-                "peer" + random.nextInt(20), step, "ab".repeat(16), 0, 0, MirrorSet.NONE);
+            Manifest.createDraft("peer" + random.nextInt(20), step, 1, 0, 0, MirrorSet.NONE);
         state =
             state.appendManifests(
                 List.of(manifest.assignVersion(state.getManifests().dataVersion() + 1, false)));
