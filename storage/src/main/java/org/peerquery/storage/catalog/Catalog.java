@@ -92,6 +92,14 @@ public final class Catalog {
     return catalog;
   }
 
+  /**
+   * Returns the catalog of data that never changes, whose sessions report the digest of {@code
+   * schema}.
+   */
+  public static Catalog ofFixedSchema(PeerConfig config, Schema schema) {
+    return new Catalog(config, schema);
+  }
+
   /** From now on, publishes only what {@code initial} accepts or {@code peer.yaml} names. */
   public void restrictLayout(Acceptance initial) {
     synchronized (this) {
@@ -315,15 +323,19 @@ public final class Catalog {
         }
       }
     } catch (SQLException e) {
-      throw new PeerQueryException(
-          ErrorCode.DATABASE_ERROR,
-          "Cannot read the database %s: %s. Check `database` in %s."
-              .formatted(
-                  config.database(),
-                  String.valueOf(e.getMessage()).replaceFirst("\\.$", ""),
-                  config.file()),
-          e);
+      throw createReadError(config, e);
     }
+  }
+
+  public static PeerQueryException createReadError(PeerConfig config, SQLException cause) {
+    return new PeerQueryException(
+        ErrorCode.DATABASE_ERROR,
+        "Cannot read the database %s: %s. Check `database` in %s."
+            .formatted(
+                config.database(),
+                String.valueOf(cause.getMessage()).replaceFirst("\\.$", ""),
+                config.file()),
+        cause);
   }
 
   /** Returns whether the database is an SQLite file, which this process reads itself. */

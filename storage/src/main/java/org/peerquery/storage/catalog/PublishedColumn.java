@@ -4,6 +4,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ValueType;
 import org.peerquery.storage.connector.ProbeMethod;
+import org.peerquery.storage.snapshot.StoredCells;
 
 /** A stored column with its published type and the values that stand for NULL. */
 public record PublishedColumn(
@@ -16,6 +17,9 @@ public record PublishedColumn(
 
   /** Returns null if {@code storedValue} is invalid for the column's type. */
   @Nullable Object convertOrReject(Object storedValue) {
+    if (stored.storage() == Storage.SNAPSHOT) {
+      return StoredCells.decodeValue(storedValue, type);
+    }
     if (storedValue instanceof String text) {
       if (stored.storage() == Storage.SQLITE_NUMBER && isNumeric()) {
         // SQLite has stored every numeral as a number, and a numeric probe finds no text.
@@ -67,6 +71,7 @@ public record PublishedColumn(
     return stored.unique()
         && switch (stored.storage()) {
           case SQLITE_NUMBER, INTEGER, UNSIGNED_KEY, DECIMAL -> isNumeric();
+          case SNAPSHOT -> true;
           case DATE -> type == ValueType.DATE;
           case SQLITE_TEXT,
               SQLITE_NOCASE_TEXT,

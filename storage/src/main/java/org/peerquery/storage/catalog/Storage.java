@@ -27,6 +27,8 @@ public enum Storage {
   BINARY_KEY,
   /** An unsigned 64-bit key, whose values above the range of an integer are kept. */
   UNSIGNED_KEY,
+  /** A column of a snapshot, whose values are already converted. */
+  SNAPSHOT,
   /** A column that is read and never probed. */
   OTHER;
 

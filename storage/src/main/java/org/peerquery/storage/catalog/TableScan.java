@@ -1,5 +1,6 @@
 package org.peerquery.storage.catalog;
 
+import java.io.IOException;
 import java.sql.SQLException;
 import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -21,7 +22,22 @@ public final class TableScan {
   /** How many rows a scan read, and whether those were all. */
   public record Progress(long rowCount, boolean complete) {}
 
+  public interface CellConsumer {
+    void acceptCells(@Nullable Object[] cells) throws IOException, SQLException;
+  }
+
   private TableScan() {}
+
+  /** Reads all columns of all rows in the open snapshot. */
+  public static void scanCells(Session session, PublishedTable table, CellConsumer consumer)
+      throws IOException, SQLException {
+    BitSet columns = selectAllColumns(table);
+    try (Cursor cursor = session.openCursor(table, columns, Probe.SCAN)) {
+      while (cursor.advanceRow()) {
+        consumer.acceptCells(readCells(cursor, table, columns));
+      }
+    }
+  }
 
   /** Reads all columns of the first {@code rowLimit} rows in the open snapshot. */
   static void scanCells(
@@ -90,12 +106,17 @@ public final class TableScan {
       throws SQLException {
     try (Cursor cursor = session.openCursor(table, columns, Probe.SCAN)) {
       for (boolean continues = true; continues && cursor.advanceRow(); ) {
-        @Nullable Object[] cells = new Object[table.columns().size()];
-        for (int index = columns.nextSetBit(0); index >= 0; index = columns.nextSetBit(index + 1)) {
-          cells[index] = cursor.readValue(index);
-        }
-        continues = consumer.test(cells);
+        continues = consumer.test(readCells(cursor, table, columns));
       }
     }
+  }
+
+  private static @Nullable Object[] readCells(Cursor cursor, PublishedTable table, BitSet columns)
+      throws SQLException {
+    @Nullable Object[] cells = new Object[table.columns().size()];
+    for (int index = columns.nextSetBit(0); index >= 0; index = columns.nextSetBit(index + 1)) {
+      cells[index] = cursor.readValue(index);
+    }
+    return cells;
   }
 }

@@ -12,7 +12,7 @@ import org.peerquery.logic.Prefixes;
 import org.peerquery.model.Values;
 
 /** Derives conditions that an engine can test from the patterns of a domain. Each is a superset. */
-final class PatternProbes {
+public final class PatternProbes {
   private static final int MAX_CASE_VARIANTS = 16;
   private static final int MAX_SQLITE_PATTERN_LENGTH = 64;
 
@@ -45,7 +45,7 @@ final class PatternProbes {
   private PatternProbes() {}
 
   /** Returns the intervals of {@code domain}, restricted to the literal prefix of each pattern. */
-  static List<Interval> narrowIntervals(Domain domain) {
+  public static List<Interval> narrowIntervals(Domain domain) {
     if (domain.patterns().isEmpty()) {
       return domain.intervals();
     }

@@ -6,6 +6,7 @@ import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.StoredColumn;
+import org.peerquery.storage.snapshot.WordProbes;
 
 /**
  * One SQL execution on one table. It returns a superset of the rows that the caller needs, so the
@@ -15,7 +16,7 @@ import org.peerquery.storage.catalog.StoredColumn;
  */
 public record Probe(Kind kind, int column, List<@Nullable Object> parameters) {
   public static final Probe SCAN = new Probe(Kind.SCAN, 0, List.of());
-  static final int MAX_KEYS = 256;
+  public static final int MAX_KEYS = 256;
 
   public enum Kind {
     SCAN,
@@ -32,13 +33,20 @@ public record Probe(Kind kind, int column, List<@Nullable Object> parameters) {
     /** A range in index order. The engine may return only its first rows. */
     ASCENDING_RANGE,
     /** A range in reverse index order. The engine may return only its first rows. */
-    DESCENDING_RANGE
+    DESCENDING_RANGE,
+    /** An FTS5 query on a snapshot's word index. */
+    WORDS,
+    /** A range of a snapshot's vocabulary, then a substring of the words to find. */
+    WORD_PART
   }
 
   /** Returns the clauses after {@code FROM}, with {@code keyCount} placeholders for keys. */
   public String formatClauses(PublishedTable table, int keyCount) {
     if (kind == Kind.SCAN) {
       return "";
+    }
+    if (kind == Kind.WORDS || kind == Kind.WORD_PART) {
+      return " WHERE " + WordProbes.formatCondition(table.index(), kind);
     }
     StoredColumn stored = table.columns().get(column).stored();
     String operand = stored.probeSql();

@@ -17,7 +17,10 @@ public enum ProbeMethod {
   NUMBER,
   DATE_TEXT,
   DATE,
-  TIMESTAMP;
+  TIMESTAMP,
+  SNAPSHOT,
+  /** Text in a snapshot, with a word index. */
+  SNAPSHOT_WORDS;
 
   public static ProbeMethod findMethod(Storage storage, ValueType type) {
     boolean text = type == ValueType.TEXT;
@@ -36,22 +39,35 @@ public enum ProbeMethod {
       case TIMESTAMP -> date ? TIMESTAMP : NONE;
       case UUID -> text ? UUID : NONE;
       case BINARY_KEY -> text ? BINARY_KEYS : NONE;
+      case SNAPSHOT -> SNAPSHOT;
       case FLOAT, OTHER -> NONE;
     };
   }
 
   public boolean supportsPrefixes() {
-    return this == TEXT_LIKE || this == NOCASE_PREFIX || this == TEXT_RANGE;
+    return this == TEXT_LIKE || this == NOCASE_PREFIX || this == TEXT_RANGE || isSnapshot();
+  }
+
+  public boolean isSnapshot() {
+    return this == SNAPSHOT || this == SNAPSHOT_WORDS;
   }
 
   /** Returns whether the engine can test a pattern on each entry of a range. */
   public boolean supportsPatterns() {
-    return this == NOCASE_PREFIX || this == TEXT_RANGE;
+    return this == NOCASE_PREFIX || this == TEXT_RANGE || this == SNAPSHOT_WORDS;
   }
 
   public boolean supportsRanges() {
     return switch (this) {
-      case TEXT_RANGE, SQLITE_NUMBER, NUMBER, DATE_TEXT, DATE, TIMESTAMP -> true;
+      case TEXT_RANGE,
+          SQLITE_NUMBER,
+          NUMBER,
+          DATE_TEXT,
+          DATE,
+          TIMESTAMP,
+          SNAPSHOT,
+          SNAPSHOT_WORDS ->
+          true;
       case NONE, TEXT_KEYS, TEXT_OR_NUMBER_KEYS, UUID, BINARY_KEYS, TEXT_LIKE, NOCASE_PREFIX ->
           false;
     };

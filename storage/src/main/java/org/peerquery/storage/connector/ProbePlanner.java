@@ -17,6 +17,7 @@ import org.peerquery.model.ValueType;
 import org.peerquery.model.Values;
 import org.peerquery.storage.catalog.PublishedColumn;
 import org.peerquery.storage.catalog.Storage;
+import org.peerquery.storage.snapshot.SnapshotProbes;
 
 /** Chooses the probes that together return every row whose value in one column is in a domain. */
 public final class ProbePlanner {
@@ -43,6 +44,9 @@ public final class ProbePlanner {
   }
 
   public static List<Probe> planProbes(PublishedColumn column, int columnIndex, Domain domain) {
+    if (column.probeMethod().isSnapshot()) {
+      return SnapshotProbes.planProbes(column, columnIndex, domain);
+    }
     ProbePlanner planner = new ProbePlanner(column, columnIndex);
     if (column.probeMethod().supportsPatterns()) {
       planner.sqlitePattern = PatternProbes.formatSqlitePattern(domain);
@@ -74,7 +78,9 @@ public final class ProbePlanner {
 
   /** Plans the probes for one value. */
   public static List<Probe> planLookup(PublishedColumn column, int columnIndex, Object key) {
-    return key instanceof Long && column.probeMethod() == ProbeMethod.SQLITE_NUMBER
+    return key instanceof Long
+            && (column.probeMethod() == ProbeMethod.SQLITE_NUMBER
+                || (column.probeMethod().isSnapshot() && column.isNumeric()))
         ? List.of(new Probe(Probe.Kind.KEYS, columnIndex, List.of(key)))
         : planProbes(
             column, columnIndex, new Domain(false, List.of(Interval.ofPoint(key)), List.of()));
@@ -87,10 +93,12 @@ public final class ProbePlanner {
   public static Probe planOrderedProbe(
       PublishedColumn column, int columnIndex, Interval range, boolean descending) {
     List<@Nullable Object> bounds =
-        column.type() == ValueType.TEXT
-            ? TextRanges.toBounds(
-                getText(range.low()), range.high() instanceof String high ? high : null)
-            : new ProbePlanner(column, columnIndex).convertBounds(range);
+        column.probeMethod().isSnapshot()
+            ? SnapshotProbes.convertBounds(column.type(), range)
+            : column.type() == ValueType.TEXT
+                ? TextRanges.toBounds(
+                    getText(range.low()), range.high() instanceof String high ? high : null)
+                : new ProbePlanner(column, columnIndex).convertBounds(range);
     return new Probe(
         descending ? Probe.Kind.DESCENDING_RANGE : Probe.Kind.ASCENDING_RANGE, columnIndex, bounds);
   }

@@ -20,7 +20,7 @@ public interface Session extends AutoCloseable {
   final class RewrittenException extends SQLTransientException {
     private static final long serialVersionUID = 1L;
 
-    RewrittenException() {
+    public RewrittenException() {
       super("it was rewritten during the read; repeat the request");
     }
   }

@@ -229,7 +229,7 @@ public final class BatchQueue {
           worker.runTasks(
               List.of(task),
               /* mayWait= */ !isInline,
-              file == null
+              !worker.isEmbedded()
                   ? SERVER_SLICE_NANOS
                   : reduced ? QUICK_SLICE_NANOS / SLICE_REDUCTION : QUICK_SLICE_NANOS);
       if (completed != null) {

@@ -11,6 +11,7 @@ import org.peerquery.logic.Selection;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.config.PeerConfig;
+import org.peerquery.storage.connector.Session;
 import org.peerquery.storage.connector.sqlite.OptimisticSession;
 import org.peerquery.storage.connector.sqlite.SqliteFileWatch;
 import org.peerquery.storage.scheduler.EvaluatorCounters.Counter;
@@ -31,7 +32,8 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
   private static final long MEDIUM_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final Catalog catalog;
-  private final EvaluatorCounters counters = new EvaluatorCounters();
+  private final EvaluatorCounters counters;
+  private final boolean isImmutable;
   private final @Nullable VersionedCache cache;
   private final BatchQueue batchQueue;
   private final SharedSnapshots sharedSnapshots;
@@ -42,11 +44,7 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
 
   /** {@code summaryFile} keeps the filters of an SQLite database across restarts. */
   public DatabaseEvaluator(Catalog catalog, @Nullable Path summaryFile) {
-    this(
-        catalog,
-        summaryFile,
-        Runtime.getRuntime().maxMemory() / 2 / (catalog.getConfig().loadLimit().connections() + 1),
-        fitsPageCache(catalog.getConfig()));
+    this(catalog, summaryFile, computeMemoryLimit(catalog), fitsPageCache(catalog.getConfig()));
   }
 
   /**
@@ -55,10 +53,39 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
    */
   public DatabaseEvaluator(
       Catalog catalog, @Nullable Path summaryFile, long memoryLimit, boolean inline) {
+    this(catalog, summaryFile, memoryLimit, inline, new EvaluatorCounters(), null);
+  }
+
+  /** Returns an evaluator of data that never changes, which {@code sessions} read. */
+  public static DatabaseEvaluator forImmutableData(
+      Catalog catalog, Supplier<Session> sessions, EvaluatorCounters counters, boolean inline) {
+    return new DatabaseEvaluator(
+        catalog, null, computeMemoryLimit(catalog), inline, counters, sessions);
+  }
+
+  private static long computeMemoryLimit(Catalog catalog) {
+    return Runtime.getRuntime().maxMemory()
+        / 2
+        / (catalog.getConfig().loadLimit().connections() + 1);
+  }
+
+  private DatabaseEvaluator(
+      Catalog catalog,
+      @Nullable Path summaryFile,
+      long memoryLimit,
+      boolean inline,
+      EvaluatorCounters counters,
+      @Nullable Supplier<Session> immutableSessions) {
     this.catalog = catalog;
+    this.counters = counters;
+    this.isImmutable = immutableSessions != null;
     PeerConfig config = catalog.getConfig();
     PeerConfig.LoadLimit limit = config.loadLimit();
-    Supplier<Worker> workerFactory = () -> new Worker(catalog, counters, memoryLimit);
+    Supplier<Worker> workerFactory =
+        () ->
+            immutableSessions == null
+                ? new Worker(catalog, counters, memoryLimit)
+                : new Worker(catalog, counters, memoryLimit, immutableSessions.get());
     FairQueue heavyQueue =
         new FairQueue(
             workerFactory,
@@ -71,10 +98,10 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
             ? new FairQueue(workerFactory, counters, 1, MEDIUM_SLICE_NANOS, heavyQueue)
             : heavyQueue;
     this.sharedSnapshots = new SharedSnapshots(slicedQueue, heavyQueue);
-    if (!Catalog.isEmbedded(config)) {
+    if (isImmutable || !Catalog.isEmbedded(config)) {
       this.cache = null;
       this.batchQueue =
-          new BatchQueue(workerFactory.get(), counters, slicedQueue, null, /* inline= */ false);
+          new BatchQueue(workerFactory.get(), counters, slicedQueue, null, inline && isImmutable);
       return;
     }
     Path file = Catalog.resolveFile(config);
@@ -125,7 +152,8 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
     List<Task> independentTasks = new ArrayList<>(tasks.size());
     for (Task task : tasks) {
       Selection.SharedSnapshot snapshot = task.selection().snapshot();
-      if (snapshot == null) {
+      // All tasks on immutable data read one state, so only a release is not evaluated.
+      if (snapshot == null || (isImmutable && (snapshot.groupSize() > 0 || snapshot.isHeld()))) {
         independentTasks.add(task);
       } else {
         sharedSnapshots.submitTask(task, snapshot, listener);

@@ -7,6 +7,7 @@ import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.UnreachedReason;
 import org.peerquery.storage.summary.DataSummary;
 
 /** Evaluates subqueries on the member's own database. */
@@ -37,6 +38,12 @@ public interface SubqueryEvaluator {
   record Completion(long taskId, SubqueryResult result, long stateId) {
     public Completion(long taskId, SubqueryResult result) {
       this(taskId, result, result.stateId());
+    }
+
+    public static List<Completion> failTasks(List<Task> tasks, UnreachedReason reason) {
+      return tasks.stream()
+          .map(task -> new Completion(task.id(), SubqueryResult.ofFailure(reason)))
+          .toList();
     }
 
     public SubqueryResult getResultWithState() {

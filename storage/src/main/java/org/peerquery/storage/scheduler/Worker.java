@@ -132,6 +132,10 @@ public final class Worker implements AutoCloseable {
     session.preferLocks();
   }
 
+  boolean isEmbedded() {
+    return session.isEmbedded();
+  }
+
   /** Returns whether the next task can start without waiting for a lock. */
   boolean hasSnapshot() {
     return inSnapshot;
@@ -272,9 +276,7 @@ public final class Worker implements AutoCloseable {
   }
 
   private static List<Completion> failTasks(List<Task> tasks, UnreachedReason reason) {
-    return tasks.stream()
-        .map(task -> new Completion(task.id(), SubqueryResult.ofFailure(reason)))
-        .toList();
+    return Completion.failTasks(tasks, reason);
   }
 
   /**

@@ -18,7 +18,10 @@ import org.peerquery.storage.catalog.Schema;
  * empty for that version, at the peer or at its relay. Immutable, and compared by identity.
  */
 public final class DataSummary {
-  private static final int MAX_FILTERS = 12;
+  static final int MAX_FILTERS = 256;
+
+  /** A live database rebuilds its filters after each commit, and so has fewer. */
+  private static final int MAX_LIVE_FILTERS = 12;
 
   private final long stateId;
   private final long fingerprint;
@@ -130,7 +133,7 @@ public final class DataSummary {
   }
 
   DataSummary withFilter(long key, BloomFilter filter) {
-    if (keys.length == MAX_FILTERS) {
+    if (keys.length == MAX_LIVE_FILTERS) {
       return this;
     }
     long[] newKeys = Arrays.copyOf(keys, keys.length + 1);
@@ -148,7 +151,7 @@ public final class DataSummary {
         return filters[index].excludesDomain(domain);
       }
     }
-    if (keys.length < MAX_FILTERS && BloomFilter.appliesTo(domain)) {
+    if (keys.length < MAX_LIVE_FILTERS && BloomFilter.appliesTo(domain)) {
       missingFilterListener.accept(key);
     }
     return false;

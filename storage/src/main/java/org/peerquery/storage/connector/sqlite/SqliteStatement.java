@@ -17,8 +17,9 @@ import org.sqlite.core.DB;
  * A prepared statement that is its own cursor. It steps through the driver's native layer, without
  * a JDBC result set.
  */
-final class SqliteStatement implements Cursor {
+public final class SqliteStatement implements Cursor {
   private static final char REPLACEMENT_CHARACTER = 0xFFFD;
+  private static final int MAX_RESULT_COLUMNS = 2000;
 
   private final DB database;
   private final CoreStatement statement;
@@ -41,6 +42,18 @@ final class SqliteStatement implements Cursor {
     this.utf8 = utf8;
   }
 
+  /** Prepares {@code sql} on a UTF-8 file. The cursor's columns are those of the result. */
+  public static SqliteStatement prepareStatement(SQLiteConnection connection, String sql)
+      throws SQLException {
+    BitSet columns = new BitSet();
+    columns.set(0, MAX_RESULT_COLUMNS);
+    return new SqliteStatement(connection, sql, columns, true);
+  }
+
+  public byte[] readBytes(int column) throws SQLException {
+    return database.column_blob(pointer, resultIndexes[column]);
+  }
+
   BitSet getColumns() {
     return columns;
   }
@@ -60,7 +73,7 @@ final class SqliteStatement implements Cursor {
     return open;
   }
 
-  void executeQuery(@Nullable Object[] parameters) throws SQLException {
+  public void executeQuery(@Nullable Object[] parameters) throws SQLException {
     try {
       hasRow = database.execute(statement, parameters);
     } catch (SQLException e) {

@@ -1,0 +1,94 @@
+package org.peerquery.storage.connector.sqlite;
+
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.BitSet;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.storage.catalog.PublishedTable;
+import org.peerquery.storage.catalog.SchemaReader;
+import org.peerquery.storage.connector.Cursor;
+import org.peerquery.storage.connector.Probe;
+import org.peerquery.storage.connector.Session;
+import org.peerquery.storage.summary.LookupCache;
+
+/**
+ * Reads an SQLite file that never changes, so it takes no lock and checks no version. The state id
+ * is also the hash of the schema.
+ */
+public final class ImmutableSession implements Session {
+  private final SqliteSession session;
+  private final long stateId;
+  private @Nullable LookupCache lookupCache;
+  private BooleanSupplier interruption = () -> false;
+
+  public ImmutableSession(Path file, long stateId) {
+    this.session = new SqliteSession(file, SqliteSession.Mode.IMMUTABLE);
+    this.stateId = stateId;
+  }
+
+  @Override
+  public long beginSnapshot(BooleanSupplier interruption) throws SQLException {
+    this.interruption = interruption;
+    if (!session.isOpen()) {
+      session.beginSnapshot(() -> this.interruption.getAsBoolean());
+    }
+    return stateId;
+  }
+
+  @Override
+  public long getStateId() {
+    return stateId;
+  }
+
+  @Override
+  public boolean validateSnapshot() {
+    return true;
+  }
+
+  @Override
+  public boolean isCausedByWriter(Throwable failure) {
+    return false;
+  }
+
+  @Override
+  public LookupCache findLookupCache() {
+    if (lookupCache == null) {
+      lookupCache = new LookupCache();
+    }
+    return lookupCache;
+  }
+
+  @Override
+  public void endSnapshot() {}
+
+  @Override
+  public SchemaReader createSchemaReader() {
+    return session.createSchemaReader();
+  }
+
+  @Override
+  public Cursor openCursor(PublishedTable table, BitSet columns, Probe probe) throws SQLException {
+    return session.openCursor(table, columns, probe);
+  }
+
+  @Override
+  public boolean isLockConflict(SQLException failure) {
+    return false;
+  }
+
+  @Override
+  public boolean isEmbedded() {
+    return true;
+  }
+
+  @Override
+  public boolean isBlockingWriter() {
+    return false;
+  }
+
+  @Override
+  public void close() {
+    session.close();
+  }
+}

@@ -1,0 +1,106 @@
+package org.peerquery.storage.snapshot;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.Layout;
+import org.peerquery.model.PeerQueryException;
+import org.peerquery.proto.SnapshotProto;
+import org.peerquery.wire.LayoutCodec;
+import org.peerquery.wire.Messages;
+
+/**
+ * Reads the rows that turn one snapshot into another; snapshot.proto has the format. A diff without
+ * a base holds all rows. A damaged file gives {@code MALFORMED_MESSAGE}.
+ */
+public final class DiffFile implements AutoCloseable {
+  public static final long NO_BASE = 0;
+
+  /** A chunk has at least one whole row. */
+  private static final long MAX_MESSAGE_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
+  private final RandomAccessFile file;
+  private final SnapshotProto.DiffFooter footer;
+  private final Layout layout;
+  private final long footerOffset;
+  private SnapshotProto.@Nullable DiffChunk nextChunk;
+
+  public DiffFile(Path path) throws IOException {
+    file = new RandomAccessFile(path.toFile(), "r");
+    try {
+      long lengthOffset = file.length() - Integer.BYTES;
+      if (lengthOffset < 0) {
+        throw Messages.createError("the diff has no footer");
+      }
+      file.seek(lengthOffset);
+      int length = readLength(lengthOffset);
+      footerOffset = lengthOffset - length;
+      file.seek(footerOffset);
+      footer = Messages.parseMessage(SnapshotProto.DiffFooter.parser(), readBytes(length));
+      layout = LayoutCodec.decodeLayout(footer.getLayout());
+      if (layout.tables().size() != footer.getTablesCount()) {
+        throw Messages.createError("the table counts of the diff and of its layout differ");
+      }
+      file.seek(0);
+    } catch (IOException | RuntimeException e) {
+      file.close();
+      throw e;
+    }
+  }
+
+  /** Returns the id of the snapshot that this diff applies to, or {@link #NO_BASE}. */
+  public long getBaseId() {
+    return footer.getBaseId();
+  }
+
+  public long getSnapshotId() {
+    return footer.getSnapshotId();
+  }
+
+  public Layout getLayout() {
+    return layout;
+  }
+
+  SnapshotProto.DiffFooter.Table getCounts(int tableIndex) {
+    return footer.getTables(tableIndex);
+  }
+
+  /** Returns null once the table has no more chunks. Tables are read in ascending order. */
+  SnapshotProto.@Nullable DiffChunk readChunk(int tableIndex) throws IOException {
+    SnapshotProto.DiffChunk chunk = nextChunk;
+    if (chunk == null && file.getFilePointer() < footerOffset) {
+      int length = readLength(footerOffset - file.getFilePointer() - Integer.BYTES);
+      chunk = Messages.parseMessage(SnapshotProto.DiffChunk.parser(), readBytes(length));
+    }
+    boolean isOfTable = chunk != null && chunk.getTableIndex() == tableIndex;
+    nextChunk = isOfTable ? null : chunk;
+    return isOfTable ? chunk : null;
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+
+  private int readLength(long remainingBytes) throws IOException {
+    int length = remainingBytes < 0 ? -1 : file.readInt();
+    if (length < 0 || length > remainingBytes) {
+      throw Messages.createError("the diff is truncated or damaged");
+    }
+    if (length > MAX_MESSAGE_BYTES) {
+      throw new PeerQueryException(
+          ErrorCode.TOO_LARGE,
+          "a row of about %d bytes exceeds an eighth of the heap; publish a view without it, or raise -Xmx"
+              .formatted(length));
+    }
+    return length;
+  }
+
+  private byte[] readBytes(int length) throws IOException {
+    byte[] bytes = new byte[length];
+    file.readFully(bytes);
+    return bytes;
+  }
+}

@@ -1,0 +1,156 @@
+package org.peerquery.storage.snapshot;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.LongBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A set of row hashes, each with a mark, in a table with linear probing. A large table is a mapped
+ * temporary file, so the heap does not limit the number of rows. Used by one thread.
+ */
+final class RowHashSet implements AutoCloseable {
+  private static final long MAX_HEAP_SLOTS = 1 << 16;
+  private static final int SEGMENT_SHIFT = 26;
+  private static final long SEGMENT_SLOTS = 1L << SEGMENT_SHIFT;
+  private static final int MAX_LOAD_PERCENT = 80;
+  private static final long MARK = 1;
+
+  interface HashVisitor {
+    void visitHash(RowHash hash) throws IOException;
+  }
+
+  private final Path directory;
+  private @Nullable Arena arena;
+  private LongBuffer[] segments = {};
+  private long slotCount;
+  private long size;
+
+  RowHashSet(Path directory, long expectedSize) throws IOException {
+    this.directory = directory;
+    allocateSlots(expectedSize + expectedSize / 2 + 16);
+  }
+
+  /** Adds {@code hash} without a mark, unless it is present. */
+  void addHash(RowHash hash) throws IOException {
+    putHash(hash, 0);
+  }
+
+  /** Adds {@code hash} if it is absent, and marks it. Returns whether it was absent. */
+  boolean markHash(RowHash hash) throws IOException {
+    return putHash(hash, MARK);
+  }
+
+  boolean containsHash(RowHash hash) {
+    return getLow(segments, findSlot(hash.high(), hash.low())) != 0;
+  }
+
+  void visitUnmarkedHashes(HashVisitor visitor) throws IOException {
+    for (long slot = 0; slot < slotCount; slot++) {
+      long low = getLow(segments, slot);
+      if (low != 0 && (low & MARK) == 0) {
+        visitor.visitHash(new RowHash(getHigh(segments, slot), low));
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    if (arena != null) {
+      arena.close();
+      arena = null;
+    }
+  }
+
+  private boolean putHash(RowHash hash, long mark) throws IOException {
+    long slot = findSlot(hash.high(), hash.low());
+    long previous = getLow(segments, slot);
+    setSlot(slot, hash.high(), hash.low() | mark | (previous & MARK));
+    if (previous == 0 && ++size * 100 > slotCount * MAX_LOAD_PERCENT) {
+      growTable();
+    }
+    return previous == 0;
+  }
+
+  /** Slots ascend with the hash, so that growing the table writes it in order. */
+  private long findSlot(long high, long low) {
+    long slot = Math.unsignedMultiplyHigh(high, slotCount);
+    while (true) {
+      long slotLow = getLow(segments, slot);
+      if (slotLow == 0 || ((slotLow | MARK) == (low | MARK) && getHigh(segments, slot) == high)) {
+        return slot;
+      }
+      slot = slot + 1 == slotCount ? 0 : slot + 1;
+    }
+  }
+
+  private void growTable() throws IOException {
+    LongBuffer[] oldSegments = segments;
+    long oldSlotCount = slotCount;
+    Arena oldArena = arena;
+    arena = null;
+    try (oldArena) {
+      allocateSlots(2 * oldSlotCount);
+      for (long slot = 0; slot < oldSlotCount; slot++) {
+        long low = getLow(oldSegments, slot);
+        if (low != 0) {
+          long high = getHigh(oldSegments, slot);
+          setSlot(findSlot(high, low), high, low);
+        }
+      }
+    }
+  }
+
+  private void allocateSlots(long count) throws IOException {
+    slotCount = count;
+    if (count <= MAX_HEAP_SLOTS) {
+      segments = new LongBuffer[] {LongBuffer.allocate(2 * (int) count)};
+      return;
+    }
+    try (FileChannel file =
+        FileChannel.open(
+            SnapshotStore.createTemporaryFile(directory),
+            StandardOpenOption.READ,
+            StandardOpenOption.WRITE,
+            StandardOpenOption.DELETE_ON_CLOSE)) {
+      // On a full disk a write fails with an exception, but a store to a sparse mapping crashes.
+      ByteBuffer zeros = ByteBuffer.allocate(1 << 16);
+      for (long byteCount = 0; byteCount < count * RowHash.BYTES; ) {
+        byteCount += file.write(zeros.clear());
+      }
+      Arena mapping = Arena.ofConfined();
+      arena = mapping;
+      segments = new LongBuffer[(int) Math.ceilDiv(count, SEGMENT_SLOTS)];
+      for (int index = 0; index < segments.length; index++) {
+        long firstSlot = index * SEGMENT_SLOTS;
+        long byteCount = Math.min(SEGMENT_SLOTS, count - firstSlot) * RowHash.BYTES;
+        segments[index] =
+            file.map(FileChannel.MapMode.READ_WRITE, firstSlot * RowHash.BYTES, byteCount, mapping)
+                .asByteBuffer()
+                .order(ByteOrder.nativeOrder())
+                .asLongBuffer();
+      }
+    }
+  }
+
+  private void setSlot(long slot, long high, long low) {
+    segments[(int) (slot >>> SEGMENT_SHIFT)].put(toIndex(slot), high).put(toIndex(slot) + 1, low);
+  }
+
+  private static long getHigh(LongBuffer[] segments, long slot) {
+    return segments[(int) (slot >>> SEGMENT_SHIFT)].get(toIndex(slot));
+  }
+
+  private static long getLow(LongBuffer[] segments, long slot) {
+    return segments[(int) (slot >>> SEGMENT_SHIFT)].get(toIndex(slot) + 1);
+  }
+
+  private static int toIndex(long slot) {
+    return 2 * (int) (slot & (SEGMENT_SLOTS - 1));
+  }
+}

@@ -1,0 +1,189 @@
+package org.peerquery.storage.snapshot;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Layout;
+import org.peerquery.model.UnreachedReason;
+import org.peerquery.proto.LayoutProto;
+import org.peerquery.proto.SnapshotProto;
+import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.catalog.PublishedTable;
+import org.peerquery.storage.catalog.TableScan;
+import org.peerquery.storage.config.PeerConfig;
+import org.peerquery.storage.connector.Session;
+import org.peerquery.storage.connector.sqlite.ImmutableSession;
+import org.peerquery.storage.scheduler.DatabaseEvaluator;
+import org.peerquery.storage.scheduler.EvaluatorCounters;
+import org.peerquery.storage.scheduler.SubqueryEvaluator;
+import org.peerquery.storage.summary.DataSummary;
+import org.peerquery.wire.LayoutCodec;
+import org.peerquery.wire.PackedValues;
+
+/**
+ * One immutable state of a member's published tables, in a file of a {@link SnapshotStore}. It
+ * evaluates subqueries with its id as the state id. Thread-safe.
+ */
+public final class Snapshot implements SubqueryEvaluator {
+  private static final long MAX_INLINE_FILE_BYTES = 256 << 20;
+
+  private final Path file;
+  private final SnapshotProto.SnapshotMetadata metadata;
+  private final Layout layout;
+  private final DataSummary summary;
+  private final long byteCount;
+  private final EvaluatorCounters counters;
+
+  /** Started by the first subquery, since a mirror may never get one. Guarded by {@code this}. */
+  private @Nullable DatabaseEvaluator evaluator;
+
+  private boolean isClosed;
+
+  Snapshot(Path file, EvaluatorCounters counters) throws IOException, SQLException {
+    this.file = file;
+    this.counters = counters;
+    this.byteCount = Files.size(file);
+    try (StoreConnection connection = StoreConnection.openForReading(file)) {
+      metadata = connection.readMetadata();
+      if (metadata.getFormatVersion() != StoreSchema.FORMAT_VERSION) {
+        throw new SQLException("unknown format version " + metadata.getFormatVersion());
+      }
+      summary = connection.readSummary();
+    }
+    layout = LayoutCodec.decodeLayout(metadata.getLayout());
+  }
+
+  public static String formatId(long snapshotId) {
+    return HexFormat.of().toHexDigits(snapshotId);
+  }
+
+  /** Returns {@code layout} as a snapshot of it has it: with an index on every column. */
+  public static Layout toSnapshotLayout(Layout layout) {
+    LayoutProto.Layout.Builder encoded = LayoutCodec.encodeLayout(layout).toBuilder();
+    for (int tableIndex = 0; tableIndex < encoded.getTablesCount(); tableIndex++) {
+      LayoutProto.Table.Builder table = encoded.getTables(tableIndex).toBuilder();
+      for (int column = 0; column < table.getColumnsCount(); column++) {
+        table.setColumns(column, table.getColumns(column).toBuilder().setIndexed(true));
+      }
+      encoded.setTables(tableIndex, table);
+    }
+    return LayoutCodec.decodeLayout(encoded.build());
+  }
+
+  /** Returns the hash of the rows and the layout, which is never 0. */
+  public long getId() {
+    return metadata.getSnapshotId();
+  }
+
+  public Layout getLayout() {
+    return layout;
+  }
+
+  public DataSummary getSummary() {
+    return summary;
+  }
+
+  public long getRowCount() {
+    return metadata.getTablesList().stream()
+        .mapToLong(SnapshotProto.SnapshotMetadata.Table::getRowCount)
+        .sum();
+  }
+
+  /** Returns the size of the file, indexes included. */
+  public long getByteCount() {
+    return byteCount;
+  }
+
+  /** Writes a diff without a base, from which another store builds this snapshot. */
+  public void writeRows(Path diffFile) throws IOException {
+    try (Session session = new ImmutableSession(file, getId());
+        DiffWriter diff = new DiffWriter(diffFile)) {
+      session.beginSnapshot(Thread.currentThread()::isInterrupted);
+      for (PublishedTable table : StoreSchema.createSchema(layout, metadata).tables()) {
+        TableScan.scanCells(
+            session, table, cells -> diff.insertRow(PackedValues.packRow(table.convertRow(cells))));
+        diff.finishTable();
+      }
+      diff.writeFooter(DiffFile.NO_BASE, getId(), layout);
+    } catch (SQLException e) {
+      throw createReadError(e);
+    }
+  }
+
+  @Override
+  public void submitBatch(List<Task> tasks, Consumer<List<Completion>> listener) {
+    DatabaseEvaluator started = startEvaluator();
+    if (started != null) {
+      started.submitBatch(tasks, listener);
+    } else {
+      listener.accept(Completion.failTasks(tasks, UnreachedReason.UNREACHABLE));
+    }
+  }
+
+  @Override
+  public void findCurrentSummary(Consumer<@Nullable DataSummary> listener) {
+    listener.accept(summary);
+  }
+
+  Path getFile() {
+    return file;
+  }
+
+  SnapshotProto.SnapshotMetadata getMetadata() {
+    return metadata;
+  }
+
+  /** Returns whether another tokenizer built the word indexes, which are then not used. */
+  boolean isOutdated() {
+    return !metadata.getTokenizerVersion().equals(WordTokenizer.VERSION);
+  }
+
+  void loadRowHashes(int tableIndex, RowHashSet hashes) throws IOException {
+    try (StoreConnection connection = StoreConnection.openForReading(file)) {
+      new RowHashTable(connection, tableIndex)
+          .visitRows(
+              (_, hash) -> {
+                hashes.addHash(hash);
+                return false;
+              });
+    } catch (SQLException e) {
+      throw createReadError(e);
+    }
+  }
+
+  /** Fails the running subqueries and all later ones. */
+  void closeEvaluator() {
+    DatabaseEvaluator closing;
+    synchronized (this) {
+      isClosed = true;
+      closing = evaluator;
+      evaluator = null;
+    }
+    if (closing != null) {
+      closing.close();
+    }
+  }
+
+  private synchronized @Nullable DatabaseEvaluator startEvaluator() {
+    if (evaluator == null && !isClosed) {
+      PeerConfig config =
+          PeerConfig.ofDatabase(file, new PeerConfig.Database(file.toString(), null, null, null));
+      evaluator =
+          DatabaseEvaluator.forImmutableData(
+              Catalog.ofFixedSchema(config, StoreSchema.createSchema(layout, metadata)),
+              () -> new ImmutableSession(file, getId()),
+              counters,
+              byteCount <= MAX_INLINE_FILE_BYTES);
+    }
+    return evaluator;
+  }
+
+  private IOException createReadError(SQLException cause) {
+    return new IOException("cannot read " + file + ": " + cause.getMessage(), cause);
+  }
+}

@@ -1,0 +1,126 @@
+package org.peerquery.storage.snapshot;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Column;
+import org.peerquery.model.ColumnId;
+import org.peerquery.proto.SnapshotProto;
+import org.peerquery.storage.connector.Cursor;
+import org.peerquery.storage.summary.DataSummary;
+import org.peerquery.storage.summary.SummaryBuilder;
+import org.peerquery.wire.LayoutCodec;
+import org.peerquery.wire.Messages;
+
+/** Writes the file of the snapshot that a diff leads to. Used once. */
+final class SnapshotBuilder {
+  private final DiffFile diff;
+  private final @Nullable Snapshot base;
+  private final SnapshotProgress progress;
+  private long completedWork;
+  private long totalWork;
+
+  SnapshotBuilder(DiffFile diff, @Nullable Snapshot base, SnapshotProgress progress) {
+    this.diff = diff;
+    this.base = base;
+    this.progress = progress;
+  }
+
+  /** Fills the empty {@code file}, which the caller syncs, or deletes after a failure. */
+  void buildFile(Path file) throws IOException, SQLException {
+    if (base != null) {
+      if (!StoreSchema.hasSameColumns(base.getLayout(), diff.getLayout())) {
+        throw Messages.createError("the diff has other columns than its base");
+      }
+      Files.copy(base.getFile(), file, StandardCopyOption.REPLACE_EXISTING);
+    }
+    try (StoreConnection connection = StoreConnection.openForWriting(file)) {
+      List<TableWriter> writers = new ArrayList<>();
+      for (int index = 0; index < diff.getLayout().tables().size(); index++) {
+        writers.add(
+            new TableWriter(
+                connection,
+                diff,
+                index,
+                base == null ? null : base.getMetadata().getTables(index),
+                base != null && base.isOutdated()));
+        totalWork += writers.getLast().estimateWork();
+      }
+      SnapshotProto.SnapshotMetadata.Builder metadata =
+          SnapshotProto.SnapshotMetadata.newBuilder()
+              .setFormatVersion(StoreSchema.FORMAT_VERSION)
+              .setTokenizerVersion(WordTokenizer.VERSION)
+              .setSnapshotId(diff.getSnapshotId())
+              .setLayout(LayoutCodec.encodeLayout(diff.getLayout()));
+      for (TableWriter writer : writers) {
+        metadata.addTables(
+            writer.applyDiff(diff, Objects.requireNonNull(file.getParent()), this::addWork));
+      }
+      if (TableDigest.computeSnapshotId(diff.getLayout(), metadata.getTablesList())
+          != diff.getSnapshotId()) {
+        throw Messages.createError(
+            "the rows do not hash to the snapshot id " + Snapshot.formatId(diff.getSnapshotId()));
+      }
+      connection.writeProperties(metadata.build(), buildSummary(connection, writers));
+      connection.executeSql("COMMIT");
+      if (connection.queryNumber("PRAGMA freelist_count") * 3
+          > connection.queryNumber("PRAGMA page_count")) {
+        connection.executeSql("VACUUM");
+      }
+    }
+  }
+
+  /** The filters of a changed table are built anew, so that they keep no trace of deleted rows. */
+  private DataSummary buildSummary(StoreConnection connection, List<TableWriter> writers)
+      throws SQLException {
+    SummaryBuilder summary =
+        new SummaryBuilder(
+            diff.getSnapshotId(),
+            diff.getLayout().computeFingerprint(),
+            base == null ? null : base.getSummary());
+    for (int tableIndex = 0; tableIndex < writers.size(); tableIndex++) {
+      List<Column> columns = diff.getLayout().tables().get(tableIndex).columns();
+      for (int index = 0; index < columns.size(); index++) {
+        Column column = columns.get(index);
+        TableWriter writer = writers.get(tableIndex);
+        if (column.local()) {
+          continue;
+        }
+        // A shared column without a filter has too many values, and is not tried again.
+        if (base != null
+            && !writer.rebuildsIndexes()
+            && !base.getLayout().getColumn(new ColumnId(tableIndex, index)).local()
+            && !(writer.hasChanges() && summary.hasPreviousFilter(tableIndex, index))) {
+          summary.keepFilter(tableIndex, index);
+          continue;
+        }
+        String name = StoreSchema.formatColumnName(index);
+        try (Cursor values =
+            connection.openCursor(
+                "SELECT DISTINCT %1$s FROM %2$s WHERE %1$s IS NOT NULL"
+                    .formatted(name, StoreSchema.formatTableName(tableIndex)))) {
+          summary.addFilter(
+              tableIndex,
+              index,
+              () ->
+                  values.advanceRow()
+                      ? StoredCells.decodeValue(
+                          Objects.requireNonNull(values.readValue(0)), column.type())
+                      : null);
+        }
+      }
+    }
+    return summary.buildSummary();
+  }
+
+  private void addWork(long work) {
+    completedWork += work;
+    progress.reportProgress(SnapshotProgress.Phase.INDEXING, completedWork, totalWork);
+  }
+}

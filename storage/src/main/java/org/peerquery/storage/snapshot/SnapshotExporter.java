@@ -1,0 +1,185 @@
+package org.peerquery.storage.snapshot;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Deadline;
+import org.peerquery.model.Layout;
+import org.peerquery.proto.SnapshotProto;
+import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.catalog.PublishedTable;
+import org.peerquery.storage.catalog.Schema;
+import org.peerquery.storage.catalog.TableScan;
+import org.peerquery.storage.connector.Session;
+import org.peerquery.wire.PackedValues;
+
+/**
+ * Reads the published tables in one transaction, on one connection, and writes the diff from a base
+ * snapshot. Equal rows are kept once, since answers are sets. Used once.
+ */
+final class SnapshotExporter {
+  private static final int ROWS_PER_CHECK = 1024;
+  private static final int MAX_ATTEMPTS = 6;
+  private static final long LOCK_TIMEOUT_MILLIS = 30_000;
+  private static final long RETRY_MILLIS = 50;
+
+  /** An SQLite writer in a rollback journal mode waits for this long before the export restarts. */
+  private static final long MAX_WRITER_WAIT_MILLIS = 2000;
+
+  private final Catalog catalog;
+  private final @Nullable Snapshot base;
+  private final SnapshotProgress progress;
+  private final Path diffFile;
+  private long rowCount;
+  private long resumeNanos;
+  private @Nullable Deadline writerDeadline;
+
+  SnapshotExporter(
+      Catalog catalog, @Nullable Snapshot base, Path diffFile, SnapshotProgress progress) {
+    this.catalog = catalog;
+    this.base = base;
+    this.diffFile = diffFile;
+    this.progress = progress;
+  }
+
+  /** Throws {@code DATABASE_ERROR} if the database cannot be read. */
+  void exportDiff() throws IOException {
+    Deadline lockDeadline = null;
+    try (Session session = Catalog.createSession(catalog.getConfig())) {
+      for (int attemptCount = 0; ; ) {
+        try {
+          exportState(session);
+          return;
+        } catch (SQLException e) {
+          if (session.isLockConflict(e)) {
+            lockDeadline =
+                lockDeadline != null ? lockDeadline : Deadline.afterMillis(LOCK_TIMEOUT_MILLIS);
+            if (lockDeadline.isExpired()) {
+              throw e;
+            }
+          } else if (!(e instanceof Session.RewrittenException || session.isCausedByWriter(e))) {
+            throw e;
+          } else if (++attemptCount == MAX_ATTEMPTS) {
+            throw new SQLException(
+                "writers interrupted the export %d times. %s"
+                    .formatted(
+                        MAX_ATTEMPTS,
+                        session.isEmbedded()
+                            ? "Switch the file to WAL mode with `PRAGMA journal_mode = WAL`"
+                            : "Publish while no table is replaced, and no table without transactions is written"),
+                e);
+          }
+          session.close();
+          sleepNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_MILLIS));
+        }
+      }
+    } catch (SQLException e) {
+      throw Catalog.createReadError(catalog.getConfig(), e);
+    }
+  }
+
+  private void exportState(Session session) throws IOException, SQLException {
+    rowCount = 0;
+    writerDeadline = null;
+    resumeNanos = System.nanoTime();
+    long digest = session.beginSnapshot(Thread.currentThread()::isInterrupted);
+    Schema schema = catalog.resolveSchema(session, digest);
+    // This can replace the transaction, so the code rows are compared again.
+    session.prepareTables(schema.tables());
+    long stateId = session.getStateId();
+    if (catalog.resolveSchema(session, digest).fingerprint() != schema.fingerprint()) {
+      throw new Session.RewrittenException();
+    }
+    Layout layout = Snapshot.toSnapshotLayout(schema.layout());
+    Snapshot usedBase =
+        base != null && StoreSchema.hasSameColumns(base.getLayout(), layout) ? base : null;
+    try (DiffWriter diff = new DiffWriter(diffFile)) {
+      List<SnapshotProto.SnapshotMetadata.Table> tables = new ArrayList<>();
+      for (PublishedTable table : schema.tables()) {
+        tables.add(exportTable(session, table, usedBase, diff));
+      }
+      if (session.getStateId() != stateId) {
+        throw new Session.RewrittenException();
+      }
+      session.checkSnapshot();
+      diff.writeFooter(
+          usedBase == null ? DiffFile.NO_BASE : usedBase.getId(),
+          TableDigest.computeSnapshotId(layout, tables),
+          layout);
+    }
+  }
+
+  private SnapshotProto.SnapshotMetadata.Table exportTable(
+      Session session, PublishedTable table, @Nullable Snapshot usedBase, DiffWriter diff)
+      throws IOException, SQLException {
+    SnapshotProto.SnapshotMetadata.Table baseTable =
+        usedBase == null
+            ? SnapshotProto.SnapshotMetadata.Table.getDefaultInstance()
+            : usedBase.getMetadata().getTables(table.index());
+    TableDigest digest = new TableDigest(baseTable);
+    try (RowHashSet hashes =
+        new RowHashSet(Objects.requireNonNull(diffFile.getParent()), baseTable.getRowCount())) {
+      if (usedBase != null) {
+        usedBase.loadRowHashes(table.index(), hashes);
+      }
+      TableScan.scanCells(
+          session,
+          table,
+          cells -> {
+            ByteString packedRow = PackedValues.packRow(table.convertRow(cells));
+            RowHash hash = RowHash.hashRow(packedRow);
+            if (hashes.markHash(hash)) {
+              diff.insertRow(packedRow);
+              digest.addRow(hash);
+            }
+            if (++rowCount % ROWS_PER_CHECK == 0) {
+              checkSession(session);
+            }
+          });
+      hashes.visitUnmarkedHashes(
+          hash -> {
+            diff.deleteRow(hash);
+            digest.removeRow(hash);
+          });
+    }
+    diff.finishTable();
+    return digest.toProto().build();
+  }
+
+  /** Ends an attempt that is already invalid or delays a writer, and applies the load limit. */
+  private void checkSession(Session session) throws SQLException, InterruptedIOException {
+    progress.reportProgress(
+        SnapshotProgress.Phase.EXPORTING, rowCount, base == null ? 0 : base.getRowCount());
+    if (session.isEmbedded()) {
+      session.checkSnapshot();
+      if (!session.isBlockingWriter()) {
+        writerDeadline = null;
+      } else if (writerDeadline == null) {
+        writerDeadline = Deadline.afterMillis(MAX_WRITER_WAIT_MILLIS);
+      } else if (writerDeadline.isExpired()) {
+        throw new Session.RewrittenException();
+      }
+    }
+    int busyPercent = catalog.getConfig().loadLimit().busyPercent();
+    sleepNanos((System.nanoTime() - resumeNanos) * (100 - busyPercent) / busyPercent);
+    resumeNanos = System.nanoTime();
+  }
+
+  private static void sleepNanos(long nanos) throws InterruptedIOException {
+    try {
+      TimeUnit.NANOSECONDS.sleep(nanos);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    if (Thread.currentThread().isInterrupted()) {
+      throw new InterruptedIOException("the export was cancelled");
+    }
+  }
+}

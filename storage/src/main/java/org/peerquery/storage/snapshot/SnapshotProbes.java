@@ -1,0 +1,115 @@
+package org.peerquery.storage.snapshot;
+
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.Domain;
+import org.peerquery.logic.Interval;
+import org.peerquery.logic.Prefixes;
+import org.peerquery.model.Fraction;
+import org.peerquery.model.ValueType;
+import org.peerquery.storage.catalog.PublishedColumn;
+import org.peerquery.storage.connector.PatternProbes;
+import org.peerquery.storage.connector.Probe;
+
+/** Chooses the probes of a snapshot's column that together return every row in a domain. */
+public final class SnapshotProbes {
+  /** A shorter prefix selects more rows than the words of its pattern do. */
+  private static final int MIN_SELECTIVE_PREFIX_LENGTH = 3;
+
+  /** No UTF-8 text has this byte, and SQLite sorts a blob after every other value. */
+  private static final byte[] ABOVE_ALL = {(byte) 0xFF};
+
+  /** Covers the difference between SQLite's and Java's rounding of a decimal to a double. */
+  private static final double RELATIVE_TOLERANCE = 1e-9;
+
+  private static final double MAX_FINITE_BOUND = 1e300;
+
+  private SnapshotProbes() {}
+
+  public static List<Probe> planProbes(PublishedColumn column, int columnIndex, Domain domain) {
+    if (column.probeMethod().supportsPatterns()
+        && !domain.patterns().isEmpty()
+        && !hasSelectiveRanges(domain)) {
+      Probe wordProbe = WordProbes.planProbe(columnIndex, domain.patterns());
+      if (wordProbe != null) {
+        return List.of(wordProbe);
+      }
+    }
+    List<Probe> probes = new ArrayList<>(1);
+    List<@Nullable Object> keys = new ArrayList<>();
+    for (Interval interval : PatternProbes.narrowIntervals(domain)) {
+      Object low = interval.low();
+      if (low == null && interval.high() == null) {
+        return List.of(Probe.SCAN);
+      }
+      if (low == null || !interval.isPoint()) {
+        probes.add(
+            new Probe(Probe.Kind.RANGE, columnIndex, convertBounds(column.type(), interval)));
+      } else if (StoredCells.encodeValue(low, column.type()) instanceof Object key) {
+        keys.add(key);
+      }
+    }
+    for (int start = 0; start < keys.size(); start += Probe.MAX_KEYS) {
+      probes.add(
+          new Probe(
+              Probe.Kind.KEYS,
+              columnIndex,
+              keys.subList(start, Math.min(keys.size(), start + Probe.MAX_KEYS))));
+    }
+    return probes;
+  }
+
+  /**
+   * Returns two inclusive bounds that enclose {@code range}. A bound of another type is ignored.
+   */
+  public static List<@Nullable Object> convertBounds(ValueType type, Interval range) {
+    if (type == ValueType.DECIMAL) {
+      return Arrays.<@Nullable Object>asList(
+          widenBound(range.low(), -1), widenBound(range.high(), 1));
+    }
+    Object low = range.low() == null ? null : StoredCells.encodeValue(range.low(), type);
+    Object high = range.high() == null ? null : StoredCells.encodeValue(range.high(), type);
+    if (type == ValueType.INTEGER) {
+      // An unsigned key above 2^63 is stored as text, which sorts after every number.
+      double highBound = widenBound(range.high(), 1);
+      low = low instanceof Long ? low : (Object) widenBound(range.low(), -1);
+      high = high instanceof Long ? high : highBound < Long.MAX_VALUE ? (Object) highBound : null;
+    }
+    return Arrays.<@Nullable Object>asList(
+        low != null ? low : type == ValueType.TEXT ? "" : (Object) Long.MIN_VALUE,
+        high != null ? high : ABOVE_ALL);
+  }
+
+  /** Returns a double at or beyond {@code bound} in the direction of {@code sign}. */
+  private static double widenBound(@Nullable Object bound, int sign) {
+    Object decimal =
+        bound instanceof Fraction fraction
+            ? fraction.roundDigits(sign < 0 ? RoundingMode.FLOOR : RoundingMode.CEILING)
+            : bound;
+    if (!(decimal instanceof Number number)) {
+      return sign * Double.POSITIVE_INFINITY;
+    }
+    double outward = sign * number.doubleValue();
+    return outward > MAX_FINITE_BOUND
+        ? sign * Double.POSITIVE_INFINITY
+        : sign * widenUpward(Math.max(outward, -MAX_FINITE_BOUND));
+  }
+
+  private static double widenUpward(double value) {
+    return value + Math.abs(value) * RELATIVE_TOLERANCE + 1 / MAX_FINITE_BOUND;
+  }
+
+  private static boolean hasSelectiveRanges(Domain domain) {
+    return domain.intervals().stream()
+            .allMatch(interval -> interval.isPoint() || Prefixes.findPrefix(interval) != null)
+        || domain.patterns().stream()
+            .anyMatch(
+                pattern ->
+                    !pattern.negated()
+                        && !pattern.ignoreCase()
+                        && pattern.getPrefix().length() >= MIN_SELECTIVE_PREFIX_LENGTH);
+  }
+}

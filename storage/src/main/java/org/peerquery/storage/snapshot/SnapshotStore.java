@@ -1,0 +1,187 @@
+package org.peerquery.storage.snapshot;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.PeerQueryException;
+import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.scheduler.EvaluatorCounters;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The snapshots of one member, at that member or at a mirror. Thread-safe, but only one thread at a
+ * time may add or delete snapshots. Interrupting that thread cancels its work.
+ *
+ * <p>Each snapshot is one file, named by its id, which gets that name once it is complete and
+ * synced, and never changes. So a crash or a full disk loses no snapshot, and any number can be
+ * read at once.
+ */
+public final class SnapshotStore implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotStore.class);
+  private static final String SNAPSHOT_SUFFIX = ".db";
+  private static final String DIFF_SUFFIX = ".diff";
+  private static final String TEMPORARY_SUFFIX = ".tmp";
+
+  private final Path directory;
+  private final EvaluatorCounters counters;
+  private final Map<Long, Snapshot> snapshots = new ConcurrentHashMap<>();
+
+  /**
+   * Opens the snapshots in {@code directory}, which need not exist, and deletes unfinished ones.
+   */
+  public SnapshotStore(Path directory, EvaluatorCounters counters) throws IOException {
+    this.directory = directory.toAbsolutePath();
+    this.counters = counters;
+    if (Files.isDirectory(directory)) {
+      try (Stream<Path> files = Files.list(this.directory)) {
+        for (Path file : files.toList()) {
+          if (file.toString().endsWith(TEMPORARY_SUFFIX)) {
+            Files.delete(file);
+          } else if (file.toString().endsWith(SNAPSHOT_SUFFIX)) {
+            openSavedSnapshot(file);
+          }
+        }
+      }
+    }
+  }
+
+  public @Nullable Snapshot findSnapshot(long snapshotId) {
+    return snapshots.get(snapshotId);
+  }
+
+  public List<Snapshot> listSnapshots() {
+    return List.copyOf(snapshots.values());
+  }
+
+  /** Returns the diff from which {@link #exportSnapshot} built a snapshot, if that had a base. */
+  public @Nullable Path findDiffFile(long snapshotId) {
+    Path file = resolveFile(snapshotId, DIFF_SUFFIX);
+    return Files.exists(file) ? file : null;
+  }
+
+  /** Creates an empty file, which the caller deletes. After a crash the next start deletes it. */
+  public Path createTemporaryFile() throws IOException {
+    if (!Files.isDirectory(directory)) {
+      Files.createDirectories(directory);
+      syncFile(Objects.requireNonNull(directory.getParent()));
+    }
+    return createTemporaryFile(directory);
+  }
+
+  static Path createTemporaryFile(Path directory) throws IOException {
+    return Files.createTempFile(directory, "", TEMPORARY_SUFFIX);
+  }
+
+  /**
+   * Returns the durable snapshot of all that the database has committed, which is an existing one
+   * if that has the same rows and layout. Only the rows that differ from {@code base} are written.
+   * Throws {@code DATABASE_ERROR} if the database cannot be read.
+   */
+  public Snapshot exportSnapshot(
+      Catalog catalog, @Nullable Snapshot base, SnapshotProgress progress) throws IOException {
+    Path diffFile = createTemporaryFile();
+    try {
+      new SnapshotExporter(catalog, base, diffFile, progress).exportDiff();
+      Snapshot snapshot = applyDiff(diffFile, progress);
+      long baseId;
+      try (DiffFile diff = new DiffFile(diffFile)) {
+        baseId = diff.getBaseId();
+      }
+      if (baseId != DiffFile.NO_BASE && baseId != snapshot.getId()) {
+        moveDurably(diffFile, resolveFile(snapshot.getId(), DIFF_SUFFIX));
+      }
+      return snapshot;
+    } finally {
+      Files.deleteIfExists(diffFile);
+    }
+  }
+
+  /**
+   * Returns the durable snapshot that {@code diffFile} leads to. The base stays as it is. Throws
+   * {@code NOT_FOUND} if this store lacks the base, and {@code MALFORMED_MESSAGE} unless the
+   * resulting rows hash to the diff's snapshot id.
+   */
+  public Snapshot applyDiff(Path diffFile, SnapshotProgress progress) throws IOException {
+    Path file = createTemporaryFile();
+    try (DiffFile diff = new DiffFile(diffFile)) {
+      Snapshot existing = findSnapshot(diff.getSnapshotId());
+      if (existing != null && !existing.isOutdated()) {
+        return existing;
+      }
+      Snapshot base = findSnapshot(diff.getBaseId());
+      if (base == null && diff.getBaseId() != DiffFile.NO_BASE) {
+        throw new PeerQueryException(
+            ErrorCode.NOT_FOUND,
+            "the diff needs the snapshot " + Snapshot.formatId(diff.getBaseId()));
+      }
+      new SnapshotBuilder(diff, base, progress).buildFile(file);
+      Path snapshotFile = resolveFile(diff.getSnapshotId(), SNAPSHOT_SUFFIX);
+      if (existing != null) {
+        existing.closeEvaluator();
+      }
+      moveDurably(file, snapshotFile);
+      Snapshot snapshot = new Snapshot(snapshotFile, counters);
+      snapshots.put(snapshot.getId(), snapshot);
+      return snapshot;
+    } catch (SQLException e) {
+      throw new IOException("cannot write a snapshot in " + directory + ": " + e.getMessage(), e);
+    } finally {
+      Files.deleteIfExists(file);
+    }
+  }
+
+  /** Fails the snapshot's running subqueries, and deletes its file and its diff. */
+  public void deleteSnapshot(long snapshotId) throws IOException {
+    Snapshot snapshot = snapshots.get(snapshotId);
+    if (snapshot != null) {
+      snapshot.closeEvaluator();
+    }
+    Files.deleteIfExists(resolveFile(snapshotId, DIFF_SUFFIX));
+    Files.deleteIfExists(resolveFile(snapshotId, SNAPSHOT_SUFFIX));
+    snapshots.remove(snapshotId);
+  }
+
+  @Override
+  public void close() {
+    snapshots.values().forEach(Snapshot::closeEvaluator);
+  }
+
+  private void openSavedSnapshot(Path file) throws IOException {
+    try {
+      Snapshot snapshot = new Snapshot(file, counters);
+      if (!file.equals(resolveFile(snapshot.getId(), SNAPSHOT_SUFFIX))) {
+        throw new SQLException("it holds the snapshot " + Snapshot.formatId(snapshot.getId()));
+      }
+      snapshots.put(snapshot.getId(), snapshot);
+    } catch (SQLException | PeerQueryException e) {
+      LOGGER.warn("Ignoring the snapshot file {}, which can be deleted: {}", file, e.getMessage());
+    }
+  }
+
+  private Path resolveFile(long snapshotId, String suffix) {
+    return directory.resolve(Snapshot.formatId(snapshotId) + suffix);
+  }
+
+  private void moveDurably(Path source, Path target) throws IOException {
+    syncFile(source);
+    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    syncFile(directory);
+  }
+
+  private static void syncFile(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file)) {
+      channel.force(true);
+    }
+  }
+}

@@ -1,0 +1,144 @@
+package org.peerquery.storage.snapshot;
+
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.proto.SnapshotProto;
+import org.peerquery.proto.SummaryProto;
+import org.peerquery.storage.connector.Cursor;
+import org.peerquery.storage.connector.Jdbc;
+import org.peerquery.storage.connector.sqlite.SqliteStatement;
+import org.peerquery.storage.summary.DataSummary;
+import org.peerquery.wire.Messages;
+import org.sqlite.ProgressHandler;
+import org.sqlite.SQLiteConfig;
+import org.sqlite.SQLiteConnection;
+import org.sqlite.SQLiteOpenMode;
+import org.sqlite.jdbc4.JDBC4Connection;
+
+/**
+ * A connection for building or copying a snapshot's file. SQL fails once the thread is interrupted.
+ * Used by one thread.
+ */
+final class StoreConnection implements AutoCloseable {
+  /** Also bounds the memory in which SQLite sorts an index. */
+  private static final int PAGE_CACHE_KIB = 16 << 10;
+
+  private static final int INSTRUCTIONS_PER_POLL = 100_000;
+  private static final String METADATA_KEY = "metadata";
+  private static final String SUMMARY_KEY = "summary";
+
+  private final SQLiteConnection connection;
+  private final Map<String, SqliteStatement> statements = new HashMap<>();
+
+  private StoreConnection(Path file, boolean isWritable) throws SQLException {
+    SQLiteConfig config = new SQLiteConfig();
+    config.setReadOnly(!isWritable);
+    config.setOpenMode(SQLiteOpenMode.NOMUTEX);
+    String uri = "file:" + file.toUri().getRawPath() + (isWritable ? "" : "?immutable=1");
+    connection = new JDBC4Connection("jdbc:sqlite:" + uri, uri, config.toProperties());
+    // In auto-commit mode the driver runs BEGIN and COMMIT after every statement.
+    connection.getConnectionConfig().setAutoCommit(false);
+    ProgressHandler.setHandler(
+        connection,
+        INSTRUCTIONS_PER_POLL,
+        new ProgressHandler() {
+          @Override
+          protected int progress() {
+            return Thread.currentThread().isInterrupted() ? 1 : 0;
+          }
+        });
+  }
+
+  static StoreConnection openForReading(Path file) throws SQLException {
+    return new StoreConnection(file, false);
+  }
+
+  /** Begins a transaction without a journal: after a failure the caller deletes {@code file}. */
+  static StoreConnection openForWriting(Path file) throws SQLException {
+    StoreConnection opened = new StoreConnection(file, true);
+    try {
+      for (String sql :
+          List.of(
+              "PRAGMA journal_mode = OFF",
+              "PRAGMA synchronous = OFF",
+              "PRAGMA secure_delete = ON",
+              "PRAGMA cache_size = -" + PAGE_CACHE_KIB,
+              "BEGIN",
+              "CREATE TABLE IF NOT EXISTS properties (name TEXT PRIMARY KEY, content BLOB)")) {
+        opened.executeSql(sql);
+      }
+      return opened;
+    } catch (SQLException e) {
+      opened.close();
+      throw e;
+    }
+  }
+
+  /** Runs a statement that is not repeated. */
+  void executeSql(String sql) throws SQLException {
+    Jdbc.executeSql(connection, sql);
+  }
+
+  void executeUpdate(String sql, @Nullable Object... parameters) throws SQLException {
+    openCursor(sql, parameters).close();
+  }
+
+  /** At most one cursor of each {@code sql} can be open. Its columns are those of the result. */
+  SqliteStatement openCursor(String sql, @Nullable Object... parameters) throws SQLException {
+    SqliteStatement statement = statements.get(sql);
+    if (statement == null) {
+      statement = SqliteStatement.prepareStatement(connection, sql);
+      statements.put(sql, statement);
+    }
+    statement.executeQuery(parameters);
+    return statement;
+  }
+
+  /** Returns the integer in the first cell of the result, or 0 if there is none. */
+  long queryNumber(String sql) throws SQLException {
+    try (Cursor cursor = openCursor(sql)) {
+      return cursor.advanceRow() && cursor.readValue(0) instanceof Long number ? number : 0;
+    }
+  }
+
+  /** Returns the blob in the first cell of the result, or null if there is no row. */
+  byte @Nullable [] queryBytes(String sql, Object parameter) throws SQLException {
+    try (SqliteStatement cursor = openCursor(sql, parameter)) {
+      return cursor.advanceRow() ? cursor.readBytes(0) : null;
+    }
+  }
+
+  SnapshotProto.SnapshotMetadata readMetadata() throws SQLException {
+    return Messages.parseMessage(
+        SnapshotProto.SnapshotMetadata.parser(), readProperty(METADATA_KEY));
+  }
+
+  DataSummary readSummary() throws SQLException {
+    return DataSummary.fromProto(
+        Messages.parseMessage(SummaryProto.DataSummary.parser(), readProperty(SUMMARY_KEY)));
+  }
+
+  void writeProperties(SnapshotProto.SnapshotMetadata metadata, DataSummary summary)
+      throws SQLException {
+    String sql = "INSERT OR REPLACE INTO properties VALUES (?, ?)";
+    executeUpdate(sql, METADATA_KEY, metadata.toByteArray());
+    executeUpdate(sql, SUMMARY_KEY, summary.toProto().toByteArray());
+  }
+
+  @Override
+  public void close() {
+    Jdbc.closeConnection(connection);
+  }
+
+  private byte[] readProperty(String name) throws SQLException {
+    byte[] content = queryBytes("SELECT content FROM properties WHERE name = ?", name);
+    if (content == null) {
+      throw new SQLException("the file has no " + name);
+    }
+    return content;
+  }
+}

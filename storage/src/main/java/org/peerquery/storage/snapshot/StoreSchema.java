@@ -1,0 +1,112 @@
+package org.peerquery.storage.snapshot;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.peerquery.model.Column;
+import org.peerquery.model.Layout;
+import org.peerquery.model.Table;
+import org.peerquery.model.ValueType;
+import org.peerquery.proto.SnapshotProto;
+import org.peerquery.storage.catalog.PublishedColumn;
+import org.peerquery.storage.catalog.PublishedTable;
+import org.peerquery.storage.catalog.Schema;
+import org.peerquery.storage.catalog.Storage;
+import org.peerquery.storage.catalog.StoredColumn;
+import org.peerquery.storage.connector.ProbeMethod;
+
+/**
+ * Names the objects in a snapshot's file, and describes them to the evaluator. The table at index 3
+ * is {@code t3}, with the columns {@code c0}, {@code c1} and so on, so no name of the member's
+ * reaches SQL. Every column has an index.
+ */
+final class StoreSchema {
+  static final int FORMAT_VERSION = 1;
+
+  /** The index of a long text column holds this many bytes of each value. */
+  private static final int INDEXED_PREFIX_BYTES = 48;
+
+  private StoreSchema() {}
+
+  static String formatTableName(int tableIndex) {
+    return "t" + tableIndex;
+  }
+
+  static String formatColumnName(int column) {
+    return "c" + column;
+  }
+
+  /** Returns the names of the first {@code columnCount} columns, separated by commas. */
+  static String formatColumnList(int columnCount) {
+    return IntStream.range(0, columnCount)
+        .mapToObj(StoreSchema::formatColumnName)
+        .collect(Collectors.joining(", "));
+  }
+
+  /** Returns the index key of {@code operand}. It never descends as the value ascends. */
+  static String formatIndexKey(String operand, ValueType type, boolean isLongText) {
+    if (isLongText) {
+      return "substr(CAST(%s AS BLOB), 1, %d)".formatted(operand, INDEXED_PREFIX_BYTES);
+    }
+    return type == ValueType.DECIMAL ? "CAST(" + operand + " AS REAL)" : operand;
+  }
+
+  /** Returns whether a snapshot of {@code base} can take a diff to one of {@code layout}. */
+  static boolean hasSameColumns(Layout base, Layout layout) {
+    return listColumnTypes(base).equals(listColumnTypes(layout));
+  }
+
+  private static List<List<ValueType>> listColumnTypes(Layout layout) {
+    return layout.tables().stream()
+        .map(table -> table.columns().stream().map(Column::type).toList())
+        .toList();
+  }
+
+  /** The schema lists no code table, since its rows cannot change. */
+  static Schema createSchema(Layout layout, SnapshotProto.SnapshotMetadata metadata) {
+    boolean hasWordIndexes = metadata.getTokenizerVersion().equals(WordTokenizer.VERSION);
+    List<PublishedTable> tables = new ArrayList<>();
+    for (Table table : layout.tables()) {
+      List<Integer> longTextColumns = metadata.getTables(tables.size()).getLongTextColumnsList();
+      List<PublishedColumn> columns = new ArrayList<>();
+      for (Column column : table.columns()) {
+        String name = formatColumnName(columns.size());
+        boolean isLongText = longTextColumns.contains(columns.size());
+        StoredColumn stored =
+            new StoredColumn(
+                column.name(),
+                column.type(),
+                Storage.SNAPSHOT,
+                name,
+                formatIndexKey(name, column.type(), isLongText),
+                formatIndexKey("?", column.type(), isLongText),
+                /* indexed= */ true,
+                column.unique());
+        columns.add(
+            new PublishedColumn(
+                stored,
+                column.type(),
+                Set.of(),
+                hasWordIndexes && column.type() == ValueType.TEXT
+                    ? ProbeMethod.SNAPSHOT_WORDS
+                    : ProbeMethod.SNAPSHOT));
+      }
+      tables.add(
+          new PublishedTable(
+              tables.size(),
+              /* view= */ false,
+              formatTableName(tables.size()),
+              List.copyOf(columns),
+              List.of()));
+    }
+    return new Schema(
+        metadata.getSnapshotId(),
+        layout,
+        layout.computeFingerprint(),
+        List.copyOf(tables),
+        List.of(),
+        Schema.UNKNOWN.omissions());
+  }
+}

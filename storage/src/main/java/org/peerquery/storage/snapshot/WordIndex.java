@@ -1,0 +1,197 @@
+package org.peerquery.storage.snapshot;
+
+import java.nio.charset.StandardCharsets;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.peerquery.storage.connector.Cursor;
+
+/**
+ * Writes the word index of one table: an FTS5 table of the rows by word, and a vocabulary, whose
+ * scan finds the words that contain a substring (journal/snapshot-store.md). Used by one thread.
+ *
+ * <p>Each word is stored after its column's tag. A word above {@link #MAX_WORD_BYTES} is stored as
+ * the tag alone, which every probe includes.
+ */
+final class WordIndex {
+  static final int MAX_WORD_BYTES = 256;
+  private static final int BUFFER_BYTES = 8 << 20;
+
+  private final StoreConnection connection;
+  private final String postings;
+  private final String vocabulary;
+  private final List<Integer> textColumns;
+  private final byte[][] columnTags;
+  private final String selectSql;
+  private final WordTokenizer tokenizer = new WordTokenizer();
+  private final WordTokenizer.WordVisitor appender = this::appendWord;
+  private byte[] document = new byte[1024];
+  private int documentLength;
+  private byte[] currentTag = {};
+
+  /** {@code textColumns} must not be empty. */
+  WordIndex(StoreConnection connection, int tableIndex, List<Integer> textColumns) {
+    this.connection = connection;
+    this.postings = formatPostingsName(tableIndex);
+    this.vocabulary = formatVocabularyName(tableIndex);
+    this.textColumns = textColumns;
+    this.columnTags =
+        textColumns.stream()
+            .map(column -> formatColumnTag(column).getBytes(StandardCharsets.UTF_8))
+            .toArray(byte[][]::new);
+    this.selectSql =
+        "SELECT id, %s FROM %s"
+            .formatted(
+                textColumns.stream()
+                    .map(StoreSchema::formatColumnName)
+                    .collect(Collectors.joining(", ")),
+                StoreSchema.formatTableName(tableIndex));
+  }
+
+  static String formatPostingsName(int tableIndex) {
+    return "postings" + tableIndex;
+  }
+
+  static String formatVocabularyName(int tableIndex) {
+    return "vocabulary" + tableIndex;
+  }
+
+  /** Returns one character that FTS5's {@code ascii} tokenizer keeps as it is. */
+  static String formatColumnTag(int column) {
+    return Character.toString(column < 26 ? 'a' + column : 0x100 + column);
+  }
+
+  void dropIndex() throws SQLException {
+    connection.executeSql("DROP TABLE IF EXISTS " + postings);
+    connection.executeSql("DROP TABLE IF EXISTS " + vocabulary);
+  }
+
+  /**
+   * Indexes all rows, and returns the columns whose values exceed {@code longTextLength} characters
+   * on average.
+   */
+  List<Integer> buildIndex(int longTextLength, LongConsumer rowListener) throws SQLException {
+    connection.executeSql(
+        "CREATE VIRTUAL TABLE %s USING fts5(words, content = '', columnsize = 0, detail = none, tokenize = ascii)"
+            .formatted(postings));
+    setOption("automerge", 0);
+    setOption("hashsize", BUFFER_BYTES);
+    setOption("secure-delete", 1);
+    long[] excessLengths = new long[textColumns.size()];
+    String insertSql = formatInsertSql();
+    try (Cursor rows = connection.openCursor(selectSql)) {
+      while (rows.advanceRow()) {
+        documentLength = 0;
+        for (int index = 0; index < columnTags.length; index++) {
+          if (rows.readValue(index + 1) instanceof String text) {
+            excessLengths[index] += text.length() - longTextLength;
+            appendText(index, text);
+          }
+        }
+        connection.executeUpdate(insertSql, rows.readValue(0), copyDocument());
+        rowListener.accept(1);
+      }
+    }
+    connection.executeSql("INSERT INTO %1$s (%1$s) VALUES ('optimize')".formatted(postings));
+    connection.executeSql(
+        "CREATE TABLE %s (word TEXT PRIMARY KEY) WITHOUT ROWID".formatted(vocabulary));
+    connection.executeSql(
+        "CREATE VIRTUAL TABLE temp.terms USING fts5vocab(main, %s, row)".formatted(postings));
+    connection.executeSql("INSERT INTO %s SELECT term FROM temp.terms".formatted(vocabulary));
+    connection.executeSql("DROP TABLE temp.terms");
+    return IntStream.range(0, excessLengths.length)
+        .filter(index -> excessLengths[index] > 0)
+        .mapToObj(textColumns::get)
+        .toList();
+  }
+
+  /** Indexes the stored row {@code rowId}. */
+  void insertRow(long rowId) throws SQLException {
+    connection.executeUpdate(formatInsertSql(), rowId, readDocument(rowId));
+    recordWords("INSERT OR IGNORE INTO " + vocabulary + " VALUES (?)");
+  }
+
+  /** Removes the row {@code rowId}, which must still be stored. Needs {@link #finishUpdate}. */
+  void deleteRow(long rowId) throws SQLException {
+    connection.executeUpdate(
+        "INSERT INTO " + postings + " (" + postings + ", rowid, words) VALUES ('delete', ?, ?)",
+        rowId,
+        readDocument(rowId));
+    recordWords("INSERT OR IGNORE INTO temp.deleted_words VALUES (?)");
+  }
+
+  void beginUpdate() throws SQLException {
+    connection.executeSql("CREATE TEMP TABLE deleted_words (word TEXT PRIMARY KEY) WITHOUT ROWID");
+  }
+
+  /** Erases the words that only deleted rows had. */
+  void finishUpdate() throws SQLException {
+    connection.executeSql(
+        """
+        DELETE FROM %2$s WHERE word IN (SELECT word FROM temp.deleted_words
+        WHERE NOT EXISTS (SELECT 1 FROM %1$s WHERE %1$s MATCH '"' || word || '"'))"""
+            .formatted(postings, vocabulary));
+    connection.executeSql("DROP TABLE temp.deleted_words");
+  }
+
+  private String formatInsertSql() {
+    return "INSERT INTO " + postings + " (rowid, words) VALUES (?, ?)";
+  }
+
+  private void setOption(String name, int value) throws SQLException {
+    connection.executeSql(
+        "INSERT INTO %1$s (%1$s, rank) VALUES ('%2$s', %3$d)".formatted(postings, name, value));
+  }
+
+  private byte[] readDocument(long rowId) throws SQLException {
+    documentLength = 0;
+    try (Cursor row = connection.openCursor(selectSql + " WHERE id = ?", rowId)) {
+      boolean hasRow = row.advanceRow();
+      for (int index = 0; hasRow && index < columnTags.length; index++) {
+        if (row.readValue(index + 1) instanceof String text) {
+          appendText(index, text);
+        }
+      }
+    }
+    return copyDocument();
+  }
+
+  /** Runs {@code insertSql} for each word of the current document. */
+  private void recordWords(String insertSql) throws SQLException {
+    for (int start = 0, end = 0; end < documentLength; end++) {
+      if (document[end] == ' ') {
+        connection.executeUpdate(
+            insertSql, new String(document, start, end - start, StandardCharsets.UTF_8));
+        start = end + 1;
+      }
+    }
+  }
+
+  private byte[] copyDocument() {
+    return Arrays.copyOf(document, documentLength);
+  }
+
+  private void appendText(int textColumnIndex, String text) {
+    currentTag = columnTags[textColumnIndex];
+    tokenizer.visitWords(text, /* usesSecondSpelling= */ false, appender);
+    if (WordTokenizer.hasSecondSpelling(text)) {
+      tokenizer.visitWords(text, /* usesSecondSpelling= */ true, appender);
+    }
+  }
+
+  private void appendWord(byte[] bytes, int length, boolean isFirst, boolean isLast) {
+    int storedLength = length > MAX_WORD_BYTES ? 0 : length;
+    if (documentLength + currentTag.length + storedLength >= document.length) {
+      document = Arrays.copyOf(document, 2 * document.length);
+    }
+    for (byte tagByte : currentTag) {
+      document[documentLength++] = tagByte;
+    }
+    System.arraycopy(bytes, 0, document, documentLength, storedLength);
+    documentLength += storedLength;
+    document[documentLength++] = ' ';
+  }
+}

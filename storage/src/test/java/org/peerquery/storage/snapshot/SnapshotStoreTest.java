@@ -1,0 +1,281 @@
+package org.peerquery.storage.snapshot;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.peerquery.logic.Goal;
+import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.UnreachedReason;
+import org.peerquery.storage.SqliteFixture;
+import org.peerquery.storage.Subqueries;
+import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.connector.Jdbc;
+import org.peerquery.storage.scheduler.EvaluatorCounters;
+import org.peerquery.storage.scheduler.SubqueryEvaluator;
+
+class SnapshotStoreTest {
+  private static final String LETTERS_SQL =
+      """
+      CREATE TABLE letter (id INTEGER PRIMARY KEY, title TEXT);
+      INSERT INTO letter VALUES (1, 'To Goethe'), (2, 'To Schiller');
+      """;
+
+  @TempDir Path directory;
+  private SnapshotStore store;
+
+  @BeforeEach
+  void openStore() throws IOException {
+    store = openStore("owner");
+  }
+
+  @AfterEach
+  void closeStore() {
+    store.close();
+  }
+
+  @Test
+  void idDependsOnRowsAndLayoutAlone() throws Exception {
+    Catalog catalog =
+        SqliteFixture.createCatalog(
+            directory, "CREATE TABLE t (v TEXT); INSERT INTO t VALUES ('ä'), ('b')", "tables: all");
+    Snapshot first = exportSnapshot(catalog, null);
+    SqliteFixture.executeSql(
+        directory,
+        "DELETE FROM t; INSERT INTO t VALUES ('b'), ('a\u0308'), ('b'); CREATE INDEX i ON t (v)");
+    assertThat(exportSnapshot(catalog, first)).isSameAs(first);
+    assertThat(exportSnapshot(catalog, null)).isSameAs(first);
+
+    Snapshot relaid =
+        exportSnapshot(SqliteFixture.openCatalog(directory, "tables: all\nlocal: [t.v]"), first);
+    assertThat(relaid.getId()).isNotEqualTo(first.getId());
+    SqliteFixture.executeSql(directory, "DELETE FROM t WHERE v = 'b'");
+    assertThat(exportSnapshot(catalog, first).getId()).isNotIn(first.getId(), relaid.getId());
+  }
+
+  @Test
+  void olderSnapshotAnswersUntilItIsDeleted() throws Exception {
+    Catalog catalog = SqliteFixture.createCatalog(directory, LETTERS_SQL, "tables: all");
+    Snapshot first = exportSnapshot(catalog, null);
+    SqliteFixture.executeSql(directory, "UPDATE letter SET title = 'To Herder' WHERE id = 2");
+    Snapshot second = exportSnapshot(catalog, first);
+    Files.delete(directory.resolve("catalog.db"));
+
+    assertThat(readTitles(first)).containsExactlyInAnyOrder("To Goethe", "To Schiller");
+    assertThat(readTitles(second)).containsExactlyInAnyOrder("To Goethe", "To Herder");
+    store.deleteSnapshot(first.getId());
+    assertThat(selectTitles(first).result().failure()).isEqualTo(UnreachedReason.UNREACHABLE);
+    try (SnapshotStore reopened = openStore("owner")) {
+      assertThat(reopened.listSnapshots())
+          .extracting(Snapshot::getId)
+          .containsExactly(second.getId());
+    }
+  }
+
+  @Test
+  void foreignKeysJoinAsUnderTheirCollation() throws Exception {
+    Catalog catalog =
+        SqliteFixture.createCatalog(
+            directory,
+            """
+            CREATE TABLE archive (code TEXT COLLATE NOCASE PRIMARY KEY);
+            CREATE TABLE letter (code TEXT REFERENCES archive, title TEXT);
+            INSERT INTO archive VALUES ('StA'); INSERT INTO letter VALUES ('STA', 'To Goethe');
+            """,
+            "tables: all");
+    Snapshot snapshot = exportSnapshot(catalog, null);
+    Goal join =
+        Subqueries.createGoal(
+            List.of(Subqueries.createAtom(0, 0), Subqueries.createAtom(1, 0, 1)), 0, 1);
+    assertThat(
+            Subqueries.formatRows(
+                Subqueries.runTask(
+                    snapshot,
+                    Subqueries.createTask(snapshot.getLayout(), Subqueries.selectAll(), join))))
+        .containsExactly("[StA, To Goethe]");
+  }
+
+  @Test
+  void mirrorFollowsDiffsAndRefusesOthers() throws Exception {
+    Catalog catalog = SqliteFixture.createCatalog(directory, LETTERS_SQL, "tables: all");
+    Snapshot first = exportSnapshot(catalog, null);
+    SqliteFixture.executeSql(directory, "UPDATE letter SET title = 'To Herder' WHERE id = 2");
+    Snapshot second = exportSnapshot(catalog, first);
+    Path diff = store.findDiffFile(second.getId());
+    try (SnapshotStore mirror = openStore("mirror")) {
+      assertThatThrownBy(() -> mirror.applyDiff(diff, SnapshotProgress.IGNORED))
+          .hasMessageContaining("needs the snapshot");
+      Path copy = directory.resolve("copy");
+      first.writeRows(copy);
+      assertThat(mirror.applyDiff(copy, SnapshotProgress.IGNORED).getId()).isEqualTo(first.getId());
+
+      byte[] bytes = Files.readAllBytes(diff);
+      String text = new String(bytes, StandardCharsets.ISO_8859_1);
+      for (byte[] damaged :
+          List.of(
+              text.replace("Herder", "Hegel ").getBytes(StandardCharsets.ISO_8859_1),
+              Arrays.copyOf(bytes, bytes.length - 3),
+              new byte[0])) {
+        Files.write(copy, damaged);
+        assertThatThrownBy(() -> mirror.applyDiff(copy, SnapshotProgress.IGNORED))
+            .isInstanceOf(PeerQueryException.class);
+      }
+      assertThat(directory.resolve("mirror").toFile().list()).hasSize(1);
+      assertThat(readTitles(mirror.applyDiff(diff, SnapshotProgress.IGNORED)))
+          .containsExactlyInAnyOrder("To Goethe", "To Herder");
+    }
+  }
+
+  @Test
+  void diffOfALargeTableHoldsOnlyTheChange() throws Exception {
+    Catalog catalog = createLargeCatalog(80_000);
+    Snapshot first = exportSnapshot(catalog, null);
+    SqliteFixture.executeSql(directory, "UPDATE letter SET title = 'changed' WHERE id % 1000 = 0");
+    Snapshot second = exportSnapshot(catalog, first);
+    try (DiffFile diff = new DiffFile(store.findDiffFile(second.getId()))) {
+      assertThat(diff.getCounts(0).getInsertedCount()).isEqualTo(80);
+      assertThat(diff.getCounts(0).getDeletedCount()).isEqualTo(80);
+    }
+    assertThat(second.getRowCount()).isEqualTo(80_000);
+    assertThat(exportSnapshot(catalog, null)).isSameAs(second);
+  }
+
+  /** The first divisor updates the indexes, and the second rebuilds them. */
+  @ParameterizedTest
+  @ValueSource(ints = {29, 9})
+  void withdrawnRowsLeaveNoBytes(int divisor) throws Exception {
+    Catalog catalog = createLargeCatalog(20_000);
+    Snapshot snapshot = exportSnapshot(catalog, null);
+    for (int remainder = 0; remainder < 4; remainder++) {
+      String condition =
+          " FROM letter WHERE title LIKE '%zq%' AND id % " + divisor + " = " + remainder;
+      Set<String> withdrawn;
+      try (Connection connection = SqliteFixture.openWriter(directory)) {
+        withdrawn =
+            Set.copyOf(Jdbc.queryColumn(connection, "SELECT substr(title, -12)" + condition));
+      }
+      SqliteFixture.executeSql(
+          directory,
+          "DELETE"
+              + condition
+              + "; INSERT INTO letter (title) SELECT substr(title, 1, 9) || ' again' FROM letter WHERE id % 200 = 7");
+      Snapshot previous = snapshot;
+      snapshot = exportSnapshot(catalog, previous);
+      assertThat(findMarkers().containsAll(withdrawn)).isTrue();
+      store.deleteSnapshot(previous.getId());
+      assertThat(findMarkers().stream().filter(withdrawn::contains)).isEmpty();
+    }
+  }
+
+  @Test
+  void failedExportKeepsTheSnapshotAndLeavesNoFile() throws Exception {
+    Catalog catalog = SqliteFixture.createCatalog(directory, LETTERS_SQL, "tables: all");
+    Snapshot first = exportSnapshot(catalog, null);
+    SqliteFixture.executeSql(directory, "DELETE FROM letter WHERE id = 2");
+    assertThatThrownBy(
+            () ->
+                store.exportSnapshot(
+                    catalog,
+                    first,
+                    (_, _, _) -> {
+                      throw new IllegalStateException("failed while indexing");
+                    }))
+        .hasMessage("failed while indexing");
+    Files.delete(directory.resolve("catalog.db"));
+    assertThatThrownBy(() -> exportSnapshot(catalog, first))
+        .hasMessageContaining("Cannot read the database");
+    assertThat(directory.resolve("owner").toFile().list()).hasSize(1);
+    assertThat(readTitles(first)).containsExactlyInAnyOrder("To Goethe", "To Schiller");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"WAL", "DELETE"})
+  void exportReadsOneCommittedState(String journalMode) throws Exception {
+    Catalog catalog = createLargeCatalog(5000);
+    SqliteFixture.executeSql(directory, "PRAGMA journal_mode = " + journalMode);
+    AtomicBoolean hasWritten = new AtomicBoolean();
+    Snapshot snapshot =
+        store.exportSnapshot(
+            catalog,
+            null,
+            (_, _, _) -> {
+              try {
+                if (!hasWritten.getAndSet(true)) {
+                  SqliteFixture.executeSql(
+                      directory, "UPDATE letter SET title = 'both' WHERE id IN (1, 5000)");
+                }
+              } catch (SQLException e) {
+                throw new AssertionError("the export blocked the first write", e);
+              }
+            });
+    assertThat(Collections.frequency(readTitles(snapshot), "both")).isIn(0, 2);
+  }
+
+  /** Each title ends with a marker of 12 characters that no other has. */
+  private Catalog createLargeCatalog(int rowCount) throws Exception {
+    return SqliteFixture.createCatalog(
+        directory,
+        """
+        CREATE TABLE letter (id INTEGER PRIMARY KEY, title TEXT);
+        WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < %d)
+        INSERT INTO letter SELECT i, printf('%%d letter %%08xzq%%010d', i * 7919 %% 1000, i * 2654435761 %% 4294967296, i) FROM n;
+        """
+            .formatted(rowCount),
+        "tables: all");
+  }
+
+  private Set<String> findMarkers() throws IOException {
+    Set<String> markers = new HashSet<>();
+    for (File file : directory.resolve("owner").toFile().listFiles()) {
+      Pattern.compile("zq\\d{10}")
+          .matcher(Files.readString(file.toPath(), StandardCharsets.ISO_8859_1))
+          .results()
+          .forEach(match -> markers.add(match.group()));
+    }
+    return markers;
+  }
+
+  private SnapshotStore openStore(String name) throws IOException {
+    return new SnapshotStore(directory.resolve(name), new EvaluatorCounters());
+  }
+
+  private Snapshot exportSnapshot(Catalog catalog, Snapshot base) throws IOException {
+    return store.exportSnapshot(catalog, base, SnapshotProgress.IGNORED);
+  }
+
+  private static List<Object> readTitles(Snapshot snapshot) {
+    SubqueryEvaluator.Completion completion = selectTitles(snapshot);
+    assertThat(completion.stateId()).isEqualTo(snapshot.getId());
+    return completion.result().rows().stream().map(row -> row.get(1)).toList();
+  }
+
+  private static SubqueryEvaluator.Completion selectTitles(Snapshot snapshot) {
+    Goal goal = Subqueries.createGoal(List.of(Subqueries.createAtom(0, 0, 1)), 0, 1);
+    CompletableFuture<SubqueryEvaluator.Completion> completion = new CompletableFuture<>();
+    snapshot.submitBatch(
+        List.of(Subqueries.createTask(snapshot.getLayout(), Subqueries.selectAll(), goal)),
+        completions -> completion.complete(completions.getFirst()));
+    return completion.orTimeout(Subqueries.TIMEOUT_MILLIS, TimeUnit.MILLISECONDS).join();
+  }
+}
