@@ -1,6 +1,5 @@
 package org.peerquery.rewrite;
 
-import com.github.benmanes.caffeine.cache.Cache;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -50,11 +49,8 @@ final class GoalPlanner {
   private final SubqueryBuilder subqueryBuilder;
   private final List<RewritingSearch.Gap> gaps = new ArrayList<>();
 
-  GoalPlanner(
-      CompiledGraph graph,
-      RootGoal root,
-      Cache<SubqueryBuilder.EncodingKey, SubqueryBuilder.Encoding> encodings,
-      Deadline deadline) {
+  GoalPlanner(CompiledGraph graph, RootGoal root, Deadline deadline) {
+
     this.graph = graph;
     this.root = root;
     abortDeadline = QueryBudget.createAbortDeadline(deadline);
@@ -62,8 +58,7 @@ final class GoalPlanner {
     FactorUnfolder unfolder = new FactorUnfolder(workspace, strictColumns);
     FactorContainment containment = new FactorContainment(workspace);
     search = new RewritingSearch(graph, unfolder, containment, deadline);
-    subqueryBuilder =
-        new SubqueryBuilder(workspace, unfolder, containment, strictColumns, encodings);
+    subqueryBuilder = new SubqueryBuilder(unfolder, containment, strictColumns);
   }
 
   Result planGoal() {

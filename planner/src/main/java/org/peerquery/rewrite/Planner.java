@@ -1,7 +1,5 @@
 package org.peerquery.rewrite;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,25 +27,13 @@ public final class Planner {
   /** The atoms past which a root goal from a network-scoped mapping shows that such goals grow. */
   private static final int MAX_DERIVED_ATOM_COUNT = 12;
 
-  private static final int ENCODING_OVERHEAD_BYTES = 400;
-
   private final CompiledGraphCache graphs;
   private final PlanCache planCache;
-  private final Cache<SubqueryBuilder.EncodingKey, SubqueryBuilder.Encoding> encodings;
 
   public Planner() {
     long heapBytes = Runtime.getRuntime().maxMemory();
     planCache = new PlanCache(heapBytes / 10);
     graphs = new CompiledGraphCache(heapBytes / 3, planCache::retainPlans);
-    encodings =
-        Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .maximumWeight(heapBytes / 10)
-            .weigher(
-                (SubqueryBuilder.EncodingKey key, SubqueryBuilder.Encoding encoding) ->
-                    ENCODING_OVERHEAD_BYTES * key.goals().size()
-                        + (encoding.subquery() == null ? 0 : encoding.subquery().getBytes().length))
-            .build();
   }
 
   /**
@@ -120,7 +106,7 @@ public final class Planner {
   }
 
   private GoalPlanner.Result searchGoal(RootGoal root, CompiledGraph graph, Deadline deadline) {
-    GoalPlanner.Result result = new GoalPlanner(graph, root, encodings, deadline).planGoal();
+    GoalPlanner.Result result = new GoalPlanner(graph, root, deadline).planGoal();
     graphs.limitMemos(graph);
     return result;
   }

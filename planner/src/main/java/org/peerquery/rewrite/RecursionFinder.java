@@ -1,6 +1,5 @@
 package org.peerquery.rewrite;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -58,9 +57,7 @@ public final class RecursionFinder {
       Goal goal = workspace.minimizeGoal(raw);
       BitSet strictColumns = GoalFactorizer.findStrictColumns(goal);
       for (Recursion recursion :
-          new GoalPlanner(
-                  compiled, new RootGoal(peer, goal), Caffeine.newBuilder().build(), deadline)
-              .findRecursions()) {
+          new GoalPlanner(compiled, new RootGoal(peer, goal), deadline).findRecursions()) {
         int prefixLength = recursion.rewriting().getDepth() - recursion.mappings().size();
         List<Recursion.Step> steps = recursion.steps();
         candidates.add(

@@ -42,7 +42,7 @@ final class AnchorChoice {
    * table.
    */
   private static int[] scoreAnchor(Goal anchored, Table table, Layout layout) {
-    List<Integer> key = table.primaryKey().isEmpty() ? table.recordColumns() : table.primaryKey();
+    List<Integer> key = table.getRecordKey();
     int outputFactorCount = 0;
     int keyJoinCount = 0;
     for (Goal factor : FactorSplitter.splitGoal(anchored, new BitSet())) {

@@ -6,8 +6,11 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Constraint;
+import org.peerquery.logic.Domain;
+import org.peerquery.logic.DomainPushdown;
 import org.peerquery.logic.Output;
 import org.peerquery.logic.Term;
+import org.peerquery.model.ValueFunction;
 import org.peerquery.rewrite.term.Guards;
 import org.peerquery.rewrite.term.TermSimplifier;
 import org.peerquery.rewrite.term.Variables;
@@ -28,6 +31,15 @@ public final class Conversion {
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   public record Application(@Nullable Conversion conversion, int[] arguments) {}
 
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Preimages(Term term, Domain domain, @Nullable Domain[] byArgument) {}
+
+  /**
+   * A query needs the same few preimages for each peer in turn. Entries are immutable, so a race
+   * only loses one.
+   */
+  private static final @Nullable Preimages[] RECENT_PREIMAGES = new Preimages[256];
+
   private static final int[] NO_COVER = new int[0];
 
   /** Past this, a cover is searched only with the arguments in their given order. */
@@ -42,6 +54,10 @@ public final class Conversion {
   private final MemoTable<Application> compositions = new MemoTable<>();
   private final MemoTable<int[]> covers = new MemoTable<>();
 
+  private final boolean isReversible;
+
+  private final int termHash;
+
   /** The variables of {@code output} are the arguments, from 0 to {@code arity - 1}. */
   Conversion(ConversionTable table, int id, Output output, int arity) {
     this.table = table;
@@ -50,6 +66,34 @@ public final class Conversion {
     this.arity = arity;
     ownArguments = IntStream.range(0, arity).toArray();
     depth = TermSimplifier.measureDepth(output);
+    isReversible = isReversible(output.term());
+    termHash = output.term().hashCode();
+  }
+
+  private static boolean isReversible(Term term) {
+    return !(term instanceof Term.Call call)
+        || (!(call.function() instanceof ValueFunction.OneWay)
+            && !(call.function() instanceof ValueFunction.CodeList)
+            && call.arguments().stream().allMatch(Conversion::isReversible));
+  }
+
+  /**
+   * Returns for each argument a domain that it lies in if the result lies in {@code domain}, or
+   * null. A column of codes has nearly every value that a filter asks for, so it gets null too.
+   */
+  @SuppressWarnings("ReferenceEquality") // The peers of one request share its domain.
+  @Nullable Domain[] findPreimages(Domain domain) {
+    int slot = (termHash + System.identityHashCode(domain)) & (RECENT_PREIMAGES.length - 1);
+    Preimages known = RECENT_PREIMAGES[slot];
+    if (known == null || known.domain() != domain || !known.term().equals(output.term())) {
+      @Nullable Domain[] byArgument = new Domain[arity];
+      if (isReversible) {
+        DomainPushdown.pushDomain(output.term(), domain, byArgument);
+      }
+      known = new Preimages(output.term(), domain, byArgument);
+      RECENT_PREIMAGES[slot] = known;
+    }
+    return known.byArgument();
   }
 
   int getId() {

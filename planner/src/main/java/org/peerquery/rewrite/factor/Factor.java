@@ -15,6 +15,7 @@ import org.peerquery.logic.Goal;
 import org.peerquery.logic.Interval;
 import org.peerquery.logic.Output;
 import org.peerquery.rewrite.term.Goals;
+import org.peerquery.rewrite.term.Outputs;
 import org.peerquery.rewrite.term.TermSimplifier;
 import org.peerquery.rewrite.unfold.Workspace;
 
@@ -27,6 +28,8 @@ import org.peerquery.rewrite.unfold.Workspace;
  * about it. A {@link FactorTable} interns it. Thread-safe.
  */
 public final class Factor {
+  static final long NO_SOURCE = -1;
+
   private static final AtomicInteger NEXT_ID = new AtomicInteger();
 
   /** The signatures use their low half for tables and their high half for anchor columns. */
@@ -43,6 +46,8 @@ public final class Factor {
   private final MemoTable<Factor> derivedFactors = new MemoTable<>();
 
   private final FactorList list;
+  private final long[] slotSources;
+  private final int partCount;
 
   private long knownSlots;
   private long conditionSignature;
@@ -60,6 +65,9 @@ public final class Factor {
     readsAnchorAlone =
         goal.required().getAtomArray().length == 1 && goal.getGroupArrays().length == 0;
     list = new FactorList(null, this);
+    slotSources = new long[slotCount];
+    Arrays.setAll(slotSources, this::findSlotSource);
+    partCount = Goals.countParts(goal) - 2;
     Atom anchor = Anchors.findAnchor(goal);
     anchorTable = anchor == null ? Anchors.NO_TABLE : anchor.getTableIndex();
     anchorColumns =
@@ -84,6 +92,33 @@ public final class Factor {
           Goals.findDomain(goal.required(), Objects.requireNonNull(anchor).getVariable(column));
       filterSignature |= domain == null || domain.containsAll(Domain.VALUES) ? 0 : 1L << column;
     }
+  }
+
+  private long findSlotSource(int slot) {
+    Conjunction required = goal.required();
+    Output output = Outputs.findOutput(required.getOutputArray(), slot + 1);
+    for (Atom atom : required.getAtomArray()) {
+      for (int column = 0; output != null && column < atom.getWidth(); column++) {
+        if (atom.getVariable(column) != Atom.UNUSED
+            && atom.getVariable(column) == output.getCopiedVariable()) {
+          return (long) atom.getTableIndex() << Integer.SIZE | column;
+        }
+      }
+    }
+    return NO_SOURCE;
+  }
+
+  /**
+   * Returns the column that the required part copies {@code slot} from, with its table's index in
+   * the high half, or {@link #NO_SOURCE}.
+   */
+  long getSlotSource(int slot) {
+    return slotSources[slot];
+  }
+
+  /** Counts the parts beside the required conjunction and its anchor, which factors share. */
+  int getPartCount() {
+    return partCount;
   }
 
   /** Returns the signature of {@code part}. */

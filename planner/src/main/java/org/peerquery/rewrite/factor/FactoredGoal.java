@@ -103,6 +103,15 @@ public final class FactoredGoal {
     return size + depth;
   }
 
+  /** Returns about the {@link Goals#countParts parts} of the assembled goal. */
+  public int countParts() {
+    int count = 0;
+    for (Factor factor : factors) {
+      count += factor.getPartCount();
+    }
+    return count;
+  }
+
   /** Counts the filters and guards, each of which can cost rows or cells. */
   public int countRestrictions() {
     int count = 0;

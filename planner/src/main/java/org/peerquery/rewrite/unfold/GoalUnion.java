@@ -14,7 +14,7 @@ public final class GoalUnion {
   public record Member(Goal goal, int originIndex) {}
 
   /** The most {@link Goals#countParts parts} in a goal, within what peers accept. */
-  private static final int MAX_PART_COUNT = 400;
+  public static final int MAX_PART_COUNT = 400;
 
   private final Workspace workspace;
   private final List<Member> members = new ArrayList<>(2);
@@ -31,19 +31,12 @@ public final class GoalUnion {
   public void addGoal(Goal raw, int originIndex) {
     if (!containsGoal(raw)) {
       Goal goal = workspace.minimizeGoal(raw);
-      if (!isOversized(goal)) {
+      if (Goals.countParts(goal) > MAX_PART_COUNT) {
+        complete = false;
+      } else {
         members.removeIf(member -> workspace.containsGoal(goal, member.goal()));
+        members.add(new Member(goal, originIndex));
       }
-      appendGoal(goal, originIndex);
-    }
-  }
-
-  /** Adds {@code goal} as it is, unless it is too large. */
-  public void appendGoal(Goal goal, int originIndex) {
-    if (isOversized(goal)) {
-      complete = false;
-    } else {
-      members.add(new Member(goal, originIndex));
     }
   }
 
@@ -63,10 +56,6 @@ public final class GoalUnion {
         }
       }
     }
-  }
-
-  private static boolean isOversized(Goal goal) {
-    return Goals.countParts(goal) > MAX_PART_COUNT;
   }
 
   /** Returns false if a goal was left out for its size. */
