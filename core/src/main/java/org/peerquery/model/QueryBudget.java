@@ -78,6 +78,11 @@ public final class QueryBudget {
     return planning.shortenBy(-Math.max(MIN_ABORT_DELAY_MILLIS, planning.getRemainingMillis() / 6));
   }
 
+  /** Reserves a third for the subqueries of the peers that a chase cannot finish. */
+  public static Deadline createChaseDeadline(Deadline coordinator) {
+    return coordinator.shortenBy(coordinator.getRemainingMillis() / 3);
+  }
+
   /** Reserves the time to merge and write a partial answer. */
   public static Deadline createPeerDeadline(Deadline coordinator) {
     return coordinator.shortenBy(

@@ -77,7 +77,7 @@ final class PlanGaps {
       warnings.add(
           "rewriting does not close on the cycle of the mappings "
               + String.join(", ", recursion.mappings().reversed())
-              + ", so the answer may lack rows; if each round can link more records, 'peerquery network check' reports recursive_cycle with an example and the remedy");
+              + ", so the peers that feed it are covered only if they are few and small; if each round can link more records, 'peerquery network check' reports recursive_cycle with an example and the remedy");
     }
     if (timedOut && !(gaps.isEmpty() && singlePeers.isEmpty())) {
       warnings.add("rewriting ran out of time; repeat the query, or use a larger timeout_ms");

@@ -76,7 +76,8 @@ public final class Planner {
                 compiled,
                 askerIndex,
                 goalPlans.values(),
-                results.values().stream().flatMap(result -> result.stops().stream()).toList()));
+                results.values().stream().flatMap(result -> result.stops().stream()).toList()),
+        graph);
   }
 
   /** Compiles {@code graph} ahead of the first query that needs it. */

@@ -44,9 +44,15 @@ final class Chase {
   private final MappingGraph graph;
   private final CompiledGraph compiledGraph;
   private final ChaseLimits limits;
+  private final ChaseBudget budget;
   private final Map<String, List<Mapping>> mappingsBySource;
 
   Chase(MappingGraph graph, CompiledGraph compiledGraph, ChaseLimits limits) {
+    this(graph, compiledGraph, limits, ChaseBudget.UNLIMITED);
+  }
+
+  Chase(MappingGraph graph, CompiledGraph compiledGraph, ChaseLimits limits, ChaseBudget budget) {
+    this.budget = budget;
     this.graph = graph;
     this.compiledGraph = compiledGraph;
     this.limits = limits;
@@ -63,12 +69,15 @@ final class Chase {
   Closure followPaths(String peer, Instance start, boolean stored) {
     Closure closure = new Closure(start, new HashMap<>(), new HashSet<>());
     Deque<Arrival> arrivals = new ArrayDeque<>(List.of(new Arrival(peer, start, stored)));
+    budget.reserveRows(start.countRows());
     while (!arrivals.isEmpty()) {
       Arrival arrival = arrivals.remove();
       Instance instance = arrival.instance();
       List<Instance> expanded =
           closure.instances().computeIfAbsent(arrival.peer(), _ -> new ArrayList<>());
-      if (instance.countRows() == 0 || expanded.stream().anyMatch(instance::isContainedIn)) {
+      if (instance.countRows() == 0
+          || expanded.stream().anyMatch(other -> instance.isContainedIn(other, budget))) {
+        budget.reserveRows(-instance.countRows());
         continue;
       }
       if (expanded.size() == limits.instanceCount()) {
@@ -80,11 +89,9 @@ final class Chase {
           arrival.stored() ? instance : Instance.createEmpty(graph.getLayout(arrival.peer()));
       for (Mapping mapping : mappingsBySource.getOrDefault(arrival.peer(), List.of())) {
         if (!mapping.networkScope()) {
-          arrivals.add(
-              new Arrival(
-                  mapping.target(),
-                  applyMapping(mapping, instance, storedRows, closure.unfinishedPeers()),
-                  false));
+          Instance output = applyMapping(mapping, instance, storedRows, closure.unfinishedPeers());
+          budget.reserveRows(output.countRows());
+          arrivals.add(new Arrival(mapping.target(), output, false));
         }
       }
     }
@@ -105,6 +112,11 @@ final class Chase {
       hasGrown = false;
       for (Mapping mapping :
           graph.mappings().values().stream().filter(Mapping::networkScope).toList()) {
+        if (closures.get().stream()
+            .noneMatch(each -> each.instances().containsKey(mapping.source()))) {
+          // No origin reaches the source, so no path carries the target's code rows.
+          continue;
+        }
         Closure stored = storedClosures.get(mapping.source());
         Instance storedRows =
             stored == null
@@ -124,7 +136,7 @@ final class Chase {
                 uniteInstances(mapping.source(), closures.get()),
                 storedRows,
                 previous.unfinishedPeers());
-        if (Homomorphism.canMapInto(output, previous.start())) {
+        if (Homomorphism.canMapInto(output, previous.start(), budget)) {
           continue;
         }
         if (round >= limits.roundCount()) {
@@ -179,6 +191,7 @@ final class Chase {
             rule,
             rule.select().storedOnly() ? storedRows : input,
             keys,
+            budget,
             row -> {
               if (rowCount.incrementAndGet() > limits.rowCount() || hasOversizedText(row, rule)) {
                 throw new LimitException();

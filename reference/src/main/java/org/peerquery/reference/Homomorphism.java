@@ -34,6 +34,7 @@ final class Homomorphism {
   private record IndexName(int tableIndex, BitSet columns) {}
 
   private final Instance target;
+  private final ChaseBudget budget;
   private final Map<IndexName, Map<Row, List<Row>>> indexes = new HashMap<>();
   private final Map<Key, Object> images = new HashMap<>();
 
@@ -42,19 +43,21 @@ final class Homomorphism {
 
   private long remainingStepCount;
 
-  private Homomorphism(Instance target, long stepCount) {
+  private Homomorphism(Instance target, long stepCount, ChaseBudget budget) {
+    this.budget = budget;
     this.target = target;
     this.remainingStepCount = stepCount;
   }
 
-  static boolean canMapInto(Instance source, Instance target) {
+  static boolean canMapInto(Instance source, Instance target, ChaseBudget budget) {
     List<Fact> facts = new ArrayList<>();
     for (int tableIndex = 0; tableIndex < source.tables().size(); tableIndex++) {
       for (Row row : source.tables().get(tableIndex)) {
         facts.add(new Fact(tableIndex, row));
       }
     }
-    return new Homomorphism(target, BASE_STEP_COUNT + STEPS_PER_ROW * facts.size()).mapFacts(facts);
+    return new Homomorphism(target, BASE_STEP_COUNT + STEPS_PER_ROW * facts.size(), budget)
+        .mapFacts(facts);
   }
 
   /**
@@ -99,6 +102,7 @@ final class Homomorphism {
 
   /** Returns the target rows that agree with the values and the bound keys of {@code fact}. */
   private List<Row> findCandidates(Fact fact) {
+    budget.checkDeadline();
     Row pattern = Rows.replaceKeys(fact.row(), images::get);
     return indexes
         .computeIfAbsent(

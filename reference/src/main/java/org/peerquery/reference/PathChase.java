@@ -52,6 +52,7 @@ public final class PathChase {
             compiledGraph.compileQuery(peer, select),
             instance,
             new HashMap<>(),
+            ChaseBudget.UNLIMITED,
             row -> {
               if (rowCount.incrementAndGet() > limits.rowCount()) {
                 throw new Chase.LimitException();

@@ -25,7 +25,11 @@ final class RuleEvaluator {
    * Passes each row of {@code rule} on {@code instance} to {@code consumer}, duplicates included.
    */
   static void evaluateRule(
-      KeyedRule rule, Instance instance, Map<Object, Key> keys, Consumer<Row> consumer) {
+      KeyedRule rule,
+      Instance instance,
+      Map<Object, Key> keys,
+      ChaseBudget budget,
+      Consumer<Row> consumer) {
     Select select = rule.select();
     List<Expression> outputs = new ArrayList<>(select.outputs());
     rule.choices().forEach(choice -> outputs.addAll(choice.alternatives()));
@@ -34,6 +38,7 @@ final class RuleEvaluator {
         new Select(select.from(), select.where(), outputs, select.storedOnly()),
         instance,
         keys,
+        budget,
         rule.choices().isEmpty()
             ? consumer
             : row -> evaluator.expandChoices(row.toList().toArray(), 0, select.outputs().size()));

@@ -34,12 +34,15 @@ final class SelectEvaluator {
 
   private final Select select;
   private final Binding binding;
+  private final ChaseBudget budget;
   private final Consumer<Row> consumer;
   private final List<Loop> loops = new ArrayList<>();
 
-  private SelectEvaluator(Select select, Map<Object, Key> keys, Consumer<Row> consumer) {
+  private SelectEvaluator(
+      Select select, Map<Object, Key> keys, ChaseBudget budget, Consumer<Row> consumer) {
     this.select = select;
     this.binding = new Binding(select.from().size(), keys);
+    this.budget = budget;
     this.consumer = consumer;
   }
 
@@ -49,8 +52,12 @@ final class SelectEvaluator {
    * @param keys the keys made so far by the same application of a mapping
    */
   static void evaluateSelect(
-      Select select, Instance instance, Map<Object, Key> keys, Consumer<Row> consumer) {
-    SelectEvaluator evaluator = new SelectEvaluator(select, keys, consumer);
+      Select select,
+      Instance instance,
+      Map<Object, Key> keys,
+      ChaseBudget budget,
+      Consumer<Row> consumer) {
+    SelectEvaluator evaluator = new SelectEvaluator(select, keys, budget, consumer);
     for (int fromIndex = 0; fromIndex < select.from().size(); fromIndex++) {
       evaluator.loops.add(evaluator.prepareLoop(fromIndex, instance));
     }
@@ -58,6 +65,7 @@ final class SelectEvaluator {
   }
 
   private void runLoop(int fromIndex) {
+    budget.checkDeadline();
     if (fromIndex == loops.size()) {
       consumer.accept(binding.evaluateOutputs(select.outputs()));
       return;

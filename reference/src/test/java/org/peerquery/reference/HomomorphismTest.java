@@ -28,7 +28,8 @@ final class HomomorphismTest {
       assertThat(
               Homomorphism.canMapInto(
                   new Instance(List.of(source), KeyLinks.NONE),
-                  new Instance(List.of(target), KeyLinks.NONE)))
+                  new Instance(List.of(target), KeyLinks.NONE),
+                  ChaseBudget.UNLIMITED))
           .as("seed %d", seed)
           .isEqualTo(expected);
       foundCount += expected ? 1 : 0;

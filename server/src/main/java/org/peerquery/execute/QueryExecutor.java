@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.chase.ChaseCache;
 import org.peerquery.dispatch.Dispatcher;
 import org.peerquery.dispatch.MemoryPool;
 import org.peerquery.dispatch.PinnedDispatcher;
@@ -31,6 +32,7 @@ public final class QueryExecutor {
 
   private final AtomicLong nextPlanId = new AtomicLong();
   private final FilterStatistics statistics = new FilterStatistics();
+  private final ChaseCache chases = new ChaseCache();
   private final Cache<List<Long>, Coverage> coverages =
       Caffeine.newBuilder()
           .executor(Runnable::run)
@@ -105,6 +107,7 @@ public final class QueryExecutor {
     long limit = query.limit().orElse(Long.MAX_VALUE);
     long neededRowCount = limit == 0 ? 0 : limit + Math.min(query.offset(), Long.MAX_VALUE - limit);
     try (MemoryAccount memory = new MemoryAccount(MemoryPool.SHARED, query.columnNames().size())) {
+      ChaseFallback fallback = new ChaseFallback(plan, chases, deadline);
       Execution execution =
           new Execution(
               pinned,
@@ -115,22 +118,21 @@ public final class QueryExecutor {
               memory,
               permit,
               deadline,
-              hasSeveralRounds(query, plan));
+              fallback.hasOrigins() || hasSeveralRounds(query, plan));
+      QueryPlan remaining = fallback.chaseOrigins(execution, deadline);
+      RootTables tables = new RootTables(execution, remaining, statistics);
+      fallback.addRows(execution, tables, deadline);
       RowMerger merger =
-          new RowMerger(
-              execution,
-              new RootTables(execution, plan, statistics),
-              new RowOrder(query.orderBy()),
-              neededRowCount);
+          new RowMerger(execution, tables, new RowOrder(query.orderBy()), neededRowCount);
       List<Row> merged =
           merger.mergeJoins(
               plan.joins(),
               !query.orderBy().isEmpty() || query.limit().isPresent() || query.offset() > 0);
-      execution.confirmSkippedPeers(plan);
+      execution.confirmSkippedPeers(remaining);
       if (!readLog.confirmAttempt(execution)) {
         return null;
       }
-      for (GoalPlan goalPlan : plan.goalPlans().values()) {
+      for (GoalPlan goalPlan : remaining.goalPlans().values()) {
         goalPlan.unplanned().forEach(peer -> execution.markUnreached(peer.peer(), peer.reason()));
       }
       int end = (int) Math.min(merged.size(), neededRowCount);

@@ -27,7 +27,6 @@ import org.peerquery.model.MappingGraph;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Query;
 import org.peerquery.model.Row;
-import org.peerquery.model.Table;
 import org.peerquery.reference.CaseFile;
 import org.peerquery.reference.CaseFile.CaseQuery;
 import org.peerquery.reference.ChaseLimits;
@@ -61,9 +60,11 @@ final class CaseRunner {
 
   private static final ChaseLimits CHASE_LIMITS = new ChaseLimits(30, 5_000, 12, 500);
 
-  /** Makes a few rows need several pages and several batches of a bind join. */
+  /**
+   * Makes a few rows need several pages and several batches of a bind join, and too many to chase.
+   */
   private static final ExecutionLimits SMALL_BATCHES =
-      new ExecutionLimits(ExecutionLimits.DEFAULT.maxRowCount(), 1, 2, 1);
+      new ExecutionLimits(ExecutionLimits.DEFAULT.maxRowCount(), 1, 2, 1, 3);
 
   /**
    * Some random cycles use any time that they get. A plan that is cut short must still be sound.
@@ -151,13 +152,7 @@ final class CaseRunner {
     Map<String, Integer> failures =
         new TreeMap<>(Objects.requireNonNullElse(caseQuery.failures(), Map.of()));
     failures.keySet().removeAll(listPeersWithCodeRules(network.getGraph()));
-    List<Table> tables = network.getGraph().getLayout(caseQuery.peer()).tables();
-    if (checker.query().branches().stream()
-        .flatMap(branch -> branch.from().stream())
-        .anyMatch(from -> tables.get(from.tableIndex()).isCodeTable())) {
-      // The same holds for the code rows that a query reads at its own peer.
-      failures.remove(caseQuery.peer());
-    }
+
     Answer answer;
     try {
       answer =

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -28,10 +27,11 @@ import org.peerquery.model.Query;
 import org.peerquery.model.Row;
 import org.peerquery.reference.CaseFile;
 import org.peerquery.reference.CaseFile.CaseQuery;
-import org.peerquery.reference.ChaseLimits;
 import org.peerquery.reference.ReferenceEvaluator;
 import org.peerquery.reference.Rows;
+import org.peerquery.rewrite.GoalPlan;
 import org.peerquery.rewrite.Planner;
+import org.peerquery.rewrite.QueryPlan;
 
 /**
  * Requires a complete answer, with the reference evaluator's rows, to narrow and wide queries at
@@ -44,21 +44,18 @@ import org.peerquery.rewrite.Planner;
  */
 final class CycleEnumerationTest {
   private static final Path CASE_DIRECTORY = Path.of("target/cycles");
-  private static final ChaseLimits CHASE_LIMITS = new ChaseLimits(30, 50_000, 12, 500);
+
   private static final long PLANNING_TIMEOUT_MILLIS = Long.getLong("planningTimeoutMillis", 5_000);
 
   private static final long RECURSION_TIMEOUT_MILLIS =
       Long.getLong("recursionTimeoutMillis", 60_000);
 
-  /**
-   * The networks of the default sample whose plans are limited although no data show a recursion.
-   */
-  private static final Set<String> KNOWN_LIMITED_NETWORKS = Set.of("ring_7");
-
   /** A network has the last status that one of its queries has. */
   private enum Status {
     COMPLETE,
-    /** A plan is limited, and the check has data that show a recursion. */
+    /** A plan is limited, and the chase completes its answer. */
+    CHASED,
+    /** An answer is partial, and the check has data that show a recursion. */
     RECURSIVE,
     /** The reference evaluator cannot prove its answer final. */
     UNVERIFIED,
@@ -92,13 +89,13 @@ final class CycleEnumerationTest {
             .collect(Collectors.groupingBy(Outcome::status, TreeMap::new, Collectors.counting()));
     System.out.println(networks.size() + " networks: " + counts);
     assertThat(outcomes)
-        .filteredOn(
-            outcome -> outcome.status() != Status.COMPLETE && outcome.status() != Status.RECURSIVE)
-        .filteredOn(
-            outcome ->
-                outcome.status() != Status.LIMITED
-                    || !KNOWN_LIMITED_NETWORKS.contains(outcome.networkName()))
+        .filteredOn(outcome -> outcome.status().compareTo(Status.RECURSIVE) > 0)
         .isEmpty();
+    if (namePattern == null) {
+      assertThat(counts.get(Status.COMPLETE))
+          .as("networks that rewriting closes by itself")
+          .isGreaterThan(networks.size() / 2);
+    }
   }
 
   private Outcome runNetwork(CaseFile caseFile) {
@@ -107,13 +104,21 @@ final class CycleEnumerationTest {
     try {
       Path directory = Files.createTempDirectory(scratchDirectory, "cycle");
       Planner planner = new Planner();
+      List<GoalPlan.UnplannedPeer> limitedPeers = new ArrayList<>();
       try (LocalNetwork network =
           new LocalNetwork(
               caseFile.writeNetwork(directory),
-              (graph, peer, query, _) ->
-                  planner.planQuery(
-                      graph, peer, query, Deadline.afterMillis(PLANNING_TIMEOUT_MILLIS)))) {
+              (graph, peer, query, _) -> {
+                QueryPlan plan =
+                    planner.planQuery(
+                        graph, peer, query, Deadline.afterMillis(PLANNING_TIMEOUT_MILLIS));
+                plan.goalPlans().values().forEach(each -> limitedPeers.addAll(each.unplanned()));
+                return plan;
+              })) {
         outcome = runQueries(caseFile.name(), network, queries);
+        if (outcome.status() == Status.COMPLETE && !limitedPeers.isEmpty()) {
+          outcome = new Outcome(caseFile.name(), Status.CHASED, "");
+        }
       } finally {
         DemoNetwork.deleteTree(directory);
       }
@@ -151,8 +156,7 @@ final class CycleEnumerationTest {
       }
     }
     ReferenceEvaluator reference =
-        ReferenceEvaluator.chaseNetwork(
-            network.getGraph(), network.getData().readStoredRows(), CHASE_LIMITS);
+        ReferenceEvaluator.chaseNetwork(network.getGraph(), network.getData().readStoredRows());
     List<Outcome> outcomes = new ArrayList<>();
     for (int index = 0; index < queries.size(); index++) {
       CaseQuery caseQuery = queries.get(index);

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.execute.Answer;
 import org.peerquery.execute.ExecutionLimits;
@@ -39,6 +40,7 @@ public final class LocalNetwork implements AutoCloseable {
   private final NetworkData data;
   private final Map<String, DatabaseEvaluator> evaluators = new TreeMap<>();
   private final LocalDispatcher dispatcher = new LocalDispatcher(evaluators);
+  private final Map<ExecutionLimits, QueryExecutor> executors = new ConcurrentHashMap<>();
   private final QueryParser parser = new QueryParser();
   private final Planning planning;
   private MappingGraph graph;
@@ -97,7 +99,8 @@ public final class LocalNetwork implements AutoCloseable {
       String peer, Query query, Map<String, Integer> failures, ExecutionLimits limits) {
     Deadline deadline = Deadline.afterMillis(TIMEOUT_MILLIS);
     dispatcher.setFailures(failures);
-    return new QueryExecutor(dispatcher, limits)
+    return executors
+        .computeIfAbsent(limits, _ -> new QueryExecutor(dispatcher, limits))
         .executeQuery(peer, query, planning.planQuery(graph, peer, query, deadline), deadline);
   }
 

@@ -33,6 +33,9 @@ public final class RewritingSearch {
   /** Ends a growth that no single cycle shows. Only the deadline bounds the other goals. */
   private static final int MAX_RETURNS_PER_NODE = 1024;
 
+  /** Times the peers, the work after the first recursion past which the peers behind one close. */
+  private static final long MAX_RECURSION_WORK_PER_PEER = 100_000;
+
   private static final long MIN_OVERRUN_MILLIS = 50;
 
   private final CompiledGraph graph;
@@ -57,6 +60,7 @@ public final class RewritingSearch {
   private final BitSet limitedPeers = new BitSet();
 
   private final BitSet closedPeers = new BitSet();
+  private long recursionWorkLimit = Long.MAX_VALUE;
   private int rewritingCount;
   private int keptCount;
   private boolean timedOut;
@@ -163,6 +167,9 @@ public final class RewritingSearch {
     if (stopsAtRecursion && (timedOut || !recursions.isEmpty())) {
       return;
     }
+    if (unfolder.getSpentWork() > recursionWorkLimit) {
+      closedPeers.or(limitedPeers);
+    }
     Transition transition = edge.transition();
     timedOut |= deadline.isExpired();
     if (transition == null) {
@@ -209,6 +216,10 @@ public final class RewritingSearch {
     Recursion recursion = isLimited ? null : cycleProbe.findRecursion(rewriting, deadline);
     if (recursion != null) {
       recursions.add(recursion);
+      recursionWorkLimit =
+          Math.min(
+              recursionWorkLimit,
+              unfolder.getSpentWork() + MAX_RECURSION_WORK_PER_PEER * graph.getPeerCount());
     }
     Rewriting previous = rewriting.findPreviousVisit();
     boolean isFull =
