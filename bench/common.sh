@@ -7,10 +7,11 @@ function_share=${FUNCTION_SHARE:-}
 base_port=${BASE_PORT:-14000}
 work_directory=${WORK_DIRECTORY:-$root/target/bench}
 
-# Sets network_directory and state_directory. A network is generated once and kept for later runs.
+# Sets network_directory and state_directory. A network is generated once and kept for later runs,
+# under a name with the format version of generated.json.
 start_cluster() {
   local peer_count=$1 seed=$2 start_seconds
-  network_directory=$work_directory/network-$profile-$peer_count-$seed-$size-${function_share:-default}
+  network_directory=$work_directory/network-v3-$profile-$peer_count-$seed-$size-${function_share:-default}
   if [ ! -d "$network_directory" ]; then
     "$peerquery" generate "$network_directory.partial" --peers "$peer_count" --seed "$seed" \
       --size "$size" --profile "$profile" ${function_share:+--function-share "$function_share"} >/dev/null

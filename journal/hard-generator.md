@@ -7,7 +7,8 @@ The generator wrote every mapping one way: keys from primary keys, `LEFT JOIN`, 
 construction rules out" of [benchmark-oracle.md](benchmark-oracle.md) lists exactly what other authors then wrote. The new
 generator was written from the mapping language alone, without reading the planner that it is meant to test.
 
-All figures are single runs on a 32-core machine with a load average of 15 to 100.
+All figures are single runs on a 32-core machine with a load average of 15 to 100. Outside the section on calibration, they describe
+the rates that are now the profile `extreme`.
 
 ## Design
 
@@ -73,20 +74,65 @@ rows, which 2,000-row answers rule out; `RowIndex` scans the shortest list of ro
 - **The cycle check refused these networks,** which would have failed edits. It did not see that a join to a code table selects one
   attribute. It now does.
 
-## Is it hard enough?
+## Calibration
 
-The target was a second for a new query at 800 peers, with the first release's search plus the prototypes of record keys and
-prefix pruning. Those have no code tables, defaults or `SET KEYS`, so they got a variant without them, a work budget 40 times
-larger, no wide plans, and 10 s for each of 40 queries at different askers.
+The target is a median of about a second for a new query at 800 peers, with a fixed **yardstick**: the first release's search plus
+the prototypes of record keys and prefix pruning. That search took a median of 0.9 s and a p99 of 9 s on an independent network. The
+current planner was neither read nor run while the rates were chosen, since a benchmark that is tuned to it would show nothing.
 
-| Profile | Peers | Median | Limited or refused |
-| --- | --- | --- | --- |
-| Simple | 800 | 0.19 s | 0 |
-| Hard | 24 | over 10 s | 29 |
-| Hard | 800 | over 10 s | 38 |
+The yardstick has a work budget 40 times larger, no wide plans, and empty caches for each query. Queries are those of the mix, at
+uniformly drawn askers. Times are the CPU time of the planning thread, after two or three queries of warm-up, with a load average of 30 to 90.
 
-It is far harder than the target, and already at 24 peers, so cycles are the likelier cause than size. That was not traced. Without
-`SET KEYS BY ROW` some keys of the variant group by value, which may make it harder than the real network.
+### The first attempt measured a defect of the prototype
+
+It took over 10 s at 24 peers, and the guess was that cycles were the cause. The yardstick now gets an equivalent of each feature that it cannot parse:
+
+| Feature | Equivalent |
+| --- | --- |
+| `SET KEYS BY ROW` | Its key compiler drops the exception of clause 2 for that mapping. |
+| `defaults` | Every rule writes the default, which is only ever compared. |
+| `peer_scoped` | The query's joins use the hidden key. |
+| Code tables | Rules and queries read the code itself, as a shared column. So the yardstick does not measure joins to code tables, and they keep their rate. |
+
+That left a median of 2.9 s at 24 peers, with 10 of 16 queries stopped at 3 s and goals of up to 34 atoms. The prototype links a column to a
+natural key if *any* incoming mapping fills both from one expression, and then for all mappings. The likely trigger is an attribute-value
+source, whose one column fills many. Shelfmark keys then fell to clause 4. The contract has such a link only
+within its mapping. The generator declares every reference to a natural key, so the inference was removed: **0.11 s, no limited plan, and at most 13 atoms.**
+
+### What remains is growth
+
+Goals for each peer multiply, and the search compares each new goal with those that it has kept. On `hard`, 41% of the samples were in
+unfolding, 40% in the search for a containing goal, and 7% in minimization.
+
+| 60 peers, seed 1, 10 queries | Median, ms | Goals for each peer |
+| --- | --- | --- |
+| All features at the rates of `extreme` | 549 | 21.5 |
+| Without shelfmark keys; attribute-value tables; their further attributes | 590; 772; 733 | 16.7; 22.2; 23.5 |
+| Without authority keys; keys from names | 265; 329 | 15.8; 14.7 |
+| Without inner joins; fallback rules; child tables for single fields | 329; 359; 450 | 16.8; 14.7; 19.6 |
+| Without all keys from values | 115 | 10.0 |
+| And without fallback rules | 106 | 5.7 |
+| All features, without conversions of names and identifiers | 116 | 9.5 |
+| Conversions, filters, lost fields and attribute-value tables alone | 53 | 2.6 |
+
+No single feature is the cause. Added alone to the last row at 200 peers (215 ms, 4.6 goals), seven features gave 326 to 565 ms and 5.0 to 8.9 goals: both
+natural keys, keys from names, further attributes, child tables for single fields, inner joins and fallback rules. Twelve others gave 185 to 278 ms and 3.4 to 4.8 goals.
+Only with keys from names did goals exceed the growth limit: without another column in the parent rule, such a key groups by value.
+
+So one factor scales the rates of those seven, and all other rates stay. Fewer conversions would also have reached the target (515 ms instead of
+652 ms at a share of 0.6 with no hard feature, and 147 ms at 0), but independent networks have them on most links.
+
+| Factor, 800 peers | Median for seeds 1, 2, ..., s | Queries for each | Goals for each peer | Minimal effects: mean; maximum |
+| --- | --- | --- | --- | --- |
+| 0 | 0.30, 0.36 | 19 | 3.3 to 3.8 | 1.8 to 2.2; 40 |
+| 0.2 | 1.3, 1.4 | 19 | 8.0 to 8.1 | 2.4 to 3.4; 68 |
+| **0.25, the profile `hard`** | **1.8, 1.6, 1.6, 1.3, 2.1** | 41 | 9.8 to 12.7 | 2.2 to 4.0; 100 |
+| 0.33 | 2.2, over 3, 2.2, 2.0, 1.9 | 41 | 12.3 to 14.9 | 2.4 to 4.2; 118 |
+| 0.5 | 2.8, 3.0 | 19 | 14.8 to 17.9 | 3.4 to 5.0; 105 |
+| 1, the profile `extreme` | 14 | 9 | 33 | 6.7; 162 |
+
+A quarter leaves a margin above 1 s for an idle machine. Its tail is heavier than that of the independent network: 35% of the queries took
+over 3 s. The median is 0.40 s at 240 peers and 14 ms at 24 (seed 1, 61 queries); on `extreme` it is 4.8 s at 240.
 
 ## The load
 

@@ -34,9 +34,9 @@ final class FromClause {
   record Style(boolean commaJoins, boolean rolesInWhere, boolean joinsRoleTerms) {
     static Style drawStyle(Random random, Profile profile) {
       return new Style(
-          profile.drawFeature(random, 0.15),
-          profile.drawFeature(random, 0.4),
-          profile.drawFeature(random, 0.6));
+          profile.drawFeature(random, Feature.COMMA_JOINS),
+          profile.drawFeature(random, Feature.ROLES_IN_WHERE),
+          profile.drawFeature(random, Feature.JOINS_ROLE_TERMS));
     }
   }
 

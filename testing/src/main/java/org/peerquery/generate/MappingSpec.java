@@ -41,21 +41,18 @@ public record MappingSpec(
           NO_DRAFTS,
           FieldCondition.createCondition(Field.LANGUAGE, Operator.IN, "de", "fr", "la"));
 
-  private static final double FILTER_SHARE = 0.12;
-  private static final double LOST_FIELD_SHARE = 0.025;
-
   /** Draws the losses of the mapping from {@code source} to {@code target}. */
   static MappingSpec drawMapping(GeneratedNetwork network, int source, int target, Random random) {
     PeerSchema from = network.getSchema(source);
     PeerSchema to = network.getSchema(target);
     Profile profile = network.getSpec().profile();
     FieldCondition filter = SeededHash.chooseElement(random, FILTERS);
-    boolean filters = random.nextDouble() < FILTER_SHARE && from.hasField(filter.field());
+    boolean filters = profile.drawFeature(random, Feature.FILTER) && from.hasField(filter.field());
     int required = to.isKeyedByShelfmark() ? Field.SHELFMARK.getBit() : 0;
     Field joinedField =
         SeededHash.chooseElement(
             random, List.of(Field.SHELFMARK, Field.SHELFMARK, Field.RECIPIENT, Field.DATE));
-    if (profile.drawFeature(random, 0.12) && from.hasField(joinedField)) {
+    if (profile.drawFeature(random, Feature.INNER_JOIN) && from.hasField(joinedField)) {
       required |= joinedField.getBit();
     }
     // A rule that writes only the shelfmark is no parent rule, so duplicates would be merged.
@@ -63,15 +60,15 @@ public record MappingSpec(
         required | Field.SENDER.getBit() | (to.isKeyedByShelfmark() ? Field.TITLE.getBit() : 0);
     int carried = (from.fieldMask() | Field.INSTITUTION.getBit()) & to.fieldMask();
     for (Field field : Field.LETTER_FIELDS) {
-      if (random.nextDouble() < LOST_FIELD_SHARE && !field.isIn(kept)) {
+      if (profile.drawFeature(random, Feature.LOST_FIELD) && !field.isIn(kept)) {
         carried &= ~field.getGroupMask();
       }
     }
-    if (profile.drawFeature(random, 0.05)) {
+    if (profile.drawFeature(random, Feature.LOST_BIOGRAPHY)) {
       carried &= ~Field.createMask(Field.BIOGRAPHICAL_FIELDS);
     }
     int fallback = 0;
-    if (profile.drawFeature(random, 0.25)) {
+    if (profile.drawFeature(random, Feature.FALLBACK_RULE)) {
       for (Field field : List.of(Field.RECIPIENT, Field.PLACE, Field.INSTITUTION, Field.DATE)) {
         if (field.isIn(carried & from.fieldMask() & ~required)
             && !from.getStorage(field).isInline()
@@ -89,8 +86,8 @@ public record MappingSpec(
         carried,
         required,
         fallback,
-        profile.drawFeature(random, 0.05) && Field.KIND.isIn(carried),
-        profile.drawFeature(random, 0.01));
+        profile.drawFeature(random, Feature.LOST_CODE) && Field.KIND.isIn(carried),
+        profile.drawFeature(random, Feature.STORED_ROWS_ONLY));
   }
 
   /** Returns the fields that the fallback rule omits, with their identifiers. */

@@ -40,18 +40,18 @@ record MappingStyle(
     Random random = new Random(seed);
     return new MappingStyle(
         FromClause.Style.drawStyle(random, profile),
-        profile.drawFeature(random, 0.3),
-        profile.drawFeature(random, 0.7),
-        profile.drawFeature(random, 0.3),
-        profile.drawFeature(random, 0.5),
-        profile.drawFeature(random, 0.5),
-        profile.drawFeature(random, 0.4),
-        profile.drawFeature(random, 0.4),
-        profile.drawFeature(random, 0.3),
-        !profile.drawFeature(random, 0.4),
-        profile.drawFeature(random, 0.6),
-        !profile.drawFeature(random, 0.5),
-        profile.drawFeature(random, 0.2),
-        profile.drawFeature(random, 0.5));
+        profile.drawFeature(random, Feature.KEYS_FROM_NAMES),
+        profile.drawFeature(random, Feature.KEYS_FROM_SHELFMARKS),
+        profile.drawFeature(random, Feature.ROLE_ARGUMENTS),
+        profile.drawFeature(random, Feature.CHILD_RULES_JOIN_PARENT),
+        profile.drawFeature(random, Feature.LOOKUP_RULES_JOIN_PARENT),
+        profile.drawFeature(random, Feature.REPEATS_FILTER),
+        profile.drawFeature(random, Feature.JOINS_FOR_KEYS),
+        profile.drawFeature(random, Feature.COMBINES_ROLES),
+        !profile.drawFeature(random, Feature.OMITS_NULL_TESTS),
+        profile.drawFeature(random, Feature.JOINS_CODE_TABLES),
+        !profile.drawFeature(random, Feature.FORMATS_IDENTIFIERS),
+        profile.drawFeature(random, Feature.USES_UNION),
+        profile.drawFeature(random, Feature.OMITS_OPTIONAL_COLUMNS));
   }
 }

@@ -25,7 +25,7 @@ public record NetworkSpec(
     int lettersPerPerson,
     double functionShare) {
   private static final String FILE_NAME = "generated.json";
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final int MAX_PEER_COUNT = 1000;
   private static final int MAX_SHARED_LETTER_COUNT = 500;
   private static final int BYTES_PER_SHARED_LETTER = 2000;

@@ -83,7 +83,7 @@ final class SchemaGenerator {
     this.spelling = spelling;
     builder =
         new LayoutBuilder(
-            drawFeature(0.6)
+            drawFeature(Feature.OTHER_KEY_STYLE)
                 ? SeededHash.chooseElement(random, List.of(KeyStyle.values()))
                 : KeyStyle.DECLARED_IN_DATABASE);
     letterTable =
@@ -91,15 +91,16 @@ final class SchemaGenerator {
     attributeColumn = chooseName("content literal_text wert");
     identifierColumn = chooseColumnName(Field.SENDER_IDENTIFIER);
     for (Field field : Field.ALL_FIELDS) {
-      if (drawFeature(ABSENT_SHARES.getOrDefault(field, 0.0))) {
+      if (random.nextDouble()
+          < ABSENT_SHARES.getOrDefault(field, 0.0) * profile.getRate(Feature.ABSENT_FIELD)) {
         absentFields.add(field);
       }
     }
   }
 
   PeerSchema generateSchema(String peer) {
-    boolean keyedByShelfmark = drawFeature(0.15);
-    boolean hasAttributeTable = !keyedByShelfmark && random.nextDouble() < 0.18;
+    boolean keyedByShelfmark = drawFeature(Feature.SHELFMARK_KEY);
+    boolean hasAttributeTable = !keyedByShelfmark && drawFeature(Feature.ATTRIBUTE_TABLE);
     List<PersonStorage> choices = List.of(PersonStorage.values());
     PersonStorage persons =
         SeededHash.chooseElement(
@@ -124,7 +125,8 @@ final class SchemaGenerator {
       }
     }
     builder.addColumn(letterTable, PeerSchema.REMARKS_COLUMN, ValueType.TEXT, false);
-    String suppressedColumn = drawFeature(0.15) ? chooseName("suppressed gesperrt is_draft") : null;
+    String suppressedColumn =
+        drawFeature(Feature.SUPPRESSION_FLAG) ? chooseName("suppressed gesperrt is_draft") : null;
     if (suppressedColumn != null) {
       builder.addColumnWithDefault(letterTable, suppressedColumn, 0);
     }
@@ -154,7 +156,7 @@ final class SchemaGenerator {
         new ArrayList<>(List.of(Field.TITLE, Field.SENDER, Field.RECIPIENT, Field.PLACE));
     for (Field field :
         List.of(Field.SHELFMARK, Field.INSTITUTION, Field.DATE, Field.KIND, Field.LANGUAGE)) {
-      if (drawFeature(0.5)) {
+      if (drawFeature(Feature.FURTHER_ATTRIBUTE)) {
         fields.add(field);
       }
     }
@@ -183,7 +185,7 @@ final class SchemaGenerator {
               SeededHash.chooseElement(random, ROLE_CODES));
     }
     boolean hasPersonTable = persons == PersonStorage.LOOKUP || persons == PersonStorage.LINK;
-    boolean authorityKeyed = hasPersonTable && hasIdentifiers && drawFeature(0.3);
+    boolean authorityKeyed = hasPersonTable && hasIdentifiers && drawFeature(Feature.AUTHORITY_KEY);
     String personTable = chooseName("person agent actor correspondent");
     if (authorityKeyed) {
       builder.addNaturalKey(personTable, identifierColumn, getIdentifierType(), false);
@@ -219,7 +221,9 @@ final class SchemaGenerator {
               : List.of(isInline ? stem : nameColumn),
           ValueType.TEXT);
       if (hasIdentifiers
-          && (role == Field.SENDER || !isInline || (!hasPersonTable && !drawFeature(0.5)))) {
+          && (role == Field.SENDER
+              || !isInline
+              || (!hasPersonTable && !drawFeature(Feature.NO_RECIPIENT_IDENTIFIER)))) {
         addField(
             role.getIdentifierField(),
             child,
@@ -252,7 +256,7 @@ final class SchemaGenerator {
         hasCodes
             ? getType(Objects.requireNonNull(codes.get(field)).getFirst())
             : field == Field.DATE ? ValueType.DATE : ValueType.TEXT;
-    if (type == ValueType.INTEGER && drawFeature(0.7)) {
+    if (type == ValueType.INTEGER && drawFeature(Feature.CODE_TABLE)) {
       String table = column + "_term";
       builder.addCodeTable(
           table, Objects.requireNonNull(codes.get(field)), Vocabulary.listTerms(field));
@@ -263,7 +267,7 @@ final class SchemaGenerator {
       return;
     }
     LookupTable lookup = null;
-    if (!staysInline && field != Field.SHELFMARK && drawFeature(0.2)) {
+    if (!staysInline && field != Field.SHELFMARK && drawFeature(Feature.FIELD_IN_CHILD_TABLE)) {
       String table = letterTable + "_" + column;
       child = new ChildTable(table, builder.addReference(table, letterTable, letterTable), null);
     }
@@ -300,13 +304,13 @@ final class SchemaGenerator {
   /** Adds a child table in which {@code fields} have the role codes {@code roles}. */
   private Map<Field, ChildTable> addChildTable(
       String table, String roleColumnName, List<Field> fields, List<Object> roles) {
-    if (drawFeature(0.5)) {
+    if (drawFeature(Feature.CHILD_PRIMARY_KEY)) {
       addSurrogateKey(table);
     }
     String letterColumn = builder.addReference(table, letterTable, letterTable);
     String roleColumn = roleColumnName;
     String codeTable = null;
-    if (roles.getFirst() instanceof Long && drawFeature(0.6)) {
+    if (roles.getFirst() instanceof Long && drawFeature(Feature.ROLE_CODE_TABLE)) {
       codeTable = chooseName("relation_type vocabulary_entry enumeration_value");
       builder.addCodeTable(codeTable, roles, fields.stream().map(Field::getLabel).toList());
       roleColumn = builder.addReference(table, "type", codeTable);
@@ -371,8 +375,8 @@ final class SchemaGenerator {
     builder.addSurrogateKey(table, chooseName("id id " + table + "_id"));
   }
 
-  private boolean drawFeature(double probability) {
-    return profile.drawFeature(random, probability);
+  private boolean drawFeature(Feature feature) {
+    return profile.drawFeature(random, feature);
   }
 
   private ValueType getIdentifierType() {

@@ -17,8 +17,8 @@ final class Topology {
 
   /** Returns {@code 2 * peerCount} links, or fewer if the core is too small (in small networks). */
   static List<Link> drawLinks(int peerCount, Profile profile, Random random) {
-    int chainLength = profile == Profile.HARD ? 10 : 5;
-    int chainCount = profile == Profile.HARD ? Math.max(1, peerCount / 100) : 1;
+    int chainLength = profile == Profile.SIMPLE ? 5 : 10;
+    int chainCount = profile == Profile.SIMPLE ? 1 : Math.max(1, peerCount / 100);
     int coreSize = Math.max(Math.min(4, peerCount - 1), peerCount - chainCount * chainLength);
     Set<Link> links = new LinkedHashSet<>();
     // Each peer occurs once per link, so a uniform draw is proportional to the degree.

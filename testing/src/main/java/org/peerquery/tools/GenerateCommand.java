@@ -65,9 +65,9 @@ final class GenerateCommand extends ReportingCommand {
 
   @Option(
       names = "--profile",
-      paramLabel = "hard|simple",
+      paramLabel = "hard|extreme|simple",
       description =
-          "'simple' has only surrogate keys and one way to write each mapping. Default: hard.")
+          "'extreme' has the features of 'hard' at higher rates. 'simple' has only surrogate keys and one way to write each mapping. Default: hard.")
   private Profile profile = Profile.HARD;
 
   @Option(

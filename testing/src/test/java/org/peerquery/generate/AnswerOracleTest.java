@@ -41,7 +41,7 @@ class AnswerOracleTest {
     AnswerOracle oracle = new AnswerOracle(network);
     Workload workload = new Workload(network, seed);
     Random random = new Random(seed);
-    if (seed % 4 == 0 && network.getSpec().profile() == Profile.HARD) {
+    if (seed % 4 == 0 && network.getSpec().profile() != Profile.SIMPLE) {
       oracle = saveEdit(network, oracle, drawStoredOnlyMapping(network, random));
     }
     Reference reference = chaseNetwork();
@@ -117,7 +117,7 @@ class AnswerOracleTest {
   }
 
   private static GeneratedNetwork createNetwork(int seed) {
-    Profile profile = seed % 10 == 0 ? Profile.SIMPLE : Profile.HARD;
+    Profile profile = seed % 10 == 0 ? Profile.SIMPLE : Profile.EXTREME;
     return new GeneratedNetwork(
         new NetworkSpec(seed, 3 + seed % 2, profile, 6, 4, profile.getDefaultFunctionShare()));
   }

@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.config.PeerConfig;
@@ -55,8 +56,18 @@ class GeneratedNetworkTest {
             .toList();
     for (String field :
         List.of("peer_scoped", "code_tables", "defaults", "references", "primary_keys", "local")) {
-      assertThat(countMatches(settings, field + ":")).as(field).isGreaterThan(30);
+      assertThat(countMatches(settings, field + ":")).as(field).isGreaterThan(15);
     }
+  }
+
+  /** Published figures name a profile and a seed. */
+  @ParameterizedTest
+  @CsvSource({"HARD, -1621024589", "EXTREME, -763940518"})
+  void seedKeepsItsMappings(Profile profile, int expectedHash) {
+    GeneratedNetwork network =
+        new GeneratedNetwork(NetworkSpec.createForSize(1, 24, profile, Long.MAX_VALUE, 0.9));
+    assertThat(network.getMappings().stream().map(network::formatMapping).toList().hashCode())
+        .isEqualTo(expectedHash);
   }
 
   /** Without a parent rule, a key from the shelfmark would merge the letters of one box. */
@@ -132,7 +143,7 @@ class GeneratedNetworkTest {
   @Test
   void databasesReachTheirSizeAndPublishTheGeneratedLayouts() throws IOException, SQLException {
     GeneratedNetwork network =
-        new GeneratedNetwork(new NetworkSpec(3, 60, Profile.HARD, 5, 5, 0.9));
+        new GeneratedNetwork(new NetworkSpec(3, 60, Profile.EXTREME, 5, 5, 0.9));
     NetworkWriter writer = new NetworkWriter(network, directory);
     writer.writeDefinitions();
     writer.writeDatabases(IntStream.range(0, 60).boxed().toList(), 400_000, () -> {});
