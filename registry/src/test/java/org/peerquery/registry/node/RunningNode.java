@@ -22,7 +22,7 @@ import org.peerquery.transport.NettyTransport;
 public record RunningNode(
     RegistryNode registry, NettyTransport transport, EventLoopGroup eventLoops)
     implements AutoCloseable {
-  static RunningNode startNode(Path keyFile, Path stateDirectory, Set<List<String>> cutLinks)
+  public static RunningNode startNode(Path keyFile, Path stateDirectory, Set<List<String>> cutLinks)
       throws IOException {
     return startNode(keyFile, stateDirectory, cutLinks, OptionalInt.empty());
   }

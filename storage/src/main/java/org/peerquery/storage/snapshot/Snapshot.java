@@ -6,6 +6,8 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Layout;
@@ -43,6 +45,9 @@ public final class Snapshot implements SubqueryEvaluator {
   private @Nullable DatabaseEvaluator evaluator;
 
   private boolean isClosed;
+
+  private final AtomicInteger runningTaskCount = new AtomicInteger();
+  private volatile long lastCompletionNanos = System.nanoTime() - TimeUnit.DAYS.toNanos(1);
 
   Snapshot(Path file, EvaluatorCounters counters) throws IOException, SQLException {
     this.file = file;
@@ -119,7 +124,14 @@ public final class Snapshot implements SubqueryEvaluator {
   public void submitBatch(List<Task> tasks, Consumer<List<Completion>> listener) {
     DatabaseEvaluator started = startEvaluator();
     if (started != null) {
-      started.submitBatch(tasks, listener);
+      runningTaskCount.addAndGet(tasks.size());
+      started.submitBatch(
+          tasks,
+          completions -> {
+            lastCompletionNanos = System.nanoTime();
+            runningTaskCount.addAndGet(-completions.size());
+            listener.accept(completions);
+          });
     } else {
       listener.accept(Completion.failTasks(tasks, UnreachedReason.UNREACHABLE));
     }
@@ -128,6 +140,12 @@ public final class Snapshot implements SubqueryEvaluator {
   @Override
   public void findCurrentSummary(Consumer<@Nullable DataSummary> listener) {
     listener.accept(summary);
+  }
+
+  /** Returns whether no subquery runs, and none has ended within {@code millis}. */
+  boolean isIdleFor(long millis) {
+    return runningTaskCount.get() == 0
+        && System.nanoTime() - lastCompletionNanos >= TimeUnit.MILLISECONDS.toNanos(millis);
   }
 
   Path getFile() {

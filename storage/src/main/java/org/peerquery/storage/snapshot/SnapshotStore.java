@@ -157,6 +157,10 @@ public final class SnapshotStore implements AutoCloseable {
     snapshots.values().forEach(Snapshot::closeEvaluator);
   }
 
+  Path getDirectory() {
+    return directory;
+  }
+
   private void openSavedSnapshot(Path file) throws IOException {
     try {
       Snapshot snapshot = new Snapshot(file, counters);
@@ -173,7 +177,7 @@ public final class SnapshotStore implements AutoCloseable {
     return directory.resolve(Snapshot.formatId(snapshotId) + suffix);
   }
 
-  private void moveDurably(Path source, Path target) throws IOException {
+  void moveDurably(Path source, Path target) throws IOException {
     syncFile(source);
     Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
     syncFile(directory);

@@ -1,0 +1,218 @@
+package org.peerquery.mirror;
+
+import static org.peerquery.wire.Messages.parseMessage;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
+import java.util.zip.InflaterInputStream;
+import org.peerquery.model.Deadline;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.Manifest;
+import org.peerquery.model.PeerQueryException;
+import org.peerquery.proto.MirrorProto;
+import org.peerquery.registry.protocol.Tasks;
+import org.peerquery.storage.snapshot.DiffFile;
+import org.peerquery.storage.snapshot.Snapshot;
+import org.peerquery.storage.snapshot.SnapshotProgress;
+import org.peerquery.storage.snapshot.SnapshotStore;
+import org.peerquery.transport.Transport;
+import org.peerquery.wire.Messages;
+
+/**
+ * Copies a snapshot from another member into a store: as a diff if the store has its base, and else
+ * whole. The store accepts it only if its rows hash to the id. Methods block. Thread-safe.
+ */
+final class SnapshotFetcher {
+  private static final long CHUNK_TIMEOUT_MILLIS = 30_000;
+  private static final int CHUNK_ATTEMPT_COUNT = 3;
+  private static final long CHUNK_RETRY_MILLIS = 500;
+
+  /** The snapshot to fetch. {@code byteCount} is the size of the owner's copy. */
+  record Target(String owner, long snapshotId, long byteCount) {
+    static Target fromManifest(Manifest manifest) {
+      return new Target(manifest.member(), manifest.snapshotId(), manifest.byteCount());
+    }
+  }
+
+  /** Prepares the disk for a transfer, or throws. */
+  interface SpaceCheck {
+    void reserveSpace(long transferByteCount, boolean hasBase) throws IOException;
+  }
+
+  private record Chunk(long offset, long startNanos, CompletableFuture<Reply> reply) {}
+
+  private record Reply(ByteString compressed, long endNanos) {}
+
+  private final Transport transport;
+
+  /** Indexing takes memory and a core, so one snapshot is built at a time. */
+  private final Semaphore buildPermit = new Semaphore(1, true);
+
+  SnapshotFetcher(Transport transport) {
+    this.transport = transport;
+  }
+
+  /**
+   * Lists the members that may have the snapshot of {@code manifest}. Only its owner keeps a diff.
+   */
+  List<String> listSources(Manifest manifest) {
+    return Stream.of(
+            List.of(manifest.member()), manifest.mirrors().holders(), manifest.mirrors().assigned())
+        .flatMap(List::stream)
+        .distinct()
+        .filter(name -> !name.equals(transport.getLocalName()))
+        .toList();
+  }
+
+  /** Tries {@code sources} in turn, and throws {@code UNAVAILABLE} with each one's problem. */
+  Snapshot fetchSnapshot(
+      Target target, List<String> sources, SnapshotStore store, SpaceCheck spaceCheck)
+      throws IOException {
+    List<String> problems = new ArrayList<>();
+    for (String source : sources) {
+      try {
+        return fetchFrom(
+            source,
+            target,
+            store,
+            store.listSnapshots().stream().map(Snapshot::getId).toList(),
+            spaceCheck);
+      } catch (PeerQueryException e) {
+        if (e.getCode() == ErrorCode.TOO_LARGE) {
+          throw e;
+        }
+        problems.add("peer '" + source + "': " + e.getMessage());
+      }
+    }
+    throw new PeerQueryException(
+        ErrorCode.UNAVAILABLE,
+        "no member supplied the snapshot "
+            + Snapshot.formatId(target.snapshotId)
+            + " of peer '"
+            + target.owner
+            + "'; "
+            + (problems.isEmpty() ? "it has no mirror" : String.join("; ", problems)));
+  }
+
+  private Snapshot fetchFrom(
+      String source, Target target, SnapshotStore store, List<Long> baseIds, SpaceCheck spaceCheck)
+      throws IOException {
+    byte[] request =
+        MirrorProto.TransferRequest.newBuilder()
+            .setOwner(target.owner)
+            .setSnapshotId(target.snapshotId)
+            .addAllBaseIds(baseIds)
+            .build()
+            .toByteArray();
+    var transfer =
+        parseMessage(
+            MirrorProto.Transfer.parser(),
+            Tasks.awaitResult(
+                transport.sendRequest(
+                    source,
+                    MirrorProtocol.TRANSFER,
+                    request,
+                    MirrorProtocol.createWorkDeadline(target.byteCount))));
+    spaceCheck.reserveSpace(transfer.getByteCount(), transfer.getHasBase());
+    Path file = store.createTemporaryFile();
+    try {
+      downloadFile(source, transfer, file);
+      try {
+        return buildSnapshot(target, store, file);
+      } catch (IOException | PeerQueryException e) {
+        if (!transfer.getHasBase() || baseIds.isEmpty() || Thread.currentThread().isInterrupted()) {
+          throw e;
+        }
+      }
+    } finally {
+      Files.deleteIfExists(file);
+    }
+    // The base or the diff is damaged.
+    return fetchFrom(source, target, store, List.of(), spaceCheck);
+  }
+
+  private Snapshot buildSnapshot(Target target, SnapshotStore store, Path file) throws IOException {
+    try (DiffFile diff = new DiffFile(file)) {
+      if (diff.getSnapshotId() != target.snapshotId) {
+        throw Messages.createError(
+            "the transfer holds the snapshot " + Snapshot.formatId(diff.getSnapshotId()));
+      }
+    }
+    buildPermit.acquireUninterruptibly();
+    try {
+      return store.applyDiff(file, SnapshotProgress.IGNORED);
+    } finally {
+      buildPermit.release();
+    }
+  }
+
+  private void downloadFile(String source, MirrorProto.Transfer transfer, Path file)
+      throws IOException {
+    TransferWindow window = new TransferWindow();
+    ArrayDeque<Chunk> pending = new ArrayDeque<>();
+    long nextOffset = 0;
+    try (OutputStream output = Files.newOutputStream(file)) {
+      while (nextOffset < transfer.getByteCount() || !pending.isEmpty()) {
+        for (;
+            nextOffset < transfer.getByteCount() && pending.size() < window.getSize();
+            nextOffset += MirrorProtocol.CHUNK_BYTES) {
+          pending.add(requestChunk(source, transfer, nextOffset));
+        }
+        Chunk chunk = pending.remove();
+        // A connection that is lost for a moment must not restart a transfer of hours.
+        for (int attempt = 1;
+            attempt < CHUNK_ATTEMPT_COUNT && Tasks.awaitResultOrNull(chunk.reply) == null;
+            attempt++) {
+          Tasks.sleepMillis((attempt - 1) * CHUNK_RETRY_MILLIS);
+          chunk = requestChunk(source, transfer, chunk.offset);
+        }
+        Reply reply = Tasks.awaitResult(chunk.reply);
+        window.recordRoundTrip(reply.endNanos - chunk.startNanos);
+        output.write(
+            inflateChunk(
+                reply.compressed,
+                (int)
+                    Math.min(MirrorProtocol.CHUNK_BYTES, transfer.getByteCount() - chunk.offset)));
+      }
+    }
+  }
+
+  private Chunk requestChunk(String source, MirrorProto.Transfer transfer, long offset) {
+    byte[] request =
+        MirrorProto.ChunkRequest.newBuilder()
+            .setTransferId(transfer.getTransferId())
+            .setOffset(offset)
+            .build()
+            .toByteArray();
+    return new Chunk(
+        offset,
+        System.nanoTime(),
+        transport
+            .sendRequest(
+                source, MirrorProtocol.CHUNK, request, Deadline.afterMillis(CHUNK_TIMEOUT_MILLIS))
+            .thenApply(bytes -> new Reply(Messages.wrapBytes(bytes), System.nanoTime())));
+  }
+
+  private static byte[] inflateChunk(ByteString compressed, int expectedLength) {
+    try (InputStream input = new InflaterInputStream(compressed.newInput())) {
+      byte[] chunk = input.readNBytes(expectedLength + 1);
+      if (chunk.length != expectedLength) {
+        throw Messages.createError(
+            "a chunk has " + chunk.length + " bytes, expected " + expectedLength);
+      }
+      return chunk;
+    } catch (IOException e) {
+      throw Messages.createError("a chunk is damaged: " + e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,229 @@
+package org.peerquery.mirror;
+
+import static org.peerquery.wire.Messages.parseMessage;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterOutputStream;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Deadline;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.PeerQueryException;
+import org.peerquery.proto.MirrorProto;
+import org.peerquery.registry.protocol.Tasks;
+import org.peerquery.storage.snapshot.DiffFile;
+import org.peerquery.storage.snapshot.Snapshot;
+import org.peerquery.storage.snapshot.SnapshotStore;
+import org.peerquery.transport.Message;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Lets the allowed members read the diff that leads to a snapshot, or all its rows. Files are read
+ * and compressed off the event loop. Thread-safe.
+ */
+final class SnapshotSender implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotSender.class);
+  private static final long IDLE_TRANSFER_MILLIS = 30_000;
+
+  /** Decides who may read which snapshot. */
+  interface AccessCheck {
+    /**
+     * Completes with the store of {@code owner}, or fails with {@code FORBIDDEN} or {@code
+     * NOT_FOUND}.
+     */
+    CompletableFuture<SnapshotStore> authorizeRead(String reader, String owner, long snapshotId);
+  }
+
+  /** An open file that has no name, unless it is the store's own diff. */
+  private static final class Transfer {
+    final long id = new SecureRandom().nextLong();
+    final Snapshot snapshot;
+    final boolean hasBase;
+    final FileChannel channel;
+    final Set<String> readers = ConcurrentHashMap.newKeySet();
+    volatile Deadline expiry = Deadline.afterMillis(IDLE_TRANSFER_MILLIS);
+
+    Transfer(Snapshot snapshot, boolean hasBase, Path file) throws IOException {
+      this.snapshot = snapshot;
+      this.hasBase = hasBase;
+      channel = FileChannel.open(file);
+    }
+  }
+
+  private final AccessCheck accessCheck;
+  private final ScheduledExecutorService timer;
+  private final Map<Long, Transfer> transfers = new ConcurrentHashMap<>();
+  private final ExecutorService exportThread = Tasks.createPool("mirror-export", 1, 64);
+  private final ExecutorService readThread =
+      Tasks.createPool("mirror-read", 1, 16 * TransferWindow.MAX_SIZE);
+
+  SnapshotSender(AccessCheck accessCheck, ScheduledExecutorService timer) {
+    this.accessCheck = accessCheck;
+    this.timer = timer;
+  }
+
+  CompletableFuture<byte[]> handleTransferRequest(Message message) {
+    var request = parseMessage(MirrorProto.TransferRequest.parser(), message.payload());
+    return accessCheck
+        .authorizeRead(message.sender(), request.getOwner(), request.getSnapshotId())
+        .thenCompose(
+            store ->
+                BlockingWork.submitWork(
+                        readThread, () -> Optional.ofNullable(openDiff(store, request)))
+                    .thenCompose(
+                        diff ->
+                            diff.map(CompletableFuture::completedFuture)
+                                .orElseGet(
+                                    () ->
+                                        BlockingWork.submitWork(
+                                            exportThread, () -> openRows(store, request)))))
+        .thenApply(transfer -> admitReader(transfer, message.sender()));
+  }
+
+  CompletableFuture<byte[]> handleChunkRequest(Message message) {
+    var request = parseMessage(MirrorProto.ChunkRequest.parser(), message.payload());
+    Transfer transfer = transfers.get(request.getTransferId());
+    if (transfer == null
+        || !transfer.readers.contains(message.sender())
+        || request.getOffset() < 0) {
+      throw new PeerQueryException(
+          ErrorCode.NOT_FOUND, "peer '" + message.sender() + "' has no such transfer open");
+    }
+    transfer.expiry = Deadline.afterMillis(IDLE_TRANSFER_MILLIS);
+    return BlockingWork.submitWork(
+        readThread, () -> readChunk(transfer.channel, request.getOffset()));
+  }
+
+  @Override
+  public void close() {
+    exportThread.shutdownNow();
+    readThread.shutdownNow();
+    transfers.values().forEach(this::closeTransfer);
+  }
+
+  /** Returns null unless the store has a diff from one of the reader's snapshots. */
+  private @Nullable Transfer openDiff(SnapshotStore store, MirrorProto.TransferRequest request)
+      throws IOException {
+    Snapshot snapshot = getSnapshot(store, request);
+    Path file = store.findDiffFile(snapshot.getId());
+    if (file == null) {
+      return null;
+    }
+    try (DiffFile diff = new DiffFile(file)) {
+      if (!request.getBaseIdsList().contains(diff.getBaseId())) {
+        return null;
+      }
+    }
+    Transfer open = findTransfer(snapshot, true);
+    return open != null ? open : addTransfer(new Transfer(snapshot, true, file));
+  }
+
+  /** Mirrors that fetch together share one export. */
+  private Transfer openRows(SnapshotStore store, MirrorProto.TransferRequest request)
+      throws IOException {
+    Snapshot snapshot = getSnapshot(store, request);
+    Transfer open = findTransfer(snapshot, false);
+    if (open != null) {
+      return open;
+    }
+    Path file = store.createTemporaryFile();
+    try {
+      snapshot.writeRows(file);
+      return addTransfer(new Transfer(snapshot, false, file));
+    } finally {
+      Files.deleteIfExists(file);
+    }
+  }
+
+  private static Snapshot getSnapshot(SnapshotStore store, MirrorProto.TransferRequest request) {
+    Snapshot snapshot = store.findSnapshot(request.getSnapshotId());
+    if (snapshot == null) {
+      throw new PeerQueryException(
+          ErrorCode.NOT_FOUND,
+          "it lacks the snapshot "
+              + Snapshot.formatId(request.getSnapshotId())
+              + " of peer '"
+              + request.getOwner()
+              + "'");
+    }
+    return snapshot;
+  }
+
+  private @Nullable Transfer findTransfer(Snapshot snapshot, boolean hasBase) {
+    return transfers.values().stream()
+        .filter(transfer -> transfer.snapshot.equals(snapshot) && transfer.hasBase == hasBase)
+        .findAny()
+        .orElse(null);
+  }
+
+  private Transfer addTransfer(Transfer transfer) {
+    transfers.put(transfer.id, transfer);
+    closeWhenIdle(transfer);
+    return transfer;
+  }
+
+  private static byte[] admitReader(Transfer transfer, String reader) {
+    transfer.readers.add(reader);
+    transfer.expiry = Deadline.afterMillis(IDLE_TRANSFER_MILLIS);
+    try {
+      return MirrorProto.Transfer.newBuilder()
+          .setTransferId(transfer.id)
+          .setByteCount(transfer.channel.size())
+          .setHasBase(transfer.hasBase)
+          .build()
+          .toByteArray();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static byte[] readChunk(FileChannel channel, long offset) throws IOException {
+    // Only the one reading thread moves the position.
+    byte[] chunk =
+        Channels.newInputStream(channel.position(offset)).readNBytes(MirrorProtocol.CHUNK_BYTES);
+    ByteArrayOutputStream compressed = new ByteArrayOutputStream(chunk.length / 2);
+    try (Deflater deflater = new Deflater(Deflater.BEST_SPEED);
+        OutputStream output = new DeflaterOutputStream(compressed, deflater, 8_192)) {
+      output.write(chunk);
+    }
+    return compressed.toByteArray();
+  }
+
+  private void closeWhenIdle(Transfer transfer) {
+    if (transfer.expiry.isExpired()) {
+      var _ = Tasks.submitTask(exportThread, () -> closeTransfer(transfer));
+    } else {
+      Tasks.scheduleUnlessDone(
+          new CompletableFuture<>(),
+          timer,
+          transfer.expiry.getRemainingMillis() + 1,
+          () -> closeWhenIdle(transfer));
+    }
+  }
+
+  /** Closing frees the blocks of a large file, which can take seconds. */
+  private boolean closeTransfer(Transfer transfer) {
+    try {
+      transfer.channel.close();
+    } catch (IOException e) {
+      LOGGER.warn("Closing the file of a transfer failed: {}", e.toString());
+    }
+    return transfers.remove(transfer.id) != null;
+  }
+}

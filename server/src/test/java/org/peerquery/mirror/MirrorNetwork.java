@@ -1,0 +1,143 @@
+package org.peerquery.mirror;
+
+import static org.peerquery.Polling.waitUntil;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.peerquery.lint.LintGraphValidator;
+import org.peerquery.model.Deadline;
+import org.peerquery.registry.node.NetworkBootstrap;
+import org.peerquery.registry.node.RegistryNetwork;
+import org.peerquery.registry.node.RegistryNode;
+import org.peerquery.registry.node.RunningNode;
+import org.peerquery.security.Identity;
+import org.peerquery.storage.config.Publishing;
+import org.peerquery.storage.scheduler.EvaluatorCounters;
+import org.peerquery.storage.snapshot.SnapshotStore;
+import org.peerquery.transport.Member;
+import org.peerquery.transport.Role;
+
+/**
+ * Members with a registry, a store and a mirror service in this process. The first is the voter.
+ */
+final class MirrorNetwork implements AutoCloseable {
+  private static final long LOSS_MILLIS = 1_000;
+  static final long IDLE_MILLIS = 200;
+  private static final String HOST = "127.0.0.1";
+
+  private final Path directory;
+  private final Map<String, Node> nodes = new HashMap<>();
+
+  record Node(RunningNode running, SnapshotStore store, MirrorService service) {
+    RegistryNode getRegistry() {
+      return running.registry();
+    }
+  }
+
+  MirrorNetwork(Path directory, List<String> names) throws IOException {
+    this.directory = directory;
+    List<Member> members = new ArrayList<>();
+    for (String name : names) {
+      members.add(
+          new Member(
+              name,
+              HOST,
+              RegistryNetwork.findFreePort(),
+              members.isEmpty() ? Set.of(Role.VOTER) : Set.of(),
+              Identity.loadOrGenerate(directory.resolve(name + ".pem"), name).getFingerprint()));
+    }
+    NetworkBootstrap bootstrap =
+        NetworkBootstrap.createNetwork(new LintGraphValidator(), members, Map.of(), Map.of());
+    for (String name : names) {
+      bootstrap.writeState(name, directory.resolve(name));
+    }
+  }
+
+  static Deadline createDeadline() {
+    return Deadline.afterMillis(40_000);
+  }
+
+  /** Returns once the directory has the member's capacity. */
+  Node startNode(String name, Publishing.Mirrors mirrors, long capacityBytes) throws IOException {
+    RunningNode running =
+        RunningNode.startNode(directory.resolve(name + ".pem"), directory.resolve(name), Set.of());
+    SnapshotStore store =
+        new SnapshotStore(directory.resolve(name).resolve("snapshots"), new EvaluatorCounters());
+    MirrorService service =
+        new MirrorService(
+            new MirrorSettings(
+                resolveMirrors(name),
+                new Publishing(Publishing.Mode.SNAPSHOT, null, mirrors, capacityBytes),
+                LOSS_MILLIS,
+                IDLE_MILLIS),
+            store,
+            new EvaluatorCounters(),
+            running.transport(),
+            running.registry(),
+            running.registry()::isLockedOut,
+            running.eventLoops());
+    service.startFollowing();
+    nodes.put(name, new Node(running, store, service));
+    waitUntil(
+        "all know the capacity of " + name,
+        () ->
+            nodes.values().stream()
+                .allMatch(
+                    node ->
+                        node.getRegistry().getAddressBook().findMember(name).mirrorCapacityBytes()
+                            == capacityBytes));
+    return getNode(name);
+  }
+
+  Node getNode(String name) {
+    return nodes.get(name);
+  }
+
+  void stopNode(String name) throws IOException {
+    Node node = nodes.remove(name);
+    node.running.close();
+    node.service.close();
+    node.store.close();
+  }
+
+  Path resolveMirrors(String name) {
+    return directory.resolve(name).resolve("mirrors");
+  }
+
+  /** Returns whether a file of the copies at {@code name} contains {@code text}. */
+  boolean storesText(String name, String text) {
+    if (!Files.exists(resolveMirrors(name))) {
+      return false;
+    }
+    try (Stream<Path> files = Files.walk(resolveMirrors(name))) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        if (Files.readString(file, StandardCharsets.ISO_8859_1).contains(text)) {
+          return true;
+        }
+      }
+      return false;
+    } catch (IOException | UncheckedIOException deletedMeanwhile) {
+      return storesText(name, text);
+    }
+  }
+
+  void eraseCopies(String name) throws IOException {
+    Files.move(resolveMirrors(name), Files.createTempDirectory(directory, "erased").resolve(name));
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (String name : List.copyOf(nodes.keySet())) {
+      stopNode(name);
+    }
+  }
+}

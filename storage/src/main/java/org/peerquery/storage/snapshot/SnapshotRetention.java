@@ -1,0 +1,110 @@
+package org.peerquery.storage.snapshot;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.peerquery.model.Deadline;
+
+/**
+ * Decides when a store may delete a snapshot, at its owner and at a mirror: once a manifest past
+ * its base version names another, and its queries have ended. A delayed commit can still name a
+ * snapshot whose publish has failed, also after a restart, so the versions are kept on disk. Only
+ * the thread that changes the store may use it.
+ */
+public final class SnapshotRetention {
+  /** Lets the queries that were pinned to a replaced snapshot finish their rounds. */
+  public static final long IDLE_MILLIS = 10_000;
+
+  private static final Pattern MARKER_PATTERN =
+      Pattern.compile("([0-9a-f]{16})\\.([0-9]{1,18})\\.kept");
+
+  private final SnapshotStore store;
+  private final long idleMillis;
+
+  /** The highest manifest version that may name each snapshot. An empty file records it. */
+  private final Map<Long, Long> keptVersions = new HashMap<>();
+
+  private final Map<Long, Deadline> graceEnds = new HashMap<>();
+
+  public SnapshotRetention(SnapshotStore store, long idleMillis) throws IOException {
+    this.store = store;
+    this.idleMillis = idleMillis;
+    if (Files.isDirectory(store.getDirectory())) {
+      try (Stream<Path> files = Files.list(store.getDirectory())) {
+        for (Path file : files.toList()) {
+          Matcher marker = MARKER_PATTERN.matcher(String.valueOf(file.getFileName()));
+          if (marker.matches()) {
+            raiseKeptVersion(
+                HexFormat.fromHexDigitsToLong(marker.group(1)), Long.parseLong(marker.group(2)));
+          }
+        }
+      }
+    }
+  }
+
+  /**
+   * Records durably that the manifest of {@code manifestVersion} may name {@code snapshotId}.
+   * Before a commit, pass its base version plus 1.
+   */
+  public void keepSnapshot(long snapshotId, long manifestVersion) throws IOException {
+    if (manifestVersion > keptVersions.getOrDefault(snapshotId, 0L)) {
+      store.moveDurably(store.createTemporaryFile(), resolveMarker(snapshotId, manifestVersion));
+      raiseKeptVersion(snapshotId, manifestVersion);
+    }
+  }
+
+  /**
+   * Deletes the snapshots that the manifest of {@code manifestVersion} has replaced, once they are
+   * idle.
+   *
+   * @param currentId the snapshot that it names, or 0
+   * @param skipsGrace whether to delete those too that were replaced just now
+   * @return whether one is left for a later call
+   */
+  public boolean deleteReplaced(long manifestVersion, long currentId, boolean skipsGrace)
+      throws IOException {
+    Set<Long> ids = new HashSet<>(keptVersions.keySet());
+    store.listSnapshots().forEach(snapshot -> ids.add(snapshot.getId()));
+    ids.removeIf(id -> id == currentId || keptVersions.getOrDefault(id, 0L) > manifestVersion);
+    graceEnds.keySet().retainAll(ids);
+    for (long id : ids) {
+      Snapshot snapshot = store.findSnapshot(id);
+      Deadline graceEnd = graceEnds.computeIfAbsent(id, _ -> Deadline.afterMillis(idleMillis));
+      if (snapshot == null
+          || ((skipsGrace || graceEnd.isExpired()) && snapshot.isIdleFor(idleMillis))) {
+        deleteSnapshot(id);
+      }
+    }
+    return !graceEnds.isEmpty();
+  }
+
+  /** Deletes a snapshot at once, whatever may name it. */
+  public void deleteSnapshot(long snapshotId) throws IOException {
+    store.deleteSnapshot(snapshotId);
+    graceEnds.remove(snapshotId);
+    Long version = keptVersions.remove(snapshotId);
+    if (version != null) {
+      Files.deleteIfExists(resolveMarker(snapshotId, version));
+    }
+  }
+
+  private void raiseKeptVersion(long snapshotId, long version) throws IOException {
+    Long known = keptVersions.get(snapshotId);
+    keptVersions.merge(snapshotId, version, Math::max);
+    if (known != null) {
+      Files.deleteIfExists(resolveMarker(snapshotId, Math.min(known, version)));
+    }
+  }
+
+  private Path resolveMarker(long snapshotId, long version) {
+    return store.getDirectory().resolve(Snapshot.formatId(snapshotId) + "." + version + ".kept");
+  }
+}
