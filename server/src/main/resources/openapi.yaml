@@ -285,6 +285,7 @@ components:
               params: {type: array}
               timeout_ms: {type: integer, default: 5000}
               version: {type: integer}
+              coverage: {type: string, enum: [full, compact], default: full}
   responses:
     Object:
       description: A JSON object.
@@ -337,7 +338,7 @@ components:
             required: [peer, paths]
             properties:
               peer: {type: string}
-              paths: {$ref: "#/components/schemas/StringLists"}
+              paths: {$ref: "#/components/schemas/Paths"}
         unreached:
           type: array
           items:
@@ -345,9 +346,21 @@ components:
             required: [peer, paths, reason]
             properties:
               peer: {type: string}
-              paths: {$ref: "#/components/schemas/StringLists"}
+              paths: {$ref: "#/components/schemas/Paths"}
               reason: {type: string}
         excluded: {$ref: "#/components/schemas/Exclusions"}
+        path_tree:
+          description: Only in the compact form. Path 0 is empty; path n is path parents[n-1], then names[mappings[n-1]].
+          type: object
+          required: [names, parents, mappings]
+          properties:
+            names: {$ref: "#/components/schemas/Strings"}
+            parents: {type: array, items: {type: integer}}
+            mappings: {type: array, items: {type: integer}}
+    Paths:
+      description: Each path is its mapping names from the asking peer outward, or in the compact form its number in path_tree.
+      type: array
+      items: {type: [array, integer], items: {type: string}}
     Exclusions:
       description: Every other member once. These cannot contribute a row, whatever they store.
       type: array

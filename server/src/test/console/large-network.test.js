@@ -35,9 +35,11 @@ test("pages 100,000 rows and draws 800 peers without overlap", async (context) =
   assert.equal(await page.locator(".peer.covered").count(), answer.covered.length);
 
   const [farthest] = answer.covered;
+  const [downloaded] = JSON.parse((await downloadFile(page, "JSON")).text).covered;
+  assert.equal(downloaded.paths[0].at(-1), answer.path_tree.names[farthest.paths[0] - 1]);
   await reportDuration("show a path", () => findButton(page, farthest.peer).press("Enter"));
-  assert.equal(await page.locator(".arrow").count(), farthest.paths[0].length);
-  assert.equal(await page.locator(".box").count(), farthest.paths[0].length + 1);
+  assert.equal(await page.locator(".arrow").count(), downloaded.paths[0].length);
+  assert.equal(await page.locator(".box").count(), downloaded.paths[0].length + 1);
   await saveScreenshot(page, "large-network");
   const bounds = await page
     .locator(".peer")

@@ -4,7 +4,7 @@ import { readFile } from "node:fs/promises";
 import { createServer } from "node:http";
 import path from "node:path";
 
-/** @import { Mapping, PeerCoverage } from "../../main/resources/console/api.js" */
+/** @import { Mapping } from "../../main/resources/console/api.js" */
 
 const MAPPINGS_PER_PEER = 4;
 const VERSION = 4012;
@@ -42,13 +42,17 @@ function generateNetwork(peerCount) {
  * @param {Mapping[]} mappings @param {string} askingPeer @param {number} rowCount
  */
 function generateAnswer(mappings, askingPeer, rowCount) {
-  const paths = new Map([[askingPeer, /** @type {string[]} */ ([])]]);
+  const names = /** @type {string[]} */ ([]);
+  const parents = /** @type {number[]} */ ([]);
+  const paths = new Map([[askingPeer, 0]]);
   for (const [peer, peerPath] of paths) {
     for (const { name, source, target } of mappings) {
-      if (target === peer && !paths.has(source)) paths.set(source, [...peerPath, name]);
+      if (target === peer && !paths.has(source)) {
+        parents.push(peerPath);
+        paths.set(source, names.push(name));
+      }
     }
   }
-  /** @type {PeerCoverage[]} */
   const coverage = [...paths]
     .map(([peer, peerPath], index) => ({
       peer,
@@ -74,6 +78,7 @@ function generateAnswer(mappings, askingPeer, rowCount) {
     warnings: [],
     covered,
     unreached: coverage.filter((entry) => entry.reason),
+    path_tree: { names, parents, mappings: names.map((_, index) => index) },
     excluded: [
       { reason: "no_path", mapping: null, detail: "no path", peers: [isolatedPeer] },
       {

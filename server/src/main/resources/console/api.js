@@ -4,11 +4,12 @@ import { parseExactJson } from "./cells.js";
 /**
  * @import { Cell } from "./cells.js"
  * @typedef {{sql: string, params: string[], version?: number}} Query
- * @typedef {{peer: string, paths: string[][], reason?: string}} PeerCoverage
+ * @typedef {{peer: string, paths: {digits: string}[], reason?: string}} PeerCoverage
+ * @typedef {{names: string[], parents: {digits: string}[], mappings: {digits: string}[]}} PathTree
  * @typedef {{reason: string, mapping: string | null, detail: string, peers: string[]}} Exclusion
  * @typedef {{status: "complete" | "partial", version: number, columns: string[], rows: Cell[][],
  *   sources: string[][], warnings: string[], covered: PeerCoverage[], unreached: PeerCoverage[],
- *   excluded?: Exclusion[], json: string}} Answer
+ *   excluded?: Exclusion[], path_tree: PathTree}} Answer
  * @typedef {{name: string, source: string, target: string}} Mapping
  * @typedef {{version: number, peers: {name: string}[], mappings: Mapping[]}} Network
  * @typedef {{title: string, sql: string, parameters: string[]}} SavedSearch
@@ -37,6 +38,19 @@ const CHECK_TIMEOUT_MILLIS = 60_000;
 const GRACE_PERIOD_MILLIS = 5000;
 
 /** @typedef {RequestInit & {timeoutMillis?: number}} RequestOptions */
+
+/**
+ * Returns the mapping names of a path of the compact coverage, from the asking peer outward.
+ * @param {PathTree} tree @param {{digits: string}} path
+ */
+export function listPathMappings(tree, path) {
+  const names = [];
+  for (let number = Number(path.digits); number > 0;) {
+    names.push(tree.names[Number(tree.mappings[number - 1].digits)]);
+    number = Number(tree.parents[number - 1].digits);
+  }
+  return names.reverse();
+}
 
 export class ApiError extends Error {
   /** @param {number} status the HTTP status, or 0 without a response @param {string} message */
@@ -87,7 +101,7 @@ export class ApiClient {
    * @returns {Promise<Answer>}
    */
   async runQuery(query, timeoutMillis, signal) {
-    const body = JSON.stringify({ ...query, timeout_ms: timeoutMillis });
+    const body = JSON.stringify({ ...query, timeout_ms: timeoutMillis, coverage: "compact" });
     const json = await this.#requestText("v1/query", {
       method: "POST",
       body,
@@ -95,7 +109,7 @@ export class ApiClient {
       timeoutMillis,
     });
     const answer = parseExactJson(json);
-    return { ...answer, version: Number(answer.version.digits), json };
+    return { ...answer, version: Number(answer.version.digits) };
   }
 
   /** @param {string} name @returns {Promise<Revision[]>} oldest first */

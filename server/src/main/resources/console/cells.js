@@ -14,6 +14,12 @@ export function parseExactJson(json) {
   );
 }
 
+/** Reverses `parseExactJson`. @param {unknown} value */
+export function formatExactJson(value) {
+  // The quotes inside a string are escaped, so no text matches.
+  return JSON.stringify(value).replace(/\{"digits":"([^"]*)"\}/g, "$1");
+}
+
 /** @param {Cell} cell @returns {cell is {digits: string}} */
 export function isNumber(cell) {
   return cell !== null && typeof cell === "object";

@@ -1,5 +1,7 @@
 /** Shows which peers an answer covers, and the paths from the selected peers. */
+
 import { describeReason } from "./answer-status.js";
+import { listPathMappings } from "./api.js";
 import { createElement, createErrorBox, createNote, formatCount } from "./dom.js";
 import { drawGraph } from "./graph-picture.js";
 
@@ -57,6 +59,7 @@ export function createCoveragePanel(session, answer) {
     const pathsByPeer = shownPeers.map((peer) =>
       (coverageByPeer.get(peer)?.paths ?? [])
         .slice(0, MAX_SHOWN_PATHS_PER_PEER)
+        .map((path) => listPathMappings(answer.path_tree, path))
         .map((path) => path.flatMap((name) => mappingsByName.get(name) ?? [])),
     );
     const selection = { peers: shownPeers, mappings: pathsByPeer.flat(2) };

@@ -1,8 +1,9 @@
 /** Saves an answer as a file whose name and content both state its status and version. */
-import { formatCell } from "./cells.js";
+import { listPathMappings } from "./api.js";
+import { formatCell, formatExactJson } from "./cells.js";
 import { createElement } from "./dom.js";
 
-/** @import { Answer } from "./api.js" @import { Cell } from "./cells.js" */
+/** @import { Answer, PeerCoverage } from "./api.js" @import { Cell } from "./cells.js" */
 
 /** Without it, Excel reads a CSV file in a legacy code page. */
 const BYTE_ORDER_MARK = "\uFEFF";
@@ -25,9 +26,20 @@ export function downloadCsv(answer, rowOrder) {
   saveFile(answer, "csv", new Blob([BYTE_ORDER_MARK, lines.join("")], { type: "text/csv" }));
 }
 
-/** Saves the response unchanged. @param {Answer} answer */
+/** Saves the response with its paths in full. @param {Answer} answer */
 export function downloadJson(answer) {
-  saveFile(answer, "json", new Blob([answer.json], { type: "application/json" }));
+  const { path_tree: tree, ...fields } = answer;
+  /** @param {PeerCoverage} entry */
+  const expandPaths = (entry) => ({
+    ...entry,
+    paths: entry.paths.map((path) => listPathMappings(tree, path)),
+  });
+  const json = formatExactJson({
+    ...fields,
+    unreached: answer.unreached.map(expandPaths),
+    covered: answer.covered.map(expandPaths),
+  });
+  saveFile(answer, "json", new Blob([json], { type: "application/json" }));
 }
 
 /**

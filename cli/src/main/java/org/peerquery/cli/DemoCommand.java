@@ -89,6 +89,8 @@ final class DemoCommand extends ReportingCommand {
                       DemoNetwork.QUERY,
                       "params",
                       List.of(DemoNetwork.PERSON),
+                      "coverage",
+                      "compact",
                       "timeout_ms",
                       30_000));
     }

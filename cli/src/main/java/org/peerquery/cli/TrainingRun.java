@@ -25,7 +25,7 @@ final class TrainingRun {
   private static final String MOCK_RESPONSE =
       """
       {"status": "complete", "ready": true, "version": 1, "columns": ["title", "price"],
-       "rows": [["a", 1.5]], "sources": [["a"]], "covered": [{"peer": "a", "paths": [[]]}]}""";
+       "rows": [["a", 1.5]], "sources": [["a"]], "covered": [{"peer": "a", "paths": [0]}]}""";
 
   private TrainingRun() {}
 

@@ -14,6 +14,7 @@ import org.peerquery.model.NetworkView;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.QueryBudget;
 import org.peerquery.model.Versions;
+import org.peerquery.proto.ServiceProto.QueryReply;
 import org.peerquery.registry.GraphSource;
 
 /**
@@ -76,11 +77,11 @@ final class Coordinator implements AutoCloseable {
   }
 
   /**
-   * Returns the response's body.
+   * Returns the reply for the asking peer.
    *
    * @param mayDecline whether to fail at once with {@code UNAVAILABLE} while starting
    */
-  CompletableFuture<byte[]> submitQuery(QueryCall call, boolean mayDecline, Deadline deadline) {
+  CompletableFuture<QueryReply> submitQuery(QueryCall call, boolean mayDecline, Deadline deadline) {
     if (isStarting()) {
       if (!mayDecline) {
         neededUntil = Deadline.afterMillis(NEEDED_MILLIS);
@@ -92,7 +93,7 @@ final class Coordinator implements AutoCloseable {
       return createFailure(ErrorCode.OVERLOADED, "is busy");
     }
     OptionalLong version = call.body().version();
-    CompletableFuture<byte[]> response =
+    CompletableFuture<QueryReply> response =
         version.isPresent()
             ? runOnNamedVersion(call, version.getAsLong(), mayDecline, deadline)
             : runOnCurrentVersion(call, mayDecline, deadline);
@@ -114,7 +115,7 @@ final class Coordinator implements AutoCloseable {
    * error, counts only if no newer version or data version was acknowledged before the query
    * arrived.
    */
-  private CompletableFuture<byte[]> runOnCurrentVersion(
+  private CompletableFuture<QueryReply> runOnCurrentVersion(
       QueryCall call, boolean mayDecline, Deadline deadline) {
     NetworkView localView = graphs.getLatestView();
     if (localView == null) {
@@ -122,7 +123,7 @@ final class Coordinator implements AutoCloseable {
           .thenCompose(versions -> runOnConfirmed(call, versions, deadline));
     }
     Deadline speculationDeadline = deadline.shortenBy(0);
-    CompletableFuture<byte[]> speculation = runOnView(call, localView, speculationDeadline);
+    CompletableFuture<QueryReply> speculation = runOnView(call, localView, speculationDeadline);
     if (speculation.isCompletedExceptionally()
         && QueryRouter.getErrorCode(speculation.exceptionNow()) == ErrorCode.OVERLOADED) {
       return speculation;
@@ -150,7 +151,7 @@ final class Coordinator implements AutoCloseable {
   }
 
   /** Loads the current view first, since that fixes the members and their snapshots. */
-  private CompletableFuture<byte[]> runOnNamedVersion(
+  private CompletableFuture<QueryReply> runOnNamedVersion(
       QueryCall call, long version, boolean mayDecline, Deadline deadline) {
     return confirmVersion(mayDecline, deadline)
         .thenCompose(
@@ -176,13 +177,14 @@ final class Coordinator implements AutoCloseable {
         mayDecline ? QueryBudget.createFirstConfirmationDeadline(deadline) : deadline);
   }
 
-  private CompletableFuture<byte[]> runOnConfirmed(
+  private CompletableFuture<QueryReply> runOnConfirmed(
       QueryCall call, Versions versions, Deadline deadline) {
     return graphs.getView(versions, deadline).thenCompose(view -> runInTime(call, view, deadline));
   }
 
   /** Refuses a query whose answer would only report healthy peers as timed out. */
-  private CompletableFuture<byte[]> runInTime(QueryCall call, NetworkView view, Deadline deadline) {
+  private CompletableFuture<QueryReply> runInTime(
+      QueryCall call, NetworkView view, Deadline deadline) {
     return QueryBudget.hasTimeToExecute(deadline, call.body().timeoutMillis())
         ? runOnView(call, view, deadline)
         : createFailure(
@@ -192,7 +194,8 @@ final class Coordinator implements AutoCloseable {
                 + " too late to ask the peers within timeout_ms");
   }
 
-  private CompletableFuture<byte[]> runOnView(QueryCall call, NetworkView view, Deadline deadline) {
+  private CompletableFuture<QueryReply> runOnView(
+      QueryCall call, NetworkView view, Deadline deadline) {
     return admission
         .admitQuery(call.request().asker(), deadline)
         .thenCompose(
@@ -208,7 +211,7 @@ final class Coordinator implements AutoCloseable {
             });
   }
 
-  private byte[] runAdmitted(
+  private QueryReply runAdmitted(
       QueryCall call, NetworkView view, Deadline deadline, AdmissionController.Permit permit) {
     try (permit) {
       permit.recordStart();
@@ -237,7 +240,7 @@ final class Coordinator implements AutoCloseable {
     }
   }
 
-  private CompletableFuture<byte[]> createFailure(ErrorCode code, String state) {
+  private CompletableFuture<QueryReply> createFailure(ErrorCode code, String state) {
     return CompletableFuture.failedFuture(
         new PeerQueryException(code, "coordinator '" + name + "' " + state + "; retry later"));
   }

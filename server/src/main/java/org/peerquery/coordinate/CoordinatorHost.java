@@ -11,6 +11,7 @@ import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.QueryBudget;
+import org.peerquery.proto.ServiceProto.QueryReply;
 import org.peerquery.transport.Message;
 import org.peerquery.transport.Transport;
 
@@ -53,13 +54,14 @@ final class CoordinatorHost implements AutoCloseable {
     CompletableFuture<byte[]> reply =
         admitted
             .thenApply(ForwardedQuery::decodeMessage)
-            .thenCompose(query -> coordinateQuery(query, message.deadline()));
+            .thenCompose(
+                query -> coordinateQuery(query, message.deadline()).thenApply(query::encodeReply));
     RequestMemory.reserveRequest(MemoryPool.SHARED, message.payload().length, reply);
     admitted.complete(message);
     return reply;
   }
 
-  private CompletableFuture<byte[]> coordinateQuery(ForwardedQuery query, Deadline deadline) {
+  private CompletableFuture<QueryReply> coordinateQuery(ForwardedQuery query, Deadline deadline) {
     return getCoordinator()
         .submitQuery(
             query.call(), query.mayDecline(), QueryBudget.createCoordinatorDeadline(deadline));
@@ -69,7 +71,7 @@ final class CoordinatorHost implements AutoCloseable {
    * Does for a local query what the transport does for a forwarded one. A worker checks the
    * deadline only between steps, and a step on a busy or cold JVM can overrun it.
    */
-  CompletableFuture<byte[]> coordinateLocalQuery(ForwardedQuery query, Deadline deadline) {
+  CompletableFuture<QueryReply> coordinateLocalQuery(ForwardedQuery query, Deadline deadline) {
     return coordinateQuery(query, deadline)
         .copy()
         .orTimeout(deadline.getRemainingMillis(), TimeUnit.MILLISECONDS)

@@ -1,10 +1,10 @@
 package org.peerquery.coordinate;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
-import org.peerquery.execute.Coverage;
 import org.peerquery.execute.RootUse;
 import org.peerquery.keys.KeyedLayout;
 import org.peerquery.logic.GoalCodec;
@@ -12,7 +12,9 @@ import org.peerquery.logic.PeerSubquery;
 import org.peerquery.model.Json;
 import org.peerquery.model.Layout;
 import org.peerquery.model.MappingGraph;
+import org.peerquery.model.MappingPath;
 import org.peerquery.model.Query;
+import org.peerquery.proto.ServiceProto;
 import org.peerquery.reach.Reach;
 import org.peerquery.rewrite.GoalPlan;
 import org.peerquery.rewrite.PlanPrinter;
@@ -25,10 +27,10 @@ import org.peerquery.rewrite.QueryPlan;
 final class ExplanationWriter {
   private ExplanationWriter() {}
 
-  static byte[] writeExplanation(
-      QueryCall call, MappingGraph graph, Query query, QueryPlan plan, List<String> warnings) {
-    Segment segment =
-        JsonFragment.renderSegment(
+  static ServiceProto.QueryReply writeExplanation(
+      MappingGraph graph, Query query, QueryPlan plan, List<String> warnings) {
+    ByteString body =
+        JsonFragment.renderFragment(
             json -> {
               json.writeStartObject();
               json.writeNumberField("version", graph.version());
@@ -57,7 +59,7 @@ final class ExplanationWriter {
               JsonFragment.writeStrings(json, "warnings", warnings);
               json.writeEndObject();
             });
-    return Segment.joinSegments(List.of(segment), call.request().acceptsGzip());
+    return ServiceProto.QueryReply.newBuilder().setJson(body).build();
   }
 
   private static void writeGoal(JsonGenerator json, MappingGraph graph, RootUse use)
@@ -74,9 +76,7 @@ final class ExplanationWriter {
     for (PeerSubquery subquery : use.plan().subqueries()) {
       Layout layout = graph.getLayout(subquery.peer());
       json.writeStartObject();
-      json.writeStringField("peer", subquery.peer());
-      JsonFragment.writeStringLists(
-          json, "paths", Coverage.listMappingNames(use.prefixPaths(subquery.paths())));
+      writePeer(json, subquery.peer(), use.prefixPaths(subquery.paths()));
       JsonFragment.writeStrings(
           json,
           "sql",
@@ -88,14 +88,25 @@ final class ExplanationWriter {
     json.writeEndArray();
     json.writeArrayFieldStart("unplanned");
     for (GoalPlan.UnplannedPeer peer : use.plan().unplanned()) {
-      JsonFragment.writePeer(
-          json,
-          peer.peer(),
-          Coverage.listMappingNames(use.prefixPaths(List.of(peer.path()))),
-          peer.reason());
+      json.writeStartObject();
+      writePeer(json, peer.peer(), use.prefixPaths(List.of(peer.path())));
+      json.writeStringField("reason", peer.reason().getWireName());
+      json.writeEndObject();
     }
     json.writeEndArray();
     json.writeEndObject();
+  }
+
+  private static void writePeer(JsonGenerator json, String peer, List<MappingPath> paths)
+      throws IOException {
+    json.writeStringField("peer", peer);
+    JsonFragment.writeStringLists(
+        json,
+        "paths",
+        paths.stream()
+            .map(path -> path.listSteps().stream().map(MappingPath.Step::mapping).toList())
+            .distinct()
+            .toList());
   }
 
   private static void writeCounts(JsonGenerator json, Collection<GoalPlan> plans)

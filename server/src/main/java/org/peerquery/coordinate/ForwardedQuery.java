@@ -2,6 +2,7 @@ package org.peerquery.coordinate;
 
 import static org.peerquery.wire.Messages.parseMessage;
 
+import com.google.protobuf.ByteString;
 import org.peerquery.proto.ServiceProto;
 import org.peerquery.transport.Message;
 import org.peerquery.transport.MessageType;
@@ -9,13 +10,13 @@ import org.peerquery.wire.EnumCodec;
 import org.peerquery.wire.Messages;
 
 /**
- * The message from an asking peer to a coordinator. The reply is the HTTP body, in gzip format if
- * the request accepts that.
+ * The message from an asking peer to a coordinator.
  *
  * @param mayDecline whether the asker has another coordinator to try if this one is busy or
  *     starting
+ * @param namesId the id of the name table that the asker holds
  */
-record ForwardedQuery(QueryCall call, boolean mayDecline) {
+record ForwardedQuery(QueryCall call, boolean mayDecline, ByteString namesId) {
   static final MessageType TYPE = new MessageType(48, "forward_query", true);
   private static final EnumCodec<QueryRequest.Kind, ServiceProto.ForwardedQuery.Kind> KINDS =
       new EnumCodec<>(QueryRequest.Kind.class, ServiceProto.ForwardedQuery.Kind.class);
@@ -29,10 +30,21 @@ record ForwardedQuery(QueryCall call, boolean mayDecline) {
             message.sender(),
             query.getBody().toByteArray(),
             System.nanoTime(),
-            query.getAcceptsGzip());
+            /* acceptsGzip= */ false);
     return new ForwardedQuery(
         new QueryCall(query.getQueryId(), request, QueryBody.parseBody(request.body())),
-        query.getMayDecline());
+        query.getMayDecline(),
+        query.getNamesId());
+  }
+
+  /** Omits the name table if the asker holds it. */
+  byte[] encodeReply(ServiceProto.QueryReply reply) {
+    return reply.hasCoverage() && reply.getCoverage().getNamesId().equals(namesId)
+        ? reply.toBuilder()
+            .setCoverage(reply.getCoverage().toBuilder().clearNames())
+            .build()
+            .toByteArray()
+        : reply.toByteArray();
   }
 
   byte[] encodePayload() {
@@ -40,7 +52,7 @@ record ForwardedQuery(QueryCall call, boolean mayDecline) {
         .setQueryId(call.id())
         .setKind(KINDS.encodeConstant(call.request().kind()))
         .setBody(Messages.wrapBytes(call.request().body()))
-        .setAcceptsGzip(call.request().acceptsGzip())
+        .setNamesId(namesId)
         .setMayDecline(mayDecline)
         .build()
         .toByteArray();

@@ -4,27 +4,23 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.StreamWriteFeature;
+import com.google.protobuf.ByteString;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
-import org.peerquery.model.UnreachedReason;
 import org.peerquery.rewrite.Exclusion;
 import org.peerquery.transport.Transport;
+import org.peerquery.wire.Messages;
 
 /** Writes a piece of JSON text, which may leave objects and arrays open. */
 @FunctionalInterface
 interface JsonFragment {
-  /** Separates values at the top level by commas, as in an array. */
   JsonFactory FACTORY =
-      new JsonFactoryBuilder()
-          .rootValueSeparator(",")
-          .disable(StreamWriteFeature.AUTO_CLOSE_CONTENT)
-          .build();
+      new JsonFactoryBuilder().disable(StreamWriteFeature.AUTO_CLOSE_CONTENT).build();
 
   /** Leaves room for the coverage in one message, and for the buffer's copies on the heap. */
   long MAX_BYTES =
@@ -32,7 +28,7 @@ interface JsonFragment {
 
   void writeTo(JsonGenerator json) throws IOException;
 
-  static Segment renderSegment(JsonFragment fragment) {
+  static ByteString renderFragment(JsonFragment fragment) {
     ByteArrayOutputStream bytes =
         new ByteArrayOutputStream() {
           @Override
@@ -52,7 +48,7 @@ interface JsonFragment {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return new Segment(bytes.toByteArray());
+    return Messages.wrapBytes(bytes.toByteArray());
   }
 
   static void writeStrings(JsonGenerator json, String field, Collection<String> strings)
@@ -68,19 +64,6 @@ interface JsonFragment {
       writeStrings(json, strings);
     }
     json.writeEndArray();
-  }
-
-  /** Writes an entry of {@code covered}, or of {@code unreached} if there is a {@code reason}. */
-  static void writePeer(
-      JsonGenerator json, String peer, List<List<String>> paths, @Nullable UnreachedReason reason)
-      throws IOException {
-    json.writeStartObject();
-    json.writeStringField("peer", peer);
-    writeStringLists(json, "paths", paths);
-    if (reason != null) {
-      json.writeStringField("reason", reason.getWireName());
-    }
-    json.writeEndObject();
   }
 
   private static void writeStrings(JsonGenerator json, Collection<String> strings)

@@ -17,7 +17,11 @@ import org.peerquery.sql.SqlLimits;
 
 /** The fields of a query request. They are streamed, so an asking peer loads no object mapper. */
 record QueryBody(
-    String sql, List<@Nullable Object> params, long timeoutMillis, OptionalLong version) {
+    String sql,
+    List<@Nullable Object> params,
+    long timeoutMillis,
+    OptionalLong version,
+    boolean hasCompactCoverage) {
   static final long DEFAULT_TIMEOUT_MILLIS = 5_000;
   static final long MAX_TIMEOUT_MILLIS = 600_000;
 
@@ -33,6 +37,7 @@ record QueryBody(
     List<@Nullable Object> params = List.of();
     long timeoutMillis = DEFAULT_TIMEOUT_MILLIS;
     OptionalLong version = OptionalLong.empty();
+    boolean hasCompactCoverage = false;
     try (JsonParser json = JSON_FACTORY.createParser(body)) {
       boolean isObject = json.nextToken() == JsonToken.START_OBJECT;
       while (isObject && json.nextToken() == JsonToken.FIELD_NAME) {
@@ -45,18 +50,19 @@ record QueryBody(
           case "params" -> params = readParams(json);
           case "timeout_ms" -> timeoutMillis = readInteger(json, 1, MAX_TIMEOUT_MILLIS);
           case "version" -> version = OptionalLong.of(readInteger(json, 0, Long.MAX_VALUE));
+          case "coverage" -> hasCompactCoverage = readCoverage(json);
           default ->
               throw createError(
                   "unknown field '"
                       + field
-                      + "'; the fields are sql, params, timeout_ms and version");
+                      + "'; the fields are sql, params, timeout_ms, version and coverage");
         }
       }
       if (sql == null || json.nextToken() != null) {
         throw createError(
             "the body must be one JSON object with the field sql, such as {\"sql\": \"SELECT ...\"}");
       }
-      return new QueryBody(sql, params, timeoutMillis, version);
+      return new QueryBody(sql, params, timeoutMillis, version, hasCompactCoverage);
     } catch (IOException | NumberFormatException | ArithmeticException e) {
       throw createError(
           "the body is not valid JSON: "
@@ -71,6 +77,15 @@ record QueryBody(
       throw createError("sql must be a string");
     }
     return json.getText();
+  }
+
+  /** Returns whether the value asks for the compact form. */
+  private static boolean readCoverage(JsonParser json) throws IOException {
+    return switch (json.getText()) {
+      case "full" -> false;
+      case "compact" -> true;
+      default -> throw createError("coverage must be \"full\" or \"compact\"");
+    };
   }
 
   private static long readInteger(JsonParser json, long min, long max) throws IOException {

@@ -5,11 +5,14 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.peerquery.coordinate.QueryCounters.Counter;
+import org.peerquery.coordinate.coverage.NameTable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.proto.ServiceProto.QueryReply;
 import org.peerquery.transport.AddressBook;
 import org.peerquery.transport.Transport;
+import org.peerquery.wire.Messages;
 
 /**
  * Passes each query to a coordinator. Thread-safe.
@@ -22,7 +25,7 @@ import org.peerquery.transport.Transport;
  * coordinators look silent, and hundreds of peers that then compile the graph would make it
  * permanent.
  */
-final class QueryForwarder {
+final class QueryForwarder implements AutoCloseable {
   /** Up to this many members, compiling the graph takes about a second. */
   private static final int MAX_SMALL_NETWORK_SIZE = 64;
 
@@ -36,6 +39,7 @@ final class QueryForwarder {
   private final CoordinatorRanking ranking;
   private final CoordinatorHost host;
   private final QueryCounters counters;
+  private final ResponseWriter responseWriter = new ResponseWriter();
 
   /** Until when the latest refusal by a coordinator counts as evidence of overload. */
   private volatile long overloadEndNanos = System.nanoTime();
@@ -56,6 +60,11 @@ final class QueryForwarder {
   /** Completes {@code response} by {@code deadline}. */
   void forwardQuery(QueryCall call, Deadline deadline, CompletableFuture<QueryResponse> response) {
     new Route(call, deadline, response).sendAttempt();
+  }
+
+  @Override
+  public void close() {
+    responseWriter.close();
   }
 
   /** If so, silent coordinators are probably overloaded, and a second one would refuse too. */
@@ -108,30 +117,37 @@ final class QueryForwarder {
         return;
       }
       String target = chosen != null ? chosen : transport.getLocalName();
+      NameTable names = responseWriter.getNames();
       ForwardedQuery query =
           new ForwardedQuery(
-              call, untried != null && !wasDeclined && ranking.getCoordinators().size() > 1);
+              call,
+              untried != null && !wasDeclined && ranking.getCoordinators().size() > 1,
+              names.getId());
       triedNames.add(target);
-      CompletableFuture<byte[]> reply =
+      CompletableFuture<QueryReply> reply =
           target.equals(transport.getLocalName())
               ? host.coordinateLocalQuery(query, deadline)
-              : transport.sendRequest(target, ForwardedQuery.TYPE, query.encodePayload(), deadline);
+              : transport
+                  .sendRequest(target, ForwardedQuery.TYPE, query.encodePayload(), deadline)
+                  .thenApply(payload -> Messages.parseMessage(QueryReply.parser(), payload));
       ranking.addActiveCount(target, 1);
       var _ =
-          reply.whenComplete(
-              (body, failure) -> {
-                ranking.addActiveCount(target, -1);
-                if (failure == null) {
-                  response.complete(new QueryResponse(body, call.request().acceptsGzip()));
-                } else if (chosen != null
-                    && recordFailure(
-                        target, query.mayDecline(), QueryRouter.getErrorCode(failure))) {
-                  counters.addCount(Counter.QUERIES_REROUTED, 1);
-                  sendAttempt();
-                } else {
-                  response.completeExceptionally(failure);
-                }
-              });
+          reply
+              .thenCompose(received -> responseWriter.writeResponse(call, received, names))
+              .whenComplete(
+                  (written, failure) -> {
+                    ranking.addActiveCount(target, -1);
+                    if (failure == null) {
+                      response.complete(written);
+                    } else if (chosen != null
+                        && recordFailure(
+                            target, query.mayDecline(), QueryRouter.getErrorCode(failure))) {
+                      counters.addCount(Counter.QUERIES_REROUTED, 1);
+                      sendAttempt();
+                    } else {
+                      response.completeExceptionally(failure);
+                    }
+                  });
     }
 
     /** Returns whether another attempt could succeed. */

@@ -12,13 +12,14 @@ import org.peerquery.model.MappingGraph;
 import org.peerquery.model.NetworkView;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Query;
+import org.peerquery.proto.ServiceProto.QueryReply;
 import org.peerquery.rewrite.Planner;
 import org.peerquery.rewrite.QueryPlan;
 import org.peerquery.rewrite.SearchScheduler;
 import org.peerquery.sql.QueryParser;
 
 /**
- * The path of one query on one graph version, from its SQL to the bytes of its response.
+ * The path of one query on one graph version, from its SQL to the reply for its asking peer.
  * Thread-safe.
  */
 final class QueryPipeline {
@@ -56,8 +57,8 @@ final class QueryPipeline {
     return hasAnswered;
   }
 
-  /** Blocks the calling thread until the response is ready. */
-  byte[] runQuery(
+  /** Blocks the calling thread until the reply is ready. */
+  QueryReply runQuery(
       QueryCall call,
       NetworkView view,
       Deadline deadline,
@@ -75,17 +76,24 @@ final class QueryPipeline {
       List<String> warnings = listWarnings(plan);
       long plannedNanos = counters.addElapsed(Counter.PLANNING_MICROSECONDS, startNanos);
       if (call.request().kind() == QueryRequest.Kind.EXPLAIN) {
-        return ExplanationWriter.writeExplanation(call, graph, query, plan, warnings);
+        return ExplanationWriter.writeExplanation(graph, query, plan, warnings);
       }
       Answer answer = executor.executeQuery(view, asker, query, plan, deadline, permit);
       checkNotCancelled(deadline);
       long executedNanos = counters.addElapsed(Counter.EXECUTION_MICROSECONDS, plannedNanos);
-      byte[] body =
-          answerWriter.writeAnswer(call, view.getVersions(), query.columnNames(), answer, warnings);
+      QueryReply reply =
+          answerWriter.writeAnswer(
+              call,
+              graph,
+              view.getVersions().dataVersion(),
+              query.columnNames(),
+              plan,
+              answer,
+              warnings);
       counters.addElapsed(Counter.SERIALIZATION_MICROSECONDS, executedNanos);
       recordAnswer(call, graph, answer);
       hasAnswered = true;
-      return body;
+      return reply;
     } catch (PeerQueryException e) {
       throw e;
     } catch (RuntimeException | StackOverflowError e) {

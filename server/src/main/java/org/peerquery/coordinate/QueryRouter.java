@@ -135,6 +135,7 @@ public final class QueryRouter implements QueryService, AutoCloseable {
   @Override
   public void close() {
     host.close();
+    forwarder.close();
   }
 
   Coordinator getCoordinator() {

@@ -207,17 +207,17 @@ final class WarmUp {
     for (int index = 0; index < QUERIES_PER_MAPPING; index++) {
       String sql = deriveQuery(layout, filled, random);
       if (sql != null) {
-        runQuery(offline, graph, mapping.target(), sql, random.nextBoolean());
+        runQuery(offline, graph, mapping.target(), sql);
       }
     }
   }
 
   private static void runQuery(
-      QueryPipeline offline, MappingGraph graph, String asker, String sql, boolean acceptsGzip) {
+      QueryPipeline offline, MappingGraph graph, String asker, String sql) {
     QueryRequest request =
-        new QueryRequest(
-            QueryRequest.Kind.QUERY, asker, new byte[0], System.nanoTime(), acceptsGzip);
-    QueryBody body = new QueryBody(sql, List.of("warm-up"), BLOCKING_MILLIS, OptionalLong.empty());
+        new QueryRequest(QueryRequest.Kind.QUERY, asker, new byte[0], System.nanoTime(), false);
+    QueryBody body =
+        new QueryBody(sql, List.of("warm-up"), BLOCKING_MILLIS, OptionalLong.empty(), false);
     try {
       offline.runQuery(
           new QueryCall(0, request, body),

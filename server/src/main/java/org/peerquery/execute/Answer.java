@@ -11,7 +11,7 @@ import org.peerquery.model.UnreachedReason;
  * @param rows in the order of the query, if it has {@code ORDER BY}, {@code LIMIT} or {@code
  *     OFFSET}
  * @param sources for each row, the sorted names of the peers whose stored rows derive it
- * @param coverage the peers that the plan involves; the same instance while the plan is cached
+ * @param coverage the peers that the plan involves
  * @param unreached the peers of {@code coverage} whose rows may be missing
  */
 public record Answer(

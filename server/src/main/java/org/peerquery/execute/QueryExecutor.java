@@ -1,11 +1,6 @@
 package org.peerquery.execute;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.chase.ChaseCache;
 import org.peerquery.dispatch.Dispatcher;
@@ -13,34 +8,18 @@ import org.peerquery.dispatch.MemoryPool;
 import org.peerquery.dispatch.PinnedDispatcher;
 import org.peerquery.logic.RowOrder;
 import org.peerquery.model.Deadline;
-import org.peerquery.model.MappingPath;
 import org.peerquery.model.NetworkView;
 import org.peerquery.model.Query;
 import org.peerquery.model.Row;
 import org.peerquery.rewrite.GoalPlan;
 import org.peerquery.rewrite.QueryPlan;
-import org.peerquery.rewrite.ReuseExpiry;
 
 /** Evaluates query plans on the network. Thread-safe. */
 public final class QueryExecutor {
   private final Dispatcher dispatcher;
   private final ExecutionLimits limits;
-
-  /** Numbers the cached goal plans, so that the coverage cache keeps none of them alive. */
-  private final Cache<GoalPlan, Long> planIds =
-      Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
-
-  private final AtomicLong nextPlanId = new AtomicLong();
   private final FilterStatistics statistics = new FilterStatistics();
   private final ChaseCache chases = new ChaseCache();
-  private final Cache<List<Long>, Coverage> coverages =
-      Caffeine.newBuilder()
-          .executor(Runnable::run)
-          .maximumWeight(Runtime.getRuntime().maxMemory() / 10)
-          .weigher((List<Long> _, Coverage coverage) -> coverage.estimateBytes())
-          .expireAfter(
-              new ReuseExpiry<List<Long>, Coverage>(Duration.ofSeconds(10), Duration.ofSeconds(30)))
-          .build();
 
   public QueryExecutor(Dispatcher dispatcher) {
     this(dispatcher, ExecutionLimits.DEFAULT);
@@ -84,7 +63,7 @@ public final class QueryExecutor {
       QueryPlan plan,
       Deadline deadline,
       ExecutionPermit permit) {
-    Coverage coverage = getCoverage(plan);
+    Coverage coverage = Coverage.collectCoverage(plan);
     try (ReadLog readLog = new ReadLog(pinned, asker)) {
       Answer answer = null;
       while (answer == null) {
@@ -143,19 +122,6 @@ public final class QueryExecutor {
           coverage,
           execution.getUnreached());
     }
-  }
-
-  private Coverage getCoverage(QueryPlan plan) {
-    List<Long> key = new ArrayList<>();
-    for (RootUse use : RootUse.listUses(plan)) {
-      // The sign marks the uses by the query itself, which determine the others.
-      long id = planIds.get(use.plan(), _ -> nextPlanId.incrementAndGet());
-      key.add(use.prefix() instanceof MappingPath.Empty ? id : -id);
-    }
-    // A plan without goals identifies neither its asker nor its graph.
-    return key.isEmpty()
-        ? Coverage.collectCoverage(plan)
-        : coverages.get(key, _ -> Coverage.collectCoverage(plan));
   }
 
   private static boolean hasSeveralRounds(Query query, QueryPlan plan) {

@@ -1,6 +1,7 @@
 package org.peerquery.coordinate;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.ByteArrayInputStream;
@@ -8,137 +9,312 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Random;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.peerquery.coordinate.coverage.NameTable;
 import org.peerquery.execute.Answer;
-import org.peerquery.execute.QueryExecutor;
+import org.peerquery.execute.Coverage;
+import org.peerquery.execute.RootUse;
 import org.peerquery.logic.Conjunction;
 import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.Goal;
-import org.peerquery.logic.Output;
 import org.peerquery.logic.PeerSubquery;
-import org.peerquery.logic.SubqueryResult;
-import org.peerquery.logic.Term;
-import org.peerquery.model.Deadline;
+import org.peerquery.model.BrokenMapping;
+import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Json;
+import org.peerquery.model.Layout;
+import org.peerquery.model.MappingGraph;
 import org.peerquery.model.MappingPath;
-import org.peerquery.model.Query;
+import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Row;
 import org.peerquery.model.UnreachedReason;
-import org.peerquery.model.Versions;
+import org.peerquery.proto.ServiceProto.QueryReply;
 import org.peerquery.rewrite.GoalPlan;
 import org.peerquery.rewrite.JoinPlan;
 import org.peerquery.rewrite.QueryPlan;
 import org.peerquery.rewrite.RootGoal;
+import org.peerquery.wire.Messages;
 
+/** Follows answers from the coordinator's writer, through the message, to the HTTP body. */
 final class AnswerWriterTest {
-  private static final List<String> PEERS =
-      IntStream.range(100, 400).mapToObj(index -> "peer" + index).toList();
-  private static final RootGoal ROOT =
-      new RootGoal(
-          "peer100", new Goal(0, 5, new Conjunction(List.of(), List.of(), List.of()), List.of()));
-  private static final QueryPlan PLAN =
-      new QueryPlan(
-          List.of(
-              new JoinPlan(
-                  5,
-                  5,
-                  List.of(new JoinPlan.Component(ROOT, List.of(0, 1, 2, 3, 4))),
-                  List.of(),
-                  IntStream.range(0, 5)
-                      .mapToObj(column -> new Output(column, new Term.Variable(column), List.of()))
-                      .toList())),
-          Map.of(
-              ROOT,
-              new GoalPlan(
-                  PEERS.stream()
-                      .map(
-                          peer ->
-                              new PeerSubquery(
-                                  peer,
-                                  new EncodedSubquery(new byte[0]),
-                                  List.of(
-                                      new MappingPath.Step(
-                                          MappingPath.Empty.INSTANCE, "from_" + peer, peer))))
-                      .toList(),
-                  List.of(),
-                  List.of(),
-                  List.of(),
-                  new GoalPlan.Statistics(0, 0))));
+  private static final String ASKER = "peer0";
   private static final Row ROW =
       new Row(
           new @Nullable Object[] {
             "\"ä\"\n", new BigDecimal("1E-9"), Long.MAX_VALUE, LocalDate.of(800, 1, 2), null
           });
 
-  private final AnswerWriter writer = new AnswerWriter();
-  private final Set<String> downPeers = new TreeSet<>();
-  private final QueryExecutor executor =
-      new QueryExecutor(
-          (_, subqueries, _, _) ->
-              CompletableFuture.completedFuture(
-                  subqueries.stream()
-                      .map(
-                          subquery ->
-                              downPeers.contains(subquery.peer())
-                                  ? SubqueryResult.ofFailure(UnreachedReason.UNREACHABLE)
-                                  : new SubqueryResult(List.of(ROW), false, null))
-                      .toList()));
+  private final Random random = new Random(1);
+  private final AnswerWriter answerWriter = new AnswerWriter();
+  private final ResponseWriter responseWriter = new ResponseWriter();
+
+  @AfterEach
+  void closeWriter() {
+    responseWriter.close();
+  }
 
   @Test
   void cellsAreExact() {
-    assertThat(new String(writeAnswer(false), StandardCharsets.UTF_8))
+    Scenario scenario = new Scenario(1, 0);
+    assertThat(new String(scenario.writeBody(false, false), StandardCharsets.UTF_8))
         .contains(
             "\"rows\":[[\"\\\"ä\\\"\\n\",0.000000001,9223372036854775807,\"0800-01-02\",null]]");
   }
 
   @Test
-  void eachPeerIsListedOnceWhicheverAreUnreachedAndGzipDecodesToTheSameBytes() throws IOException {
-    for (List<String> down :
-        List.of(
-            List.<String>of(),
-            PEERS.subList(0, 1),
-            PEERS.subList(0, 128),
-            PEERS.subList(127, 257),
-            PEERS.subList(256, 300),
-            PEERS,
-            List.<String>of())) {
-      downPeers.clear();
-      downPeers.addAll(down);
-      byte[] plain = writeAnswer(false);
-      try (GZIPInputStream decoded =
-          new GZIPInputStream(new ByteArrayInputStream(writeAnswer(true)))) {
-        assertThat(decoded.readAllBytes()).isEqualTo(plain);
+  void bothFormsListEachDistinctPathOnce() throws IOException {
+    for (int round = 0; round < 200; round++) {
+      Scenario scenario = new Scenario(1 + random.nextInt(40), random.nextInt(200));
+      for (boolean isCompact : List.of(false, true)) {
+        JsonNode answer = Json.MAPPER.readTree(scenario.writeBody(isCompact, false));
+        Map<String, Set<List<String>>> pathsByPeer = new HashMap<>();
+        for (String field : List.of("covered", "unreached")) {
+          for (JsonNode entry : answer.path(field)) {
+            String peer = entry.path("peer").asText();
+            List<List<String>> paths =
+                entry.path("paths").valueStream().map(path -> readPath(answer, path)).toList();
+            assertThat(paths).doesNotHaveDuplicates();
+            assertThat(pathsByPeer.put(peer, Set.copyOf(paths))).isNull();
+            assertThat(scenario.unreached.containsKey(peer)).isEqualTo(field.equals("unreached"));
+          }
+        }
+        assertThat(pathsByPeer).isEqualTo(scenario.listExpectedPaths());
+        assertThat(answer.path("unreached").findValuesAsText("reason"))
+            .isEqualTo(
+                scenario.unreached.values().stream().map(UnreachedReason::getWireName).toList());
+        assertThat(answer.has("path_tree")).isEqualTo(isCompact);
       }
-      JsonNode answer = Json.MAPPER.readTree(plain);
-      assertThat(answer.path("status").asText()).isEqualTo(down.isEmpty() ? "complete" : "partial");
-      assertThat(answer.path("unreached").findValuesAsText("peer")).isEqualTo(down);
-      assertThat(answer.path("covered").findValuesAsText("peer"))
-          .isEqualTo(PEERS.stream().filter(peer -> !downPeers.contains(peer)).toList());
     }
   }
 
-  private byte[] writeAnswer(boolean gzip) {
-    Answer answer =
-        executor.executeQuery(
-            "peer100",
-            new Query(List.of(), List.of(), List.of(), OptionalLong.empty(), 0),
-            PLAN,
-            Deadline.afterMillis(60_000));
-    QueryCall call =
-        new QueryCall(
-            1,
-            new QueryRequest(QueryRequest.Kind.QUERY, "peer100", new byte[0], 0, gzip),
-            new QueryBody("", List.of(), 1, OptionalLong.empty()));
-    return writer.writeAnswer(
-        call, new Versions(1, 3), List.of("a", "b", "c", "d", "e"), answer, List.of());
+  @Test
+  void gzipDecodesToTheSameBytesWhateverTheSize() throws IOException {
+    for (int stepCount : List.of(3, 10_000)) {
+      Scenario scenario = new Scenario(100, stepCount);
+      try (GZIPInputStream decoded =
+          new GZIPInputStream(new ByteArrayInputStream(scenario.writeBody(false, true)))) {
+        assertThat(decoded.readAllBytes()).isEqualTo(scenario.writeBody(false, false));
+      }
+    }
+  }
+
+  @Test
+  void namesCrossOnlyWhenTheyChange() {
+    Scenario first = new Scenario(100, 300);
+    assertThat(first.sendReply().getCoverage().getNames()).isNotEmpty();
+    first.writeBody(false, false);
+    assertThat(first.sendReply().getCoverage().getNames()).isEmpty();
+    first.graph =
+        new MappingGraph(2, first.graph.layouts(), new TreeMap<>(), first.graph.brokenMappings());
+    assertThat(first.sendReply().getCoverage().getNames()).isEmpty();
+    assertThat(new Scenario(100, 300).sendReply().getCoverage().getNames()).isNotEmpty();
+  }
+
+  @Test
+  void damagedTreeIsRefusedOrGivesValidJson() throws IOException {
+    Scenario scenario = new Scenario(10, 40);
+    QueryReply reply = scenario.sendReply();
+    int refusedCount = 0;
+    for (int round = 0; round < 300; round++) {
+      var damaged = reply.getCoverage().toBuilder();
+      damaged.setNodes(random.nextInt(damaged.getNodesCount()), random.nextInt(-8, 64));
+      try {
+        QueryResponse response =
+            responseWriter
+                .writeResponse(
+                    createCall(false, false),
+                    reply.toBuilder().setCoverage(damaged).build(),
+                    NameTable.EMPTY)
+                .join();
+        assertThat(Json.MAPPER.readTree(response.body()).has("covered")).isTrue();
+      } catch (PeerQueryException e) {
+        assertThat(e.getCode()).isEqualTo(ErrorCode.MALFORMED_MESSAGE);
+        refusedCount++;
+      }
+    }
+    assertThat(refusedCount).isPositive();
+  }
+
+  @Test
+  void pathsBeyondTheLimitAreRefusedUnlessCompact() {
+    Scenario scenario = new Scenario(1, 0);
+    QueryReply reply = scenario.sendReply();
+    // A chain of 20,000 listed paths through the one peer's first mapping: 3 GB of text.
+    var coverage = reply.getCoverage().toBuilder().clearNodes();
+    for (int node = 0; node < 20_000; node++) {
+      coverage.addNodes(7);
+    }
+    QueryReply chain = reply.toBuilder().setCoverage(coverage.addNodes(5)).build();
+    assertThatThrownBy(
+            () ->
+                responseWriter
+                    .writeResponse(createCall(false, false), chain, NameTable.EMPTY)
+                    .join())
+        .hasMessageContaining("set the field coverage");
+    assertThat(
+            responseWriter
+                .writeResponse(createCall(true, false), chain, NameTable.EMPTY)
+                .join()
+                .body())
+        .hasSizeLessThan(300_000);
+  }
+
+  private static List<String> readPath(JsonNode answer, JsonNode path) {
+    if (path.isArray()) {
+      return path.valueStream().map(JsonNode::asText).toList();
+    }
+    JsonNode tree = answer.path("path_tree");
+    List<String> names = new ArrayList<>();
+    for (int number = path.asInt();
+        number > 0;
+        number = tree.path("parents").get(number - 1).asInt()) {
+      names.addFirst(
+          tree.path("names").get(tree.path("mappings").get(number - 1).asInt()).asText());
+    }
+    return names;
+  }
+
+  private static QueryCall createCall(boolean isCompact, boolean gzip) {
+    return new QueryCall(
+        1,
+        new QueryRequest(QueryRequest.Kind.QUERY, ASKER, new byte[0], 0, gzip),
+        new QueryBody("", List.of(), 1, OptionalLong.empty(), isCompact));
+  }
+
+  private static JoinPlan createJoin(RootGoal root) {
+    return new JoinPlan(
+        0, 0, List.of(new JoinPlan.Component(root, List.of())), List.of(), List.of());
+  }
+
+  /** A random graph, and a plan with two root goals of which one has a derivation. */
+  private final class Scenario {
+    final Map<String, List<BrokenMapping>> mappingsByTarget = new HashMap<>();
+    final SortedMap<String, UnreachedReason> unreached = new TreeMap<>();
+    final QueryPlan plan;
+    MappingGraph graph;
+
+    Scenario(int peerCount, int stepCount) {
+      SortedMap<String, Layout> layouts = new TreeMap<>();
+      SortedMap<String, BrokenMapping> mappings = new TreeMap<>();
+      for (int index = 0; index < peerCount; index++) {
+        String target = "peer" + index;
+        layouts.put(target, new Layout(List.of()));
+        for (int count = random.nextInt(index == 0 ? 40 : 4); count >= 0; count--) {
+          var mapping =
+              new BrokenMapping(
+                  "mapping_" + mappings.size(), "peer" + random.nextInt(peerCount), target, "");
+          mappings.put(mapping.name(), mapping);
+          mappingsByTarget.computeIfAbsent(target, _ -> new ArrayList<>()).add(mapping);
+        }
+      }
+      graph = new MappingGraph(1, layouts, new TreeMap<>(), mappings);
+      MappingPath.Step prefix = extendPath(MappingPath.Empty.INSTANCE, ASKER);
+      List<RootGoal> roots =
+          List.of(createRoot(ASKER, 0), createRoot(ASKER, 1), createRoot(prefix.peer(), 2));
+      var derivation = new GoalPlan.Derivation(prefix, createJoin(roots.get(2)));
+      plan =
+          new QueryPlan(
+              List.of(createJoin(roots.get(0)), createJoin(roots.get(1))),
+              Map.of(
+                  roots.get(0), createGoalPlan(ASKER, stepCount, List.of(derivation)),
+                  roots.get(1), createGoalPlan(ASKER, stepCount, List.of()),
+                  roots.get(2), createGoalPlan(prefix.peer(), stepCount, List.of())));
+      double unreachedShare = random.nextInt(3) / 2.0;
+      for (String peer : Coverage.collectCoverage(plan).getPeers()) {
+        if (random.nextDouble() < unreachedShare) {
+          unreached.put(
+              peer, UnreachedReason.values()[random.nextInt(UnreachedReason.values().length)]);
+        }
+      }
+    }
+
+    Map<String, Set<List<String>>> listExpectedPaths() {
+      Map<String, Set<List<String>>> pathsByPeer = new HashMap<>();
+      for (RootUse use : RootUse.listUses(plan)) {
+        List<MappingPath> paths = new ArrayList<>();
+        use.plan().subqueries().forEach(subquery -> paths.addAll(subquery.paths()));
+        use.plan().unplanned().forEach(peer -> paths.add(peer.path()));
+        for (MappingPath path : use.prefixPaths(paths)) {
+          pathsByPeer
+              .computeIfAbsent(findEnd(path, ASKER), _ -> new HashSet<>())
+              .add(path.listSteps().stream().map(MappingPath.Step::mapping).toList());
+        }
+      }
+      return pathsByPeer;
+    }
+
+    QueryReply sendReply() {
+      QueryCall call = createCall(false, false);
+      Answer answer =
+          new Answer(
+              List.of(ROW), List.of(List.of(ASKER)), Coverage.collectCoverage(plan), unreached);
+      QueryReply reply =
+          answerWriter.writeAnswer(
+              call, graph, 0, List.of("a", "b", "c", "d", "e"), plan, answer, List.of());
+      return Messages.parseMessage(
+          QueryReply.parser(),
+          new ForwardedQuery(call, false, responseWriter.getNames().getId()).encodeReply(reply));
+    }
+
+    byte[] writeBody(boolean isCompact, boolean gzip) {
+      return responseWriter
+          .writeResponse(createCall(isCompact, gzip), sendReply(), responseWriter.getNames())
+          .join()
+          .body();
+    }
+
+    private GoalPlan createGoalPlan(
+        String start, int stepCount, List<GoalPlan.Derivation> derivations) {
+      List<MappingPath> paths = new ArrayList<>(List.of(MappingPath.Empty.INSTANCE));
+      for (int index = 0; index < stepCount; index++) {
+        paths.add(extendPath(paths.get(random.nextInt(paths.size())), start));
+      }
+      SortedMap<String, List<MappingPath>> pathsByPeer = new TreeMap<>();
+      List<GoalPlan.UnplannedPeer> unplanned = new ArrayList<>();
+      for (MappingPath path : paths) {
+        int choice = random.nextInt(10);
+        if (choice == 0) {
+          unplanned.add(
+              new GoalPlan.UnplannedPeer(
+                  findEnd(path, start), path, UnreachedReason.REWRITING_LIMIT));
+        } else if (choice < 7) {
+          pathsByPeer.computeIfAbsent(findEnd(path, start), _ -> new ArrayList<>()).add(path);
+        }
+      }
+      List<PeerSubquery> subqueries = new ArrayList<>();
+      pathsByPeer.forEach(
+          (peer, listed) ->
+              subqueries.add(new PeerSubquery(peer, new EncodedSubquery(new byte[0]), listed)));
+      return new GoalPlan(
+          subqueries, derivations, unplanned, List.of(), new GoalPlan.Statistics(0, 0));
+    }
+
+    private MappingPath.Step extendPath(MappingPath path, String start) {
+      List<BrokenMapping> mappings = mappingsByTarget.get(findEnd(path, start));
+      BrokenMapping mapping = mappings.get(random.nextInt(mappings.size()));
+      return new MappingPath.Step(path, mapping.name(), mapping.source());
+    }
+
+    private static String findEnd(MappingPath path, String start) {
+      return path instanceof MappingPath.Step step ? step.peer() : start;
+    }
+
+    private static RootGoal createRoot(String peer, int columnCount) {
+      return new RootGoal(
+          peer,
+          new Goal(0, columnCount, new Conjunction(List.of(), List.of(), List.of()), List.of()));
+    }
   }
 }

@@ -3,6 +3,7 @@ package org.peerquery.coordinate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -27,13 +28,15 @@ final class QueryBodyTest {
                 "SELECT 1",
                 Arrays.<@Nullable Object>asList("ä", new BigDecimal("1.5"), 20L, true, null),
                 2_000,
-                OptionalLong.empty()));
+                OptionalLong.empty(),
+                false));
   }
 
   @Test
   void errorsNameTheFault() {
     Map.of(
             "", "one JSON object",
+            "{\"sql\": \"\", \"coverage\": [1]}", "coverage must be",
             "{\"sql\": \"a\"} {}", "one JSON object",
             "{\"sql\": 1}", "sql must be a string",
             "{\"sql\": \"a\", \"sql\": \"b\"}", "Duplicate field",
@@ -62,7 +65,8 @@ final class QueryBodyTest {
         new QueryRequest(
             QueryRequest.Kind.QUERY, "bonn", BODY.getBytes(StandardCharsets.UTF_8), 0, true);
     byte[] payload =
-        new ForwardedQuery(new QueryCall(7, request, parseText(BODY)), true).encodePayload();
+        new ForwardedQuery(new QueryCall(7, request, parseText(BODY)), true, ByteString.EMPTY)
+            .encodePayload();
     assertThat(decodePayload(payload).call().body()).isEqualTo(parseText(BODY));
     Random random = new Random(1);
     for (int round = 0; round < 30_000; round++) {

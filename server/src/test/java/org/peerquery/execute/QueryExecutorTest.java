@@ -259,8 +259,7 @@ final class QueryExecutorTest {
                 List.of(createComponent(reachable, 0, 1)), List.of(createFilter(0, 980L)), 1));
     assertThat(answer.rows()).isEqualTo(createRows(20, index -> createRow(981L + index)));
     assertThat(network.shippedRowCount).isEqualTo(20);
-    assertThat(answer.coverage().listPaths(answer.coverage().findPeerIndex("jena")))
-        .containsExactly(List.of("derive", "from_jena"));
+    assertThat(answer.listCoveredPeers()).contains("jena");
   }
 
   @Test

@@ -11,8 +11,10 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.generate.GeneratedNetwork;
 import org.peerquery.generate.MappingSpec;
@@ -48,6 +50,7 @@ final class AnswerReader {
     BitSet covered = new BitSet();
     Map<Integer, String> unreached = new TreeMap<>();
     int[] listingCounts = new int[peerIndexes.size()];
+    CompactPaths compactPaths = new CompactPaths();
     try (JsonParser parser = jsonFactory.createParser(body)) {
       parser.nextToken();
       for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
@@ -71,12 +74,16 @@ final class AnswerReader {
             }
           }
           case "covered" ->
-              readCoverage(parser, asker, listingCounts, (peer, _) -> covered.set(peer));
-          case "unreached" -> readCoverage(parser, asker, listingCounts, unreached::put);
+              readCoverage(
+                  parser, asker, listingCounts, compactPaths, (peer, _) -> covered.set(peer));
+          case "unreached" ->
+              readCoverage(parser, asker, listingCounts, compactPaths, unreached::put);
+          case "path_tree" -> compactPaths.readTree(parser);
           case "excluded" -> readExclusions(parser, listingCounts);
           default -> parser.skipChildren();
         }
       }
+      compactPaths.checkPaths(parser, asker);
     }
     return new ReceivedAnswer(
         status,
@@ -120,7 +127,11 @@ final class AnswerReader {
   }
 
   private void readCoverage(
-      JsonParser parser, int asker, int[] listingCounts, BiConsumer<Integer, String> addPeer)
+      JsonParser parser,
+      int asker,
+      int[] listingCounts,
+      CompactPaths compactPaths,
+      BiConsumer<Integer, String> addPeer)
       throws IOException {
     while (hasNextElement(parser)) {
       int peer = NO_PEER;
@@ -131,7 +142,11 @@ final class AnswerReader {
         switch (field) {
           case "peer" -> peer = readPeer(parser);
           case "reason" -> reason = parser.getText();
-          case "paths" -> origin = readCommonOrigin(parser, asker);
+          case "paths" ->
+              origin =
+                  parser.nextToken() == JsonToken.VALUE_NUMBER_INT
+                      ? compactPaths.readNumbers(parser, peer)
+                      : readCommonOrigin(parser, asker);
           default -> parser.skipChildren();
         }
       }
@@ -160,15 +175,10 @@ final class AnswerReader {
 
   private int readCommonOrigin(JsonParser parser, int asker) throws IOException {
     int origin = NO_PEER;
-    while (hasNextElement(parser)) {
+    for (; parser.currentToken() == JsonToken.START_ARRAY; parser.nextToken()) {
       int peer = asker;
       while (hasNextElement(parser)) {
-        MappingSpec mapping = mappings.get(parser.getText());
-        if (mapping == null || mapping.target() != peer) {
-          throw new JsonParseException(
-              parser, "mapping " + parser.getText() + " does not continue its path");
-        }
-        peer = mapping.source();
+        peer = followMapping(parser, peer, parser.getText());
       }
       if (origin != NO_PEER && origin != peer) {
         throw new JsonParseException(
@@ -177,6 +187,68 @@ final class AnswerReader {
       origin = peer;
     }
     return origin;
+  }
+
+  private int followMapping(JsonParser parser, int peer, String name) throws IOException {
+    MappingSpec mapping = mappings.get(name);
+    if (mapping == null || mapping.target() != peer) {
+      throw new JsonParseException(parser, "mapping " + name + " does not continue its path");
+    }
+    return mapping.source();
+  }
+
+  /** The paths of the compact form, which are checked once {@code path_tree} has been read. */
+  private final class CompactPaths {
+    private final List<String> names = new ArrayList<>();
+    private final IntStream.Builder parents = IntStream.builder();
+    private final IntStream.Builder nameIndexes = IntStream.builder();
+
+    /** Pairs of a path's number and the peer that lists it. */
+    private final IntStream.Builder listings = IntStream.builder();
+
+    /** Reads from the current number to the end of its array, and returns {@code peer}. */
+    int readNumbers(JsonParser parser, int peer) throws IOException {
+      do {
+        listings.add(parser.getIntValue()).add(peer);
+      } while (hasNextElement(parser));
+      return peer;
+    }
+
+    void readTree(JsonParser parser) throws IOException {
+      for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
+        parser.nextToken();
+        while (hasNextElement(parser)) {
+          switch (field) {
+            case "names" -> names.add(parser.getText());
+            case "parents" -> parents.add(parser.getIntValue());
+            case "mappings" -> nameIndexes.add(parser.getIntValue());
+            default -> throw new JsonParseException(parser, "unknown field " + field);
+          }
+        }
+      }
+    }
+
+    void checkPaths(JsonParser parser, int asker) throws IOException {
+      int[] parentNumbers = parents.build().toArray();
+      int[] indexes = nameIndexes.build().toArray();
+      int[] pairs = listings.build().toArray();
+      int[] origins = new int[parentNumbers.length + 1];
+      origins[0] = asker;
+      try {
+        for (int number = 1; number < origins.length; number++) {
+          int parentOrigin = origins[Objects.checkIndex(parentNumbers[number - 1], number)];
+          origins[number] = followMapping(parser, parentOrigin, names.get(indexes[number - 1]));
+        }
+        for (int index = 0; index < pairs.length; index += 2) {
+          if (origins[pairs[index]] != pairs[index + 1]) {
+            throw new JsonParseException(
+                parser, "path " + pairs[index] + " does not end at its peer");
+          }
+        }
+      } catch (IndexOutOfBoundsException e) {
+        throw new JsonParseException(parser, "a number is outside path_tree", e);
+      }
+    }
   }
 
   private static boolean hasNextElement(JsonParser parser) throws IOException {

@@ -141,7 +141,14 @@ final class QueryRunner implements AutoCloseable {
       body =
           Json.MAPPER.writeValueAsBytes(
               Map.of(
-                  "sql", statement.sql(), "params", statement.params(), "timeout_ms", timeoutMs));
+                  "sql",
+                  statement.sql(),
+                  "params",
+                  statement.params(),
+                  "timeout_ms",
+                  timeoutMs,
+                  "coverage",
+                  scenario.fullCoverage() ? "full" : "compact"));
     } catch (JsonProcessingException exception) {
       throw new UncheckedIOException(exception);
     }

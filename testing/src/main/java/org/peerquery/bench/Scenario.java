@@ -14,6 +14,7 @@ import org.peerquery.model.PeerQueryException;
  * @param onlyKind the one kind of query to send, or null for the full mix
  * @param hotShare the share of queries asked at the largest hub for the most frequent person
  * @param gzip whether the client asks for compressed answers
+ * @param fullCoverage whether the client asks for each path as a list of names
  * @param writesPerSecond the commits to all members' databases together, or null for the default
  * @param restartsPerHour the share of the peers that restarts each hour
  * @param editInterval zero for no edits
@@ -23,6 +24,7 @@ public record Scenario(
     @Nullable QueryKind onlyKind,
     double hotShare,
     boolean gzip,
+    boolean fullCoverage,
     @Nullable Double writesPerSecond,
     double restartsPerHour,
     Duration downtime,

@@ -64,6 +64,11 @@ final class BenchCommand extends ReportingCommand {
   private boolean gzip;
 
   @Option(
+      names = "--full-coverage",
+      description = "Ask for each path as a list of names, not for the compact form.")
+  private boolean fullCoverage;
+
+  @Option(
       names = "--writes",
       paramLabel = "RATE",
       description =
@@ -122,6 +127,7 @@ final class BenchCommand extends ReportingCommand {
             onlyKind,
             hotShare,
             gzip,
+            fullCoverage,
             writesPerSecond,
             restartsPerHour,
             Duration.ofSeconds(downtimeSeconds),

@@ -3,6 +3,7 @@ package org.peerquery.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -135,6 +136,25 @@ class AnswerCheckerTest {
     }
     answer.withArray("/covered/11/paths/0").remove(0);
     assertThatThrownBy(() -> checkAnswer(answer)).hasMessageContaining("path");
+  }
+
+  @Test
+  void rejectsCompactPathsThatDoNotReachTheirPeer() throws IOException {
+    ObjectNode answer = buildAnswer(NO_PEER);
+    for (JsonNode entry : answer.path("covered")) {
+      int number = 0;
+      for (JsonNode name : entry.at("/paths/0")) {
+        answer.withArray("/path_tree/mappings").add(answer.withArray("/path_tree/names").size());
+        answer.withArray("/path_tree/names").add(name);
+        number = answer.withArray("/path_tree/parents").add(number).size();
+      }
+      ((ObjectNode) entry).putArray("paths").add(number);
+    }
+    assertThat(checkAnswer(answer).outcome().isSuccess()).isTrue();
+    for (int number : List.of(0, 1_000_000)) {
+      answer.withArray("/covered/11/paths").removeAll().add(number);
+      assertThatThrownBy(() -> checkAnswer(answer)).hasMessageContaining("path");
+    }
   }
 
   @Test

@@ -61,7 +61,8 @@ class BenchmarkTest {
     assertThat(lastSample.get("latency_ms").asDouble()).isPositive();
     assertThat(lastSample.get("start_unix_ms").asLong())
         .isBetween(startMillis, System.currentTimeMillis());
-    JsonNode compressed = Json.MAPPER.readTree(assertSuccess(quietRun + " --gzip")).get("total");
+    JsonNode compressed =
+        Json.MAPPER.readTree(assertSuccess(quietRun + " --gzip --full-coverage")).get("total");
     assertThat(compressed.get("complete_count").asInt()).isPositive();
     assertThat(compressed.get("mean_row_count")).isEqualTo(plain.get("mean_row_count"));
     assertThat(compressed.get("mean_response_bytes").asDouble())

@@ -51,15 +51,15 @@ public final class AnswerPrinter {
     printWarnings(answer, out);
   }
 
+  /** {@code answer} must have the compact form of the coverage. */
   public static void printCoverage(JsonNode answer, PrintWriter out) {
     TextTable table = new TextTable(List.of("covered", "hops", "path"));
     for (JsonNode peer : answer.path("covered")) {
-      for (JsonNode path : peer.path("paths")) {
+      for (JsonNode number : peer.path("paths")) {
+        List<String> path = listMappings(answer.path("path_tree"), number.asInt());
         table.addRow(
             List.of(
-                peer.path("peer").asText(),
-                String.valueOf(path.size()),
-                String.join(" < ", listTexts(path))));
+                peer.path("peer").asText(), String.valueOf(path.size()), String.join(" < ", path)));
       }
     }
     table.printTo(out);
@@ -67,6 +67,16 @@ public final class AnswerPrinter {
       out.printf("%nexcluded: %s%n", String.join(", ", listTexts(group.path("peers"))));
       out.println("  " + describeExclusion(group));
     }
+  }
+
+  private static List<String> listMappings(JsonNode tree, int pathNumber) {
+    List<String> names = new ArrayList<>();
+    for (int number = pathNumber;
+        number > 0;
+        number = tree.path("parents").path(number - 1).asInt()) {
+      names.add(tree.path("names").path(tree.path("mappings").path(number - 1).asInt()).asText());
+    }
+    return names.reversed();
   }
 
   static String describeExclusion(JsonNode group) {

@@ -2,6 +2,7 @@ package org.peerquery.cli.query;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.time.Duration;
 import org.peerquery.cli.ClientCommand;
@@ -44,7 +45,11 @@ public final class QueryCommand extends ClientCommand {
 
   @Override
   protected int callPeer(PeerClient client) throws IOException {
-    String response = client.postForText("/v1/query", query.createRequest());
+    ObjectNode request = query.createRequest();
+    if (format != Format.JSON) {
+      request.put("coverage", "compact");
+    }
+    String response = client.postForText("/v1/query", request);
     boolean isComplete = readStatus(response).equals("complete");
     switch (format) {
       case JSON -> getOut().println(response.stripTrailing());
