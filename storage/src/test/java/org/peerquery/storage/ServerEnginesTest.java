@@ -309,7 +309,7 @@ class ServerEnginesTest extends ServerEngineFixture {
   }
 
   @Test
-  void cancellationStopsTheServersStatement() throws Exception {
+  void cancellationStopsTheStatementAndKeepsTheConnection() throws Exception {
     String sleep = isPostgres() ? "pg_sleep(600)::text = ''" : "sleep(600) = 0";
     Catalog catalog =
         createCatalog(
@@ -318,8 +318,8 @@ class ServerEnginesTest extends ServerEngineFixture {
             "tables: [t]\nviews:\n  u: SELECT a FROM t WHERE " + sleep);
     String activeSql =
         isPostgres()
-            ? "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep'"
-            : "SELECT 1 FROM information_schema.processlist WHERE state = 'User sleep'";
+            ? "SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep'"
+            : "SELECT id FROM information_schema.processlist WHERE state = 'User sleep'";
     try (DatabaseEvaluator evaluator = new DatabaseEvaluator(catalog);
         Connection connection = server.openConnection("sleeping")) {
       Task slow =
@@ -339,9 +339,12 @@ class ServerEnginesTest extends ServerEngineFixture {
                           selectAll(),
                           createGoal(List.of(createAtom(0, 0)), 0)))))
           .containsExactly("[1]");
+      String connectionId = Jdbc.queryColumn(connection, activeSql).getLast();
       slow.deadline().cancel();
       assertThat(result.join().failure()).isEqualTo(UnreachedReason.TIMEOUT);
       waitUntil("the statement has stopped", () -> !hasRows(connection, activeSql));
+      assertThat(Jdbc.queryColumn(connection, activeSql.replaceFirst(" WHERE .*", "")))
+          .contains(connectionId);
     }
   }
 

@@ -26,6 +26,9 @@ public final class ColumnPublisher {
   /** The columns whose foreign key is being followed, which ends a cycle of foreign keys. */
   private final Set<TableColumn> activeColumns = new HashSet<>();
 
+  /** Whether a column of the table that is being published is read from a volatile table. */
+  private boolean readsVolatileParent;
+
   public ColumnPublisher(SchemaReader reader, Settings settings, Collection<StoredTable> published)
       throws SQLException {
     this.reader = reader;
@@ -44,12 +47,13 @@ public final class ColumnPublisher {
   public PublishedTable publishTable(int tableIndex, StoredTable table, List<TableColumn> columns)
       throws SQLException {
     List<PublishedColumn> publishedColumns = new ArrayList<>();
+    readsVolatileParent = false;
     for (TableColumn column : columns) {
       publishedColumns.add(publishColumn(column));
     }
     return new PublishedTable(
         tableIndex,
-        table.view(),
+        readsVolatileParent || reader.isVolatile(table),
         table.fromSql(),
         List.copyOf(publishedColumns),
         table.signature());
@@ -135,6 +139,7 @@ public final class ColumnPublisher {
                 conditions,
                 published.stored().readSql());
     respelledColumns.add(child);
+    readsVolatileParent |= reader.isVolatile(parent.table());
     // LIKE and ranges need not agree with equality, so only probes for keys remain.
     boolean probesKeys =
         collation != null

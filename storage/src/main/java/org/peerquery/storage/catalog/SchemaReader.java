@@ -22,6 +22,11 @@ public interface SchemaReader {
   /** Describes a view that {@code peer.yaml} defines. */
   StoredTable describeView(String name, String sql) throws SQLException;
 
+  /** See {@link PublishedTable#isVolatile}. */
+  default boolean isVolatile(StoredTable table) throws SQLException {
+    return table.view();
+  }
+
   /** Returns {@code column} as it is read when it holds keys: binary and unsigned values too. */
   StoredColumn describeKey(TableColumn column);
 

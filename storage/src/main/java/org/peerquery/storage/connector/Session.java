@@ -41,7 +41,10 @@ public interface Session extends AutoCloseable {
    */
   default void prepareTables(List<PublishedTable> tables) throws SQLException {}
 
-  /** Returns a number that is equal for two valid snapshots only if they have the same rows. */
+  /**
+   * Returns a number that is equal for two valid snapshots only if they have the same rows in the
+   * prepared tables. {@link #validateSnapshot} can change it.
+   */
   long getStateId();
 
   /**
@@ -70,7 +73,17 @@ public interface Session extends AutoCloseable {
     return null;
   }
 
+  /** Returns the version that a summary of the open snapshot belongs to, or null if unknown. */
+  default StateWatch.@Nullable Version findVersion() {
+    return null;
+  }
+
   void endSnapshot() throws SQLException;
+
+  /** Ends the snapshot in which {@code failure} occurred, and closes an unusable connection. */
+  default void abandonSnapshot(Throwable failure) {
+    close();
+  }
 
   SchemaReader createSchemaReader() throws SQLException;
 

@@ -8,9 +8,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.UnreachedReason;
-import org.peerquery.storage.catalog.Schema;
-import org.peerquery.storage.connector.sqlite.OptimisticSession;
-import org.peerquery.storage.connector.sqlite.SqliteFileWatch;
+import org.peerquery.storage.connector.StateWatch;
 import org.peerquery.storage.scheduler.EvaluatorCounters.Counter;
 import org.peerquery.storage.scheduler.SubqueryEvaluator.Completion;
 import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
@@ -18,7 +16,7 @@ import org.peerquery.storage.summary.VersionedCache;
 
 /**
  * Runs each batch on one snapshot, and passes a task that uses up its time slice to the next queue.
- * While idle, it polls the schema and the version of an SQLite file. Thread-safe.
+ * While idle, it polls the schema and the version of the database. Thread-safe.
  */
 public final class BatchQueue {
   private static final int MAX_QUEUED_TASKS = 8192;
@@ -44,21 +42,9 @@ public final class BatchQueue {
 
   private static final long SLICE_REDUCTION_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  /** An SQLite file, and the users of its stable versions. {@code session} is the worker's. */
-  record WatchedFile(OptimisticSession session, @Nullable VersionedCache cache) {
-    /** Returns false if the file has no stable version. Requires an open snapshot. */
-    boolean adoptStableVersion(Schema schema) {
-      SqliteFileWatch.Version version = session.findVersion();
-      if (version != null && cache != null) {
-        cache.adoptVersion(version, schema);
-      }
-      return version != null;
-    }
-  }
-
   private final EvaluatorCounters counters;
   private final FairQueue slicedQueue;
-  private final @Nullable WatchedFile file;
+  private final @Nullable VersionedCache cache;
   private final boolean inline;
   private final ConcurrentLinkedQueue<Batch> queue = new ConcurrentLinkedQueue<>();
   private final AtomicInteger queuedTaskCount = new AtomicInteger();
@@ -77,19 +63,19 @@ public final class BatchQueue {
   private volatile boolean active;
 
   /**
-   * @param file null if the database is a server
+   * @param cache gets the stable versions of the database
    * @param inline whether an idle queue runs in the caller's thread
    */
   BatchQueue(
       Worker worker,
       EvaluatorCounters counters,
       FairQueue slicedQueue,
-      @Nullable WatchedFile file,
+      @Nullable VersionedCache cache,
       boolean inline) {
     this.worker = worker;
     this.counters = counters;
     this.slicedQueue = slicedQueue;
-    this.file = file;
+    this.cache = cache;
     this.inline = inline;
     this.thread = Thread.ofPlatform().name("subquery").daemon().unstarted(this::runBatches);
     thread.start();
@@ -99,7 +85,7 @@ public final class BatchQueue {
     active = true;
   }
 
-  /** Polls as often as an idle peer does, until the file has a stable version. */
+  /** Polls as often as an idle peer does, until the database has a stable version. */
   void shortenPollInterval() {
     if (pollIntervalNanos != POLL_NANOS) {
       pollIntervalNanos = POLL_NANOS;
@@ -163,8 +149,8 @@ public final class BatchQueue {
     for (long lastPollNanos = System.nanoTime(); !closed; ) {
       long startNanos = System.nanoTime();
       long pollDelayNanos = lastPollNanos + pollIntervalNanos - startNanos;
-      // Only a poll enables the caches of a file, which a queue with a backlog needs most.
-      Batch batch = file != null && pollDelayNanos <= 0 ? null : pollBatch();
+      // Only a poll enables the caches, which a queue with a backlog needs most.
+      Batch batch = cache != null && pollDelayNanos <= 0 ? null : pollBatch();
       if (batch != null) {
         workerLock.lock();
         try {
@@ -191,8 +177,8 @@ public final class BatchQueue {
   }
 
   /**
-   * Notices a new schema, and a file that has stopped changing. Returns false if the database is
-   * unreadable, or is a file without a stable version.
+   * Notices a new schema, and a database that has stopped changing. Returns false if it is
+   * unreadable, or has no stable version to cache.
    */
   boolean pollDatabase() {
     workerLock.lock();
@@ -200,9 +186,12 @@ public final class BatchQueue {
       if (closed || !worker.tryBeginBatch()) {
         return false;
       }
-      boolean isStable = file == null || file.adoptStableVersion(worker.getSchema());
+      StateWatch.Version version = worker.findVersion();
+      if (version != null && cache != null) {
+        cache.adoptVersion(version, worker.getSchema());
+      }
       worker.endBatch();
-      return isStable;
+      return version != null || cache == null;
     } finally {
       workerLock.unlock();
     }

@@ -12,7 +12,9 @@ import org.peerquery.logic.SubqueryResult;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.config.PeerConfig;
 import org.peerquery.storage.connector.Session;
-import org.peerquery.storage.connector.sqlite.OptimisticSession;
+import org.peerquery.storage.connector.StateWatch;
+import org.peerquery.storage.connector.server.ServerSession;
+import org.peerquery.storage.connector.server.ServerWatch;
 import org.peerquery.storage.connector.sqlite.SqliteFileWatch;
 import org.peerquery.storage.scheduler.EvaluatorCounters.Counter;
 import org.peerquery.storage.summary.DataSummary;
@@ -35,6 +37,7 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
   private final EvaluatorCounters counters;
   private final boolean isImmutable;
   private final @Nullable VersionedCache cache;
+  private final @Nullable ServerWatch serverWatch;
   private final BatchQueue batchQueue;
   private final SharedSnapshots sharedSnapshots;
 
@@ -81,11 +84,15 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
     this.isImmutable = immutableSessions != null;
     PeerConfig config = catalog.getConfig();
     PeerConfig.LoadLimit limit = config.loadLimit();
+    ServerWatch tokens = isImmutable || Catalog.isEmbedded(config) ? null : new ServerWatch(config);
+    this.serverWatch = tokens;
+    Supplier<Session> sessions =
+        immutableSessions != null
+            ? immutableSessions
+            : () ->
+                tokens == null ? Catalog.createSession(config) : new ServerSession(config, tokens);
     Supplier<Worker> workerFactory =
-        () ->
-            immutableSessions == null
-                ? new Worker(catalog, counters, memoryLimit)
-                : new Worker(catalog, counters, memoryLimit, immutableSessions.get());
+        () -> new Worker(catalog, counters, memoryLimit, sessions.get());
     FairQueue heavyQueue =
         new FairQueue(
             workerFactory,
@@ -98,15 +105,13 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
             ? new FairQueue(workerFactory, counters, 1, MEDIUM_SLICE_NANOS, heavyQueue)
             : heavyQueue;
     this.sharedSnapshots = new SharedSnapshots(slicedQueue, heavyQueue);
-    if (isImmutable || !Catalog.isEmbedded(config)) {
+    if (isImmutable) {
       this.cache = null;
-      this.batchQueue =
-          new BatchQueue(workerFactory.get(), counters, slicedQueue, null, inline && isImmutable);
+      this.batchQueue = new BatchQueue(workerFactory.get(), counters, slicedQueue, null, inline);
       return;
     }
-    Path file = Catalog.resolveFile(config);
-    SqliteFileWatch watch = SqliteFileWatch.forPath(file);
-    OptimisticSession session = new OptimisticSession(file);
+    StateWatch watch =
+        tokens != null ? tokens : SqliteFileWatch.forPath(Catalog.resolveFile(config));
     // Neither filter builds nor inline batches are throttled.
     boolean unthrottled = limit.busyPercent() == 100;
     this.cache =
@@ -116,11 +121,11 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
             : null;
     this.batchQueue =
         new BatchQueue(
-            new Worker(catalog, counters, memoryLimit, session),
+            workerFactory.get(),
             counters,
             slicedQueue,
-            new BatchQueue.WatchedFile(session, cache),
-            inline && unthrottled);
+            cache,
+            inline && unthrottled && tokens == null);
   }
 
   public EvaluatorCounters getCounters() {
@@ -233,6 +238,9 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
     batchQueue.closeQueue();
     if (cache != null) {
       cache.closeCache();
+    }
+    if (serverWatch != null) {
+      serverWatch.close();
     }
   }
 

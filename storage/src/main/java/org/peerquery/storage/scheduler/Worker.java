@@ -16,6 +16,7 @@ import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.Schema;
 import org.peerquery.storage.connector.Session;
+import org.peerquery.storage.connector.StateWatch;
 import org.peerquery.storage.operator.CompiledSubquery;
 import org.peerquery.storage.operator.SubqueryCache;
 import org.peerquery.storage.operator.SubqueryExecution;
@@ -99,7 +100,8 @@ public final class Worker implements AutoCloseable {
         boolean hadSnapshot = inSnapshot;
         boolean isCausedByWriter =
             session.isCausedByWriter(e) || (hadSnapshot && isBriefLockConflict(e, startNanos));
-        close();
+        inSnapshot = false;
+        session.abandonSnapshot(e);
         if (isCausedByWriter) {
           invalidCount++;
         } else if (!(e instanceof SQLException failure)) {
@@ -132,13 +134,18 @@ public final class Worker implements AutoCloseable {
     session.preferLocks();
   }
 
+  /** Returns whether the next task can start without waiting for a lock. */
+  boolean hasSnapshot() {
+    return inSnapshot;
+  }
+
   boolean isEmbedded() {
     return session.isEmbedded();
   }
 
-  /** Returns whether the next task can start without waiting for a lock. */
-  boolean hasSnapshot() {
-    return inSnapshot;
+  /** See {@link Session#findVersion}. */
+  StateWatch.@Nullable Version findVersion() {
+    return session.findVersion();
   }
 
   /** Returns the schema of the open snapshot. */
@@ -210,7 +217,7 @@ public final class Worker implements AutoCloseable {
           prepareTables(subqueries);
         }
         SubqueryResult result = evaluateTask(task, subqueries.get(completions.size()), attempt);
-        completions.add(new Completion(task.id(), result, session.getStateId()));
+        completions.add(new Completion(task.id(), result));
       } finally {
         budget = null;
         stopReason = attempt.getStopReason();
@@ -220,6 +227,8 @@ public final class Worker implements AutoCloseable {
       }
     }
     boolean isValid = session.validateSnapshot();
+    long stateId = session.getStateId();
+    completions.replaceAll(done -> new Completion(done.taskId(), done.result(), stateId));
     if (!isValid || session.isValidatedByRereading()) {
       endSnapshot();
     }
@@ -253,7 +262,7 @@ public final class Worker implements AutoCloseable {
   }
 
   /**
-   * Ends the snapshot, whose connection the row limit may have aborted. The rows of {@code
+   * Ends the snapshot, whose transaction the row limit may have aborted. The rows of {@code
    * truncated} are kept only if they can still be validated.
    */
   private List<Completion> finishTruncated(List<Task> tasks, Completion truncated) {
@@ -264,8 +273,9 @@ public final class Worker implements AutoCloseable {
     } catch (SQLException aborted) {
       keepsRows = false;
     }
+    Completion kept = new Completion(truncated.taskId(), truncated.result(), session.getStateId());
     endSnapshot();
-    return keepsRows ? List.of(truncated) : failTasks(tasks, UnreachedReason.ROW_LIMIT);
+    return keepsRows ? List.of(kept) : failTasks(tasks, UnreachedReason.ROW_LIMIT);
   }
 
   /** A server gives up on a lock early, so that it does not end the member's side of a deadlock. */

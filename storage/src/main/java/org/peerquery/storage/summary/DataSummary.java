@@ -92,8 +92,8 @@ public final class DataSummary {
   }
 
   /**
-   * Returns whether a request has the same result until the next commit. A view can change without
-   * one, as one that reads the clock does.
+   * Returns whether a request has the same result until the next commit, which a {@linkplain
+   * PublishedTable#isVolatile volatile} table rules out.
    */
   public boolean hasRepeatableResults() {
     return hasRepeatableResults;

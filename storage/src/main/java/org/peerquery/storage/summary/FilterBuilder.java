@@ -26,6 +26,9 @@ import org.slf4j.LoggerFactory;
  * <p>A commit drops all filters. A column is read again only once its lookups in one version have
  * cost as much as its last build, so rebuilding at most doubles the work of having no filter, and a
  * file that is often written gets none (journal/writes.md).
+ *
+ * <p>On a server, the commits of other databases drop the filters too. So builds there also take at
+ * most one part in {@link #SERVER_BUILD_PERIOD_FACTOR} of the time (journal/change-tokens.md).
  */
 final class FilterBuilder {
   private static final int MIN_LOOKUPS_BEFORE_BUILD = 32;
@@ -37,6 +40,11 @@ final class FilterBuilder {
   private static final long BUILD_TIMEOUT_MILLIS = 60_000;
   private static final long BUILD_WORK_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long BUILD_LOCK_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private static final int SERVER_BUILD_PERIOD_FACTOR = 100;
+
+  /** The build time that a server can spend at once, after a long time without builds. */
+  private static final long SERVER_BURST_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   interface FilterListener {
     /** {@code filter} was read from a snapshot that began after {@code version} was current. */
@@ -55,6 +63,9 @@ final class FilterBuilder {
   private @Nullable Thread thread;
   private boolean closed;
 
+  /** The time until which the builds so far have used a server's share. */
+  private long repaidNanos = System.nanoTime();
+
   FilterBuilder(Catalog catalog, FilterListener listener) {
     this.catalog = catalog;
     this.listener = listener;
@@ -65,11 +76,12 @@ final class FilterBuilder {
     Candidate candidate = candidates.get(key);
     if (candidate == null) {
       if (candidates.size() < MAX_TRACKED_COLUMNS
-          && findIndexedColumn(catalog.getSchema(), key) != null) {
+          && findFilteredColumn(catalog.getSchema(), key) != null) {
         candidates.put(key, new Candidate());
       }
     } else if (++candidate.lookupCount >= candidate.requiredLookupCount
         && thread == null
+        && repaidNanos - System.nanoTime() < SERVER_BUILD_PERIOD_FACTOR * SERVER_BURST_NANOS
         && !closed) {
       thread =
           Thread.ofPlatform()
@@ -99,6 +111,7 @@ final class FilterBuilder {
             BUILD_LOCK_HOLD_NANOS,
             session);
     BloomFilter filter = null;
+    long startNanos = System.nanoTime();
     try {
       try (session) {
         filter = buildFilter(session, key, budget);
@@ -110,15 +123,18 @@ final class FilterBuilder {
       LoggerFactory.getLogger(FilterBuilder.class)
           .debug("Lookups continue in SQL without a value filter", e);
     } finally {
+      if (!session.isEmbedded()) {
+        chargeServerTime(startNanos);
+      }
       finishBuild(candidate, budget.getWorkNanos(), filter != null);
     }
   }
 
-  /** Returns null if the column has no index or too many values. */
+  /** Returns null if the column gets no filter, or has too many values. */
   private @Nullable BloomFilter buildFilter(Session session, long key, WorkBudget budget)
       throws SQLException {
     Schema schema = catalog.resolveSchema(session, session.beginSnapshot(budget::pollFromEngine));
-    PublishedColumn column = findIndexedColumn(schema, key);
+    PublishedColumn column = findFilteredColumn(schema, key);
     if (column == null) {
       return null;
     }
@@ -130,7 +146,9 @@ final class FilterBuilder {
         session.openCursor(
             schema.tables().get((int) (key >>> Integer.SIZE)),
             columns,
-            new Probe(Probe.Kind.DISTINCT, columnIndex, List.of()))) {
+            session.isEmbedded()
+                ? new Probe(Probe.Kind.DISTINCT, columnIndex, List.of())
+                : Probe.SCAN)) {
       while (cursor.advanceRow()) {
         budget.chargeRows(1);
         Object value = column.convertValue(cursor.readValue(columnIndex));
@@ -142,6 +160,13 @@ final class FilterBuilder {
     return entries.createFilter();
   }
 
+  private synchronized void chargeServerTime(long startNanos) {
+    repaidNanos =
+        startNanos
+            + Math.max(0, repaidNanos - startNanos)
+            + SERVER_BUILD_PERIOD_FACTOR * (System.nanoTime() - startNanos);
+  }
+
   private synchronized void finishBuild(Candidate candidate, long workNanos, boolean succeeded) {
     candidate.lookupCount = 0;
     candidate.requiredLookupCount =
@@ -150,14 +175,16 @@ final class FilterBuilder {
     thread = null;
   }
 
-  private static @Nullable PublishedColumn findIndexedColumn(Schema schema, long key) {
+  /** A server reads the column with or without an index, and saves a scan for each lookup then. */
+  private @Nullable PublishedColumn findFilteredColumn(Schema schema, long key) {
     int tableIndex = (int) (key >>> Integer.SIZE);
     PublishedTable table =
         tableIndex < schema.tables().size() ? schema.tables().get(tableIndex) : null;
     return table != null
             && !table.isVolatile()
             && (int) key < table.columns().size()
-            && table.columns().get((int) key).stored().indexed()
+            && (table.columns().get((int) key).stored().indexed()
+                || !Catalog.isEmbedded(catalog.getConfig()))
         ? table.columns().get((int) key)
         : null;
   }

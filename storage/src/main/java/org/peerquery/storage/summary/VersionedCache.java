@@ -56,9 +56,12 @@ public final class VersionedCache {
               ? null
               : summaryFile.loadSummary(stableVersion, schema);
       hasAdoptedVersion = true;
-      current =
+      Contents adopted =
           new Contents(
               stableVersion, schema, saved == null ? summary : summary.withFiltersOf(saved));
+      current = adopted;
+      // A busy server has left the version already, and no filter must be built for it.
+      confirmContents(adopted, _ -> {});
     }
   }
 

@@ -28,8 +28,17 @@ sealed interface Dialect permits PostgresDialect, MariaDbDialect {
   /** Prepares a new connection. */
   void configureSession(Connection connection) throws SQLException;
 
-  /** Makes the next transaction a read-only snapshot, with the settings that its values need. */
-  void beginTransaction(Connection connection) throws SQLException;
+  /**
+   * Makes the next transaction a read-only snapshot, with the settings that its values need.
+   * Returns a token that names this snapshot, if the server has such.
+   */
+  @Nullable ChangeToken beginTransaction(Connection connection) throws SQLException;
+
+  /** Returns null if the server has no token that is known to change with every commit. */
+  @Nullable ChangeToken readChangeToken(Connection connection) throws SQLException;
+
+  /** Returns whether the rows of the table {@code name} change only with the change token. */
+  boolean isCoveredByToken(Connection connection, String name) throws SQLException;
 
   /**
    * Returns whether a table must be locked before the transaction reads its first row, for {@link
@@ -50,8 +59,8 @@ sealed interface Dialect permits PostgresDialect, MariaDbDialect {
     return true;
   }
 
-  /** Stops the SQL that runs on {@code connection} and closes it. Called from another thread. */
-  void abortConnection(Connection connection) throws SQLException;
+  /** Stops the SQL that runs on {@code connection}. Called from another thread. */
+  void cancelStatement(Connection connection) throws SQLException;
 
   /** Returns the most rows that the driver may hold at a time. */
   int getMaxFetchSize();

@@ -52,7 +52,19 @@ final class MariaDbDialect implements Dialect {
       UNION ALL SELECT routine_name FROM information_schema.routines WHERE routine_schema = database()
       """;
 
+  private static final String TOKEN_SQL =
+      "SHOW GLOBAL STATUS WHERE Variable_name IN ('Innodb_lsn_current', 'Threads_running')";
+
+  /**
+   * The versions that report the log sequence number under an exclusive latch. Earlier ones can
+   * return the older value of a concurrent reader, and MySQL reports it with a delay.
+   */
+  private static final Pattern TOKEN_VERSION =
+      Pattern.compile(
+          "(10\\.11\\.(1[2-9]|[2-9]\\d)|11\\.4\\.([6-9]|\\d\\d)|11\\.8\\.([2-9]|\\d\\d)|1[2-9]\\.\\d+\\.\\d+)-.*MariaDB.*");
+
   private final SchemaDigests digests;
+  private boolean hasToken;
 
   /** The quoted names of the tables that have snapshots. */
   private Set<String> transactionalTables = Set.of();
@@ -96,11 +108,58 @@ final class MariaDbDialect implements Dialect {
             + LOCK_TIMEOUT_SECONDS);
     Jdbc.executeSql(
         connection, "SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY");
+    // Galera's threads apply the commits of other nodes without counting as running.
+    hasToken =
+        TOKEN_VERSION.matcher(connection.getMetaData().getDatabaseProductVersion()).matches()
+            && Jdbc.queryRows(
+                    connection,
+                    "SHOW GLOBAL VARIABLES WHERE Variable_name = 'wsrep_on' AND Value = 'ON'")
+                .isEmpty();
   }
 
   /** The proxies for these servers restore a session's settings with each transaction. */
   @Override
-  public void beginTransaction(Connection connection) {}
+  public @Nullable ChangeToken beginTransaction(Connection connection) {
+    return null;
+  }
+
+  /**
+   * Each change of an InnoDB table advances the log sequence number. The binary log's position
+   * would miss the commits of a session that sets {@code sql_log_bin = 0}.
+   */
+  @Override
+  public @Nullable ChangeToken readChangeToken(Connection connection) throws SQLException {
+    if (!hasToken) {
+      return null;
+    }
+    String position = null;
+    boolean isIdle = false;
+    for (String[] row : Jdbc.queryRows(connection, TOKEN_SQL)) {
+      if (row[0].equalsIgnoreCase("Threads_running")) {
+        isIdle = row[1].equals("1");
+      } else {
+        position = row[1];
+      }
+    }
+    return position == null
+        ? null
+        : new ChangeToken(
+            position, isIdle ? ChangeToken.Precision.IDLE_LOG : ChangeToken.Precision.BUSY_LOG);
+  }
+
+  /** The expression of a virtual column may read the clock. */
+  @Override
+  public boolean isCoveredByToken(Connection connection, String name) throws SQLException {
+    return Jdbc.queryColumn(
+            connection,
+            """
+            SELECT engine FROM information_schema.tables WHERE table_schema = database() AND table_name = ?
+            UNION SELECT 'virtual' FROM information_schema.columns WHERE table_schema = database() AND table_name = ? AND extra LIKE '%VIRTUAL%'
+            """,
+            name,
+            name)
+        .equals(List.of("InnoDB"));
+  }
 
   /** A table that was filled after the snapshot, and then renamed, would read as empty. */
   @Override
@@ -138,12 +197,8 @@ final class MariaDbDialect implements Dialect {
   }
 
   @Override
-  public void abortConnection(Connection connection) throws SQLException {
-    try {
-      connection.unwrap(org.mariadb.jdbc.Connection.class).cancelCurrentQuery();
-    } finally {
-      connection.abort(Runnable::run);
-    }
+  public void cancelStatement(Connection connection) throws SQLException {
+    connection.unwrap(org.mariadb.jdbc.Connection.class).cancelCurrentQuery();
   }
 
   /** The server streams a result without round trips. */
@@ -203,9 +258,10 @@ final class MariaDbDialect implements Dialect {
 
   private static String getSchemaDigestSql() {
     return """
-        SELECT hex(concat_ws(',', table_name, ordinal_position, column_name, column_type, collation_name)) FROM information_schema.columns WHERE table_schema = database()
+        SELECT hex(concat_ws(',', table_name, ordinal_position, column_name, column_type, collation_name, extra)) FROM information_schema.columns WHERE table_schema = database()
         UNION ALL SELECT hex(concat_ws(',', table_name, index_name, seq_in_index, column_name, non_unique)) FROM information_schema.statistics WHERE table_schema = database()
         UNION ALL SELECT hex(concat_ws(',', table_name, column_name, referenced_table_name, referenced_column_name)) FROM information_schema.key_column_usage WHERE table_schema = database()
+        UNION ALL SELECT hex(concat_ws(',', table_name, engine)) FROM information_schema.tables WHERE table_schema = database()
         ORDER BY 1
         """;
   }

@@ -4,6 +4,8 @@ import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
@@ -12,7 +14,6 @@ import java.util.Properties;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ValueType;
-import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.SchemaReader;
 import org.peerquery.storage.catalog.Storage;
 import org.peerquery.storage.catalog.StoredColumn;
@@ -34,12 +35,40 @@ final class PostgresDialect implements Dialect {
    */
   private static final int LOCK_TIMEOUT_MILLIS = 100;
 
+  /**
+   * Each commit changes the snapshot, which on a replica omits the transactions in progress. After
+   * a crash or a restore, transaction ids can recur, but the statistics are reset or the start time
+   * differs. A pooler can point the next transaction to another database, user or search path.
+   */
+  private static final String TOKEN_SQL =
+      "SELECT CASE WHEN NOT pg_is_in_recovery() THEN concat_ws(' ', txid_current_snapshot(),"
+          + " extract(epoch FROM pg_postmaster_start_time()),"
+          + " extract(epoch FROM pg_stat_get_bgwriter_stat_reset_time()),"
+          + " current_database(), current_user, current_setting('search_path')) END";
+
+  private static final String BEGIN_SQL =
+      "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY; ";
+
   /** Behind a pooler, the next transaction may have another session, so none is configured. */
-  private static final String TRANSACTION_SQL =
-      "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY; SET LOCAL TIME ZONE 'UTC';"
-          + " SET LOCAL extra_float_digits = 3; SET LOCAL lock_timeout = '"
+  private static final String SETTINGS_SQL =
+      ", set_config('TimeZone', 'UTC', true), set_config('extra_float_digits', '3', true),"
+          + " set_config('lock_timeout', '"
           + LOCK_TIMEOUT_MILLIS
-          + "ms'";
+          + "', true)";
+
+  /**
+   * Finds a reason why a table or one of its descendants can change without a commit on this
+   * server: it is foreign or a view, a crash empties it, a policy may read the clock, or it is
+   * distributed.
+   */
+  private static final String VOLATILE_RELATIONS_SQL =
+      """
+      WITH RECURSIVE family (oid) AS (
+        SELECT quote_ident(?)::regclass::oid UNION SELECT inhrelid FROM pg_inherits, family WHERE inhparent = family.oid)
+      SELECT 1 FROM family JOIN pg_class c USING (oid) LEFT JOIN pg_am m ON m.oid = c.relam
+      WHERE c.relkind NOT IN ('r', 'p', 'm') OR c.relpersistence <> 'p' OR c.relrowsecurity OR m.amname <> 'heap'
+        OR EXISTS (SELECT FROM pg_extension WHERE extname = 'citus') OR version() ~ '-YB-|Greenplum|Cloudberry'
+      """;
 
   private static final String OWN_LOCKS =
       "l.pid = pg_backend_pid() AND l.locktype = 'relation' AND l.relation >= 16384";
@@ -156,26 +185,47 @@ final class PostgresDialect implements Dialect {
             : settings[1].equals("1") ? Storage.TEXT_WITHOUT_LIKE : Storage.TEXT;
   }
 
+  /** Locks only after a replacement, so that reloads in a row cannot fail every snapshot. */
   @Override
-  public void beginTransaction(Connection connection) throws SQLException {
-    Jdbc.executeSql(connection, TRANSACTION_SQL);
+  public @Nullable ChangeToken beginTransaction(Connection connection) throws SQLException {
+    String lockSql =
+        contendedTables.isEmpty()
+            ? ""
+            : "SET LOCAL lock_timeout = %d; LOCK TABLE %s IN ACCESS SHARE MODE; "
+                .formatted(LOCK_TIMEOUT_MILLIS, String.join(", ", contendedTables));
+    contendedTables = List.of();
+    return queryToken(connection, BEGIN_SQL + lockSql + TOKEN_SQL + SETTINGS_SQL);
+  }
+
+  @Override
+  public @Nullable ChangeToken readChangeToken(Connection connection) throws SQLException {
+    return queryToken(connection, TOKEN_SQL);
+  }
+
+  /** Only the last statement of {@code sql} returns a row. */
+  private static @Nullable ChangeToken queryToken(Connection connection, String sql)
+      throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      boolean hasRows = statement.execute();
+      while (!hasRows && statement.getUpdateCount() >= 0) {
+        hasRows = statement.getMoreResults();
+      }
+      try (ResultSet results = statement.getResultSet()) {
+        String text = results.next() ? results.getString(1) : null;
+        return text == null ? null : new ChangeToken(text, ChangeToken.Precision.SNAPSHOT);
+      }
+    }
+  }
+
+  @Override
+  public boolean isCoveredByToken(Connection connection, String name) throws SQLException {
+    return Jdbc.queryRows(connection, VOLATILE_RELATIONS_SQL, name).isEmpty();
   }
 
   /** {@code LOCK TABLE} refuses materialized views, and the tables of a view's SQL are unknown. */
   @Override
   public boolean locksBeforeSnapshot() {
     return false;
-  }
-
-  /** Locks only after a replacement, so that reloads in a row cannot fail every snapshot. */
-  @Override
-  public void lockTables(Connection connection, List<PublishedTable> tables) throws SQLException {
-    List<String> names = contendedTables;
-    contendedTables = List.of();
-    if (!names.isEmpty()) {
-      Jdbc.executeSql(
-          connection, "LOCK TABLE " + String.join(", ", names) + " IN ACCESS SHARE MODE");
-    }
   }
 
   @Override
@@ -193,12 +243,8 @@ final class PostgresDialect implements Dialect {
   }
 
   @Override
-  public void abortConnection(Connection connection) throws SQLException {
-    try {
-      connection.unwrap(PGConnection.class).cancelQuery();
-    } finally {
-      connection.abort(Runnable::run);
-    }
+  public void cancelStatement(Connection connection) throws SQLException {
+    connection.unwrap(PGConnection.class).cancelQuery();
   }
 
   @Override
@@ -235,10 +281,12 @@ final class PostgresDialect implements Dialect {
   private static String getSchemaDigestSql() {
     return """
         WITH relation AS (SELECT c.* FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE %s)
-        SELECT concat_ws(',', c.relnamespace, c.relname, c.relkind, c.relhassubclass, has_table_privilege(c.oid, 'SELECT'), a.attnum, a.attname, a.atttypid, a.attcollation)
+        SELECT concat_ws(',', c.relnamespace, c.relname, c.relkind, c.relpersistence, c.relrowsecurity, c.relam, c.relhassubclass, has_table_privilege(c.oid, 'SELECT'), a.attnum, a.attname, a.atttypid, a.attcollation)
         FROM relation c JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum > 0
         UNION ALL SELECT concat_ws(',', c.relname, i.indexrelid, i.indisvalid) FROM relation c JOIN pg_index i ON i.indrelid = c.oid
         UNION ALL SELECT concat_ws(',', c.relname, k.oid) FROM relation c JOIN pg_constraint k ON k.conrelid = c.oid
+        UNION ALL SELECT concat_ws(',', inhparent, inhrelid) FROM pg_inherits JOIN relation c ON c.oid = inhrelid
+        UNION ALL SELECT extname FROM pg_extension
         ORDER BY 1
         """
         .formatted(USER_RELATION);

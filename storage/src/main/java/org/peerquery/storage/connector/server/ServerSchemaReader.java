@@ -81,6 +81,12 @@ final class ServerSchemaReader implements SchemaReader {
   }
 
   @Override
+  public boolean isVolatile(StoredTable table) throws SQLException {
+    return !table.fromSql().equals(dialect.quoteIdentifier(table.name()))
+        || !dialect.isCoveredByToken(connection, table.name());
+  }
+
+  @Override
   public StoredColumn describeKey(TableColumn column) {
     int columnIndex = column.table().columns().indexOf(column.column());
     return dialect.describeKey(

@@ -1,7 +1,5 @@
 package org.peerquery.storage.connector.server;
 
-import java.io.IOException;
-import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -9,16 +7,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Properties;
-import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
-import org.peerquery.model.ErrorCode;
-import org.peerquery.model.PeerQueryException;
 import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.SchemaReader;
 import org.peerquery.storage.config.PeerConfig;
@@ -26,7 +18,7 @@ import org.peerquery.storage.connector.Cursor;
 import org.peerquery.storage.connector.Jdbc;
 import org.peerquery.storage.connector.Probe;
 import org.peerquery.storage.connector.Session;
-import org.slf4j.LoggerFactory;
+import org.peerquery.storage.connector.StateWatch;
 
 /**
  * A session on PostgreSQL or MariaDB, in read-only transactions at REPEATABLE READ.
@@ -37,11 +29,10 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The server's snapshot covers neither replaced tables nor those without transactions. The
  * {@link Dialect} prevents or detects the first, and a {@link ReadSet} checks the second.
+ *
+ * <p>The state id comes from the server's {@link ChangeToken} where that covers the tables read.
  */
 public final class ServerSession implements Session {
-  private static final int WATCHDOG_PERIOD_MILLIS = 10;
-  private static final String AUTHORIZATION_ERROR_CLASS = "28";
-  private static final int CONTROL_TIMEOUT_MILLIS = 30_000;
   private static final int MIN_DIGEST_INTERVAL_MILLIS = 1000;
 
   /** Hashing the schema takes at most one part in this many of the time. */
@@ -50,17 +41,27 @@ public final class ServerSession implements Session {
   /** Without a limit, a server sorts the table in place of reading the start of an index. */
   private static final int ORDERED_ROW_LIMIT = 10_000;
 
-  private static final ScheduledThreadPoolExecutor WATCHDOG = createWatchdog();
-
-  private final PeerConfig config;
+  private final ServerConnector connector;
   private final Dialect dialect;
+  private final @Nullable ServerWatch watch;
   private final BitSet checkedTables = new BitSet();
   private @Nullable Connection connection;
-  private @Nullable Future<?> watchdogTask;
+  private @Nullable StatementWatchdog watchdog;
   private @Nullable ServerCursor lastCursor;
   private Deadline digestExpiry = Deadline.afterMillis(0);
   private long schemaDigest;
-  private long stateId;
+  private long digestNanos;
+  private long transactionId;
+  private boolean isHeld;
+
+  /** The state id that a change token gives the open transaction, or 0. */
+  private long tokenStateId;
+
+  /** The version whose token the server must still have after a read, if it names no snapshot. */
+  private ServerWatch.@Nullable ServerVersion expectedVersion;
+
+  /** Whether the change token does not cover one of the tables that were prepared last. */
+  private boolean readsVolatileTable;
 
   /**
    * Whether the open transaction is one that {@link #restartTransaction} began for reading rows.
@@ -72,17 +73,36 @@ public final class ServerSession implements Session {
   /** Null while all tables of the snapshot have transactions. */
   private @Nullable ReadSet readSet;
 
+  /** Creates a session whose transactions each have a state id of their own. */
   public ServerSession(PeerConfig config) {
-    this.config = config;
-    String url = config.database().location();
-    if (url.startsWith("jdbc:postgresql:")) {
-      dialect = new PostgresDialect();
-    } else if (url.startsWith("jdbc:mariadb:") || url.startsWith("jdbc:mysql:")) {
-      dialect = new MariaDbDialect(url);
-    } else {
-      throw createConfigurationError(
-          "`database` must be an SQLite file, or start with jdbc:postgresql:, jdbc:mariadb: or jdbc:mysql:.");
+    this(config, null);
+  }
+
+  /** With a {@code watch}, transactions have the same state id until the server has a commit. */
+  public ServerSession(PeerConfig config, @Nullable ServerWatch watch) {
+    this.connector = new ServerConnector(config);
+    this.dialect = connector.getDialect();
+    this.watch = watch;
+  }
+
+  /**
+   * Returns a version that began before the open snapshot's schema was hashed. So if it is still
+   * current at a later time, that schema and its code rows are this version's.
+   */
+  @Override
+  public StateWatch.@Nullable Version findVersion() {
+    if (watch == null) {
+      return null;
     }
+    ServerWatch.ServerVersion version = watch.findVersion();
+    watch.refreshVersion();
+    return version != null && digestNanos - version.startNanos() > 0 ? version : null;
+  }
+
+  /** A snapshot that is held over several tasks keeps one state id, whatever tables they read. */
+  @Override
+  public void preferLocks() {
+    isHeld = true;
   }
 
   @Override
@@ -92,6 +112,7 @@ public final class ServerSession implements Session {
       long startNanos = System.nanoTime();
       restartTransaction();
       schemaDigest = dialect.readSchemaDigest(current);
+      digestNanos = startNanos;
       digestExpiry =
           Deadline.afterMillis(
               Math.max(
@@ -103,34 +124,41 @@ public final class ServerSession implements Session {
     hasUnvalidatedRows = false;
     readSet = null;
     current.setNetworkTimeout(Runnable::run, 0);
-    AtomicBoolean aborted = new AtomicBoolean();
-    watchdogTask =
-        WATCHDOG.scheduleWithFixedDelay(
-            () -> {
-              if (interruption.getAsBoolean() && !aborted.getAndSet(true)) {
-                Thread.ofPlatform()
-                    .name("subquery-cancel")
-                    .daemon()
-                    .start(() -> abortConnection(current));
-              }
-            },
-            WATCHDOG_PERIOD_MILLIS,
-            WATCHDOG_PERIOD_MILLIS,
-            TimeUnit.MILLISECONDS);
+    watchdog = new StatementWatchdog(current, dialect, interruption);
     return schemaDigest;
   }
 
   @Override
   public void endSnapshot() throws SQLException {
-    stopWatchdog();
-    getConnection().setNetworkTimeout(Runnable::run, CONTROL_TIMEOUT_MILLIS);
+    isHeld = false;
+    if (!stopWatchdog()) {
+      throw new SQLException("a cancel request is unanswered");
+    }
+    getConnection().setNetworkTimeout(Runnable::run, ServerConnector.CONTROL_TIMEOUT_MILLIS);
     getConnection().rollback();
+  }
+
+  /** Another error may mean a lost connection or a new schema, which a new connection reads. */
+  @Override
+  public void abandonSnapshot(Throwable failure) {
+    boolean wasHeld = isHeld;
+    try {
+      if (watchdog != null
+          && failure instanceof SQLException sqlFailure
+          && (watchdog.hasCancelled() || dialect.isLockConflict(sqlFailure))) {
+        endSnapshot();
+      } else {
+        close();
+      }
+    } catch (SQLException e) {
+      close();
+    }
+    isHeld = wasHeld;
   }
 
   @Override
   public SchemaReader createSchemaReader() throws SQLException {
     restartTransaction();
-    dialect.lockTables(getConnection(), List.of());
     dialect.lockSchema(getConnection());
     isReadingRows = true;
     hasUnvalidatedRows = true;
@@ -139,6 +167,12 @@ public final class ServerSession implements Session {
 
   @Override
   public void prepareTables(List<PublishedTable> tables) throws SQLException {
+    readsVolatileTable = false;
+    addTables(tables);
+  }
+
+  private void addTables(List<PublishedTable> tables) throws SQLException {
+    readsVolatileTable |= tables.stream().anyMatch(PublishedTable::isVolatile);
     boolean hasNewTable = tables.stream().anyMatch(table -> !checkedTables.get(table.index()));
     if (!isReadingRows || (hasNewTable && dialect.locksBeforeSnapshot())) {
       restartTransaction();
@@ -155,21 +189,38 @@ public final class ServerSession implements Session {
 
   @Override
   public long getStateId() {
-    return stateId;
+    return tokenStateId == 0 || readsVolatileTable ? transactionId : tokenStateId;
   }
 
   @Override
   public boolean validateSnapshot() throws SQLException {
+    if (watchdog != null && watchdog.hasCancelled()) {
+      // MariaDB can end a cancelled function, such as SLEEP, with a value in place of an error.
+      return false;
+    }
     if (!hasUnvalidatedRows) {
       return true;
     }
     hasUnvalidatedRows = false;
     if (readSet == null || readSet.getReadCount() < 2) {
+      confirmVersion();
       return !dialect.hasReplacedTable(getConnection());
     }
+    tokenStateId = 0;
     // The tables that have transactions must be read at the same moment as the others.
     getConnection().rollback();
     return readSet.verifyReads(this::prepareStatement);
+  }
+
+  /** The snapshot began between two reads of the same token, and so has that token's state. */
+  private void confirmVersion() throws SQLException {
+    ServerWatch.ServerVersion expected = expectedVersion;
+    if (expected != null) {
+      ChangeToken token = dialect.readChangeToken(getConnection());
+      boolean isUnchanged = token != null && token.text().equals(expected.token());
+      tokenStateId = isUnchanged ? expected.stateId() : 0;
+      expectedVersion = isUnchanged ? expected : null;
+    }
   }
 
   @Override
@@ -189,7 +240,7 @@ public final class ServerSession implements Session {
       lastCursor.spoolRows();
     }
     if (!isReadingRows || !checkedTables.get(table.index())) {
-      prepareTables(List.of(table));
+      addTables(List.of(table));
       checkColumns(table);
     }
     hasUnvalidatedRows = true;
@@ -228,12 +279,16 @@ public final class ServerSession implements Session {
 
   private void restartTransaction() throws SQLException {
     getConnection().rollback();
-    dialect.beginTransaction(getConnection());
+    ServerWatch.ServerVersion version = watch == null ? null : watch.findVersion();
+    ChangeToken token = dialect.beginTransaction(getConnection());
+    boolean usesToken = watch != null && !isHeld;
+    tokenStateId = usesToken && token != null ? token.computeStateId() : 0;
+    expectedVersion = usesToken && token == null ? version : null;
     checkedTables.clear();
     isReadingRows = false;
     hasUnvalidatedRows = false;
     readSet = null;
-    stateId = Session.createStateId();
+    transactionId = Session.createStateId();
   }
 
   /** Also locks the definition of {@code table} until the transaction ends. */
@@ -273,99 +328,29 @@ public final class ServerSession implements Session {
 
   @Override
   public void close() {
-    stopWatchdog();
+    var _ = stopWatchdog();
     Jdbc.closeConnection(connection);
     connection = null;
   }
 
   private Connection openConnection() throws SQLException {
-    Properties properties = new Properties();
-    if (config.database().user() != null) {
-      properties.setProperty("user", config.database().user());
-    }
-    String password = readPassword();
-    if (password != null) {
-      properties.setProperty("password", password);
-    }
-    Connection opened;
-    try {
-      opened = dialect.openConnection(config.database().location(), properties);
-    } catch (SQLException e) {
-      boolean isLoginRefused =
-          String.valueOf(e.getSQLState()).startsWith(AUTHORIZATION_ERROR_CLASS);
-      if (isLoginRefused && password != null && !password.equals(password.strip())) {
-        throw new SQLException(
-            e.getMessage()
-                + ". The password begins or ends with white space, which counts as part of it; remove that if it is unintended",
-            e.getSQLState(),
-            e);
-      }
-      throw e;
-    }
-    if (opened == null) {
-      throw createConfigurationError("`database` is not a valid JDBC URL.");
-    }
+    Connection opened = connector.openConnection();
     connection = opened;
-    opened.setNetworkTimeout(Runnable::run, CONTROL_TIMEOUT_MILLIS);
-    dialect.configureSession(opened);
     opened.setAutoCommit(false);
     digestExpiry = Deadline.afterMillis(0);
     return opened;
   }
 
-  /** Reads it for each connection, so that a changed password file needs no restart. */
-  private @Nullable String readPassword() {
-    String variable = config.database().passwordVariable();
-    String file = config.database().passwordFile();
-    if (variable != null) {
-      String password = System.getenv(variable);
-      if (password == null) {
-        throw createConfigurationError(
-            "the environment variable " + variable + " in `database_password_env` is not set.");
-      }
-      return password;
-    }
-    try {
-      return file == null
-          ? null
-          : Files.readString(config.file().toAbsolutePath().resolveSibling(file))
-              .replaceAll("^\uFEFF|[\r\n]+$", "");
-    } catch (IOException e) {
-      throw createConfigurationError(
-          "the file " + file + " in `database_password_file` cannot be read as UTF-8 text.");
-    }
-  }
-
-  private void abortConnection(Connection aborted) {
-    try {
-      dialect.abortConnection(aborted);
-    } catch (SQLException e) {
-      LoggerFactory.getLogger(ServerSession.class).debug("Cancelling SQL failed", e);
-    }
-  }
-
-  private void stopWatchdog() {
-    if (watchdogTask != null) {
-      watchdogTask.cancel(false);
-    }
-    watchdogTask = null;
+  /** Returns whether the connection can run further statements. */
+  private boolean stopWatchdog() {
+    StatementWatchdog stopped = watchdog;
+    watchdog = null;
     lastCursor = null;
+    return stopped == null || stopped.stopWatching();
   }
 
   private Connection getConnection() {
     return Objects.requireNonNull(connection);
-  }
-
-  private PeerQueryException createConfigurationError(String message) {
-    return new PeerQueryException(ErrorCode.INVALID_CONFIGURATION, config.file() + ": " + message);
-  }
-
-  private static ScheduledThreadPoolExecutor createWatchdog() {
-    ScheduledThreadPoolExecutor executor =
-        new ScheduledThreadPoolExecutor(
-            1, Thread.ofPlatform().name("subquery-watchdog").daemon().factory());
-    executor.setRemoveOnCancelPolicy(true);
-    return executor;
   }
 
   @Override

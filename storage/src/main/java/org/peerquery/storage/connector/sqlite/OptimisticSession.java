@@ -59,7 +59,7 @@ public final class OptimisticSession implements Session {
     return new SQLException("the database is locked", null, SQLiteErrorCode.SQLITE_BUSY.code);
   }
 
-  /** Returns the version of the open snapshot, or null if it is unknown. */
+  @Override
   public @Nullable Version findVersion() {
     return version;
   }
