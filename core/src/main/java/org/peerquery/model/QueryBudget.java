@@ -17,6 +17,7 @@ public final class QueryBudget {
 
   private static final long MAX_REPLY_MARGIN_MILLIS = 100;
   private static final long MIN_EXECUTION_MILLIS = 400;
+  private static final long MIN_CUTOFF_DELAY_MILLIS = 50;
   private static final long MIN_ABORT_DELAY_MILLIS = 100;
   private static final long MAX_MERGE_MARGIN_MILLIS = 500;
 
@@ -68,6 +69,12 @@ public final class QueryBudget {
     long remainingMillis = coordinator.getRemainingMillis();
     return coordinator.shortenBy(
         Math.clamp(MIN_EXECUTION_MILLIS, remainingMillis / 4, remainingMillis / 2));
+  }
+
+  /** Returns until when a search that has timed out still gives a goal to each peer without one. */
+  public static Deadline createCutoffDeadline(Deadline planning) {
+    return planning.shortenBy(
+        -Math.max(MIN_CUTOFF_DELAY_MILLIS, planning.getRemainingMillis() / 8));
   }
 
   /**

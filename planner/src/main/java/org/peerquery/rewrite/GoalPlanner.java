@@ -100,9 +100,7 @@ final class GoalPlanner {
     PlanGaps planGaps = new PlanGaps(graph);
     for (RewritingSearch.Gap gap : gaps) {
       planGaps.addGap(
-          gap.edge().source().getPeerIndex(),
-          search.extendPath(gap.parent(), gap.edge()),
-          gap.reason());
+          gap.edge().source().getPeerIndex(), gap.parent().extendPath(gap.edge()), gap.reason());
     }
     for (Rewriting rewriting : subqueryBuilder.getIncompleteRewritings()) {
       planGaps.addPeer(rewriting.getNode().getPeerIndex(), rewriting.getPath());
@@ -264,7 +262,7 @@ final class GoalPlanner {
       if (!splitter.splitGoal(member.goal())) {
         gaps.add(step);
       }
-      MappingPath path = search.extendPath(step.parent(), step.edge());
+      MappingPath path = step.parent().extendPath(step.edge());
       splitter.getJoins().forEach(join -> derivations.add(new GoalPlan.Derivation(path, join)));
     }
   }

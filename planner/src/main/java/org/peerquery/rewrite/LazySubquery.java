@@ -30,9 +30,9 @@ final class LazySubquery implements PeerSubquery.Body {
   private final BitSet strictColumns;
   private volatile @Nullable EncodedSubquery encoding;
 
-  LazySubquery(long layoutFingerprint, List<FactoredGoal> goals, BitSet strictColumns) {
+  LazySubquery(long layoutFingerprint, FactoredGoal[] goals, BitSet strictColumns) {
     this.layoutFingerprint = layoutFingerprint;
-    this.goals = goals.toArray(new FactoredGoal[0]);
+    this.goals = goals;
     this.strictColumns = strictColumns;
   }
 

@@ -66,7 +66,7 @@ record Stop(
     for (AnchorRule rule : transition.getAnchorRules(goal.getAnchorTable())) {
       if (factors.stream().allMatch(factor -> rule.matchesWithoutFilters(factor, workspace))
           && factors.stream()
-              .anyMatch(factor -> rule.transferFactor(factor, workspace).goals().length == 0)) {
+              .anyMatch(factor -> rule.transferFactor(factor, workspace).isEmpty())) {
         return createExclusion(
             Exclusion.Reason.FILTERED,
             "has a filter or a literal that admits no row that the query needs"

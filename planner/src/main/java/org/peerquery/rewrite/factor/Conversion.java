@@ -54,7 +54,9 @@ public final class Conversion {
   private final MemoTable<Application> compositions = new MemoTable<>();
   private final MemoTable<int[]> covers = new MemoTable<>();
 
+  private final boolean isIdentity;
   private final boolean isReversible;
+  private final int guardCount;
 
   private final int termHash;
 
@@ -66,6 +68,8 @@ public final class Conversion {
     this.arity = arity;
     ownArguments = IntStream.range(0, arity).toArray();
     depth = TermSimplifier.measureDepth(output);
+    isIdentity = output.getCopiedVariable() != Output.COMPUTED;
+    guardCount = output.guards().size();
     isReversible = isReversible(output.term());
     termHash = output.term().hashCode();
   }
@@ -109,11 +113,11 @@ public final class Conversion {
   }
 
   int getGuardCount() {
-    return output.guards().size();
+    return guardCount;
   }
 
   public boolean isIdentity() {
-    return output.getCopiedVariable() != Output.COMPUTED;
+    return isIdentity;
   }
 
   /** Returns the output for {@code column} of the converted {@code arguments}, or null for NULL. */

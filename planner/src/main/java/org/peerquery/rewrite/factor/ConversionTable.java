@@ -18,10 +18,12 @@ import org.peerquery.rewrite.term.Variables;
 /** Interns {@link Conversion}s, which do not depend on any layout. Thread-safe. */
 public final class ConversionTable {
   private static final int CONVERSION_BYTES = 600;
+  private static final int COLUMN_MAP_BYTES = 140;
   private static final Conversion.Application ALWAYS_NULL =
       new Conversion.Application(null, new int[0]);
 
   private final Map<Output, Conversion> conversions = new ConcurrentHashMap<>();
+  private final Map<ColumnMap, ColumnMap> columnMaps = new ConcurrentHashMap<>();
   private final AtomicInteger nextId = new AtomicInteger();
   private final AtomicLong byteCount = new AtomicLong();
   private final Conversion identity = internCanonical(new Output(0, Variables.getVariable(0)), 1);
@@ -62,6 +64,15 @@ public final class ConversionTable {
     return new Conversion.Application(
         internCanonical(canonical, variables.size()),
         variables.stream().mapToInt(Integer::intValue).toArray());
+  }
+
+  ColumnMap internColumns(ColumnMap columns) {
+    return columnMaps.computeIfAbsent(
+        columns,
+        _ -> {
+          addBytes(COLUMN_MAP_BYTES);
+          return columns;
+        });
   }
 
   /** Returns the estimated heap use of the conversions and their memos. */

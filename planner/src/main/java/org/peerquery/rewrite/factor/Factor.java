@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Atom;
@@ -30,12 +29,10 @@ import org.peerquery.rewrite.unfold.Workspace;
 public final class Factor {
   static final long NO_SOURCE = -1;
 
-  private static final AtomicInteger NEXT_ID = new AtomicInteger();
+  private static final Transfer[] NO_TRANSFERS = new Transfer[0];
+  private static final int TRANSFER_BYTES = 60;
 
-  /** The signatures use their low half for tables and their high half for anchor columns. */
-  private static final int SIGNATURE_HALF = Integer.SIZE;
-
-  private final int id = NEXT_ID.incrementAndGet();
+  private final int id;
   private final FactorTable table;
   private final Goal goal;
   private final BitSet strictSlots;
@@ -45,26 +42,34 @@ public final class Factor {
   private final int[] anchorColumns;
   private final MemoTable<Factor> derivedFactors = new MemoTable<>();
 
-  private final FactorList list;
+  /** By the {@link FactorTable#reserveRuleIndexes index of the rule}. */
+  private volatile @Nullable Transfer[] transfers = NO_TRANSFERS;
+
+  /** The memo of {@link FactorPremises}. */
+  private volatile long[] verdicts = Verdicts.EMPTY;
+
+  private int verdictCount;
   private final long[] slotSources;
   private final int partCount;
 
   private long knownSlots;
-  private long conditionSignature;
-  private long requirementSignature;
+  private final long conditions;
+  private final long guarantees;
+  private long requiredTables;
   private long filterSignature;
   private int filterCount;
   private int size;
 
   /** A strict slot feeds a column without whose value the goal has no row. */
-  Factor(FactorTable table, Goal goal, BitSet strictSlots) {
+  Factor(FactorTable table, int id, Goal goal, BitSet strictSlots) {
+    this.id = id;
     this.table = table;
     this.goal = goal;
     this.strictSlots = strictSlots;
     slotCount = goal.columnCount() - 1;
     readsAnchorAlone =
         goal.required().getAtomArray().length == 1 && goal.getGroupArrays().length == 0;
-    list = new FactorList(null, this);
+
     slotSources = new long[slotCount];
     Arrays.setAll(slotSources, this::findSlotSource);
     partCount = Goals.countParts(goal) - 2;
@@ -76,9 +81,14 @@ public final class Factor {
             : IntStream.range(0, anchor.getWidth() - 1)
                 .filter(column -> anchor.getVariable(column) != Atom.UNUSED)
                 .toArray();
-    requirementSignature = measurePart(goal.required(), anchor, 0);
+    guarantees = Signatures.signGuarantees(goal, anchor);
+    conditions = Signatures.signConditions(goal, anchor);
+    for (Atom atom : goal.required().getAtomArray()) {
+      requiredTables |= 1L << atom.getTableIndex();
+    }
+    measurePart(goal.required(), 0);
     for (Conjunction alternative : Goals.listAlternatives(goal)) {
-      measurePart(alternative, anchor, goal.required().getAtomArray().length);
+      measurePart(alternative, goal.required().getAtomArray().length);
     }
     filterCount = goal.required().getOtherConstraints().length;
     for (Domain domain : goal.required().getDomains()) {
@@ -121,19 +131,8 @@ public final class Factor {
     return partCount;
   }
 
-  /** Returns the signature of {@code part}. */
-  @SuppressWarnings("ReferenceEquality") // The anchor is one of the atoms.
-  private long measurePart(Conjunction part, @Nullable Atom anchor, int contextAtomCount) {
-    long signature = 0;
+  private void measurePart(Conjunction part, int contextAtomCount) {
     int depth = 0;
-    for (Atom atom : part.getAtomArray()) {
-      signature |= atom == anchor ? 0 : 1L << (atom.getTableIndex() % SIGNATURE_HALF);
-    }
-    for (int column : anchorColumns) {
-      if (Goals.findDomain(part, Objects.requireNonNull(anchor).getVariable(column)) != null) {
-        signature |= 1L << (SIGNATURE_HALF + column % SIGNATURE_HALF);
-      }
-    }
     for (Output output : part.getOutputArray()) {
       knownSlots |= output.column() == Anchors.ANCHOR_COLUMN ? 0 : 1L << (output.column() - 1);
       depth = Math.max(depth, TermSimplifier.measureDepth(output));
@@ -142,12 +141,9 @@ public final class Factor {
       depth = Math.max(depth, TermSimplifier.measureDepth(constraint));
     }
     size = Math.max(size, contextAtomCount + part.getAtomArray().length + depth);
-    // Only a stored row satisfies such an anchor, which is a condition too.
-    signature |= anchor != null && anchor.isStoredOnly() ? 1 : 0;
-    conditionSignature |= signature;
-    return signature;
   }
 
+  /** Returns a positive number that no other factor of its table has. */
   public int getId() {
     return id;
   }
@@ -156,8 +152,36 @@ public final class Factor {
     return table;
   }
 
-  FactorList asList() {
-    return list;
+  /** Returns the memo for the rule with {@code ruleIndex}, or null. */
+  public @Nullable Transfer findTransfer(int ruleIndex) {
+    @Nullable Transfer[] known = transfers;
+    return ruleIndex < known.length ? known[ruleIndex] : null;
+  }
+
+  /** Returns the memo that the rule then has: the first that was added. */
+  public synchronized Transfer addTransfer(int ruleIndex, Transfer transfer) {
+    Transfer known = findTransfer(ruleIndex);
+    if (known != null) {
+      return known;
+    }
+    @Nullable Transfer[] updated =
+        ruleIndex < transfers.length
+            ? transfers
+            : Arrays.copyOf(transfers, table.countRuleIndexes(anchorTable));
+    table.addBytes(TRANSFER_BYTES + Integer.BYTES * (updated.length - transfers.length));
+    // Its fields are final or volatile, so a racing reader sees it whole.
+    updated[ruleIndex] = transfer;
+    transfers = updated;
+    return transfer;
+  }
+
+  int findVerdict(long key) {
+    return Verdicts.findVerdict(verdicts, key);
+  }
+
+  synchronized void addVerdict(long key, boolean verdict) {
+    table.addBytes(Verdicts.ENTRY_BYTES);
+    verdicts = Verdicts.addVerdict(verdicts, verdictCount++, key, verdict);
   }
 
   public Goal getGoal() {
@@ -173,7 +197,7 @@ public final class Factor {
     return strictSlots;
   }
 
-  int getAnchorTable() {
+  public int getAnchorTable() {
     return anchorTable;
   }
 
@@ -184,11 +208,7 @@ public final class Factor {
 
   /** Returns a bit for each table of a required atom. Past 64 tables the bits repeat. */
   long getRequiredTables() {
-    long tables = 0;
-    for (Atom atom : goal.required().getAtomArray()) {
-      tables |= 1L << atom.getTableIndex();
-    }
-    return tables;
+    return requiredTables;
   }
 
   public boolean hasOutputs() {
@@ -197,7 +217,7 @@ public final class Factor {
 
   /** Returns whether some anchor rows have no match. */
   boolean hasRequirement() {
-    return requirementSignature != 0;
+    return guarantees != 0;
   }
 
   /** Returns whether an anchor row has at most one result, so that two uses equal one. */
@@ -205,9 +225,14 @@ public final class Factor {
     return !hasOutputs() || readsAnchorAlone;
   }
 
-  /** Returns whether the required part of this factor could imply a condition of {@code other}. */
-  boolean canSupport(Factor other) {
-    return (requirementSignature & other.conditionSignature) != 0;
+  /** See {@link Signatures#signGuarantees}. */
+  long getGuarantees() {
+    return guarantees;
+  }
+
+  /** See {@link Signatures#signConditions}. */
+  long getConditions() {
+    return conditions;
   }
 
   /** Counts the ranges, value lists and constraints on calls in the required part. */

@@ -30,23 +30,29 @@ public final class FactorContainment {
   /** By factor of the container, the index in {@code images} of its first slot. */
   private int[] firstImages = new int[16];
 
-  /** By factor of the other goal, its first slot in the current join. */
+  /** By factor of the other goal, its first slot among the premises. */
   private int[] firstSlots = new int[0];
+
+  private final FactorPremises premises;
 
   public FactorContainment(Workspace workspace) {
     this.workspace = workspace;
+    premises = new FactorPremises(workspace);
   }
 
   public boolean containsGoal(FactoredGoal container, FactoredGoal goal) {
-    return (goal.getKnownColumns() & ~container.getKnownColumns()) == 0
-        && findFailure(container, goal) == NO_FAILURE;
+    return (goal.getColumns().getKnownColumns() & ~container.getColumns().getKnownColumns()) == 0
+        && findFailure(container, goal, 0) == NO_FAILURE;
   }
 
   /**
    * Returns a column of {@code container} whose conversion does not cover {@code goal}, or the
    * column count plus the index of a factor that does not, or one of the two constants.
+   *
+   * @param coveringFactors a bit for each of the first 64 factors that is known to cover {@code
+   *     goal}
    */
-  int findFailure(FactoredGoal container, FactoredGoal goal) {
+  int findFailure(FactoredGoal container, FactoredGoal goal, long coveringFactors) {
     int failure = mapCells(container, goal);
     if (failure != NO_FAILURE) {
       return failure;
@@ -56,8 +62,9 @@ public final class FactorContainment {
     }
     Factor[] factors = container.getFactors();
     for (int index = 0, firstImage = 0; index < factors.length; index++) {
-      if (!containsFactors(factors[index], firstImage, goal.getFactors())) {
-        return container.getColumnCount() + index;
+      boolean isKnown = index < Long.SIZE && (coveringFactors >> index & 1) != 0;
+      if (!isKnown && !containsFactors(factors[index], firstImage, goal.getFactors())) {
+        return container.getColumns().getColumnCount() + index;
       }
       firstImage += factors[index].getSlotCount();
     }
@@ -71,8 +78,8 @@ public final class FactorContainment {
   public @Nullable FactoredGoal minimizeGoal(FactoredGoal goal) {
     Factor[] factors = goal.getFactors();
     long[] usedSlots = new long[factors.length];
-    for (int cell : goal.getCells()) {
-      usedSlots[FactoredGoal.getFactorIndex(cell)] |= 1L << FactoredGoal.getSlot(cell);
+    for (int cell : goal.getColumns().getCells()) {
+      usedSlots[ColumnMap.getFactorIndex(cell)] |= 1L << ColumnMap.getSlot(cell);
     }
     @Nullable Factor[] kept = new Factor[factors.length];
     for (int index = 0; index < factors.length; index++) {
@@ -101,14 +108,13 @@ public final class FactorContainment {
       sorted[index] = Objects.requireNonNull(kept[(int) order[index]]);
       newIndexes[(int) order[index]] = index;
     }
-    int[] cells = goal.getCells().clone();
+    int[] cells = goal.getColumns().getCells().clone();
     for (int index = 0; index < cells.length; index++) {
       cells[index] =
-          FactoredGoal.packCell(
-              newIndexes[FactoredGoal.getFactorIndex(cells[index])],
-              FactoredGoal.getSlot(cells[index]));
+          ColumnMap.packCell(
+              newIndexes[ColumnMap.getFactorIndex(cells[index])], ColumnMap.getSlot(cells[index]));
     }
-    return goal.withFactors(sorted, cells);
+    return new FactoredGoal(sorted, goal.getColumns().withCells(cells));
   }
 
   /**
@@ -116,36 +122,36 @@ public final class FactorContainment {
    * persons learns that all persons include the senders of letters.
    */
   private boolean containsAcrossAnchors(FactoredGoal container, FactoredGoal goal) {
-    FactorList whole = null;
+    int slotCount = 0;
     for (Factor factor : container.getFactors()) {
-      whole = joinFactors(whole, factor);
+      slotCount += factor.getSlotCount();
     }
-    FactorList joined =
-        joinHolders(0, Objects.requireNonNull(whole).getSlotCount(), goal.getFactors());
-    return joined != null && whole.contains(joined, images, 0, workspace);
+    addHolders(0, slotCount, goal.getFactors());
+    return premises.getFactorCount() > 0
+        && premises.implyFactors(container.getFactors(), images, slotCount);
   }
 
-  /** Joins the factors that hold the cells in {@code images}, and makes those slots of the join. */
-  private @Nullable FactorList joinHolders(
-      int firstImage, int slotCount, @Nullable Factor[] others) {
+  /**
+   * Makes the factors that hold the cells in {@code images} the premises, and those cells slots of
+   * their join.
+   */
+  private void addHolders(int firstImage, int slotCount, @Nullable Factor[] others) {
     if (firstSlots.length < others.length) {
       firstSlots = new int[2 * others.length];
     }
     for (int index = 0; index < others.length; index++) {
       firstSlots[index] = UNMAPPED;
     }
-    FactorList joined = null;
+    premises.clearFactors();
     for (int slot = firstImage; slot < firstImage + slotCount; slot++) {
       if (images[slot] != UNMAPPED) {
-        int index = FactoredGoal.getFactorIndex(images[slot]);
+        int index = ColumnMap.getFactorIndex(images[slot]);
         if (firstSlots[index] == UNMAPPED) {
-          firstSlots[index] = joined == null ? 0 : joined.getSlotCount();
-          joined = joinFactors(joined, Objects.requireNonNull(others[index]));
+          firstSlots[index] = premises.addFactor(Objects.requireNonNull(others[index]));
         }
-        images[slot] = firstSlots[index] + FactoredGoal.getSlot(images[slot]);
+        images[slot] = firstSlots[index] + ColumnMap.getSlot(images[slot]);
       }
     }
-    return joined;
   }
 
   /** Fills {@code images}, and returns a failure as {@link #findFailure} does. */
@@ -160,18 +166,18 @@ public final class FactorContainment {
       slotCount += factors[index].getSlotCount();
     }
     clearImages(slotCount);
-    for (int column = 0; column < goal.getColumnCount(); column++) {
-      Conversion covered = goal.getConversion(column);
+    for (int column = 0; column < goal.getColumns().getColumnCount(); column++) {
+      Conversion covered = goal.getColumns().getConversion(column);
       if (covered != null) {
-        Conversion conversion = container.getConversion(column);
+        Conversion conversion = container.getColumns().getConversion(column);
         int[] arguments = conversion == null ? null : conversion.findCover(covered, workspace);
         if (arguments == null) {
           return column;
         }
         for (int index = 0; index < arguments.length; index++) {
-          int cell = container.getCell(column, index);
-          int slot = firstImages[FactoredGoal.getFactorIndex(cell)] + FactoredGoal.getSlot(cell);
-          int image = goal.getCell(column, arguments[index]);
+          int cell = container.getColumns().getCell(column, index);
+          int slot = firstImages[ColumnMap.getFactorIndex(cell)] + ColumnMap.getSlot(cell);
+          int image = goal.getColumns().getCell(column, arguments[index]);
           if (images[slot] != UNMAPPED && images[slot] != image) {
             return OTHER_FAILURE;
           }
@@ -198,45 +204,71 @@ public final class FactorContainment {
    * Tests {@code factor} against the non-null {@code others}, and overwrites its {@code images}.
    */
   private boolean containsFactors(Factor factor, int firstImage, @Nullable Factor[] others) {
-    FactorList joined = joinHolders(firstImage, factor.getSlotCount(), others);
-    if (joined == null
-        ? isImpliedByOne(factor, firstImage, others)
-        : factor.asList().contains(joined, images, firstImage, workspace)) {
+    if (isAmong(factor, firstImage, others)) {
       return true;
     }
-    // What the other factors require can satisfy a condition of this one.
-    boolean hasMorePremises = false;
-    for (int index = 0; index < others.length; index++) {
-      Factor other = others[index];
-      if (other != null && firstSlots[index] == UNMAPPED && other.canSupport(factor)) {
-        hasMorePremises = joined != null;
-        joined = joinFactors(joined, other);
-      }
-    }
-    return hasMorePremises
-        && factor.asList().contains(Objects.requireNonNull(joined), images, firstImage, workspace);
-  }
-
-  private boolean isImpliedByOne(Factor factor, int firstImage, @Nullable Factor[] others) {
-    if (!factor.hasRequirement()) {
+    addHolders(firstImage, factor.getSlotCount(), others);
+    if (premises.getFactorCount() > 0
+        ? premises.implyFactor(factor, images, firstImage)
+        : !factor.hasRequirement()) {
       return true;
     }
-    for (Factor other : others) {
-      if (factor.equals(other)) {
-        return true;
-      }
-    }
-    for (Factor other : others) {
-      if (other != null
-          && other.canSupport(factor)
-          && factor.asList().contains(other.asList(), images, firstImage, workspace)) {
-        return true;
-      }
-    }
-    return false;
+    return addSupporters(factor, others) && premises.implyFactor(factor, images, firstImage);
   }
 
-  private static FactorList joinFactors(@Nullable FactorList first, Factor second) {
-    return first == null ? second.asList() : first.appendFactor(second);
+  /** Returns whether {@code factor} is one of {@code others}, and each slot stands for itself. */
+  @SuppressWarnings("ReferenceEquality") // Factors are interned.
+  private boolean isAmong(Factor factor, int firstImage, @Nullable Factor[] others) {
+    int holder = UNMAPPED;
+    for (int slot = 0; slot < factor.getSlotCount(); slot++) {
+      int image = images[firstImage + slot];
+      if (image != UNMAPPED) {
+        holder = holder == UNMAPPED ? ColumnMap.getFactorIndex(image) : holder;
+        if (image != ColumnMap.packCell(holder, slot)) {
+          return false;
+        }
+      }
+    }
+    for (int index = 0; holder == UNMAPPED && index < others.length; index++) {
+      holder = others[index] == factor ? index : UNMAPPED;
+    }
+    return holder != UNMAPPED && others[holder] == factor;
+  }
+
+  /**
+   * Adds to the premises the other factors whose requirements could satisfy a condition of {@code
+   * factor}, and returns whether there are any. The fewer they are, the more tests share a memo.
+   */
+  private boolean addSupporters(Factor factor, @Nullable Factor[] others) {
+    int holderCount = premises.getFactorCount();
+    addSupporters(factor.getConditions() & ~Signatures.NOT_NULL_BITS, others);
+    for (long missing = factor.getConditions() & Signatures.NOT_NULL_BITS;
+        missing != 0;
+        missing &= missing - 1) {
+      addSupporters(Long.lowestOneBit(missing), others);
+    }
+    return premises.getFactorCount() > holderCount;
+  }
+
+  /** Adds them in the order of their ids. */
+  private void addSupporters(long conditions, @Nullable Factor[] others) {
+    while ((conditions & ~(premises.getGuarantees() & Signatures.NOT_NULL_BITS)) != 0) {
+      Factor next = null;
+      int nextIndex = 0;
+      for (int index = 0; index < others.length; index++) {
+        Factor other = others[index];
+        if (other != null
+            && firstSlots[index] == UNMAPPED
+            && (other.getGuarantees() & conditions) != 0
+            && (next == null || other.getId() < next.getId())) {
+          next = other;
+          nextIndex = index;
+        }
+      }
+      if (next == null) {
+        return;
+      }
+      firstSlots[nextIndex] = premises.addFactor(next);
+    }
   }
 }

@@ -1,6 +1,6 @@
 package org.peerquery.rewrite.factor;
 
-import java.util.Arrays;
+import java.nio.IntBuffer;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +20,7 @@ import org.peerquery.rewrite.unfold.Workspace;
 public final class FactorTable {
   private static final int FACTOR_BYTES = 400;
   private static final int PART_BYTES = 110;
+  private static final int ENTRY_BYTES = 100;
 
   private record Key(Goal goal, BitSet strictSlots) {}
 
@@ -28,8 +29,11 @@ public final class FactorTable {
   private final @Nullable RuleSet storedRules;
   private final ConversionTable conversions;
   private final Map<Key, Factor> factors = new ConcurrentHashMap<>();
-  private final Map<List<Integer>, Integer> imageIds = new ConcurrentHashMap<>(0);
-  private final AtomicInteger nextImageId = new AtomicInteger();
+  private final AtomicInteger lastFactorId = new AtomicInteger();
+  private final Map<List<Factor>, Factor[]> factorArrays = new ConcurrentHashMap<>(0);
+  private final Map<IntBuffer, Integer> keyIds = new ConcurrentHashMap<>(0);
+  private final AtomicInteger nextKeyId = new AtomicInteger();
+  private final Map<Integer, Integer> ruleCounts = new ConcurrentHashMap<>(0);
   private final AtomicLong byteCount = new AtomicLong();
 
   /**
@@ -65,19 +69,44 @@ public final class FactorTable {
         new Key(goal, strictSlots),
         _ -> {
           byteCount.addAndGet(FACTOR_BYTES + (long) PART_BYTES * Goals.countParts(goal));
-          return new Factor(this, goal, strictSlots);
+          return new Factor(this, lastFactorId.incrementAndGet(), goal, strictSlots);
         });
   }
 
-  /** Numbers a map of slots that is too long for a memo key. */
-  int internImages(int[] images) {
-    return imageIds.computeIfAbsent(
-        Arrays.stream(images).boxed().toList(), _ -> nextImageId.getAndIncrement());
+  Factor[] internFactors(List<Factor> list) {
+    Factor[] known = factorArrays.get(list);
+    if (known != null) {
+      return known;
+    }
+    addBytes(ENTRY_BYTES);
+    return factorArrays.computeIfAbsent(List.copyOf(list), _ -> list.toArray(new Factor[0]));
+  }
+
+  /** Numbers a memo key that is too long for a {@code long}. Takes ownership of {@code key}. */
+  int internKey(int[] key) {
+    return keyIds.computeIfAbsent(
+        IntBuffer.wrap(key),
+        _ -> {
+          addBytes(ENTRY_BYTES + Integer.BYTES * key.length);
+          return nextKeyId.getAndIncrement();
+        });
+  }
+
+  /**
+   * Numbers {@code count} rules for an anchor in {@code anchorTable}, and returns the first number.
+   * Numbers are dense, since each factor has an array by them, and are never used again.
+   */
+  public int reserveRuleIndexes(int anchorTable, int count) {
+    return ruleCounts.merge(anchorTable, count, Integer::sum) - count;
+  }
+
+  int countRuleIndexes(int anchorTable) {
+    return ruleCounts.getOrDefault(anchorTable, 0);
   }
 
   /** On stored rows, {@code goal} can be a join of factors whose atoms are the same row. */
   boolean containsGoal(Goal container, Goal goal, Workspace workspace) {
-    byteCount.addAndGet(MemoTable.ENTRY_BYTES);
+
     if (workspace.containsGoal(container, goal)) {
       return true;
     }

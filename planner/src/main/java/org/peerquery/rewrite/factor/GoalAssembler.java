@@ -62,7 +62,7 @@ public final class GoalAssembler {
   }
 
   private @Nullable Goal buildGoal(BitSet strictColumns) {
-    int columnCount = factored.getColumnCount();
+    int columnCount = factored.getColumns().getColumnCount();
     for (int column = 0; column < columnCount; column++) {
       mergeGroups(column);
     }
@@ -102,7 +102,7 @@ public final class GoalAssembler {
     List<Conjunction> alternatives = new ArrayList<>();
     for (Conjunction alternative : groups.get(groupIndex)) {
       List<Output> outputs = new ArrayList<>();
-      for (int column = 0; column < factored.getColumnCount(); column++) {
+      for (int column = 0; column < factored.getColumns().getColumnCount(); column++) {
         Output output = findOwner(column) == groupIndex ? convertSlots(column, alternative) : null;
         if (output != null) {
           outputs.add(output);
@@ -152,17 +152,16 @@ public final class GoalAssembler {
       }
       arguments.add(argument);
     }
-    Conversion conversion = factored.getConversion(column);
+    Conversion conversion = factored.getColumns().getConversion(column);
     return conversion == null ? null : conversion.applyTo(column, arguments::get);
   }
 
   private int[] listSlotColumns(int column) {
-    Conversion conversion = factored.getConversion(column);
+    Conversion conversion = factored.getColumns().getConversion(column);
     int[] slotColumns = new int[conversion == null ? 0 : conversion.getArity()];
     for (int index = 0; index < slotColumns.length; index++) {
-      int cell = factored.getCell(column, index);
-      slotColumns[index] =
-          firstColumns[FactoredGoal.getFactorIndex(cell)] + FactoredGoal.getSlot(cell);
+      int cell = factored.getColumns().getCell(column, index);
+      slotColumns[index] = firstColumns[ColumnMap.getFactorIndex(cell)] + ColumnMap.getSlot(cell);
     }
     return slotColumns;
   }

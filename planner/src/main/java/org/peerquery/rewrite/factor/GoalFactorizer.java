@@ -1,6 +1,8 @@
 package org.peerquery.rewrite.factor;
 
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +51,9 @@ public final class GoalFactorizer {
     if (Anchors.findAnchor(slotGoal) == null) {
       slotGoal = AnchorChoice.markBestAnchor(slotGoal, table.getLayout());
     }
-    List<Goal> components = FactorSplitter.splitGoal(slotGoal, strictSlots);
+    List<Goal> components = new ArrayList<>(FactorSplitter.splitGoal(slotGoal, strictSlots));
+    // The factors without slots, which the transfers of one rule mostly share, come last.
+    components.sort(Comparator.comparing(each -> FactorOrder.orderColumns(each).length == 0));
     Factor[] factors = new Factor[components.size()];
     int[] cellsBySlot = new int[slotGoal.columnCount() - 1];
     for (int index = 0; index < factors.length; index++) {
@@ -58,7 +62,7 @@ public final class GoalFactorizer {
       BitSet strict = new BitSet(0);
       for (int slot = 0; slot < slotColumns.length; slot++) {
         columns[slot + 1] = slotColumns[slot];
-        cellsBySlot[slotColumns[slot] - 1] = FactoredGoal.packCell(index, slot);
+        cellsBySlot[slotColumns[slot] - 1] = ColumnMap.packCell(index, slot);
         strict.set(slot, strictSlots.get(slotColumns[slot] - 1));
       }
       Goal ordered = FactorOrder.orderParts(Goals.selectColumns(components.get(index), columns));
@@ -75,6 +79,6 @@ public final class GoalFactorizer {
         cells[cellCount++] = cellsBySlot[slot];
       }
     }
-    return new FactoredGoal(factors, conversions, firstCells, cells);
+    return new FactoredGoal(factors, new ColumnMap(conversions, firstCells, cells));
   }
 }

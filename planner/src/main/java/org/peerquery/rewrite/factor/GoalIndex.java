@@ -1,71 +1,72 @@
 package org.peerquery.rewrite.factor;
 
-import java.util.ArrayList;
+import java.util.AbstractList;
 import java.util.Arrays;
-import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Goals of which none contains another, indexed for the search of one that contains a new goal.
- * Used by one thread.
+ * Goals of which none contains another, indexed for the search of one that contains a new goal. As
+ * a list, it is a view of their values. Used by one thread.
  *
  * <p>The goals at one peer are different combinations of few <i>features</i>: a column's
  * conversion, or a factor with the columns that read it. Whether a feature covers a given goal does
- * not depend on the other features beside it. So after one failed test, every goal with the feature
- * that failed is skipped by comparing two bit sets.
+ * not depend on the other features beside it. So each feature is tested once, and every goal with a
+ * feature that failed is skipped by comparing two bit sets.
  */
-public final class GoalIndex<T> {
-  private static final long[] NO_FEATURES = new long[0];
+public final class GoalIndex<T> extends AbstractList<T> {
+  /** With fewer goals, numbering their features costs more than it saves. */
+  private static final int MIN_NUMBERED_GOAL_COUNT = 4;
 
-  /** A goal with the numbers of its features, and the features known not to cover it. */
-  private static final class Entry {
-    final FactoredGoal goal;
+  /** The features that have a bit. Later ones are tested for each goal. */
+  private static final int FEATURE_WORD_COUNT = 2;
 
-    final int[] featureNumbers;
-    final long[] features;
-    long[] failedFeatures;
-
-    Entry(FactoredGoal goal, int[] featureNumbers, long[] features, long[] failedFeatures) {
-      this.goal = goal;
-
-      this.featureNumbers = featureNumbers;
-      this.features = features;
-      this.failedFeatures = failedFeatures;
-    }
-  }
+  // A record has a goal's known columns, its features, and those that failed and passed against it.
+  private static final int FEATURES = 1;
+  private static final int FAILED = FEATURES + FEATURE_WORD_COUNT;
+  private static final int PASSED = FAILED + FEATURE_WORD_COUNT;
+  private static final int RECORD_LENGTH = PASSED + FEATURE_WORD_COUNT;
 
   private final FactorContainment containment;
-  private final ArrayList<Entry> entries = new ArrayList<>(2);
-  private final List<T> values = new ArrayList<>(2);
-  private final MemoTable<Integer> featureNumbers = new MemoTable<>();
-  private int featureCount;
+  private FactoredGoal[] goals = new FactoredGoal[2];
+  private Object[] values = new Object[2];
+  private int size;
 
-  /** The features that failed for the goal of the last {@link #containsGoal}. */
-  private long[] failedFeatures = NO_FEATURES;
+  // Null while the index is small. The record after the last is that of the goal under test.
+  private @Nullable FeatureNumbers numbering;
+  private long[] records = {};
+  private int[][] featureNumbers = {};
 
   public GoalIndex(FactorContainment containment) {
     this.containment = containment;
   }
 
-  public List<FactoredGoal> listGoals() {
-    return entries.stream().map(entry -> entry.goal).toList();
+  @Override
+  public int size() {
+    return size;
   }
 
-  /** Returns the values in the order of {@link #listGoals}, in a list not to be modified. */
-  public List<T> getValues() {
-    return values;
+  @Override
+  @SuppressWarnings("unchecked") // Only addGoal stores values.
+  public T get(int index) {
+    return (T) values[Objects.checkIndex(index, size)];
+  }
+
+  /** Returns the goals in the order of their values. */
+  public FactoredGoal[] listGoals() {
+    return Arrays.copyOf(goals, size);
   }
 
   public boolean containsGoal(FactoredGoal goal) {
-    Arrays.fill(failedFeatures, 0);
-    for (int index = 0; index < entries.size(); index++) {
-      Entry entry = entries.get(index);
-      if (canContain(entry, goal, failedFeatures)) {
-        int failure = containment.findFailure(entry.goal, goal);
-        if (failure == FactorContainment.NO_FAILURE) {
-          return true;
-        }
-        failedFeatures = addFailure(failedFeatures, entry, failure);
+    if (numbering != null) {
+      Arrays.fill(records, size * RECORD_LENGTH, (size + 1) * RECORD_LENGTH, 0);
+      records[size * RECORD_LENGTH] = goal.getColumns().getKnownColumns();
+    }
+    goals[size] = goal;
+    for (int index = 0; index < size; index++) {
+      if (containsEntry(index, size)) {
+        return true;
       }
     }
     return false;
@@ -76,80 +77,109 @@ public final class GoalIndex<T> {
    * goal that it contains, and passes its value to {@code removalListener}.
    */
   public void addGoal(FactoredGoal goal, T value, Consumer<T> removalListener) {
-    int[] numbers = numberFeatures(goal);
-    long[] features = new long[Math.ceilDiv(featureCount, Long.SIZE)];
-    for (int number : numbers) {
-      features[number / Long.SIZE] |= 1L << number;
+    int added = size;
+    goals[added] = goal;
+    values[added] = value;
+    if (numbering != null) {
+      numberFeatures(added, numbering);
     }
-    Entry added = new Entry(goal, numbers, features, failedFeatures.clone());
-    for (int index = entries.size() - 1; index >= 0; index--) {
-      Entry entry = entries.get(index);
-      if (canContain(added, entry.goal, entry.failedFeatures)) {
-        int failure = containment.findFailure(goal, entry.goal);
-        if (failure == FactorContainment.NO_FAILURE) {
-          entries.remove(index);
-          removalListener.accept(values.remove(index));
-        } else {
-          entry.failedFeatures = addFailure(entry.failedFeatures, added, failure);
-        }
+    int keptCount = 0;
+    for (int index = 0; index <= added; index++) {
+      if (index < added && containsEntry(added, index)) {
+        removalListener.accept(get(index));
+      } else {
+        moveEntry(index, keptCount++);
       }
     }
-    entries.add(added);
-    values.add(value);
+    size = keptCount;
+    if (size == goals.length) {
+      goals = Arrays.copyOf(goals, 2 * size);
+      values = Arrays.copyOf(values, 2 * size);
+    }
+    if (size >= MIN_NUMBERED_GOAL_COUNT && featureNumbers.length < goals.length) {
+      reserveRecords();
+    }
   }
 
-  private static boolean canContain(Entry container, FactoredGoal goal, long[] failed) {
-    long conflicts = goal.getKnownColumns() & ~container.goal.getKnownColumns();
-    for (int word = Math.min(failed.length, container.features.length) - 1; word >= 0; word--) {
-      conflicts |= container.features[word] & failed[word];
-    }
-    return conflicts == 0;
-  }
-
-  private static long[] addFailure(long[] failed, Entry container, int failure) {
-    if (failure == FactorContainment.OTHER_FAILURE) {
-      return failed;
-    }
-    int number = container.featureNumbers[failure];
-    long[] result =
-        number / Long.SIZE < failed.length ? failed : Arrays.copyOf(failed, number / Long.SIZE + 1);
-    result[number / Long.SIZE] |= 1L << number;
-    return result;
-  }
-
-  /**
-   * Numbers the columns' features, then the factors'. Features are told apart by a 64-bit hash; a
-   * collision could only skip a test, which keeps a redundant goal.
-   */
-  private int[] numberFeatures(FactoredGoal goal) {
-    int columnCount = goal.getColumnCount();
-    Factor[] factors = goal.getFactors();
-    long[] hashes = new long[columnCount + factors.length];
-    for (int index = 0; index < factors.length; index++) {
-      hashes[columnCount + index] = ~factors[index].getId();
-    }
-    for (int column = 0; column < columnCount; column++) {
-      Conversion conversion = goal.getConversion(column);
-      hashes[column] =
-          (long) (column + 1) << Integer.SIZE | (conversion == null ? 0 : conversion.getId() + 1L);
-      for (int index = 0; conversion != null && index < conversion.getArity(); index++) {
-        int cell = goal.getCell(column, index);
-        int position = columnCount + FactoredGoal.getFactorIndex(cell);
-        hashes[position] =
-            mixHash(
-                mixHash(hashes[position], hashes[column]),
-                FactoredGoal.packCell(index, FactoredGoal.getSlot(cell)));
+  private void moveEntry(int from, int to) {
+    if (from != to) {
+      goals[to] = goals[from];
+      values[to] = values[from];
+      if (numbering != null) {
+        featureNumbers[to] = featureNumbers[from];
+        System.arraycopy(records, from * RECORD_LENGTH, records, to * RECORD_LENGTH, RECORD_LENGTH);
       }
     }
-    int[] numbers = new int[hashes.length];
-    for (int index = 0; index < hashes.length; index++) {
-      Integer known = featureNumbers.get(hashes[index]);
-      numbers[index] = known != null ? known : featureNumbers.put(hashes[index], featureCount++);
-    }
-    return numbers;
   }
 
-  private static long mixHash(long hash, long value) {
-    return Long.rotateLeft(hash * 0x9E3779B97F4A7C15L, Integer.SIZE - 1) + value;
+  private void reserveRecords() {
+    records = Arrays.copyOf(records, goals.length * RECORD_LENGTH);
+    featureNumbers = Arrays.copyOf(featureNumbers, goals.length);
+    if (numbering == null) {
+      numbering = new FeatureNumbers();
+      for (int index = 0; index < size; index++) {
+        numberFeatures(index, numbering);
+      }
+    }
+  }
+
+  private boolean containsEntry(int containerIndex, int index) {
+    if (numbering == null) {
+      return containment.containsGoal(goals[containerIndex], goals[index]);
+    }
+    int container = containerIndex * RECORD_LENGTH;
+    int record = index * RECORD_LENGTH;
+    long conflicts = records[record] & ~records[container];
+    for (int word = 0; word < FEATURE_WORD_COUNT; word++) {
+      conflicts |= records[container + FEATURES + word] & records[record + FAILED + word];
+    }
+    return conflicts == 0 && testFeatures(containerIndex, index);
+  }
+
+  private boolean testFeatures(int containerIndex, int index) {
+    int[] numbers = featureNumbers[containerIndex];
+    int columnCount = goals[index].getColumns().getColumnCount();
+    int record = index * RECORD_LENGTH;
+    long coveringFactors = 0;
+    for (int factor = Math.min(Long.SIZE, numbers.length - columnCount) - 1;
+        factor >= 0;
+        factor--) {
+      coveringFactors =
+          coveringFactors << 1 | getBit(record + PASSED, numbers[columnCount + factor]);
+    }
+    int failure = containment.findFailure(goals[containerIndex], goals[index], coveringFactors);
+    if (failure >= 0) {
+      setSharedBit(record + FAILED, numbers[failure]);
+      for (int position = columnCount; position < failure; position++) {
+        setBit(record + PASSED, numbers[position]);
+      }
+    }
+    return failure == FactorContainment.NO_FAILURE;
+  }
+
+  /** Returns 0 for a feature that has no bit, or shares it. */
+  private long getBit(int firstWord, int number) {
+    return number >= 0 && number < FEATURE_WORD_COUNT * Long.SIZE
+        ? records[firstWord + number / Long.SIZE] >> number & 1
+        : 0;
+  }
+
+  private void setBit(int firstWord, int number) {
+    if (number >= 0 && number < FEATURE_WORD_COUNT * Long.SIZE) {
+      records[firstWord + number / Long.SIZE] |= 1L << number;
+    }
+  }
+
+  /** A bit that two features share can only skip a test, which keeps a redundant goal. */
+  private void setSharedBit(int firstWord, int number) {
+    setBit(firstWord, number < 0 ? ~number : number);
+  }
+
+  private void numberFeatures(int index, FeatureNumbers numbering) {
+    featureNumbers[index] = numbering.numberFeatures(goals[index]);
+    records[index * RECORD_LENGTH] = goals[index].getColumns().getKnownColumns();
+    for (int number : featureNumbers[index]) {
+      setSharedBit(index * RECORD_LENGTH + FEATURES, number);
+    }
   }
 }

@@ -32,18 +32,18 @@ public final class GoalScreen {
   }
 
   private boolean excludesFilter(FactoredGoal goal, Selection.Filter filter) {
-    Conversion conversion = goal.getConversion(filter.column());
+    Conversion conversion = goal.getColumns().getConversion(filter.column());
     if (conversion == null || filter.domain().isEmpty()) {
       return true;
     }
     @Nullable Domain[] preimages = conversion.findPreimages(filter.domain());
     for (int index = 0; index < preimages.length; index++) {
       Domain preimage = preimages[index];
-      int cell = goal.getCell(filter.column(), index);
+      int cell = goal.getColumns().getCell(filter.column(), index);
       if (preimage != null
           && excludesSlot(
-              goal.getFactors()[FactoredGoal.getFactorIndex(cell)],
-              FactoredGoal.getSlot(cell),
+              goal.getFactors()[ColumnMap.getFactorIndex(cell)],
+              ColumnMap.getSlot(cell),
               preimage)) {
         return true;
       }

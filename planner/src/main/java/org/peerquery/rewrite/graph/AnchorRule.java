@@ -5,16 +5,16 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Goal;
 import org.peerquery.rewrite.factor.Anchors;
 import org.peerquery.rewrite.factor.Factor;
-import org.peerquery.rewrite.factor.FactoredGoal;
 import org.peerquery.rewrite.factor.MemoTable;
+import org.peerquery.rewrite.factor.Transfer;
 import org.peerquery.rewrite.unfold.CompiledRule;
 import org.peerquery.rewrite.unfold.RuleSet;
 import org.peerquery.rewrite.unfold.Unfolder;
 import org.peerquery.rewrite.unfold.Workspace;
 
 /**
- * One rule as the source of an anchor row, with the memo of the factors that were unfolded through
- * it. Thread-safe.
+ * One rule as the source of an anchor row, which fills the {@link Transfer}s of the factors that
+ * are unfolded through it. Thread-safe.
  *
  * <p>One required table of the rule's body becomes the new anchor. The other tables fall into
  * <i>branches</i> that connect only through it. Factors that read disjoint branches match
@@ -22,15 +22,8 @@ import org.peerquery.rewrite.unfold.Workspace;
  * same rows of it, and are joined first.
  */
 public final class AnchorRule {
-  /**
-   * The unfolding of a factor, with a column for each of its slots.
-   *
-   * @param complete false if a work limit cut the unfolding short
-   */
-  @SuppressWarnings("ArrayRecordComponent") // Read in the planner's inner loop, and never compared.
-  public record Transfer(FactoredGoal[] goals, boolean complete) {}
-
   private final Transition transition;
+  private final int index;
   private final RuleSet rules;
   private final int line;
   private final @Nullable RuleBranches ruleBranches;
@@ -38,12 +31,11 @@ public final class AnchorRule {
   /** The branches that each target column reads, or null if the result has no such anchor. */
   private final long @Nullable [] branchesByColumn;
 
-  private final MemoTable<Transfer> transfers = new MemoTable<>();
   private final MemoTable<Boolean> unfilteredMatches = new MemoTable<>();
-  private final MemoTable<Boolean> independentFactors = new MemoTable<>();
 
   /** Creates the instance for goals without an anchor, whose atoms all take any rule. */
-  AnchorRule(Transition transition) {
+  AnchorRule(Transition transition, int index) {
+    this.index = index;
     this.transition = transition;
     rules = transition.getRules();
     line = 0;
@@ -51,7 +43,8 @@ public final class AnchorRule {
     branchesByColumn = null;
   }
 
-  AnchorRule(Transition transition, CompiledRule rule, int tableIndex) {
+  AnchorRule(Transition transition, int index, CompiledRule rule, int tableIndex) {
+    this.index = index;
     this.transition = transition;
     line = rule.line();
     RuleBranches best =
@@ -72,8 +65,18 @@ public final class AnchorRule {
     return line;
   }
 
+  /** Returns the index of this rule's transfer in each factor. */
+  int getIndex() {
+    return index;
+  }
+
+  Transfer getTransfer(Factor factor) {
+    Transfer known = factor.findTransfer(index);
+    return known != null ? known : factor.addTransfer(index, new Transfer(findBranches(factor)));
+  }
+
   /** Returns a bit for each branch that {@code factor} reads. */
-  long findBranches(Factor factor) {
+  private long findBranches(Factor factor) {
     if (branchesByColumn == null) {
       // The whole goal unfolds at once, and then chooses a new anchor.
       return 1;
@@ -90,11 +93,10 @@ public final class AnchorRule {
    * row that joins through a key made from a branch's row is the usual case. Such a factor unfolds
    * by itself even beside others that read the same branch.
    */
-  boolean isIndependent(Factor factor, Workspace workspace) {
-    Boolean known = independentFactors.get(factor.getId());
-    return known != null
-        ? known
-        : independentFactors.put(factor.getId(), testIndependence(factor, workspace));
+  boolean decideIndependence(Factor factor, Workspace workspace) {
+    boolean independent = testIndependence(factor, workspace);
+    getTransfer(factor).setIndependence(independent);
+    return independent;
   }
 
   /** Each result beside each match of the branches must also be a result with that very match. */
@@ -138,10 +140,11 @@ public final class AnchorRule {
 
   /** Each result includes the rule's whole required body, whose branches then become factors. */
   public Transfer transferFactor(Factor factor, Workspace workspace) {
-    Transfer known = transfers.get(factor.getId());
-    return known != null
-        ? known
-        : transfers.put(factor.getId(), transition.unfoldFactor(factor, rules, workspace));
+    Transfer transfer = getTransfer(factor);
+    if (!transfer.isUnfolded()) {
+      transition.unfoldFactor(factor, rules, transfer, workspace);
+    }
+    return transfer;
   }
 
   /** Returns whether {@code factor} would unfold if no literal or filter had to match. */

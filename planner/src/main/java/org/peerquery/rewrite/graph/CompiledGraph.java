@@ -31,9 +31,11 @@ public final class CompiledGraph {
   public static final class Node {
     private final int index;
     private final int peerIndex;
+    private final String peerName;
     private final List<Edge> edges = new ArrayList<>(4);
 
-    private Node(int index, int peerIndex) {
+    private Node(int index, int peerIndex, String peerName) {
+      this.peerName = peerName;
       this.index = index;
       this.peerIndex = peerIndex;
     }
@@ -44,6 +46,10 @@ public final class CompiledGraph {
 
     public int getPeerIndex() {
       return peerIndex;
+    }
+
+    public String getPeerName() {
+      return peerName;
     }
 
     public List<Edge> getEdges() {
@@ -207,7 +213,7 @@ public final class CompiledGraph {
   }
 
   private Node createNode(int peerIndex) {
-    Node node = new Node(nodeCount++, peerIndex);
+    Node node = new Node(nodeCount++, peerIndex, getPeer(peerIndex).getName());
     nodesByPeer.get(peerIndex).add(node);
     return node;
   }
@@ -274,8 +280,6 @@ public final class CompiledGraph {
 
   /** Returns the estimated heap use of the memos, which grow with each new kind of query. */
   public long measureMemoBytes() {
-    return conversions.getByteCount()
-        + peers.stream().mapToLong(CompiledPeer::getByteCount).sum()
-        + mappings.values().stream().mapToLong(CompiledMapping::getByteCount).sum();
+    return conversions.getByteCount() + peers.stream().mapToLong(CompiledPeer::getByteCount).sum();
   }
 }

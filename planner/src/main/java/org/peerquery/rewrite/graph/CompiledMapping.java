@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.keys.KeyCompiler;
@@ -35,7 +34,6 @@ final class CompiledMapping {
   private final boolean hasStoredOnlyRules;
   private final boolean makesSharedKeys;
   private volatile boolean hasMixedKeys;
-  private final AtomicLong byteCount = new AtomicLong();
 
   /**
    * What the rules' compiled form depends on beside the mapping and the layouts.
@@ -87,11 +85,6 @@ final class CompiledMapping {
 
   boolean makesSharedKeys() {
     return makesSharedKeys;
-  }
-
-  /** Returns the estimated heap use of the memos. */
-  long getByteCount() {
-    return byteCount.get();
   }
 
   /** Returns the rules without {@code ONLY}, for the rows of a mapping with {@code sourceLinks}. */
@@ -194,10 +187,9 @@ final class CompiledMapping {
               .toArray(RuleSet.NO_RULES);
     }
     return new Transition(
-        target.getLayout(),
+        target.getFactors(),
         new RuleSet(table -> rulesByTable[table], target.getCodeTables(), null),
         source.getCodeRules(constantTables),
-        source.getFactors(),
-        byteCount);
+        source.getFactors());
   }
 }

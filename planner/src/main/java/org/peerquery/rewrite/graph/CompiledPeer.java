@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntUnaryOperator;
 import org.peerquery.keys.KeyedLayout;
 import org.peerquery.model.ColumnId;
@@ -35,7 +34,7 @@ public final class CompiledPeer {
   private final Map<Integer, CodeTable> codeTables = new HashMap<>(0);
   private final FactorTable factors;
   private final FactorTable storedFactors;
-  private final AtomicLong byteCount = new AtomicLong();
+
   private final Map<Integer, CompiledRule[]> identityRules = new ConcurrentHashMap<>(4);
   private final Map<Set<Integer>, RuleSet> codeRules = new ConcurrentHashMap<>(1);
   private final Transition storedTransition;
@@ -57,8 +56,7 @@ public final class CompiledPeer {
     RuleSet storedRules = new RuleSet(this::getIdentityRules, Map.of(), extended);
     factors = new FactorTable(extended, null, conversions);
     storedFactors = new FactorTable(extended, storedRules, conversions);
-    storedTransition =
-        new Transition(extended, storedRules, getCodeRules(Set.of()), storedFactors, byteCount);
+    storedTransition = new Transition(factors, storedRules, getCodeRules(Set.of()), storedFactors);
   }
 
   public String getName() {
@@ -116,7 +114,7 @@ public final class CompiledPeer {
 
   /** Returns the estimated heap use of the memos. */
   long getByteCount() {
-    return byteCount.get() + factors.getByteCount() + storedFactors.getByteCount();
+    return factors.getByteCount() + storedFactors.getByteCount();
   }
 
   /** Compiles on first use, since most tables are never queried. */

@@ -5,14 +5,16 @@ import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.GoalCodec;
+import org.peerquery.rewrite.factor.ColumnMap;
 import org.peerquery.rewrite.factor.Conversion;
 import org.peerquery.rewrite.factor.Factor;
 import org.peerquery.rewrite.factor.FactoredGoal;
+import org.peerquery.rewrite.factor.Transfer;
 import org.peerquery.rewrite.unfold.Workspace;
 
 /**
- * Unfolds a {@link FactoredGoal} by composing the memoized {@link AnchorRule.Transfer transfers} of
- * its factors. Used by one thread.
+ * Unfolds a {@link FactoredGoal} by composing the memoized {@link Transfer}s of its factors. Used
+ * by one thread.
  */
 public final class FactorUnfolder {
   /** The most goals that one unfolding may yield through one rule. */
@@ -31,8 +33,8 @@ public final class FactorUnfolder {
   // By leading factor.
   private long[] branches = new long[0];
   private Factor[] joins = new Factor[0];
-  private FactoredGoal[][] unfoldings = new FactoredGoal[0][];
-  private int[] choices = new int[0];
+  private Transfer[] transfers = new Transfer[0];
+  private Transfer[] choices = new Transfer[0];
   private int[] firstImages = new int[0];
 
   // The result under construction. factorImages numbers the factors of the chosen unfoldings.
@@ -59,9 +61,11 @@ public final class FactorUnfolder {
     complete = true;
     int count = goal.getFactors().length;
     reserveFactors(count);
-    for (AnchorRule rule : transition.getAnchorRules(goal.getAnchorTable())) {
-      joinFactors(goal.getFactors(), rule);
-      if (transferFactors(count, rule)) {
+    long ruleIndexes = transition.getRuleIndexes(goal.getAnchorTable());
+    for (int ruleNumber = 0; ruleNumber < ruleIndexes >> Integer.SIZE; ruleNumber++) {
+      int ruleIndex = (int) ruleIndexes + ruleNumber;
+      joinFactors(goal.getFactors(), transition, ruleIndex);
+      if (transferFactors(count, transition, ruleIndex)) {
         int resultCount = 0;
         do {
           FactoredGoal result = composeGoal(goal);
@@ -85,18 +89,35 @@ public final class FactorUnfolder {
       firstSlots = new int[2 * count];
       branches = new long[2 * count];
       joins = new Factor[2 * count];
-      unfoldings = new FactoredGoal[2 * count][];
-      choices = new int[2 * count];
+      transfers = new Transfer[2 * count];
+      choices = new Transfer[2 * count];
       firstImages = new int[2 * count];
     }
   }
 
-  /** Joins the factors that share a branch of {@code rule}. */
-  private void joinFactors(Factor[] goalFactors, AnchorRule rule) {
+  private static AnchorRule getRule(Transition transition, Factor factor, int ruleIndex) {
+    AnchorRule[] rules = transition.getAnchorRules(factor.getAnchorTable());
+    return rules[ruleIndex - rules[0].getIndex()];
+  }
+
+  private static Transfer getTransfer(Transition transition, Factor factor, int ruleIndex) {
+    Transfer known = factor.findTransfer(ruleIndex);
+    return known != null ? known : getRule(transition, factor, ruleIndex).getTransfer(factor);
+  }
+
+  private boolean isIndependent(Transition transition, Factor factor, int ruleIndex) {
+    Boolean known = getTransfer(transition, factor, ruleIndex).getIndependence();
+    return known != null
+        ? known
+        : getRule(transition, factor, ruleIndex).decideIndependence(factor, workspace);
+  }
+
+  /** Joins the factors that share a branch of the rule. */
+  private void joinFactors(Factor[] goalFactors, Transition transition, int ruleIndex) {
     long seenBranches = 0;
     long sharedBranches = 0;
     for (int index = 0; index < goalFactors.length; index++) {
-      branches[index] = rule.findBranches(goalFactors[index]);
+      branches[index] = getTransfer(transition, goalFactors[index], ruleIndex).getBranches();
       sharedBranches |= seenBranches & branches[index];
       seenBranches |= branches[index];
     }
@@ -104,7 +125,7 @@ public final class FactorUnfolder {
     for (int index = 0; index < goalFactors.length; index++) {
       boolean isJoined =
           (branches[index] & sharedBranches) != 0
-              && !rule.isIndependent(goalFactors[index], workspace);
+              && !isIndependent(transition, goalFactors[index], ruleIndex);
       long own = isJoined ? branches[index] : 0;
       leaders[index] = index;
       branches[index] = own;
@@ -128,18 +149,22 @@ public final class FactorUnfolder {
   }
 
   /** Returns whether each join of factors has an unfolding. */
-  private boolean transferFactors(int count, AnchorRule rule) {
+  private boolean transferFactors(int count, Transition transition, int ruleIndex) {
     boolean isExact = true;
     for (int index = 0; index < count; index++) {
       if (leaders[index] == index) {
-        AnchorRule.Transfer transfer = rule.transferFactor(joins[index], workspace);
-        if (transfer.goals().length == 0) {
-          complete &= transfer.complete();
+        Transfer transfer = joins[index].findTransfer(ruleIndex);
+        if (transfer == null || !transfer.isUnfolded()) {
+          transfer =
+              getRule(transition, joins[index], ruleIndex).transferFactor(joins[index], workspace);
+        }
+        if (transfer.isEmpty()) {
+          complete &= transfer.isComplete();
           return false;
         }
-        isExact &= transfer.complete();
-        unfoldings[index] = transfer.goals();
-        choices[index] = 0;
+        isExact &= transfer.isComplete();
+        transfers[index] = transfer;
+        choices[index] = transfer;
       }
     }
     complete &= isExact;
@@ -149,10 +174,11 @@ public final class FactorUnfolder {
   private boolean advanceChoices(int count) {
     for (int index = 0; index < count; index++) {
       if (leaders[index] == index) {
-        if (++choices[index] < unfoldings[index].length) {
+        Transfer next = choices[index].getNext();
+        choices[index] = next != null ? next : transfers[index];
+        if (next != null) {
           return true;
         }
-        choices[index] = 0;
       }
     }
     return false;
@@ -161,7 +187,7 @@ public final class FactorUnfolder {
   /** Returns null if the chosen unfoldings give no row with a known cell. */
   private @Nullable FactoredGoal composeGoal(FactoredGoal goal) {
     collectFactors(goal.getFactors().length);
-    @Nullable Conversion[] conversions = new Conversion[goal.getColumnCount()];
+    @Nullable Conversion[] conversions = new Conversion[goal.getColumns().getColumnCount()];
     int[] firstCells = new int[conversions.length];
     boolean hasKnownColumn = false;
     cellCount = 0;
@@ -176,9 +202,7 @@ public final class FactorUnfolder {
     return hasKnownColumn
         ? new FactoredGoal(
             Arrays.copyOf(factors, factorCount),
-            conversions,
-            firstCells,
-            Arrays.copyOf(cells, cellCount))
+            new ColumnMap(conversions, firstCells, Arrays.copyOf(cells, cellCount)))
         : null;
   }
 
@@ -187,12 +211,13 @@ public final class FactorUnfolder {
     int imageCount = 0;
     for (int index = 0; index < count; index++) {
       if (leaders[index] == index) {
-        Factor[] added = unfoldings[index][choices[index]].getFactors();
-        if (imageCount + added.length > factorImages.length) {
+        Factor[] added = choices[index].getOtherFactors();
+        if (imageCount + added.length >= factorImages.length) {
           factorImages = Arrays.copyOf(factorImages, 2 * (imageCount + added.length));
           factors = Arrays.copyOf(factors, factorImages.length);
         }
         firstImages[index] = imageCount;
+        factorImages[imageCount++] = addFactor(choices[index].getFirstFactor());
         for (Factor factor : added) {
           factorImages[imageCount++] = addFactor(factor);
         }
@@ -213,13 +238,13 @@ public final class FactorUnfolder {
 
   /** Appends the column's cells, and returns their conversion or null for NULL. */
   private @Nullable Conversion composeColumn(FactoredGoal goal, int column) {
-    Conversion conversion = goal.getConversion(column);
+    Conversion conversion = goal.getColumns().getConversion(column);
     if (conversion == null) {
       return null;
     }
     reserveArguments(conversion.getArity());
     for (int index = 0; index < conversion.getArity(); index++) {
-      arguments[index] = ~goal.getCell(column, index);
+      arguments[index] = ~goal.getColumns().getCell(column, index);
     }
     for (int index = 0; conversion != null && index < conversion.getArity(); index++) {
       if (arguments[index] < 0) {
@@ -244,10 +269,10 @@ public final class FactorUnfolder {
 
   /** Replaces the old cell at {@code arguments[index]} by what the mapping makes it from. */
   private @Nullable Conversion replaceArgument(Conversion conversion, int index) {
-    int factorIndex = FactoredGoal.getFactorIndex(~arguments[index]);
+    int factorIndex = ColumnMap.getFactorIndex(~arguments[index]);
     int leader = leaders[factorIndex];
-    int slot = firstSlots[factorIndex] + FactoredGoal.getSlot(~arguments[index]);
-    FactoredGoal unfolding = unfoldings[leader][choices[leader]];
+    int slot = firstSlots[factorIndex] + ColumnMap.getSlot(~arguments[index]);
+    ColumnMap unfolding = choices[leader].getColumns();
     Conversion inner = unfolding.getConversion(slot);
     if (inner == null) {
       return null;
@@ -258,9 +283,9 @@ public final class FactorUnfolder {
     for (int innerIndex = 0; innerIndex < inner.getArity(); innerIndex++) {
       int cell = unfolding.getCell(slot, innerIndex);
       arguments[(composes ? arity : index) + innerIndex] =
-          FactoredGoal.packCell(
-              factorImages[firstImages[leader] + FactoredGoal.getFactorIndex(cell)],
-              FactoredGoal.getSlot(cell));
+          ColumnMap.packCell(
+              factorImages[firstImages[leader] + ColumnMap.getFactorIndex(cell)],
+              ColumnMap.getSlot(cell));
     }
     return composes
         ? selectArguments(conversion.substituteArgument(index, inner))

@@ -3,7 +3,6 @@ package org.peerquery.rewrite.graph;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import org.peerquery.logic.Goal;
 import org.peerquery.model.Layout;
 import org.peerquery.rewrite.factor.Anchors;
@@ -12,42 +11,40 @@ import org.peerquery.rewrite.factor.FactorTable;
 import org.peerquery.rewrite.factor.FactoredGoal;
 import org.peerquery.rewrite.factor.GoalFactorizer;
 import org.peerquery.rewrite.factor.MemoTable;
+import org.peerquery.rewrite.factor.Transfer;
 import org.peerquery.rewrite.term.Goals;
+import org.peerquery.rewrite.unfold.CompiledRule;
 import org.peerquery.rewrite.unfold.RuleSet;
 import org.peerquery.rewrite.unfold.Unfolder;
 import org.peerquery.rewrite.unfold.Workspace;
 
 /** The rules that take goals from one layout to another, with their memos. Thread-safe. */
 public final class Transition {
-  private static final int TRANSFER_BYTES = MemoTable.ENTRY_BYTES + 40;
-  private static final int GOAL_BYTES = 140;
+  private static final int TABLE_SHIFT = Long.SIZE - Short.SIZE;
 
-  private final Layout targetLayout;
+  private final FactorTable targetFactors;
   private final RuleSet rules;
   private final RuleSet codeRules;
   private final FactorTable sourceFactors;
-  private final AtomicLong byteCount;
+
   private final MemoTable<AnchorRule[]> anchorRules = new MemoTable<>();
+
+  /** The anchor table of the last {@link #getRuleIndexes} in the high 16 bits, and its result. */
+  private volatile long recentIndexes = Long.MIN_VALUE;
 
   /**
    * @param codeRules those that replace the source's constant tables by their rows
-   * @param byteCount accumulates the estimated heap use of the memos
    */
   Transition(
-      Layout targetLayout,
-      RuleSet rules,
-      RuleSet codeRules,
-      FactorTable sourceFactors,
-      AtomicLong byteCount) {
-    this.targetLayout = targetLayout;
+      FactorTable targetFactors, RuleSet rules, RuleSet codeRules, FactorTable sourceFactors) {
+    this.targetFactors = targetFactors;
     this.rules = rules;
     this.codeRules = codeRules;
     this.sourceFactors = sourceFactors;
-    this.byteCount = byteCount;
   }
 
   public Layout getTargetLayout() {
-    return targetLayout;
+    return targetFactors.getLayout();
   }
 
   public RuleSet getRules() {
@@ -60,21 +57,45 @@ public final class Transition {
     if (known != null) {
       return known;
     }
-    return anchorRules.put(
-        tableIndex,
-        tableIndex == Anchors.NO_TABLE
-            ? new AnchorRule[] {new AnchorRule(this)}
-            : Arrays.stream(rules.rulesByTable().apply(tableIndex))
-                .map(rule -> new AnchorRule(this, rule, tableIndex))
-                .toArray(AnchorRule[]::new));
+    CompiledRule[] tableRules =
+        tableIndex == Anchors.NO_TABLE ? null : rules.rulesByTable().apply(tableIndex);
+    AnchorRule[] created = new AnchorRule[tableRules == null ? 1 : tableRules.length];
+    int firstIndex = targetFactors.reserveRuleIndexes(tableIndex, created.length);
+    Arrays.setAll(
+        created,
+        index ->
+            tableRules == null
+                ? new AnchorRule(this, firstIndex)
+                : new AnchorRule(this, firstIndex + index, tableRules[index], tableIndex));
+    return anchorRules.put(tableIndex, created);
+  }
+
+  /**
+   * Returns the count of the {@link #getAnchorRules rules} for {@code tableIndex} in the high half,
+   * and the first one's index in the low half. A warm search then reads no rule.
+   */
+  long getRuleIndexes(int tableIndex) {
+    long recent = recentIndexes;
+    if (recent >> TABLE_SHIFT == tableIndex) {
+      return recent & ((1L << TABLE_SHIFT) - 1);
+    }
+    AnchorRule[] tableRules = getAnchorRules(tableIndex);
+    long indexes =
+        tableRules.length == 0
+            ? 0
+            : (long) tableRules.length << Integer.SIZE | tableRules[0].getIndex();
+    if (indexes >> TABLE_SHIFT == 0 && tableIndex <= Short.MAX_VALUE) {
+      recentIndexes = (long) tableIndex << TABLE_SHIFT | indexes;
+    }
+    return indexes;
   }
 
   FactorTable getSourceFactors() {
     return sourceFactors;
   }
 
-  /** Unfolds an anchored goal through {@code anchoredRules}, into factorized goals. */
-  AnchorRule.Transfer unfoldFactor(Factor factor, RuleSet anchoredRules, Workspace workspace) {
+  /** Unfolds an anchored goal through {@code anchoredRules}, into {@code transfer}. */
+  void unfoldFactor(Factor factor, RuleSet anchoredRules, Transfer transfer, Workspace workspace) {
     Unfolder.Unfolding unfolding = workspace.unfoldGoal(factor.getGoal(), anchoredRules);
     unfolding = workspace.minimizeUnfolding(workspace.replaceCodeAtoms(unfolding, codeRules));
     List<FactoredGoal> goals = new ArrayList<>();
@@ -85,7 +106,6 @@ public final class Transition {
             GoalFactorizer.factorizeGoal(goal, factor.getStrictSlots(), sourceFactors, workspace));
       }
     }
-    byteCount.addAndGet(TRANSFER_BYTES + (long) GOAL_BYTES * goals.size());
-    return new AnchorRule.Transfer(goals.toArray(FactoredGoal[]::new), unfolding.complete());
+    transfer.setUnfoldings(goals, unfolding.complete());
   }
 }

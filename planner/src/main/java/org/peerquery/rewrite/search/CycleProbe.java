@@ -53,7 +53,7 @@ final class CycleProbe {
    * goals that no earlier one contains. Returns null otherwise, and when {@code deadline} expires.
    */
   @Nullable Recursion findRecursion(Rewriting rewriting, Deadline deadline) {
-    Rewriting start = rewriting.findPreviousVisit();
+    Rewriting start = rewriting.getPreviousVisit();
     if (start == null) {
       return null;
     }

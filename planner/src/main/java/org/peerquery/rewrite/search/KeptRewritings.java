@@ -23,7 +23,7 @@ final class KeptRewritings {
   /** Returns a view of the rewritings at {@code node}. */
   List<Rewriting> getRewritings(CompiledGraph.Node node) {
     GoalIndex<Rewriting> index = indexesByNode.get(node.getIndex());
-    return index == null ? List.of() : index.getValues();
+    return index == null ? List.of() : index;
   }
 
   boolean containsGoal(CompiledGraph.Node node, FactoredGoal goal) {

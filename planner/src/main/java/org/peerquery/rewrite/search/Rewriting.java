@@ -13,9 +13,10 @@ public final class Rewriting implements Comparable<Rewriting> {
   private final CompiledGraph.Node node;
   private final @Nullable Rewriting parent;
   private final CompiledGraph.@Nullable Edge edge;
-  private final MappingPath path;
+  private final @Nullable Rewriting previousVisit;
   private final int depth;
   private final long priority;
+  private @Nullable MappingPath path;
   private boolean superseded;
 
   /** {@code sequenceNumber} breaks ties, which makes the search deterministic. */
@@ -24,15 +25,18 @@ public final class Rewriting implements Comparable<Rewriting> {
       CompiledGraph.Node node,
       @Nullable Rewriting parent,
       CompiledGraph.@Nullable Edge edge,
-      MappingPath path,
       int sequenceNumber) {
     this.goal = goal;
     this.node = node;
     this.parent = parent;
     this.edge = edge;
-    this.path = path;
+    Rewriting ancestor = parent;
+    while (ancestor != null && !ancestor.node.equals(node)) {
+      ancestor = ancestor.parent;
+    }
+    previousVisit = ancestor;
     depth = parent == null ? 0 : parent.depth + 1;
-    long order = Long.bitCount(~goal.getKnownColumns());
+    long order = Long.bitCount(~goal.getColumns().getKnownColumns());
     order = appendField(appendField(order, goal.countRestrictions()), depth);
     priority = order << Integer.SIZE | sequenceNumber;
   }
@@ -59,7 +63,14 @@ public final class Rewriting implements Comparable<Rewriting> {
   }
 
   public MappingPath getPath() {
+    if (path == null) {
+      path = parent == null || edge == null ? MappingPath.Empty.INSTANCE : parent.extendPath(edge);
+    }
     return path;
+  }
+
+  public MappingPath extendPath(CompiledGraph.Edge next) {
+    return new MappingPath.Step(getPath(), next.mapping(), next.source().getPeerName());
   }
 
   public int getDepth() {
@@ -76,12 +87,8 @@ public final class Rewriting implements Comparable<Rewriting> {
   }
 
   /** Returns the last earlier rewriting on the path at the same node, or null. */
-  @Nullable Rewriting findPreviousVisit() {
-    Rewriting ancestor = parent;
-    while (ancestor != null && !ancestor.node.equals(node)) {
-      ancestor = ancestor.parent;
-    }
-    return ancestor;
+  @Nullable Rewriting getPreviousVisit() {
+    return previousVisit;
   }
 
   /** Orders by the fewest lost columns, then the fewest restrictions, then the shortest path. */

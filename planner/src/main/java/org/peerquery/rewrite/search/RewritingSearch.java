@@ -8,7 +8,7 @@ import java.util.PriorityQueue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
-import org.peerquery.model.MappingPath;
+import org.peerquery.model.QueryBudget;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.rewrite.GoalPlan;
 import org.peerquery.rewrite.factor.FactorContainment;
@@ -35,8 +35,6 @@ public final class RewritingSearch {
 
   /** Times the peers, the work after the first recursion past which the peers behind one close. */
   private static final long MAX_RECURSION_WORK_PER_PEER = 100_000;
-
-  private static final long MIN_OVERRUN_MILLIS = 50;
 
   private final CompiledGraph graph;
   private final Deadline deadline;
@@ -75,7 +73,7 @@ public final class RewritingSearch {
     this.unfolder = unfolder;
     this.containment = containment;
     this.deadline = deadline;
-    cutoff = deadline.shortenBy(-Math.max(MIN_OVERRUN_MILLIS, deadline.getRemainingMillis() / 8));
+    cutoff = QueryBudget.createCutoffDeadline(deadline);
     kept = new KeptRewritings(graph.getNodeCount(), containment);
     cycleProbe = new CycleProbe(unfolder, containment, kept);
     shortestRewritings = new Rewriting[graph.getPeerCount()];
@@ -116,7 +114,7 @@ public final class RewritingSearch {
 
   /** Returns {@code goal} with the empty path. */
   public Rewriting createRoot(FactoredGoal goal, CompiledGraph.Node node) {
-    return new Rewriting(goal, node, null, null, MappingPath.Empty.INSTANCE, ++rewritingCount);
+    return new Rewriting(goal, node, null, null, ++rewritingCount);
   }
 
   /**
@@ -129,9 +127,9 @@ public final class RewritingSearch {
         parent.getGoal(), graph.getUnreplacedTransition(edge.mapping()), results)) {
       gaps.add(new Gap(parent, edge, UnreachedReason.REWRITING_LIMIT));
     }
-    MappingPath path = extendPath(parent, edge);
+
     return results.stream()
-        .map(goal -> new Rewriting(goal, edge.source(), parent, edge, path, ++rewritingCount))
+        .map(goal -> new Rewriting(goal, edge.source(), parent, edge, ++rewritingCount))
         .toList();
   }
 
@@ -156,11 +154,6 @@ public final class RewritingSearch {
   /** Returns whether the search timed out so long ago that no more work should go into its plan. */
   public boolean isCutOff() {
     return timedOut && cutoff.isExpired();
-  }
-
-  public MappingPath extendPath(Rewriting parent, CompiledGraph.Edge edge) {
-    return new MappingPath.Step(
-        parent.getPath(), edge.mapping(), graph.getPeer(edge.source().getPeerIndex()).getName());
   }
 
   private void followEdge(Rewriting parent, CompiledGraph.Edge edge) {
@@ -206,8 +199,7 @@ public final class RewritingSearch {
     if (goal == null) {
       return;
     }
-    Rewriting rewriting =
-        new Rewriting(goal, node, parent, edge, extendPath(parent, edge), rewritingCount);
+    Rewriting rewriting = new Rewriting(goal, node, parent, edge, rewritingCount);
     boolean isLimited = limitedPeers.get(node.getPeerIndex());
     if (isLimited && exceedsLimits(rewriting)) {
       return;
@@ -221,7 +213,7 @@ public final class RewritingSearch {
               recursionWorkLimit,
               unfolder.getSpentWork() + MAX_RECURSION_WORK_PER_PEER * graph.getPeerCount());
     }
-    Rewriting previous = rewriting.findPreviousVisit();
+    Rewriting previous = rewriting.getPreviousVisit();
     boolean isFull =
         previous != null
             && goal.measureSize() > previous.getGoal().measureSize()
@@ -237,10 +229,10 @@ public final class RewritingSearch {
 
   /** Behind a recursion a goal may go around a cycle once, and be no larger than known ones. */
   private boolean exceedsLimits(Rewriting rewriting) {
-    Rewriting previous = rewriting.findPreviousVisit();
+    Rewriting previous = rewriting.getPreviousVisit();
     int size = rewriting.getGoal().measureSize();
     List<Rewriting> others = kept.getRewritings(rewriting.getNode());
-    return (previous != null && previous.findPreviousVisit() != null)
+    return (previous != null && previous.getPreviousVisit() != null)
         || (!others.isEmpty()
             && Stream.concat(others.stream(), recursions.stream().map(Recursion::rewriting))
                 .allMatch(other -> other.getGoal().measureSize() < size));

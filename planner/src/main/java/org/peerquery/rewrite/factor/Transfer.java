@@ -1,0 +1,108 @@
+package org.peerquery.rewrite.factor;
+
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is memoized about one factor under one rule: the branches that it reads and, once needed,
+ * whether it is independent of them, and its unfoldings. Thread-safe.
+ *
+ * <p>A search mostly waits for memory. So the first unfolding, usually the only one, is in this
+ * object, and the rule's own factors and the column map are instances that other transfers share.
+ * Further unfoldings are transfers in a linked list.
+ */
+public final class Transfer {
+  private static final Factor[] NO_FACTORS = new Factor[0];
+  private static final int BYTES = 48;
+
+  private final long branches;
+  private volatile @Nullable Boolean isIndependent;
+
+  /** Its write publishes the fields below. */
+  private volatile boolean isUnfolded;
+
+  private boolean isComplete;
+  private @Nullable Factor firstFactor;
+  private Factor[] otherFactors = NO_FACTORS;
+  private @Nullable ColumnMap columns;
+  private @Nullable Transfer next;
+
+  public Transfer(long branches) {
+    this.branches = branches;
+  }
+
+  public long getBranches() {
+    return branches;
+  }
+
+  /** Returns null until it is set. */
+  public @Nullable Boolean getIndependence() {
+    return isIndependent;
+  }
+
+  public void setIndependence(boolean independent) {
+    isIndependent = independent;
+  }
+
+  public boolean isUnfolded() {
+    return isUnfolded;
+  }
+
+  /**
+   * Sets the unfoldings, which have a column for each slot, unless another thread has.
+   *
+   * @param complete false if a work limit left some out
+   */
+  public synchronized void setUnfoldings(List<FactoredGoal> goals, boolean complete) {
+    if (!isUnfolded) {
+      Transfer transfer = this;
+      for (int index = 0; index < goals.size(); index++) {
+        transfer.setGoal(goals.get(index));
+        if (index + 1 < goals.size()) {
+          transfer.next = new Transfer(branches);
+          transfer = transfer.next;
+        }
+      }
+      isComplete = complete;
+      isUnfolded = true;
+    }
+  }
+
+  private void setGoal(FactoredGoal goal) {
+    List<Factor> factors = List.of(goal.getFactors());
+    FactorTable table = factors.getFirst().getTable();
+    table.addBytes(BYTES);
+    firstFactor = factors.getFirst();
+    otherFactors =
+        factors.size() == 1 ? NO_FACTORS : table.internFactors(factors.subList(1, factors.size()));
+    columns = table.getConversions().internColumns(goal.getColumns());
+  }
+
+  public boolean isComplete() {
+    return isComplete;
+  }
+
+  /** Returns whether the factor has no unfolding. */
+  public boolean isEmpty() {
+    return firstFactor == null;
+  }
+
+  public Factor getFirstFactor() {
+    return Objects.requireNonNull(firstFactor);
+  }
+
+  /** Returns an array that the caller must not modify. */
+  public Factor[] getOtherFactors() {
+    return otherFactors;
+  }
+
+  public ColumnMap getColumns() {
+    return Objects.requireNonNull(columns);
+  }
+
+  /** Returns the next unfolding, or null. */
+  public @Nullable Transfer getNext() {
+    return next;
+  }
+}
