@@ -31,6 +31,10 @@ public record Selection(
     this(filters, page, rowLimit, isProbe, null);
   }
 
+  public Selection withFilters(List<Filter> newFilters) {
+    return new Selection(newFilters, page, rowLimit, isProbe, snapshot);
+  }
+
   public Selection withSnapshot(SharedSnapshot sharedSnapshot) {
     return new Selection(filters, page, rowLimit, isProbe, sharedSnapshot);
   }

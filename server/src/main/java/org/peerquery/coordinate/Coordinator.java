@@ -215,6 +215,7 @@ final class Coordinator implements AutoCloseable {
       QueryCall call, NetworkView view, Deadline deadline, AdmissionController.Permit permit) {
     try (permit) {
       permit.recordStart();
+      dispatcher.prepareQuery();
       return getPipeline().runQuery(call, view, deadline, permit, permit);
     }
   }

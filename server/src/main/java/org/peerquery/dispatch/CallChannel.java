@@ -31,9 +31,8 @@ abstract class CallChannel implements MessageStream.Listener {
 
     abstract boolean isExpired();
 
-    /** Sets all fields but the id, in a message that was stamped at {@code messageNanos}. */
-    abstract void writeRequest(
-        DispatchProto.Call.Builder request, StreamDictionary dictionary, long messageNanos);
+    /** Sets all fields but the id. */
+    abstract void writeRequest(DispatchProto.Call.Builder request, StreamDictionary dictionary);
 
     /** Reads one reply, and returns whether it was the last. */
     abstract boolean readReply(DispatchProto.Reply reply);
@@ -199,9 +198,8 @@ abstract class CallChannel implements MessageStream.Listener {
   }
 
   private byte[] encodeMessage() {
-    long messageNanos = System.nanoTime();
     DispatchProto.CallBatch.Builder batch =
-        DispatchProto.CallBatch.newBuilder().setTimestampNanos(messageNanos - startNanos);
+        DispatchProto.CallBatch.newBuilder().setTimestampNanos(System.nanoTime() - startNanos);
     cancelledIds.forEach(batch::addCancelledIds);
     cancelledIds.clear();
     for (int byteCount = 0; !queuedCalls.isEmpty() && byteCount < Results.FLUSH_BYTES; ) {
@@ -209,7 +207,7 @@ abstract class CallChannel implements MessageStream.Listener {
       call.id = ++lastCallId;
       sentCalls.put(call.id, call);
       DispatchProto.Call.Builder builder = DispatchProto.Call.newBuilder().setId(call.id);
-      call.writeRequest(builder, dictionary, messageNanos);
+      call.writeRequest(builder, dictionary);
       DispatchProto.Call request = builder.build();
       batch.addCalls(request);
       byteCount += request.getSerializedSize();

@@ -34,16 +34,10 @@ abstract class CallSession implements MessageStream.Listener {
 
   abstract void readCall(DispatchProto.Call call);
 
-  /** Called before the calls of a message are read, with the caller's clock and this one's. */
-  void recordArrival(long timestamp, long localNanos) {}
-
   @Override
   public void handleData(byte[] payload) {
     var batch = parseMessage(DispatchProto.CallBatch.parser(), payload);
-    long timestamp = batch.getTimestampNanos();
-    long localNanos = System.nanoTime();
-    recordArrival(timestamp, localNanos);
-    clockOffsetNanos = timestamp - localNanos;
+    clockOffsetNanos = batch.getTimestampNanos() - System.nanoTime();
     isEchoPending = true;
     for (int index = 0; index < batch.getCancelledIdsCount(); index++) {
       Deadline deadline = runningCalls.remove(batch.getCancelledIds(index));

@@ -19,6 +19,9 @@ public interface Dispatcher {
     default void handleStragglers() {}
   }
 
+  /** Starts, without blocking, the work for a query that has arrived and has no plan yet. */
+  default void prepareQuery() {}
+
   /**
    * Evaluates each subquery on its peer, on a snapshot that holds every commit before {@link
    * Deadline#getStartNanos the start} of {@code deadline}.

@@ -9,6 +9,9 @@ import org.peerquery.transport.NettyTransport;
 public final class Dispatchers {
   static final MessageType EVALUATE = new MessageType(6, "evaluate", true);
   static final MessageType RELAY = new MessageType(7, "relay", true);
+  static final MessageType SUMMARY = new MessageType(5, "summary", true);
+
+  private static final long SUMMARY_BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 5;
 
   private Dispatchers() {}
 
@@ -27,13 +30,12 @@ public final class Dispatchers {
         EVALUATE, stream -> new EvaluationSession(stream, transport.getEventLoop(), breaker));
     transport.registerStreamHandler(
         RELAY, stream -> new RelaySession(stream, transport.getEventLoop(), relay));
-    return switch (mode) {
-      case AUTO -> {
-        GroupDirectory groups = new GroupDirectory(transport, addressBook);
-        groups.startConnecting();
-        yield new RelayDispatcher(transport, relay, groups::getGroups);
-      }
-      case DIRECT -> new RelayDispatcher(transport, relay, () -> RelayGroups.NONE);
-    };
+    transport.registerRequestHandler(SUMMARY, new SummaryService(transport, evaluator));
+    GroupDirectory groups = new GroupDirectory(transport, addressBook, mode);
+    TargetRouter router = new TargetRouter(transport, relay, groups::getGroups);
+    SummaryStore summaries =
+        new SummaryStore(transport, router, new MemoryPool(SUMMARY_BUDGET_BYTES));
+    groups.startWatching(summaries);
+    return new ScreeningDispatcher(transport.getEventLoop(), router, summaries);
   }
 }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.proto.DispatchProto;
 import org.peerquery.storage.scheduler.SubqueryEvaluator;
 import org.peerquery.storage.summary.DataSummary;
@@ -22,7 +23,6 @@ final class EvaluationSession extends CallSession {
   private final Consumer<List<SubqueryEvaluator.Completion>> completionListener =
       this::handleCompletions;
   private List<SubqueryEvaluator.Task> batch = new ArrayList<>();
-  private @Nullable DataSummary sentSummary;
 
   EvaluationSession(MessageStream stream, EventLoop eventLoop, SubqueryEvaluator evaluator) {
     super(stream);
@@ -45,23 +45,23 @@ final class EvaluationSession extends CallSession {
   @Override
   void readCall(DispatchProto.Call call) {
     if (call.getIsSummaryCheck()) {
-      if (call.getResendsSummary()) {
-        sentSummary = null;
-      }
       evaluator.findCurrentSummary(summary -> handleSummary(call.getId(), summary));
       return;
     }
-    List<Target> targets = dictionary.decodeTargets(call.getTargets());
-    if (targets.size() != 1) {
-      throw Messages.createError("a call has " + targets.size() + " subqueries");
+    EncodedSubquery subquery =
+        call.getTargetsCount() == 1 ? dictionary.decodeTarget(call.getTargets(0)).subquery() : null;
+    if (subquery == null) {
+      throw Messages.createError("a call must have exactly one subquery");
     }
-    batch.add(beginCall(call).createTask(call.getId(), targets.getFirst().subquery()));
+    batch.add(beginCall(call).createTask(call.getId(), subquery));
   }
 
   /** A database server confirms its summary later, on another thread. */
   private void handleSummary(long callId, @Nullable DataSummary summary) {
     if (eventLoop.inEventLoop()) {
-      addReply(callId, DispatchProto.Reply.newBuilder().setSummaryStatus(createStatus(summary)));
+      addReply(
+          callId,
+          DispatchProto.Reply.newBuilder().setSummaryId(summary == null ? 0 : summary.getId()));
     } else if (!eventLoop.isShuttingDown()) {
       eventLoop.execute(
           () -> {
@@ -69,16 +69,6 @@ final class EvaluationSession extends CallSession {
             flushReplies();
           });
     }
-  }
-
-  private DispatchProto.SummaryStatus createStatus(@Nullable DataSummary summary) {
-    DispatchProto.SummaryStatus.Builder status =
-        DispatchProto.SummaryStatus.newBuilder().setIsCurrent(summary != null);
-    if (summary != null && summary != sentSummary) {
-      status.setSummary(summary.toProto());
-      sentSummary = summary;
-    }
-    return status.build();
   }
 
   /** Encodes on the evaluator's thread, so that a large result does not block the event loop. */

@@ -11,8 +11,9 @@ import org.peerquery.transport.NettyTransport;
 import org.peerquery.transport.Role;
 
 /**
- * Keeps the groups current, and connects a relay to its peers and a coordinator to the relays ahead
- * of need. A peer with neither role computes no groups until it dispatches. Thread-safe.
+ * Keeps the groups current. Ahead of need, it connects a relay to its peers and a coordinator to
+ * the relays, and has a coordinator fetch summaries. A peer with neither role computes no groups
+ * until it dispatches. Thread-safe.
  */
 final class GroupDirectory {
   /** Lets a burst of joins settle before connections are made. */
@@ -20,20 +21,25 @@ final class GroupDirectory {
 
   private final NettyTransport transport;
   private final AddressBook addressBook;
-  private final AtomicBoolean isConnectScheduled = new AtomicBoolean();
+  private final DispatchMode mode;
+  private final AtomicBoolean isUpdateScheduled = new AtomicBoolean();
   private volatile RelayGroups groups = RelayGroups.NONE;
 
-  GroupDirectory(NettyTransport transport, AddressBook addressBook) {
+  GroupDirectory(NettyTransport transport, AddressBook addressBook, DispatchMode mode) {
     this.transport = transport;
     this.addressBook = addressBook;
+    this.mode = mode;
   }
 
-  void startConnecting() {
-    addressBook.addChangeListener(this::scheduleConnect);
-    scheduleConnect();
+  void startWatching(SummaryStore summaries) {
+    addressBook.addChangeListener(() -> scheduleUpdate(summaries));
+    scheduleUpdate(summaries);
   }
 
   RelayGroups getGroups() {
+    if (mode == DispatchMode.DIRECT) {
+      return RelayGroups.NONE;
+    }
     List<Member> members = addressBook.listMembers();
     RelayGroups current = groups;
     if (!current.isComputedFrom(members)) {
@@ -43,26 +49,28 @@ final class GroupDirectory {
     return current;
   }
 
-  private void scheduleConnect() {
+  private void scheduleUpdate(SummaryStore summaries) {
     if (!transport.getEventLoop().isShuttingDown()
-        && isConnectScheduled.compareAndSet(false, true)) {
+        && isUpdateScheduled.compareAndSet(false, true)) {
       var _ =
           transport
               .getEventLoop()
-              .schedule(this::connectPeers, CONNECT_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+              .schedule(() -> applyUpdate(summaries), CONNECT_DELAY_MILLIS, TimeUnit.MILLISECONDS);
     }
   }
 
-  private void connectPeers() {
-    isConnectScheduled.set(false);
+  private void applyUpdate(SummaryStore summaries) {
+    isUpdateScheduled.set(false);
     Member localMember = addressBook.findMember(transport.getLocalName());
     Set<String> peers = new HashSet<>();
     if (localMember != null && localMember.hasRole(Role.RELAY)) {
       peers.addAll(getGroups().listServedPeers(localMember.name()));
     }
-    if (localMember != null && localMember.hasRole(Role.COORDINATOR)) {
+    boolean isCoordinator = localMember != null && localMember.hasRole(Role.COORDINATOR);
+    if (isCoordinator) {
       peers.addAll(getGroups().getRelays());
     }
     transport.keepConnected(peers);
+    summaries.updateMembers(addressBook, isCoordinator);
   }
 }

@@ -12,13 +12,13 @@ import org.peerquery.wire.Messages;
  */
 final class GroupReply {
   private final BitSet emptyTargets = new BitSet();
+  private final BitSet cachedTargets = new BitSet();
   private final DispatchProto.GroupReply.Builder reply = DispatchProto.GroupReply.newBuilder();
   private long[] stateIdsByTarget = new long[0];
   private long byteCount;
 
   /** Reads a reply to a call with {@code targetCount} targets. */
-  static void readFrom(
-      DispatchProto.GroupReply reply, int targetCount, Relay.ResultListener listener) {
+  static void readFrom(DispatchProto.GroupReply reply, int targetCount, ResultListener listener) {
     BitSet emptyTargets = BitSet.valueOf(reply.getEmptyTargets().toByteArray());
     if (emptyTargets.length() > targetCount) {
       throw Messages.createError("bitmap has more than " + targetCount + " targets");
@@ -34,20 +34,25 @@ final class GroupReply {
               + reply.getEmptyStateIdsCount()
               + " state ids");
     }
+    BitSet cachedTargets = BitSet.valueOf(reply.getCachedTargets().toByteArray());
     int emptyCount = 0;
     for (int index = emptyTargets.nextSetBit(0);
         index >= 0;
         index = emptyTargets.nextSetBit(index + 1)) {
-      listener.handleResult(index, Results.encodeEmpty(reply.getEmptyStateIds(emptyCount++)));
+      listener.handleResult(
+          index,
+          Results.encodeEmpty(reply.getEmptyStateIds(emptyCount++)),
+          cachedTargets.get(index));
     }
     for (int index = 0; index < reply.getResultsCount(); index++) {
+      int targetIndex = checkIndex(reply.getTargetIndexes(index), targetCount);
       listener.handleResult(
-          checkIndex(reply.getTargetIndexes(index), targetCount),
-          reply.getResults(index).toByteArray());
+          targetIndex, reply.getResults(index).toByteArray(), cachedTargets.get(targetIndex));
     }
   }
 
-  void addResult(int targetIndex, byte[] result) {
+  void addResult(int targetIndex, byte[] result, boolean isCached) {
+    cachedTargets.set(targetIndex, isCached);
     if (Results.isEmpty(result)) {
       if (targetIndex >= stateIdsByTarget.length) {
         stateIdsByTarget = Arrays.copyOf(stateIdsByTarget, 2 * targetIndex + 1);
@@ -70,6 +75,9 @@ final class GroupReply {
 
   DispatchProto.GroupReply toProto() {
     emptyTargets.stream().forEach(index -> reply.addEmptyStateIds(stateIdsByTarget[index]));
-    return reply.setEmptyTargets(Messages.wrapBytes(emptyTargets.toByteArray())).build();
+    return reply
+        .setEmptyTargets(Messages.wrapBytes(emptyTargets.toByteArray()))
+        .setCachedTargets(Messages.wrapBytes(cachedTargets.toByteArray()))
+        .build();
   }
 }

@@ -28,6 +28,10 @@ public final class MemoryPool {
     return usedBytes.get();
   }
 
+  long getFreeBytes() {
+    return capacityBytes - usedBytes.get();
+  }
+
   public boolean tryReserve(long byteCount) {
     return tryReserveWithin(byteCount, capacityBytes);
   }

@@ -6,16 +6,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import org.peerquery.dispatch.PeerChannel.PeerCall;
-import org.peerquery.logic.Selection;
+import org.peerquery.proto.DispatchProto.Call.Priority;
 import org.peerquery.transport.NettyTransport;
 
 /**
  * Sends subqueries to the peers that evaluate them, for relayed queries and for this peer's own.
  *
  * <p>Waking a peer costs far more than a subquery does, so under load each peer gets one message an
- * interval for all queries. It holds a check of the results that the {@link PeerChannel} predicts,
- * and the other subqueries. Confined to the event loop.
+ * interval for all queries. It holds one summary check, and the subqueries whose results are not in
+ * the {@link ResultCache}. Confined to the event loop.
  */
 final class Relay {
   private static final long MIN_INTERVAL_MILLIS =
@@ -28,37 +27,23 @@ final class Relay {
 
   private static final int URGENT_FLUSHES_PER_INTERVAL = 4;
 
-  /** Decoding a larger selection would block the event loop, and a filter seldom excludes it. */
-  private static final int MAX_PREDICTED_SELECTION_BYTES = 32 << 10;
+  /** How long results wait for a slow peer, beyond the time that a batch normally takes. */
+  private static final long HOLD_MILLIS = 15;
 
-  private static final long SUMMARY_BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 6;
-
-  /**
-   * Receives the encoded result of each target once, possibly before the calls have all started.
-   */
-  interface ResultListener {
-    void handleResult(int targetIndex, byte[] result);
-  }
-
+  private final NettyTransport transport;
   private final Map<String, PeerChannel> channels = new HashMap<>();
-  private final PeerChannel.Context context;
+  private final ResultCache cache = new ResultCache();
+  private final BatchInterval interval =
+      new BatchInterval(MIN_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS, INTERVAL_GAIN);
+  private final FlushScheduler batchingScheduler;
+  private final FlushScheduler urgentScheduler;
   private final FlushScheduler immediateScheduler;
 
   Relay(NettyTransport transport) {
-    this(transport, new MemoryPool(SUMMARY_BUDGET_BYTES));
-  }
-
-  Relay(NettyTransport transport, MemoryPool summaryBudget) {
     EventLoop eventLoop = transport.getEventLoop();
-    BatchInterval interval =
-        new BatchInterval(MIN_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS, INTERVAL_GAIN);
-    this.context =
-        new PeerChannel.Context(
-            transport,
-            new FlushScheduler(eventLoop, interval),
-            new FlushScheduler(eventLoop, interval, URGENT_FLUSHES_PER_INTERVAL),
-            summaryBudget,
-            new ResultCache());
+    this.transport = transport;
+    this.batchingScheduler = new FlushScheduler(eventLoop, interval);
+    this.urgentScheduler = new FlushScheduler(eventLoop, interval, URGENT_FLUSHES_PER_INTERVAL);
     this.immediateScheduler = new FlushScheduler(eventLoop, BatchInterval.ofFixedMillis(0));
   }
 
@@ -66,65 +51,54 @@ final class Relay {
     return channels.size();
   }
 
-  long getIntervalMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(context.batchingScheduler().getInterval().getNanos());
-  }
-
-  /** Sends each target its subquery, and returns the action that cancels the unanswered ones. */
-  Runnable startImmediateCalls(
-      RequestHeader header, List<Target> targets, ResultListener listener) {
-    List<PeerCall> calls = new ArrayList<>(targets.size());
-    for (Target target : targets) {
-      PeerCall call =
-          getChannel(target).new PeerCall(header, target.subquery(), calls.size(), listener);
-      calls.add(call);
-      call.sendSubquery(immediateScheduler);
-    }
-    return () -> calls.forEach(PeerCall::cancelSubquery);
+  /** Returns how long the results of one call are collected for one reply. */
+  long computeHoldMillis(Priority priority) {
+    return HOLD_MILLIS
+        + (priority == Priority.IMMEDIATE
+            ? 0
+            : 2 * TimeUnit.NANOSECONDS.toMillis(interval.getNanos()));
   }
 
   /**
-   * Obtains each target's result with the fewest messages, and returns the action that cancels the
-   * unanswered ones.
-   *
-   * @param startNanos the results hold every commit before this {@link System#nanoTime}
+   * Obtains each target's result, and returns the action that cancels the unanswered subqueries.
    */
-  Runnable startBatchedCalls(
-      RequestHeader header, List<Target> targets, long startNanos, ResultListener listener) {
-    Selection selection =
-        header.selection().length <= MAX_PREDICTED_SELECTION_BYTES
-            ? header.decodeSelection()
-            : null;
-    List<PeerCall> calls = new ArrayList<>(targets.size());
-    List<PeerCall> remainingCalls = new ArrayList<>(targets.size());
-    for (Target target : targets) {
-      PeerCall call =
-          getChannel(target).new PeerCall(header, target.subquery(), calls.size(), listener);
-      calls.add(call);
-      if (selection == null
-          || selection.snapshot() != null
-          || !call.tryEarlierCheck(selection, startNanos)) {
-        remainingCalls.add(call);
+  Runnable startCalls(RequestHeader header, List<Target> targets, ResultListener listener) {
+    FlushScheduler scheduler = selectScheduler(header.priority(), targets.size());
+    scheduler.recordQuery();
+    List<Runnable> cancellations = new ArrayList<>();
+    for (int index = 0; index < targets.size(); index++) {
+      Target target = targets.get(index);
+      if (target.subquery() == null) {
+        getChannel(target.peer()).requestCheck(index, listener, scheduler);
+        continue;
+      }
+      RequestHeader targetHeader = header.specializeFor(target);
+      byte[] cached = cache.findResult(target, targetHeader.selection());
+      if (cached != null) {
+        listener.handleResult(index, cached, /* isCached= */ true);
+      } else {
+        cancellations.add(
+            getChannel(target.peer())
+                .sendSubquery(targetHeader, target, index, listener, scheduler));
       }
     }
-    // A later round, or one after slow planning, has seen a batch pass and needs few messages.
-    // So does a round that involves few of the peers.
-    boolean isUrgent = 2 * remainingCalls.size() < Math.max(calls.size(), channels.size() / 4);
-    FlushScheduler scheduler = isUrgent ? context.urgentScheduler() : context.batchingScheduler();
-    if (!isUrgent) {
-      scheduler.recordQuery();
-    }
-    for (PeerCall call : remainingCalls) {
-      call.requestResult(scheduler);
-    }
-    return () -> calls.forEach(PeerCall::cancelSubquery);
+    return () -> cancellations.forEach(Runnable::run);
   }
 
-  private PeerChannel getChannel(Target target) {
-    PeerChannel channel = channels.get(target.peer());
+  /** Under overload every call is urgent, so only one that adds few messages is treated as such. */
+  private FlushScheduler selectScheduler(Priority priority, int targetCount) {
+    if (priority == Priority.IMMEDIATE) {
+      return immediateScheduler;
+    }
+    return priority == Priority.URGENT && 2 * targetCount < channels.size()
+        ? urgentScheduler
+        : batchingScheduler;
+  }
+
+  private PeerChannel getChannel(String peer) {
+    PeerChannel channel = channels.get(peer);
     if (channel == null) {
-      String peer = target.peer();
-      channel = new PeerChannel(context, peer, evicted -> channels.remove(peer, evicted));
+      channel = new PeerChannel(transport, peer, cache, evicted -> channels.remove(peer, evicted));
       channels.put(peer, channel);
     }
     return channel;

@@ -8,6 +8,7 @@ import org.peerquery.model.QueryBudget;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.proto.DispatchProto;
 import org.peerquery.transport.MessageStream;
+import org.peerquery.wire.Messages;
 
 /**
  * Relays the calls of one coordinator.
@@ -16,15 +17,11 @@ import org.peerquery.transport.MessageStream;
  * results are sent without it, so that they arrive before the deadline. Large results are not held.
  */
 final class RelaySession extends CallSession {
-  /** How long results wait for a slow peer, beyond the time that a batch normally takes. */
-  private static final long HOLD_MILLIS = 100;
-
   private static final long LATE_REPLY_INTERVAL_MILLIS = 10;
 
   private final EventLoop eventLoop;
   private final Relay relay;
   private final StreamDictionary dictionary = StreamDictionary.createForRelay();
-  private final ArrivalLog arrivals = new ArrivalLog();
   private final FlushScheduler replyScheduler;
   private final FlushScheduler lateReplyScheduler;
   private final Runnable flushTask = this::flushReplies;
@@ -39,19 +36,13 @@ final class RelaySession extends CallSession {
   }
 
   @Override
-  void recordArrival(long timestamp, long localNanos) {
-    arrivals.recordArrival(timestamp, localNanos);
-  }
-
-  @Override
   void readCall(DispatchProto.Call call) {
     RequestHeader header = beginCall(call);
-    long startNanos = arrivals.findFirstArrivalAfter(call.getAgeNanos());
-    List<Target> targets = dictionary.decodeTargets(call.getTargets());
-    new RelayedCall(call.getId(), header, targets.size()).startCalls(targets, startNanos);
+    List<Target> targets = Messages.convertAll(call.getTargetsList(), dictionary::decodeTarget);
+    new RelayedCall(call.getId(), header, targets.size()).startCalls(targets);
   }
 
-  private final class RelayedCall implements Relay.ResultListener, Runnable {
+  private final class RelayedCall implements ResultListener, Runnable {
     private final long callId;
     private final RequestHeader header;
     private GroupReply reply = new GroupReply();
@@ -67,21 +58,22 @@ final class RelaySession extends CallSession {
           eventLoop.schedule(
               this::stopHolding,
               Math.min(
-                  HOLD_MILLIS + 2 * relay.getIntervalMillis(),
+                  relay.computeHoldMillis(header.priority()),
                   QueryBudget.computeMaxHoldMillis(header.deadline())),
               TimeUnit.MILLISECONDS);
     }
 
-    void startCalls(List<Target> targets, long startNanos) {
+    void startCalls(List<Target> targets) {
       if (!MemoryPool.SHARED.tryReserve(header.selection().length)) {
         for (int index = 0; index < targets.size(); index++) {
-          reply.addResult(index, Results.encodeFailure(UnreachedReason.OVERLOADED));
+          reply.addResult(
+              index, Results.encodeFailure(UnreachedReason.OVERLOADED), /* isCached= */ false);
         }
         sendReply();
         endCall();
         return;
       }
-      Runnable cancellation = relay.startBatchedCalls(header, targets, startNanos, this);
+      Runnable cancellation = relay.startCalls(header, targets, this);
       // Every call ends by cancelling its deadline, on the event loop.
       header
           .deadline()
@@ -94,8 +86,12 @@ final class RelaySession extends CallSession {
     }
 
     @Override
-    public void handleResult(int targetIndex, byte[] result) {
-      reply.addResult(targetIndex, limitResult(result));
+    public void handleResult(int targetIndex, byte[] result, boolean isCached) {
+      // A check is answered even after its call has ended.
+      if (header.deadline().isCancelled()) {
+        return;
+      }
+      reply.addResult(targetIndex, limitResult(result), isCached);
       pendingCount--;
       if (pendingCount == 0 || reply.getByteCount() >= Results.FLUSH_BYTES) {
         sendReply();
@@ -110,9 +106,12 @@ final class RelaySession extends CallSession {
     /** Sends the results that arrived after the others. */
     @Override
     public void run() {
-      sendReply();
+      if (!reply.isEmpty()) {
+        sendReply();
+      }
     }
 
+    /** Replies even without a result, which shows that a peer is slow and not this relay. */
     private void stopHolding() {
       isHolding = false;
       sendReply();
@@ -122,9 +121,6 @@ final class RelaySession extends CallSession {
     }
 
     private void sendReply() {
-      if (reply.isEmpty()) {
-        return;
-      }
       addReply(callId, DispatchProto.Reply.newBuilder().setGroup(reply.toProto()));
       reply = new GroupReply();
       replyScheduler.requestFlush(flushTask);

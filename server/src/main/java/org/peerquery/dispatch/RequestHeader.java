@@ -8,6 +8,7 @@ import org.peerquery.logic.Selection;
 import org.peerquery.logic.SelectionCodec;
 import org.peerquery.model.Deadline;
 import org.peerquery.proto.DispatchProto;
+import org.peerquery.proto.DispatchProto.Call.Priority;
 import org.peerquery.storage.scheduler.SubqueryEvaluator;
 import org.peerquery.wire.Messages;
 
@@ -17,12 +18,15 @@ import org.peerquery.wire.Messages;
  * @param asker the name of the asking peer in UTF-8
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
-record RequestHeader(ByteString asker, byte[] selection, Deadline deadline) {
+record RequestHeader(ByteString asker, byte[] selection, Deadline deadline, Priority priority) {
   private static final int MAX_TIMEOUT_MILLIS = Integer.MAX_VALUE - 1;
 
   static RequestHeader encodeHeader(String asker, Selection selection, Deadline deadline) {
     return new RequestHeader(
-        ByteString.copyFromUtf8(asker), SelectionCodec.encodeSelection(selection), deadline);
+        ByteString.copyFromUtf8(asker),
+        SelectionCodec.encodeSelection(selection),
+        deadline,
+        Priority.BATCHED);
   }
 
   /** Copies the fields, so that a slow call does not retain its whole batch. */
@@ -30,21 +34,34 @@ record RequestHeader(ByteString asker, byte[] selection, Deadline deadline) {
     return new RequestHeader(
         Messages.wrapBytes(call.getAsker().toByteArray()),
         call.getSelection().toByteArray(),
-        Deadline.afterMillis(checkUnsigned(call.getTimeoutMillis())));
+        Deadline.afterMillis(checkUnsigned(call.getTimeoutMillis())),
+        call.getPriority() == Priority.UNRECOGNIZED ? Priority.BATCHED : call.getPriority());
+  }
+
+  RequestHeader withPriority(Priority newPriority) {
+    return new RequestHeader(asker, selection, deadline, newPriority);
+  }
+
+  /** Returns the header with the selection of {@code target}, if it has its own. */
+  RequestHeader specializeFor(Target target) {
+    return target.selection() == null
+        ? this
+        : new RequestHeader(asker, target.selection(), deadline, priority);
   }
 
   void writeTo(DispatchProto.Call.Builder call) {
     call.setAsker(asker)
+        .setPriority(priority)
         .setSelection(Messages.wrapBytes(selection))
         .setTimeoutMillis(Math.clamp(deadline.getRemainingMillis(), 0, MAX_TIMEOUT_MILLIS));
   }
 
-  Selection decodeSelection() {
-    return SelectionCodec.decodeSelection(selection);
-  }
-
   SubqueryEvaluator.Task createTask(long taskId, EncodedSubquery subquery) {
     return new SubqueryEvaluator.Task(
-        taskId, asker.toStringUtf8(), subquery, decodeSelection(), deadline);
+        taskId,
+        asker.toStringUtf8(),
+        subquery,
+        SelectionCodec.decodeSelection(selection),
+        deadline);
   }
 }

@@ -6,8 +6,9 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.EncodedSubquery;
 
 /**
- * The recent small results of a relay's peers, encoded. Each belongs to one summary of one peer;
- * those of an outdated summary are never looked up again, and age out. Confined to the event loop.
+ * The recent small results of a relay's peers, encoded. Each belongs to one summary, whose id no
+ * other state of any peer has. Those of an outdated summary are never looked up again, and age out.
+ * Confined to the event loop.
  */
 final class ResultCache {
   private static final int SUBQUERY_CHUNK_COUNT = 8;
@@ -22,25 +23,25 @@ final class ResultCache {
 
   private long lastId;
 
-  /** Returns an id that no other summary of any peer has. */
-  long createSummaryId() {
-    return ++lastId;
-  }
-
-  byte @Nullable [] findResult(long summaryId, EncodedSubquery subquery, byte[] selection) {
-    if (tables == null) {
+  byte @Nullable [] findResult(Target target, byte[] selection) {
+    EncodedSubquery subquery = target.subquery();
+    if (tables == null || subquery == null || target.summaryId() == 0) {
       return null;
     }
     byte[] subqueryId = tables.subqueryIds.findValue(subquery.hashCode(), subquery.getBytes());
     if (subqueryId == null) {
       return null;
     }
-    byte[] key = createKey(summaryId, subqueryId, selection);
-    return tables.results.findValue(hashKey(summaryId, subquery, selection), key);
+    byte[] key = createKey(target, subqueryId, selection);
+    return tables.results.findValue(hashKey(target, subquery, selection), key);
   }
 
   /** {@code result} must be without a failure. */
-  void offerResult(long summaryId, EncodedSubquery subquery, byte[] selection, byte[] result) {
+  void offerResult(Target target, byte[] selection, byte[] result) {
+    EncodedSubquery subquery = target.subquery();
+    if (subquery == null || target.summaryId() == 0) {
+      return;
+    }
     if (tables == null) {
       tables = new Tables(new RingCache(SUBQUERY_CHUNK_COUNT), new RingCache(RESULT_CHUNK_COUNT));
     }
@@ -53,22 +54,20 @@ final class ResultCache {
           ByteBuffer.allocate(Long.BYTES).putLong(++lastId).array());
     } else {
       tables.results.offerValue(
-          hashKey(summaryId, subquery, selection),
-          createKey(summaryId, subqueryId, selection),
-          result);
+          hashKey(target, subquery, selection), createKey(target, subqueryId, selection), result);
     }
   }
 
-  private static byte[] createKey(long summaryId, byte[] subqueryId, byte[] selection) {
+  private static byte[] createKey(Target target, byte[] subqueryId, byte[] selection) {
     return ByteBuffer.allocate(Long.BYTES + subqueryId.length + selection.length)
-        .putLong(summaryId)
+        .putLong(target.summaryId())
         .put(subqueryId)
         .put(selection)
         .array();
   }
 
-  private static int hashKey(long summaryId, EncodedSubquery subquery, byte[] selection) {
-    return 1_000_003 * (Long.hashCode(summaryId) + 31 * subquery.hashCode())
+  private static int hashKey(Target target, EncodedSubquery subquery, byte[] selection) {
+    return 1_000_003 * (Long.hashCode(target.summaryId()) + 31 * subquery.hashCode())
         + Arrays.hashCode(selection);
   }
 }

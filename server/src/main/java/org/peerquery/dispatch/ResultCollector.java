@@ -11,7 +11,6 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Deadline;
-import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Row;
 import org.peerquery.model.UnreachedReason;
 
@@ -36,6 +35,7 @@ final class ResultCollector {
   private Runnable stragglerListener = () -> {};
   private @Nullable EventLoop timerLoop;
   private int pendingCount;
+  private boolean isWatchingStragglers;
   private long reservedBytes;
 
   /** Differs from the state of {@code future}, which a caller that times out completes itself. */
@@ -96,42 +96,43 @@ final class ResultCollector {
     addCancellation(() -> timer.cancel(false));
   }
 
-  boolean hasAnyResult() {
-    return pendingCount < results.length;
-  }
-
-  private void watchStragglers() {
-    if (pendingCount == Math.max(1, results.length / 10)) {
-      scheduleTask(stragglerListener, STRAGGLER_DELAY_MILLIS);
-    }
+  boolean isFinished() {
+    return isFinished;
   }
 
   boolean isPending(int index) {
     return results[index] == null;
   }
 
-  void addResult(int index, byte[] encodedResult) {
-    if (!isPending(index)) {
-      return;
-    }
-    if (Results.isEmpty(encodedResult)) {
-      setResult(index, Results.decodeResult(encodedResult));
-    } else if (reserveMemory((long) MIN_EXPANSION_FACTOR * encodedResult.length)) {
-      SubqueryResult result = decodeOrFail(encodedResult);
-      List<Row> rows = result.rows();
-      if (rows.isEmpty()
-          || reserveMemory(CELL_OVERHEAD_BYTES * (rows.getFirst().size() + 1L) * rows.size())) {
-        setResult(index, result);
-      }
-    }
+  /** Sets a result before {@link #collectResults}. */
+  void presetResult(int index, SubqueryResult result) {
+    results[index] = result;
+    pendingCount--;
   }
 
-  /** One peer's malformed result must not close the relay's stream, which others share. */
-  private static SubqueryResult decodeOrFail(byte[] encodedResult) {
-    try {
+  /** Reserves memory for a result. Returns null if none is left, or the subquery has a result. */
+  @Nullable SubqueryResult decodeResult(int index, byte[] encodedResult) {
+    if (!isPending(index)) {
+      return null;
+    }
+    if (Results.isEmpty(encodedResult)) {
       return Results.decodeResult(encodedResult);
-    } catch (PeerQueryException e) {
-      return SubqueryResult.ofFailure(UnreachedReason.DATABASE_ERROR);
+    }
+    if (!reserveMemory((long) MIN_EXPANSION_FACTOR * encodedResult.length)) {
+      return null;
+    }
+    SubqueryResult result = Results.decodeOrFail(encodedResult);
+    List<Row> rows = result.rows();
+    return rows.isEmpty()
+            || reserveMemory(CELL_OVERHEAD_BYTES * (rows.getFirst().size() + 1L) * rows.size())
+        ? result
+        : null;
+  }
+
+  private void watchStragglers() {
+    if (!isWatchingStragglers && pendingCount <= Math.max(1, results.length / 10)) {
+      isWatchingStragglers = true;
+      scheduleTask(stragglerListener, STRAGGLER_DELAY_MILLIS);
     }
   }
 
@@ -148,7 +149,10 @@ final class ResultCollector {
     return true;
   }
 
-  private void setResult(int index, SubqueryResult result) {
+  void setResult(int index, SubqueryResult result) {
+    if (!isPending(index)) {
+      return;
+    }
     results[index] = result;
     if (result.failure() == UnreachedReason.ROW_LIMIT) {
       overflowListener.accept(index);

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import org.peerquery.logic.SelectionCodec;
 import org.peerquery.logic.SubqueryResult;
+import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Row;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.proto.SubqueryProto;
@@ -59,6 +60,15 @@ final class Results {
     return isEmpty(bytes)
         ? SubqueryResult.EMPTY.withStateId(getEmptyStateId(bytes))
         : SelectionCodec.decodeResult(bytes);
+  }
+
+  /** One peer's malformed result must not close the relay's stream, which others share. */
+  static SubqueryResult decodeOrFail(byte[] bytes) {
+    try {
+      return decodeResult(bytes);
+    } catch (PeerQueryException e) {
+      return SubqueryResult.ofFailure(UnreachedReason.DATABASE_ERROR);
+    }
   }
 
   static byte[] encodeEmpty(long stateId) {

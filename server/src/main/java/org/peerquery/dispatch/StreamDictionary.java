@@ -12,7 +12,7 @@ import org.peerquery.proto.DispatchProto;
 import org.peerquery.wire.Messages;
 
 /**
- * Replaces a target that a stream has already carried by its index.
+ * Encodes targets, and replaces a subquery that a stream has already carried by its index.
  *
  * <p>Each end of the stream has one instance, and uses it only to write or only to read. Both add
  * the same values in the same order and forget all of them at the same size, so they agree without
@@ -27,15 +27,10 @@ final class StreamDictionary {
   private static final int RELAY_CAPACITY_BYTES = 4 << 20;
   private static final int CAPACITY_BYTES_PER_RECENT_HASH = 128;
 
-  private static final int TRANSIENT_LITERAL = 0;
-  private static final int ADDED_LITERAL = 1;
-  private static final int FIRST_REFERENCE = 2;
-
   private final int capacityBytes;
-  private final Map<Target, Integer> writtenIndexes = new HashMap<>();
-  private final List<Target> readValues = new ArrayList<>();
+  private final Map<EncodedSubquery, Integer> writtenIndexes = new HashMap<>();
+  private final List<EncodedSubquery> readValues = new ArrayList<>();
   private int @Nullable [] recentHashes;
-  private Object generation = new Object();
   private long usedBytes;
 
   private StreamDictionary(int capacityBytes) {
@@ -51,52 +46,52 @@ final class StreamDictionary {
     return new StreamDictionary(RELAY_CAPACITY_BYTES);
   }
 
-  /** Returns an object that is replaced when the references written so far become invalid. */
-  Object getGeneration() {
-    return generation;
-  }
-
-  DispatchProto.Targets encodeTargets(List<Target> targets) {
-    DispatchProto.Targets.Builder encoded = DispatchProto.Targets.newBuilder();
-    for (Target target : targets) {
-      Integer index = writtenIndexes.get(target);
-      if (index != null) {
-        encoded.addTags(FIRST_REFERENCE + index);
-        continue;
-      }
-      boolean isRepeated = recordHash(target.hashCode());
-      encoded.addTags(isRepeated ? ADDED_LITERAL : TRANSIENT_LITERAL);
-      encoded.addLiterals(
-          DispatchProto.Targets.Literal.newBuilder()
-              .setPeer(target.peer())
-              .setSubquery(Messages.wrapBytes(target.subquery().getBytes())));
-      if (isRepeated) {
-        reserveSpace(target);
-        writtenIndexes.put(target, writtenIndexes.size());
-      }
+  DispatchProto.Target encodeTarget(Target target) {
+    DispatchProto.Target.Builder encoded =
+        DispatchProto.Target.newBuilder().setPeer(target.peer()).setSummaryId(target.summaryId());
+    if (target.selection() != null) {
+      encoded.setSelection(Messages.wrapBytes(target.selection()));
+    }
+    if (target.subquery() != null) {
+      writeSubquery(encoded, target.subquery());
     }
     return encoded.build();
   }
 
-  List<Target> decodeTargets(DispatchProto.Targets encoded) {
-    List<Target> targets = new ArrayList<>(encoded.getTagsCount());
-    int literalIndex = 0;
-    for (int index = 0; index < encoded.getTagsCount(); index++) {
-      int tag = checkIndex(encoded.getTags(index), FIRST_REFERENCE + readValues.size());
-      if (tag >= FIRST_REFERENCE) {
-        targets.add(readValues.get(tag - FIRST_REFERENCE));
-        continue;
-      }
-      var literal = encoded.getLiterals(checkIndex(literalIndex++, encoded.getLiteralsCount()));
-      Target target =
-          new Target(literal.getPeer(), new EncodedSubquery(literal.getSubquery().toByteArray()));
-      if (tag == ADDED_LITERAL) {
-        reserveSpace(target);
-        readValues.add(target);
-      }
-      targets.add(target);
+  Target decodeTarget(DispatchProto.Target encoded) {
+    return new Target(
+        encoded.getPeer(),
+        readSubquery(encoded),
+        encoded.hasSelection() ? encoded.getSelection().toByteArray() : null,
+        encoded.getSummaryId());
+  }
+
+  private void writeSubquery(DispatchProto.Target.Builder encoded, EncodedSubquery subquery) {
+    Integer index = writtenIndexes.get(subquery);
+    if (index != null) {
+      encoded.setDictionaryIndex(index);
+    } else if (recordHash(subquery.hashCode())) {
+      encoded.setAddedLiteral(Messages.wrapBytes(subquery.getBytes()));
+      reserveSpace(subquery);
+      writtenIndexes.put(subquery, writtenIndexes.size());
+    } else {
+      encoded.setLiteral(Messages.wrapBytes(subquery.getBytes()));
     }
-    return targets;
+  }
+
+  private @Nullable EncodedSubquery readSubquery(DispatchProto.Target encoded) {
+    return switch (encoded.getSubqueryCase()) {
+      case SUBQUERY_NOT_SET -> null;
+      case LITERAL -> new EncodedSubquery(encoded.getLiteral().toByteArray());
+      case DICTIONARY_INDEX ->
+          readValues.get(checkIndex(encoded.getDictionaryIndex(), readValues.size()));
+      case ADDED_LITERAL -> {
+        EncodedSubquery subquery = new EncodedSubquery(encoded.getAddedLiteral().toByteArray());
+        reserveSpace(subquery);
+        readValues.add(subquery);
+        yield subquery;
+      }
+    };
   }
 
   /** Returns whether {@code hash} was recorded recently. */
@@ -110,13 +105,12 @@ final class StreamDictionary {
     return isRecent;
   }
 
-  private void reserveSpace(Target target) {
-    int size = target.peer().length() + target.subquery().getBytes().length + ENTRY_OVERHEAD_BYTES;
+  private void reserveSpace(EncodedSubquery subquery) {
+    int size = subquery.getBytes().length + ENTRY_OVERHEAD_BYTES;
     usedBytes += size;
     if (usedBytes > capacityBytes) {
       writtenIndexes.clear();
       readValues.clear();
-      generation = new Object();
       usedBytes = size;
     }
   }

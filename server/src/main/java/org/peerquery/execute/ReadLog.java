@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.dispatch.Dispatcher;
-import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.Selection.SharedSnapshot;
@@ -49,12 +49,6 @@ final class ReadLog implements AutoCloseable {
 
   private record Read(int roundIndex, PeerSubquery subquery, SubqueryResult result) {}
 
-  private record Request(String peer, EncodedSubquery subquery) {
-    Request(PeerSubquery subquery) {
-      this(subquery.peer(), subquery.subquery());
-    }
-  }
-
   /** The repeated requests that can share a dispatch. */
   private record Repetition(int roundIndex, SharedSnapshot snapshot) {}
 
@@ -66,8 +60,11 @@ final class ReadLog implements AutoCloseable {
   /** The rounds of the current attempt. */
   private final List<Round> rounds = new ArrayList<>();
 
-  /** The results of the previous attempt, and those of the current one if it is not the first. */
-  private final Map<Selection, Map<Request, SubqueryResult>> knownResults = new HashMap<>();
+  /**
+   * The results of the previous attempt, and those of the current one if it is not the first. All
+   * attempts share one plan, so its subqueries are compared by identity and not assembled.
+   */
+  private final Map<Selection, Map<PeerSubquery, SubqueryResult>> knownResults = new HashMap<>();
 
   /** The peers that later attempts do not ask, and why. */
   private final Map<String, UnreachedReason> failedPeers = new HashMap<>();
@@ -124,11 +121,11 @@ final class ReadLog implements AutoCloseable {
   private void prepareAttempt(Execution execution, Map<String, List<Read>> repeated) {
     knownResults.clear();
     for (Round round : rounds) {
-      Map<Request, SubqueryResult> known = getKnownResults(round.selection());
+      Map<PeerSubquery, SubqueryResult> known = getKnownResults(round.selection());
       for (int index = 0; index < round.results().size(); index++) {
         PeerSubquery subquery = round.subqueries().get(index);
         if (!repeated.containsKey(subquery.peer())) {
-          known.put(new Request(subquery), round.results().get(index));
+          known.put(subquery, round.results().get(index));
         }
       }
     }
@@ -136,7 +133,7 @@ final class ReadLog implements AutoCloseable {
       for (Read read : reads) {
         if (read.result().failure() == null) {
           getKnownResults(rounds.get(read.roundIndex()).selection())
-              .put(new Request(read.subquery()), read.result());
+              .put(read.subquery(), read.result());
         }
       }
     }
@@ -152,15 +149,15 @@ final class ReadLog implements AutoCloseable {
 
   private CompletableFuture<List<SubqueryResult>> reuseResults(
       List<PeerSubquery> subqueries, Selection selection, Sender sender) {
-    Map<Request, SubqueryResult> known = getKnownResults(selection);
+    Map<PeerSubquery, SubqueryResult> known = getKnownResults(selection);
     Map<Selection, List<PeerSubquery>> missing = new HashMap<>();
     List<PeerSubquery> unheld = new ArrayList<>();
     for (PeerSubquery subquery : subqueries) {
       UnreachedReason failure = failedPeers.get(subquery.peer());
       Hold hold = holds.get(subquery.peer());
       if (failure != null) {
-        known.put(new Request(subquery), SubqueryResult.ofFailure(failure));
-      } else if (!known.containsKey(new Request(subquery))) {
+        known.put(subquery, SubqueryResult.ofFailure(failure));
+      } else if (!known.containsKey(subquery)) {
         (hold == null
                 ? unheld
                 : missing.computeIfAbsent(
@@ -179,11 +176,11 @@ final class ReadLog implements AutoCloseable {
                     .thenAccept(
                         results -> {
                           for (int index = 0; index < sent.size(); index++) {
-                            known.put(new Request(sent.get(index)), results.get(index));
+                            known.put(sent.get(index), results.get(index));
                           }
                         })));
     return Execution.combineFutures(replies)
-        .thenApply(_ -> subqueries.stream().map(Request::new).map(known::get).toList());
+        .thenApply(_ -> subqueries.stream().map(known::get).toList());
   }
 
   /** Returns the reads of each peer whose results name several states. */
@@ -321,8 +318,8 @@ final class ReadLog implements AutoCloseable {
         <= 1;
   }
 
-  private Map<Request, SubqueryResult> getKnownResults(Selection selection) {
-    return knownResults.computeIfAbsent(selection, _ -> new HashMap<>());
+  private Map<PeerSubquery, SubqueryResult> getKnownResults(Selection selection) {
+    return knownResults.computeIfAbsent(selection, _ -> new IdentityHashMap<>());
   }
 
   private void releaseHold(String peer) {

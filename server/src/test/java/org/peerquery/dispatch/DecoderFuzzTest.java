@@ -5,7 +5,6 @@ import static org.peerquery.wire.Messages.parseMessage;
 
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.EncodedSubquery;
@@ -25,18 +24,24 @@ class DecoderFuzzTest {
         new Selection(
             List.of(new Selection.Filter(1, Domain.ofPoints(List.of("Goethe")))), null, 100);
     RequestHeader.encodeHeader("bonn", selection, Deadline.afterMillis(5_000)).writeTo(request);
-    // A target is a transient literal, then an added literal, then a reference.
-    request.setTargets(
-        StreamDictionary.createForRelay()
-            .encodeTargets(createTargets("jena", "ulm", "jena", "jena")));
+    // A subquery is a transient literal, then an added literal, then a reference.
+    StreamDictionary written = StreamDictionary.createForRelay();
+    for (String peer : List.of("jena", "ulm", "jena")) {
+      request.addTargets(written.encodeTarget(createTarget(peer)));
+    }
+    request.addTargets(written.encodeTarget(Target.ofCheck("bonn")));
     ByteFuzzer.fuzzMutations(
         request.build().toByteArray(),
         bytes -> {
           var call = parseMessage(DispatchProto.Call.parser(), bytes);
           RequestHeader header = RequestHeader.readFrom(call);
-          StreamDictionary.createForRelay()
-              .decodeTargets(call.getTargets())
-              .forEach(target -> header.createTask(1, target.subquery()));
+          StreamDictionary read = StreamDictionary.createForRelay();
+          for (DispatchProto.Target encoded : call.getTargetsList()) {
+            Target target = read.decodeTarget(encoded);
+            if (target.subquery() != null) {
+              header.specializeFor(target).createTask(1, target.subquery());
+            }
+          }
         });
   }
 
@@ -53,7 +58,7 @@ class DecoderFuzzTest {
               batch
                   .addCallsBuilder()
                   .setId(callId)
-                  .setTargets(written.encodeTargets(createTargets(""))));
+                  .addTargets(written.encodeTarget(createTarget(""))));
     }
     MessageStream stream =
         new MessageStream() {
@@ -74,24 +79,24 @@ class DecoderFuzzTest {
   @Test
   void mutatedReplyNamesNoOtherTarget() {
     GroupReply reply = new GroupReply();
-    reply.addResult(9, Results.encodeEmpty(0));
+    reply.addResult(9, Results.encodeEmpty(0), /* isCached= */ true);
     reply.addResult(
-        3, Results.encodeResult(ScriptedEvaluator.createEcho("jena", "echo", "bonn", 1)));
+        3,
+        Results.encodeResult(ScriptedEvaluator.createEcho("jena", "echo", "bonn", 1)),
+        /* isCached= */ false);
     ByteFuzzer.fuzzMutations(
         reply.toProto().toByteArray(),
         bytes ->
             GroupReply.readFrom(
                 parseMessage(DispatchProto.GroupReply.parser(), bytes),
                 TARGET_COUNT,
-                (targetIndex, result) -> {
+                (targetIndex, result, _) -> {
                   assertThat(targetIndex).isBetween(0, TARGET_COUNT - 1);
                   Results.decodeResult(result);
                 }));
   }
 
-  private static List<Target> createTargets(String... peers) {
-    return Stream.of(peers)
-        .map(peer -> new Target(peer, new EncodedSubquery(new byte[5])))
-        .toList();
+  private static Target createTarget(String peer) {
+    return Target.ofSubquery(peer, new EncodedSubquery(new byte[5]));
   }
 }

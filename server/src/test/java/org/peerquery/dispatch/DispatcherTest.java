@@ -146,14 +146,22 @@ class DispatcherTest {
   }
 
   @Test
-  void coordinatorRequestsSummariesOnlyWhileNoRelayIsUp() {
+  void relayThatFailsItsCallsCostsNoRows() {
     try (TestNetwork network = new TestNetwork(DispatchMode.AUTO, 2)) {
       network.restartWithoutRelaying(1);
       assertThat(dispatchEcho(network)).isEmpty();
-      assertThat(network.getEvaluator(1).getSummaryRequestCount()).isZero();
       network.getPeer(2).close();
       assertThat(dispatchEcho(network)).containsOnlyKeys(2);
-      assertThat(network.getEvaluator(1).getSummaryRequestCount()).isPositive();
+    }
+  }
+
+  @Test
+  void peerWithoutASummaryIsSeldomAskedForOne() {
+    try (TestNetwork network = new TestNetwork(DispatchMode.AUTO, 2)) {
+      for (int query = 0; query < 100; query++) {
+        assertThat(dispatchEcho(network)).isEmpty();
+      }
+      assertThat(network.getEvaluator(5).getSummaryRequestCount()).isBetween(1, 3);
     }
   }
 

@@ -6,11 +6,14 @@ import static org.peerquery.storage.Subqueries.findSummary;
 
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.peerquery.logic.Domain;
+import org.peerquery.logic.EncodedSubquery;
+import org.peerquery.logic.OutputSources;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.SubqueryResult;
@@ -21,7 +24,10 @@ import org.peerquery.storage.PersonDatabase;
 import org.peerquery.storage.scheduler.EvaluatorCounters.Counter;
 import org.peerquery.transport.NettyTransport;
 
-/** A relay answers for a peer with a real database only while that is unchanged and readable. */
+/**
+ * A coordinator or relay answers for a peer with a real database only while that is unchanged and
+ * readable.
+ */
 @Timeout(60)
 @SuppressWarnings("NullAway.Init") // Each test starts the network with its own configuration.
 class PredictionTest {
@@ -31,6 +37,8 @@ class PredictionTest {
   @TempDir Path directory;
   private PersonDatabase database;
   private TestNetwork network;
+  private Dispatcher dispatcher;
+  private final AtomicInteger assemblyCount = new AtomicInteger();
 
   @AfterEach
   void stopNetwork() throws Exception {
@@ -59,7 +67,8 @@ class PredictionTest {
   void replacedSummaryDoesNotConfirmAnEarlierPrediction() throws Exception {
     startNetwork(TABLES_ONLY);
     database.executeSql("INSERT INTO person VALUES ('Herder')");
-    waitUntil("the peer has a new summary that the relay has not seen", database::requestSummary);
+    waitUntil(
+        "the peer has a new summary that the coordinator has not seen", database::requestSummary);
     assertThat(findName("Herder")).isEqualTo(createResult("Herder"));
   }
 
@@ -121,25 +130,36 @@ class PredictionTest {
     long capacityBytes = 1 << 20;
     MemoryPool budget = new MemoryPool(capacityBytes);
     assertThat(budget.tryReserve(capacityBytes)).isTrue();
-    NettyTransport transport = network.getPeer(0).getTransport();
-    Relay relay = new Relay(transport, budget);
-    for (int count = 0; count < 3; count++) {
-      assertThat(predictsAbsence(transport, relay)).isFalse();
+    NettyTransport transport = network.getPeer(PEER_INDEX + 1).getTransport();
+    dispatcher = TestNetwork.createDirectDispatcher(transport, new Relay(transport), budget);
+    for (int count = 0; count < 30; count++) {
+      assertThat(isScreened("Absent " + count)).isFalse();
     }
     budget.releaseBytes(capacityBytes);
-    waitUntil("the relay has the summary", () -> predictsAbsence(transport, relay));
+    waitForPrediction();
   }
 
   @Test
-  void arrivalLogNeverReturnsAnArrivalBeforeTheEvent() {
-    ArrivalLog log = new ArrivalLog();
-    for (int message = 1; message <= 100; message++) {
-      log.recordArrival(10L * message, 5_000 + message);
-    }
-    assertThat(log.findFirstArrivalAfter(0)).isEqualTo(5_100);
-    assertThat(log.findFirstArrivalAfter(10)).isEqualTo(5_100);
-    assertThat(log.findFirstArrivalAfter(11)).isEqualTo(5_099);
-    assertThat(log.findFirstArrivalAfter(Long.MAX_VALUE)).isEqualTo(5_037);
+  void valuesThatWereDroppedFromAListAreFoundAfterACommit() throws Exception {
+    startNetwork(TABLES_ONLY);
+    Selection selection =
+        new Selection(
+            List.of(new Selection.Filter(0, Domain.ofPoints(List.of("Kant", "Herder")))), null, 10);
+    assertThat(dispatchSelection(selection, createDeadline()).rows())
+        .isEqualTo(createResult("Kant").rows());
+    database.executeSql("INSERT INTO person VALUES ('Herder')");
+    assertThat(dispatchSelection(selection, createDeadline()).rows()).hasSize(2);
+  }
+
+  @Test
+  void checkThatPrecedesAQueryDoesNotServeIt() throws Exception {
+    startNetwork(TABLES_ONLY);
+    dispatcher.prepareQuery();
+    assertThat(isScreened("Herder")).isTrue();
+    database.executeSql("INSERT INTO person VALUES ('Herder')");
+    Deadline deadline = createDeadline();
+    dispatcher.prepareQuery();
+    assertThat(findName("Herder", deadline)).isEqualTo(createResult("Herder"));
   }
 
   private static Deadline createDeadline() {
@@ -153,6 +173,7 @@ class PredictionTest {
   private void startNetwork(String peerYaml) throws Exception {
     database = new PersonDatabase(directory, peerYaml);
     network = new TestNetwork(DispatchMode.AUTO, 1);
+    dispatcher = network.getDispatcher();
     network.replaceEvaluator(PEER_INDEX, database.getEvaluator());
     waitForPrediction();
   }
@@ -162,7 +183,14 @@ class PredictionTest {
   }
 
   private void waitForPrediction() {
-    waitUntil("the relay has the summary", () -> isPredicted("Herder", SubqueryResult.EMPTY));
+    waitUntil("the coordinator has the filter", () -> isScreened("Absent " + assemblyCount));
+  }
+
+  /** Returns whether the absence of {@code name} is found without assembling the subquery. */
+  private boolean isScreened(String name) {
+    int previousCount = assemblyCount.get();
+    assertThat(findName(name)).isEqualTo(SubqueryResult.EMPTY);
+    return assemblyCount.get() == previousCount;
   }
 
   /** Checks the result for {@code name}, and returns whether the peer evaluated no subquery. */
@@ -188,30 +216,26 @@ class PredictionTest {
     return database.getEvaluator().getCounters().getTotal(Counter.SUBQUERIES);
   }
 
-  /** Returns whether {@code relay} finds that a name is absent without a subquery. */
-  private boolean predictsAbsence(NettyTransport transport, Relay relay) {
-    long subqueryCount = countSubqueries();
-    CompletableFuture<byte[]> result = new CompletableFuture<>();
-    transport
-        .getEventLoop()
-        .execute(
-            () ->
-                relay.startBatchedCalls(
-                    RequestHeader.encodeHeader(
-                        TestNetwork.ASKER, PersonDatabase.selectName("Herder"), createDeadline()),
-                    List.of(new Target("p" + PEER_INDEX, database.getSubquery())),
-                    System.nanoTime(),
-                    (_, bytes) -> result.complete(bytes)));
-    assertThat(Results.isEmpty(result.join())).isTrue();
-    return countSubqueries() == subqueryCount;
-  }
-
   private SubqueryResult dispatchSelection(Selection selection, Deadline deadline) {
-    return network
-        .getDispatcher()
+    PeerSubquery.Body body =
+        new PeerSubquery.Body() {
+          @Override
+          public EncodedSubquery getEncoding() {
+            assertThat(Thread.currentThread().getName()).doesNotStartWith("event-loop");
+            assemblyCount.incrementAndGet();
+            return database.getSubquery();
+          }
+
+          @Override
+          public boolean excludesFilters(
+              long fingerprint, List<Selection.Filter> filters, OutputSources.SourceTest test) {
+            return database.getSubquery().excludesFilters(fingerprint, filters, test);
+          }
+        };
+    return dispatcher
         .dispatchSubqueries(
             TestNetwork.ASKER,
-            List.of(new PeerSubquery("p" + PEER_INDEX, database.getSubquery(), List.of())),
+            List.of(new PeerSubquery("p" + PEER_INDEX, body, List.of())),
             selection,
             deadline)
         .join()

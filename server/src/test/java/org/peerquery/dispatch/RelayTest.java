@@ -17,7 +17,8 @@ class RelayTest {
     try (TestNetwork network = new TestNetwork(DispatchMode.DIRECT, 0)) {
       NettyTransport transport = network.getPeer(0).getTransport();
       Relay relay = new Relay(transport);
-      Dispatcher dispatcher = new RelayDispatcher(transport, relay, () -> RelayGroups.NONE);
+      Dispatcher dispatcher =
+          TestNetwork.createDirectDispatcher(transport, relay, new MemoryPool(0));
       assertThat(askAllPeers(dispatcher)).allMatch(result -> result.failure() == null);
       assertThat(countChannels(transport, relay)).isEqualTo(TestNetwork.PEER_COUNT);
 

@@ -50,7 +50,9 @@ class ResultCollectorTest {
     Deadline deadline = Deadline.afterMillis(60_000);
     collector
         .collectResults(
-            eventLoops.next(), deadline, () -> collector.addResult(0, Results.encodeResult(RESULT)))
+            eventLoops.next(),
+            deadline,
+            () -> addResult(collector, 0, Results.encodeResult(RESULT)))
         .complete(List.of());
     deadline.cancel();
     eventLoops.submit(() -> {}).syncUninterruptibly();
@@ -70,6 +72,13 @@ class ResultCollectorTest {
         .containsExactly(SubqueryResult.ofFailure(UnreachedReason.DATABASE_ERROR), RESULT);
   }
 
+  private static void addResult(ResultCollector collector, int index, byte[] encodedResult) {
+    SubqueryResult result = collector.decodeResult(index, encodedResult);
+    if (result != null) {
+      collector.setResult(index, result);
+    }
+  }
+
   private List<SubqueryResult> collectResults(List<byte[]> results) {
     ResultCollector collector = new ResultCollector(results.size(), budget);
     return collector
@@ -78,7 +87,7 @@ class ResultCollectorTest {
             Deadline.afterMillis(60_000),
             () ->
                 IntStream.range(0, results.size())
-                    .forEach(index -> collector.addResult(index, results.get(index))))
+                    .forEach(index -> addResult(collector, index, results.get(index))))
         .join();
   }
 }

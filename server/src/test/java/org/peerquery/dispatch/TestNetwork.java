@@ -74,6 +74,13 @@ final class TestNetwork implements AutoCloseable {
         stream -> new EvaluationSession(stream, transport.getEventLoop(), evaluators[index]));
   }
 
+  static Dispatcher createDirectDispatcher(
+      NettyTransport transport, Relay relay, MemoryPool summaryBudget) {
+    TargetRouter router = new TargetRouter(transport, relay, () -> RelayGroups.NONE);
+    return new ScreeningDispatcher(
+        transport.getEventLoop(), router, new SummaryStore(transport, router, summaryBudget));
+  }
+
   Dispatcher getDispatcher() {
     return dispatchers[0];
   }

@@ -2,10 +2,12 @@ package org.peerquery.storage.summary;
 
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Interval;
 import org.peerquery.logic.LikePattern;
@@ -21,6 +23,9 @@ import org.peerquery.wire.Messages;
  */
 final class BloomFilter {
   private static final int MAX_WORDS = 1 << 18;
+
+  /** The unit of a {@link SummaryTransfer}. It is part of the protocol, as its hash is. */
+  static final int BLOCK_WORDS = 256;
 
   /** Bit n is set if the prefixes of n characters are entries. */
   private static final long PREFIX_LENGTHS = 1 << 3 | 1 << 5 | 1 << 8;
@@ -56,7 +61,7 @@ final class BloomFilter {
       while (wordCount < MAX_WORDS && wordCount * TARGET_ENTRIES_PER_WORD < entryCount) {
         wordCount *= 2;
       }
-      BloomFilter filter = new BloomFilter(wordCount);
+      BloomFilter filter = new BloomFilter(new long[wordCount]);
       hashes.build().forEach(filter::addHash);
       return filter;
     }
@@ -72,21 +77,54 @@ final class BloomFilter {
   }
 
   private final long[] words;
+  private volatile @Nullable List<Long> blockHashes;
 
-  private BloomFilter(int wordCount) {
-    this.words = new long[wordCount];
+  /** Takes ownership of {@code words}, which must not change after the first use. */
+  BloomFilter(long[] words) {
+    this.words = words;
   }
 
   static BloomFilter decodeFilter(ByteString bytes) {
-    int byteCount = bytes.size();
-    if (byteCount < Long.BYTES
-        || byteCount > MAX_WORDS * Long.BYTES
-        || Integer.bitCount(byteCount) != 1) {
-      throw Messages.createError("invalid value filter length " + byteCount);
+    long[] words = new long[checkWordCount(bytes.size() / Long.BYTES)];
+    bytes.asReadOnlyByteBuffer().asLongBuffer().get(words);
+    return new BloomFilter(words);
+  }
+
+  static int checkWordCount(int wordCount) {
+    if (wordCount < 1 || wordCount > MAX_WORDS || Integer.bitCount(wordCount) != 1) {
+      throw Messages.createError("invalid value filter length of " + wordCount + " words");
     }
-    BloomFilter filter = new BloomFilter(byteCount / Long.BYTES);
-    bytes.asReadOnlyByteBuffer().asLongBuffer().get(filter.words);
-    return filter;
+    return wordCount;
+  }
+
+  int getWordCount() {
+    return words.length;
+  }
+
+  LongBuffer getBlock(int blockIndex) {
+    return LongBuffer.wrap(words, blockIndex * BLOCK_WORDS, Math.min(BLOCK_WORDS, words.length))
+        .asReadOnlyBuffer();
+  }
+
+  List<Long> getBlockHashes() {
+    List<Long> hashes = blockHashes;
+    if (hashes == null) {
+      hashes =
+          IntStream.range(0, Math.ceilDiv(words.length, BLOCK_WORDS))
+              .mapToObj(blockIndex -> hashBlock(words, blockIndex))
+              .toList();
+      blockHashes = hashes;
+    }
+    return hashes;
+  }
+
+  static long hashBlock(long[] words, int blockIndex) {
+    long hash = 1;
+    int start = blockIndex * BLOCK_WORDS;
+    for (int index = start; index < Math.min(start + BLOCK_WORDS, words.length); index++) {
+      hash = mixHash(hash ^ words[index]) + 1;
+    }
+    return hash;
   }
 
   ByteString encodeFilter() {
@@ -121,7 +159,8 @@ final class BloomFilter {
     return true;
   }
 
-  private boolean excludesInterval(Interval interval) {
+  /** Returns true only if no value is in {@code interval}. */
+  boolean excludesInterval(Interval interval) {
     Object value = interval.low();
     if (value != null && interval.isPoint()) {
       return !mayContain(hashValue(value));
@@ -200,7 +239,7 @@ final class BloomFilter {
     return (selectBits(mixed) & ~words[(int) mixed & (words.length - 1)]) == 0;
   }
 
-  private static long mixHash(int hash) {
+  static long mixHash(long hash) {
     long product = hash * 0x9E3779B97F4A7C15L;
     product = (product ^ (product >>> 32)) * 0x9E3779B97F4A7C15L;
     return product ^ (product >>> 32);

@@ -2,11 +2,19 @@ package org.peerquery.storage.summary;
 
 import static org.peerquery.wire.Messages.checkIndex;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.EncodedSubquery;
+import org.peerquery.logic.Interval;
 import org.peerquery.logic.OutputSources;
+import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.proto.SummaryProto;
@@ -15,7 +23,7 @@ import org.peerquery.storage.catalog.Schema;
 
 /**
  * The {@link BloomFilter value filters} of one version of a database. They prove most subqueries
- * empty for that version, at the peer or at its relay. Immutable, and compared by identity.
+ * empty for that version, at the peer or at a coordinator. Immutable.
  */
 public final class DataSummary {
   static final int MAX_FILTERS = 256;
@@ -77,17 +85,9 @@ public final class DataSummary {
   }
 
   public SummaryProto.DataSummary toProto() {
-    SummaryProto.DataSummary.Builder summary =
-        SummaryProto.DataSummary.newBuilder()
-            .setStateId(stateId)
-            .setLayoutFingerprint(fingerprint)
-            .setHasRepeatableResults(hasRepeatableResults);
-    for (int index = 0; index < keys.length; index++) {
-      summary.addFilters(
-          SummaryProto.DataSummary.Filter.newBuilder()
-              .setKey(keys[index])
-              .setBits(filters[index].encodeFilter()));
-    }
+    SummaryProto.DataSummary.Builder summary = encodeHeader();
+    visitFilters(
+        (key, filter) -> summary.addFiltersBuilder().setKey(key).setBits(filter.encodeFilter()));
     return summary.build();
   }
 
@@ -104,6 +104,15 @@ public final class DataSummary {
     return stateId;
   }
 
+  /**
+   * Returns a number other than 0 that names the version and its layout. Summaries that differ only
+   * in which filters they have share it.
+   */
+  public long getId() {
+    long id = stateId ^ BloomFilter.mixHash(fingerprint);
+    return id == 0 ? 1 : id;
+  }
+
   public long getByteCount() {
     return Arrays.stream(filters).mapToLong(BloomFilter::getByteCount).sum();
   }
@@ -116,6 +125,62 @@ public final class DataSummary {
       // The worker decodes the subquery and reports it.
       return false;
     }
+  }
+
+  /**
+   * Returns filters that select the same rows of {@code subquery} in this version as {@code
+   * requested}, without the listed values that it cannot have. Returns null if it has no such row,
+   * and {@code requested} itself if no value is dropped.
+   */
+  public @Nullable List<Selection.Filter> narrowFilters(
+      PeerSubquery subquery, List<Selection.Filter> requested) {
+    if (subquery.excludesFilters(fingerprint, requested, sourceTest)) {
+      return null;
+    }
+    List<Selection.Filter> narrowed = requested;
+    for (int index = 0; index < requested.size(); index++) {
+      Domain domain = narrowDomain(subquery, requested.get(index));
+      if (domain != null) {
+        narrowed = new ArrayList<>(narrowed);
+        narrowed.set(index, new Selection.Filter(requested.get(index).column(), domain));
+      }
+    }
+    return narrowed;
+  }
+
+  /** Returns null unless the domain of {@code filter} has an interval to drop. */
+  @SuppressWarnings("ReferenceEquality") // An equal preimage can be of a permutation of the values.
+  private @Nullable Domain narrowDomain(PeerSubquery subquery, Selection.Filter filter) {
+    Domain domain = filter.domain();
+    if (domain.intervals().size() < 2) {
+      return null;
+    }
+    // If excluding the collected columns excludes the subquery, each value is from one of them.
+    Set<BloomFilter> sources = new HashSet<>();
+    OutputSources.SourceTest collector =
+        (tableIndex, column, preimage) -> {
+          BloomFilter source = findFilter(createKey(tableIndex, column));
+          if (source == null || preimage != domain) {
+            return false;
+          }
+          sources.add(source);
+          return true;
+        };
+    if (!subquery.excludesFilters(fingerprint, List.of(filter), collector)) {
+      return null;
+    }
+    List<Interval> remaining = new ArrayList<>();
+    for (Interval interval : domain.intervals()) {
+      for (BloomFilter source : sources) {
+        if (!source.excludesInterval(interval)) {
+          remaining.add(interval);
+          break;
+        }
+      }
+    }
+    return remaining.size() == domain.intervals().size()
+        ? null
+        : new Domain(domain.allowsKeys(), remaining, domain.patterns());
   }
 
   long getFingerprint() {
@@ -133,7 +198,7 @@ public final class DataSummary {
   }
 
   DataSummary withFilter(long key, BloomFilter filter) {
-    if (keys.length == MAX_LIVE_FILTERS) {
+    if (keys.length == MAX_FILTERS) {
       return this;
     }
     long[] newKeys = Arrays.copyOf(keys, keys.length + 1);
@@ -144,16 +209,38 @@ public final class DataSummary {
         stateId, fingerprint, hasRepeatableResults, newKeys, newFilters, missingFilterListener);
   }
 
-  private boolean excludesDomain(int tableIndex, int column, Domain domain) {
-    long key = (long) tableIndex << Integer.SIZE | column;
+  SummaryProto.DataSummary.Builder encodeHeader() {
+    return SummaryProto.DataSummary.newBuilder()
+        .setStateId(stateId)
+        .setLayoutFingerprint(fingerprint)
+        .setHasRepeatableResults(hasRepeatableResults);
+  }
+
+  void visitFilters(BiConsumer<Long, BloomFilter> visitor) {
+    for (int index = 0; index < keys.length; index++) {
+      visitor.accept(keys[index], filters[index]);
+    }
+  }
+
+  @Nullable BloomFilter findFilter(long key) {
     for (int index = 0; index < keys.length; index++) {
       if (keys[index] == key) {
-        return filters[index].excludesDomain(domain);
+        return filters[index];
       }
     }
-    if (keys.length < MAX_LIVE_FILTERS && BloomFilter.appliesTo(domain)) {
+    return null;
+  }
+
+  static long createKey(int tableIndex, int column) {
+    return (long) tableIndex << Integer.SIZE | column;
+  }
+
+  private boolean excludesDomain(int tableIndex, int column, Domain domain) {
+    long key = createKey(tableIndex, column);
+    BloomFilter filter = findFilter(key);
+    if (filter == null && keys.length < MAX_LIVE_FILTERS && BloomFilter.appliesTo(domain)) {
       missingFilterListener.accept(key);
     }
-    return false;
+    return filter != null && filter.excludesDomain(domain);
   }
 }

@@ -38,12 +38,12 @@ public final class SummaryBuilder {
   }
 
   public boolean hasPreviousFilter(int tableIndex, int column) {
-    return previousFilters.containsKey(toKey(tableIndex, column));
+    return previousFilters.containsKey(DataSummary.createKey(tableIndex, column));
   }
 
   /** Keeps the previous summary's filter, if any, for a column whose values are unchanged. */
   public void keepFilter(int tableIndex, int column) {
-    ByteString bits = previousFilters.get(toKey(tableIndex, column));
+    ByteString bits = previousFilters.get(DataSummary.createKey(tableIndex, column));
     if (bits != null) {
       addBits(tableIndex, column, bits);
     }
@@ -72,12 +72,8 @@ public final class SummaryBuilder {
       byteCount += bits.size();
       summary.addFilters(
           SummaryProto.DataSummary.Filter.newBuilder()
-              .setKey(toKey(tableIndex, column))
+              .setKey(DataSummary.createKey(tableIndex, column))
               .setBits(bits));
     }
-  }
-
-  private static long toKey(int tableIndex, int column) {
-    return (long) tableIndex << Integer.SIZE | column;
   }
 }

@@ -1,13 +1,22 @@
 package org.peerquery.storage.summary;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.peerquery.wire.Messages.parseMessage;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.peerquery.logic.Domain;
 import org.peerquery.logic.EncodedSubquery;
+import org.peerquery.logic.Goal;
 import org.peerquery.logic.GoalCodec;
+import org.peerquery.logic.PeerSubquery;
+import org.peerquery.logic.Selection;
 import org.peerquery.logic.Subquery;
+import org.peerquery.model.PeerQueryException;
 import org.peerquery.proto.SummaryProto;
 import org.peerquery.storage.Subqueries;
 import org.peerquery.storage.catalog.Schema;
@@ -37,6 +46,87 @@ class DataSummaryTest {
         payload,
         bytes ->
             decodeSummary(bytes).excludesRequest(subquery, Subqueries.selectValue(0, "Goethe")));
+  }
+
+  @Test
+  void listOfValuesIsNarrowedOnlyIfEachGoalHasAFilter() {
+    DataSummary summary =
+        DataSummary.createEmpty(1, Schema.UNKNOWN, _ -> {})
+            .withFilter(DataSummary.createKey(0, 0), createFilter(Stream.of("Goethe")))
+            .withFilter(DataSummary.createKey(1, 0), createFilter(Stream.of("Kant")));
+    List<Selection.Filter> requested = createFilters("Goethe", "Herder", "Kant");
+    assertThat(summary.narrowFilters(selectTables(0), requested))
+        .isEqualTo(createFilters("Goethe"));
+    assertThat(summary.narrowFilters(selectTables(0, 1), requested))
+        .isEqualTo(createFilters("Goethe", "Kant"));
+    assertThat(summary.narrowFilters(selectTables(0, 2), requested)).isSameAs(requested);
+    assertThat(summary.narrowFilters(selectTables(1), createFilters("Goethe", "Herder"))).isNull();
+  }
+
+  @Test
+  void transferAfterACommitRequestsOnlyTheChangedBlocks() {
+    DataSummary before = createNumberSummary(100_000);
+    DataSummary after = createNumberSummary(100_003);
+    SummaryTransfer first = new SummaryTransfer(SummaryTransfer.createOutline(before), null);
+    assertThat(runTransfer(first, before)).isEqualTo(before.getByteCount());
+    SummaryTransfer second =
+        new SummaryTransfer(SummaryTransfer.createOutline(after), first.getSummary());
+    assertThat(runTransfer(second, after)).isBetween(1L, 3L * BloomFilter.BLOCK_WORDS * Long.BYTES);
+    assertThat(first.getSummary().toProto()).isEqualTo(before.toProto());
+    assertThat(second.getSummary().toProto()).isEqualTo(after.toProto());
+  }
+
+  @Test
+  void transferFailsIfTheSummaryChangesOrTheOutlineIsMalformed() {
+    SummaryProto.Outline outline = SummaryTransfer.createOutline(createNumberSummary(1_000));
+    assertThatThrownBy(
+            () -> runTransfer(new SummaryTransfer(outline, null), createNumberSummary(1_001)))
+        .isInstanceOf(PeerQueryException.class);
+    DataSummary summary = createNumberSummary(1_000);
+    ByteFuzzer.fuzzMutations(
+        outline.toByteArray(),
+        bytes ->
+            runTransfer(
+                new SummaryTransfer(parseMessage(SummaryProto.Outline.parser(), bytes), summary),
+                summary));
+  }
+
+  /** Returns the number of bytes transferred. */
+  private static long runTransfer(SummaryTransfer transfer, DataSummary source) {
+    long byteCount = 0;
+    while (!transfer.listNextBlocks().isEmpty()) {
+      byte[] blocks = SummaryTransfer.readBlocks(source, transfer.listNextBlocks());
+      transfer.addBlocks(blocks);
+      byteCount += blocks.length;
+    }
+    return byteCount;
+  }
+
+  private static DataSummary createNumberSummary(int valueCount) {
+    return DataSummary.createEmpty(valueCount, Schema.UNKNOWN, _ -> {})
+        .withFilter(0, createFilter(LongStream.range(0, valueCount).boxed()))
+        .withFilter(1, createFilter(Stream.of("Goethe")));
+  }
+
+  private static BloomFilter createFilter(Stream<?> values) {
+    BloomFilter.Entries entries = new BloomFilter.Entries();
+    values.forEach(entries::addValue);
+    return entries.createFilter();
+  }
+
+  private static List<Selection.Filter> createFilters(String... names) {
+    return List.of(new Selection.Filter(0, Domain.ofPoints(List.of(names))));
+  }
+
+  private static PeerSubquery selectTables(int... tableIndexes) {
+    List<Goal> goals =
+        Arrays.stream(tableIndexes)
+            .mapToObj(table -> Subqueries.createGoal(List.of(Subqueries.createAtom(table, 0)), 0))
+            .toList();
+    return new PeerSubquery(
+        "bonn",
+        GoalCodec.encodeSubquery(new Subquery(Schema.UNKNOWN.fingerprint(), goals)),
+        List.of());
   }
 
   private static DataSummary decodeSummary(byte[] payload) {

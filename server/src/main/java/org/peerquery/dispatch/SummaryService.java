@@ -1,0 +1,94 @@
+package org.peerquery.dispatch;
+
+import static org.peerquery.wire.Messages.parseMessage;
+
+import com.github.benmanes.caffeine.cache.AsyncCache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Deadline;
+import org.peerquery.proto.SummaryProto;
+import org.peerquery.storage.scheduler.SubqueryEvaluator;
+import org.peerquery.storage.summary.DataSummary;
+import org.peerquery.storage.summary.SummaryTransfer;
+import org.peerquery.transport.Message;
+import org.peerquery.transport.RequestHandler;
+import org.peerquery.transport.Transport;
+import org.peerquery.wire.Messages;
+
+/**
+ * Answers the requests of a {@link SummaryTransfer}, for this peer or as the relay of another. A
+ * relay caches the blocks, so that a peer sends each once however many coordinators there are.
+ * Confined to the event loop.
+ */
+final class SummaryService implements RequestHandler {
+  static final long TIMEOUT_MILLIS = 10_000;
+  private static final long CACHE_BYTES = Runtime.getRuntime().maxMemory() / 16;
+  private static final Duration CACHE_DURATION = Duration.ofMinutes(1);
+
+  private final Transport transport;
+  private final SubqueryEvaluator evaluator;
+
+  /** By request, which holds the hashes of its blocks. Most peers never create it. */
+  private @Nullable AsyncCache<ByteString, byte[]> blocks;
+
+  SummaryService(Transport transport, SubqueryEvaluator evaluator) {
+    this.transport = transport;
+    this.evaluator = evaluator;
+  }
+
+  @Override
+  public CompletableFuture<byte[]> handleRequest(Message message) {
+    var request = parseMessage(SummaryProto.SummaryRequest.parser(), message.payload());
+    if (request.getPeer().equals(transport.getLocalName())) {
+      CompletableFuture<@Nullable DataSummary> summary = new CompletableFuture<>();
+      evaluator.findCurrentSummary(summary::complete);
+      return summary.thenApply(current -> readSummary(current, request));
+    }
+    if (request.getBlocksCount() == 0) {
+      return forwardRequest(request.getPeer(), message.payload());
+    }
+    return getBlocks()
+        .get(
+            Messages.wrapBytes(message.payload()),
+            (_, _) -> forwardRequest(request.getPeer(), message.payload()))
+        .thenApply(
+            bytes -> {
+              if (bytes.length == 0) {
+                getBlocks().synchronous().invalidate(Messages.wrapBytes(message.payload()));
+              }
+              return bytes;
+            });
+  }
+
+  private static byte[] readSummary(
+      @Nullable DataSummary summary, SummaryProto.SummaryRequest request) {
+    if (summary == null) {
+      return new byte[0];
+    }
+    return request.getBlocksCount() == 0
+        ? SummaryTransfer.createOutline(summary).toByteArray()
+        : SummaryTransfer.readBlocks(summary, request.getBlocksList());
+  }
+
+  private CompletableFuture<byte[]> forwardRequest(String peer, byte[] payload) {
+    return transport
+        .sendRequest(peer, Dispatchers.SUMMARY, payload, Deadline.afterMillis(TIMEOUT_MILLIS))
+        .exceptionally(_ -> new byte[0]);
+  }
+
+  private AsyncCache<ByteString, byte[]> getBlocks() {
+    if (blocks == null) {
+      blocks =
+          Caffeine.newBuilder()
+              .executor(Runnable::run)
+              .maximumWeight(CACHE_BYTES)
+              .weigher((ByteString key, byte[] value) -> key.size() + value.length)
+              .expireAfterWrite(CACHE_DURATION)
+              .buildAsync();
+    }
+    return blocks;
+  }
+}
