@@ -38,7 +38,7 @@ paths:
   /v1/peers/{name}:
     parameters: [{$ref: "#/components/parameters/Name"}]
     get:
-      summary: Returns a peer's layout.
+      summary: Returns a peer's layout and, unless a version is named, its snapshot.
       x-access: query
       parameters: [{$ref: "#/components/parameters/Version"}]
       responses:
@@ -74,6 +74,22 @@ paths:
       x-access: query
       responses:
         "200": {$ref: "#/components/responses/Object"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/snapshots:
+    get:
+      summary: Lists the current snapshot of each snapshot member, with its age and copies.
+      x-access: query
+      responses:
+        "200":
+          description: The snapshots, sorted by peer.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [data_version, snapshots]
+                properties:
+                  data_version: {type: integer}
+                  snapshots: {type: array, items: {$ref: "#/components/schemas/Snapshot"}}
         default: {$ref: "#/components/responses/Error"}
   /v1/invitations/{id}:
     parameters: [{name: id, in: path, required: true, schema: {type: string}}]
@@ -322,11 +338,12 @@ components:
     StringLists: {type: array, items: {$ref: "#/components/schemas/Strings"}}
     Answer:
       type: object
-      required: [status, version, columns, rows, sources, warnings, covered, unreached, excluded]
+      required: [status, version, data_version, columns, rows, sources, warnings, covered, unreached, excluded]
       properties:
         status: {type: string, enum: [complete, partial]}
         query_id: {type: string, description: Identifies the query in the logs.}
         version: {type: integer}
+        data_version: {type: integer, description: Fixes the snapshot of every snapshot member.}
         columns: {$ref: "#/components/schemas/Strings"}
         rows: {type: array, items: {type: array}}
         sources: {$ref: "#/components/schemas/StringLists"}
@@ -424,11 +441,26 @@ components:
             type: object
             required: [name, source, target]
             properties: {name: {type: string}, source: {type: string}, target: {type: string}}
+    Snapshot:
+      type: object
+      required: [peer, id, data_version, published_at, age_seconds, byte_count, mirrors, pending_mirrors, missing_mirror_count, suspended]
+      properties:
+        peer: {type: string}
+        id: {type: string, description: A hash of the rows and the layout.}
+        data_version: {type: integer, description: The data version that its publish made.}
+        published_at: {type: string, description: "When its export began, in ISO 8601."}
+        age_seconds: {type: integer}
+        byte_count: {type: integer, description: The size of one copy.}
+        mirrors: {$ref: "#/components/schemas/Strings", description: "The members that have stored a copy, running or not."}
+        pending_mirrors: {$ref: "#/components/schemas/Strings", description: The assigned mirrors that have no copy yet.}
+        missing_mirror_count: {type: integer, description: How many mirrors the network has not found yet.}
+        suspended: {type: boolean, description: True from `peer recover` until the peer publishes again.}
     Layout:
       type: object
       required: [name, tables]
       properties:
         name: {type: string}
+        snapshot: {$ref: "#/components/schemas/Snapshot", description: Absent for a live member.}
         tables:
           type: array
           items:
@@ -555,3 +587,4 @@ components:
         open_connections: {type: integer}
         uptime_seconds: {type: integer}
         access: {type: string, enum: [query, admin]}
+        snapshots: {type: array, items: {$ref: "#/components/schemas/Snapshot"}, description: "This peer's own, and those that it mirrors."}

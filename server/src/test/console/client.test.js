@@ -37,6 +37,17 @@ for (const [part, prefix] of [
   });
 }
 
+test("the snapshots are listed with their age and copies, the peer's own first", async (context) => {
+  const page = await openConsole(context, browser, url, TOKEN);
+  await page.getByRole("link", { name: "Snapshots" }).press("Enter");
+  await waitForText(page, "2 hours ago");
+  assert.deepEqual(await page.locator("td:visible").allTextContents(), [
+    ...["archive_59", "45 seconds ago", "1,440 MB", "archive_59, archive_1", ""],
+    ...["archive_0", "2 hours ago", "1,440 MB", "archive_0, archive_1", "no copy yet at archive_2"],
+  ]);
+  await saveScreenshot(page, "snapshots");
+});
+
 test("signing out reaches the other tabs", async (context) => {
   const page = await openConsole(context, browser, url, TOKEN);
   const otherPage = await page.context().newPage();

@@ -41,7 +41,12 @@ test("the demo's link leads to a saved search, by keyboard", async (context) => 
   await page.keyboard.type(GOETHE_SEARCH.param);
   await page.keyboard.press("Enter");
   await waitForText(page, /Complete answer.*8 rows.*8 archives.*version 1/);
-  assert.deepEqual(await page.locator("nav a").allTextContents(), ["Search", "SQL", "Tables"]);
+  assert.deepEqual(await page.locator("nav a").allTextContents(), [
+    "Search",
+    "SQL",
+    "Tables",
+    "Snapshots",
+  ]);
 
   for (let count = 0; (await page.locator(":focus").textContent()) !== "vienna"; count++) {
     assert.ok(count < 30, "Tab does not reach the source of the row from vienna");

@@ -104,6 +104,18 @@ export async function startMockPeer(peerCount, rowCount) {
     }),
     [`/v1/network?version=${VERSION}`]: JSON.stringify(network),
     "/v1/query": JSON.stringify(answer),
+    "/v1/snapshots": JSON.stringify({
+      snapshots: [network.peers[0].name, name].map((peer, index) => ({
+        peer,
+        published_at: "2027-01-08T10:00:00Z",
+        age_seconds: [7300, 45][index],
+        byte_count: 1_440_000_000,
+        mirrors: ["archive_1"],
+        pending_mirrors: index === 0 ? ["archive_2"] : [],
+        missing_mirror_count: 0,
+        suspended: false,
+      })),
+    }),
   };
   /** Unless `prefix` is null, a query gets only that text. @type {{prefix: string | null}} */
   const stall = { prefix: null };

@@ -17,6 +17,9 @@ import { parseExactJson } from "./cells.js";
  * @typedef {{name: string, type: string, local: boolean, indexed: boolean,
  *   references: string | null}} Column
  * @typedef {{name: string, columns: Column[]}} Table
+ * @typedef {{peer: string, published_at: string, age_seconds: number, byte_count: number,
+ *   mirrors: string[], pending_mirrors: string[], missing_mirror_count: number,
+ *   suspended: boolean}} Snapshot
  * @typedef {{version: number, author: string, saved_at: string, sql: string | null}} Revision
  * @typedef {{version: number, warnings: string[]}} Change
  * @typedef {{name: string, null_count: number, invalid_count: number | null, lost_count: number,
@@ -110,6 +113,11 @@ export class ApiClient {
     });
     const answer = parseExactJson(json);
     return { ...answer, version: Number(answer.version.digits) };
+  }
+
+  /** @returns {Promise<Snapshot[]>} */
+  async listSnapshots() {
+    return (await this.#requestJson("v1/snapshots")).snapshots;
   }
 
   /** @param {string} name @returns {Promise<Revision[]>} oldest first */

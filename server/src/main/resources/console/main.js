@@ -5,6 +5,7 @@ import { formatLink, readCurrentLink } from "./links.js";
 import { createMappingView } from "./mapping-view.js";
 import { createSearchView } from "./search-view.js";
 import { signIn, signOut } from "./sign-in.js";
+import { createSnapshotView } from "./snapshot-view.js";
 import { createSqlView } from "./sql-view.js";
 
 const session = await signIn();
@@ -14,6 +15,7 @@ const tabs = [
   createTab("search", "Search", createSearchView(session)),
   createTab("sql", "SQL", createSqlView(session)),
   createTab("tables", "Tables", createLayoutView(session)),
+  createTab("snapshots", "Snapshots", createSnapshotView(session)),
   ...(session.access === "admin"
     ? [createTab("mappings", "Mappings", createMappingView(session))]
     : []),

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.peerquery.cli.query.AnswerPrinter;
 import org.peerquery.client.PeerClient;
 import org.peerquery.model.PeerQueryException;
@@ -36,7 +37,11 @@ final class StatusCommand extends ClientCommand {
   protected int callPeer(PeerClient client) throws IOException {
     JsonNode status = client.getJson("/v1/status");
     for (var field : status.properties()) {
-      printField(field.getKey(), field.getValue());
+      if (field.getKey().equals("snapshots")) {
+        field.getValue().forEach(snapshot -> printSnapshot(snapshot, status.path("name").asText()));
+      } else {
+        printField(field.getKey(), field.getValue());
+      }
     }
     try {
       printLayoutStatus(
@@ -77,6 +82,37 @@ final class StatusCommand extends ClientCommand {
           "scan_truncated",
           "after " + String.join(", ", truncatedTables) + "; raise --scan-seconds");
     }
+  }
+
+  private void printSnapshot(JsonNode snapshot, String localName) {
+    String owner = snapshot.path("peer").asText();
+    Duration age = Duration.ofSeconds(snapshot.path("age_seconds").asLong());
+    List<String> copies = new ArrayList<>(List.of(owner));
+    copies.addAll(AnswerPrinter.listTexts(snapshot.path("mirrors")));
+    List<String> parts = new ArrayList<>();
+    parts.add(
+        String.format(
+            Locale.ROOT,
+            "%d:%02d:%02d old, %d bytes",
+            age.toHours(),
+            age.toMinutesPart(),
+            age.toSecondsPart(),
+            snapshot.path("byte_count").asLong()));
+    parts.add("copies at " + String.join(", ", copies));
+    if (!snapshot.path("pending_mirrors").isEmpty()) {
+      parts.add(
+          "none yet at "
+              + String.join(", ", AnswerPrinter.listTexts(snapshot.path("pending_mirrors"))));
+    }
+    if (snapshot.path("missing_mirror_count").asInt() > 0) {
+      parts.add("mirrors to be found: " + snapshot.path("missing_mirror_count"));
+    }
+    if (snapshot.path("suspended").asBoolean()) {
+      parts.add("suspended until its next publish");
+    }
+    boolean isOwn = owner.equals(localName);
+    printLine(
+        isOwn ? "snapshot" : "mirror_of", (isOwn ? "" : owner + ": ") + String.join("; ", parts));
   }
 
   private void printField(String name, JsonNode value) {

@@ -7,8 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.peerquery.model.ErrorCode;
+import org.peerquery.model.Manifests;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.registry.MappingRevision;
 import org.peerquery.registry.NetworkListing;
@@ -35,9 +37,17 @@ final class GraphRoutes {
         Access.QUERY,
         call -> {
           String peer = call.getPathParameter("name");
+          // A read of a named version needs no majority, so it omits the current snapshot.
+          CompletableFuture<Manifests> manifests =
+              call.getVersion().isPresent()
+                  ? CompletableFuture.completedFuture(Manifests.EMPTY)
+                  : registry.readManifests(peer, call.createReadDeadline());
           return registry
               .getLayout(peer, call.getVersion(), call.createReadDeadline())
-              .thenApply(layout -> LayoutJson.encodeLayout(peer, layout));
+              .thenCombine(
+                  manifests,
+                  (layout, current) ->
+                      LayoutJson.encodeLayout(peer, layout, current.findSnapshotManifest(peer)));
         });
     routes.addRoute(
         "DELETE",

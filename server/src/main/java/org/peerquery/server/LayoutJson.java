@@ -9,6 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Column;
 import org.peerquery.model.Layout;
+import org.peerquery.model.Manifest;
 import org.peerquery.model.Row;
 import org.peerquery.model.Table;
 import org.peerquery.model.Values;
@@ -17,11 +18,17 @@ import org.peerquery.model.Values;
 final class LayoutJson {
   private LayoutJson() {}
 
-  static ApiResponse encodeLayout(String peer, Layout layout) {
+  static ApiResponse encodeLayout(String peer, Layout layout, @Nullable Manifest manifest) {
     return ApiResponse.ofFields(
         200,
         json -> {
           json.writeStringField("name", peer);
+
+          if (manifest != null) {
+            json.writeObjectFieldStart("snapshot");
+            SnapshotRoutes.writeSnapshot(json, manifest);
+            json.writeEndObject();
+          }
           writeObjects(json, "tables", layout.tables(), table -> writeTable(json, table));
         });
   }

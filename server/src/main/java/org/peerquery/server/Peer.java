@@ -91,6 +91,7 @@ public final class Peer implements AutoCloseable {
       GraphRoutes.addRoutes(
           routes, registry, removed -> hasLeft |= removed.equals(settings.name()));
       MembershipRoutes.addRoutes(routes, registry);
+      SnapshotRoutes.addRoutes(routes, registry);
       CheckRoutes.addRoutes(
           routes,
           registry,

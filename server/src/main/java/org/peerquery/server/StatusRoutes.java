@@ -82,6 +82,7 @@ final class StatusRoutes {
           json.writeNumberField(
               "uptime_seconds", TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos));
           json.writeStringField("access", formatName(access));
+          SnapshotRoutes.writeSnapshots(json, registry.getLocalManifests());
         });
   }
 

@@ -1,0 +1,58 @@
+/** Lists the age and the copies of each member's snapshot, this peer's first. */
+import { createElement, createNote, createTable, formatCount } from "./dom.js";
+
+/** @type {[Intl.RelativeTimeFormatUnit, number][]} */
+const AGE_UNITS = [
+  ["day", 86_400],
+  ["hour", 3600],
+  ["minute", 60],
+];
+
+/** @param {import("./sign-in.js").Session} session @returns {import("./links.js").View} */
+export function createSnapshotView(session) {
+  const element = createElement("section");
+  async function openLink() {
+    const snapshots = await session.client.listSnapshots();
+    snapshots.sort((a, b) => Number(b.peer === session.name) - Number(a.peer === session.name));
+    element.replaceChildren(
+      createNote(
+        snapshots.length === 0
+          ? "No archive publishes snapshots. Each query reads the archives' databases."
+          : "Queries read these archives as of their last publish, from any copy that is running. Other archives are read live.",
+      ),
+    );
+    if (snapshots.length > 0) {
+      const headings = ["Archive", "Published", "Size", "Copies", "Notes"];
+      element.append(createTable(headings, snapshots.map(createRow)));
+    }
+  }
+  return { element, openLink };
+}
+
+/** @param {import("./api.js").Snapshot} snapshot */
+function createRow(snapshot) {
+  const [unit, unitSeconds] = AGE_UNITS.find(([, seconds]) => snapshot.age_seconds >= seconds) ?? [
+    "second",
+    1,
+  ];
+  const age = new Intl.RelativeTimeFormat("en").format(
+    -Math.floor(snapshot.age_seconds / unitSeconds),
+    unit,
+  );
+  const time = snapshot.published_at;
+  return [
+    snapshot.peer,
+    createElement("time", { dateTime: time, title: new Date(time).toLocaleString() }, age),
+    `${(snapshot.byte_count / 1e6).toLocaleString("en", { maximumSignificantDigits: 3 })} MB`,
+    [snapshot.peer, ...snapshot.mirrors].join(", "),
+    [
+      snapshot.pending_mirrors.length > 0 &&
+        `no copy yet at ${snapshot.pending_mirrors.join(", ")}`,
+      snapshot.missing_mirror_count > 0 &&
+        `${formatCount(snapshot.missing_mirror_count, "mirror")} to be found`,
+      snapshot.suspended && "suspended until its next publish",
+    ]
+      .filter(Boolean)
+      .join("; "),
+  ];
+}
