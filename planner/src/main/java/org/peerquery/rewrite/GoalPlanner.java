@@ -126,6 +126,14 @@ final class GoalPlanner {
         search::getRecursions);
   }
 
+  /** Runs the search alone, and returns whether it ends in time and without a gap. */
+  boolean closesSearch() {
+    return findRecursions().isEmpty()
+        && !search.isTimedOut()
+        && !abortDeadline.isExpired()
+        && search.listGaps().isEmpty();
+  }
+
   private void runSearch() {
     int peerIndex = graph.getPeerIndex(root.peer());
     CompiledPeer peer = graph.getPeer(peerIndex);

@@ -21,6 +21,7 @@ import org.peerquery.rewrite.graph.CompiledPeer;
 import org.peerquery.rewrite.search.Recursion;
 import org.peerquery.rewrite.term.Goals;
 import org.peerquery.rewrite.unfold.RuleSet;
+import org.peerquery.rewrite.unfold.Unfolder;
 import org.peerquery.rewrite.unfold.Workspace;
 
 /**
@@ -70,6 +71,20 @@ public final class RecursionFinder {
       }
     }
     return candidates;
+  }
+
+  /** Returns whether the rewriting of {@code query} ends by {@code deadline}, and leaves no gap. */
+  public boolean closesRewriting(MappingGraph graph, String peer, Query query, Deadline deadline) {
+    CompiledGraph compiled = graphs.compileGraph(graph);
+    Unfolder.Unfolding unfolding =
+        GoalSplitter.unfoldQuery(query, compiled.getPeer(compiled.getPeerIndex(peer)), workspace);
+    return unfolding.complete()
+        && unfolding.goals().stream()
+            .allMatch(
+                goal ->
+                    new GoalPlanner(
+                            compiled, new RootGoal(peer, workspace.minimizeGoal(goal)), deadline)
+                        .closesSearch());
   }
 
   /**

@@ -49,6 +49,10 @@ final class ColumnGraph {
     }
   }
 
+  MappingGraph getGraph() {
+    return graph;
+  }
+
   List<Edge> getEdges() {
     return edges;
   }

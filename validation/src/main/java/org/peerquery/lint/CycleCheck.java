@@ -44,6 +44,9 @@ final class CycleCheck {
   private final Set<State> visited = new HashSet<>();
   private final Deque<Visit> queue = new ArrayDeque<>();
 
+  /** An unbounded walk without a changed mapping, if the search met one. */
+  private @Nullable List<Edge> earlierCycle;
+
   private CycleCheck(ColumnGraph columns, List<Edge> edges, Predicate<String> isChanged) {
     this.columns = columns;
     this.isChanged = isChanged;
@@ -64,12 +67,41 @@ final class CycleCheck {
       Finding finding =
           starts.isEmpty()
               ? null
-              : new CycleCheck(columns, component, isChanged).searchFrom(starts);
+              : new CycleCheck(columns, component, isChanged).checkComponent(component, starts);
       if (finding != null) {
         findings.add(finding);
       }
     }
     return findings;
+  }
+
+  /** A one-way function is refused on any cycle. Other cycles get a second, exact test. */
+  private @Nullable Finding checkComponent(List<Edge> component, List<Edge> starts) {
+    Finding finding = searchFrom(starts);
+    if ((finding == null && earlierCycle == null)
+        || component.stream()
+            .flatMap(edge -> edge.flow().steps().stream())
+            .anyMatch(Conversion.Irreversible.class::isInstance)) {
+      return finding;
+    }
+    if (ClosureProof.provesClosure(columns.getGraph(), component)) {
+      return null;
+    }
+    if (finding != null || earlierCycle == null) {
+      return finding;
+    }
+    // The search did not follow values through that cycle, which only the planner found finite.
+    List<Edge> unchanged =
+        component.stream().filter(edge -> !isChanged.test(edge.mapping().name())).toList();
+    return ClosureProof.provesClosure(columns.getGraph(), unchanged)
+        ? createFinding(
+            starts.getFirst(),
+            "together with the functions on the cycle through "
+                + columns.formatSource(earlierCycle.getFirst())
+                + " in '"
+                + earlierCycle.getFirst().mapping().name()
+                + "', a value can change on every round; apply the inverse function on the way back, or write FROM ONLY")
+        : null;
   }
 
   private @Nullable Finding searchFrom(List<Edge> starts) {
@@ -85,6 +117,8 @@ final class CycleCheck {
             .forEach(edge -> followEdge(visit.state(), edge, visit));
       } else if (cycle.stream().anyMatch(edge -> isChanged.test(edge.mapping().name()))) {
         return describeCycle(cycle);
+      } else {
+        earlierCycle = cycle;
       }
       if (visited.size() > MAX_STATE_COUNT) {
         return createFinding(

@@ -39,7 +39,7 @@ final class RecursionSearch {
   private static final int MAX_ATTEMPT_COUNT = 2;
 
   /** The widest query, within what the planner accepts. */
-  private static final int MAX_COLUMN_COUNT = 48;
+  static final int MAX_COLUMN_COUNT = 48;
 
   /** The rewriting of one query, and the chases of one cycle, each get this part of the time. */
   private static final int TIME_DIVISOR = 2;

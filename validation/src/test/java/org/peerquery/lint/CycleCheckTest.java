@@ -52,6 +52,8 @@ class CycleCheckTest {
       x = MAKE_KEY('k', LOWER(x))                                  ~ x = x
       y = LOWER(x)                                                 ~ x = x
       x = NULLIF(x, '?')                                           ~ x = x
+          x, y = y, y                                                  ~ y = PARSE_TEXT('{};{}', FORMAT_TEXT('a{}, {}', y, y), 1)
+          x = FORMAT_TEXT('{}, {}', x, y)                              ~ x = PARSE_TEXT('{} {}', x, 1)
       code, x = 8, LOWER(x) WHERE code = 7                         ~ code, x = code, x
       code, x = 1, 'gnd:' || x; code, x = 2, y                     ~ x = PARSE_TEXT('gnd:{}', x, 1) WHERE code = 1; y = x WHERE code IN (2, 3)
       """)
@@ -75,9 +77,9 @@ class CycleCheckTest {
       x = 'gnd:' || x                                     ~ x = x                                    ~ neither cancel
       x = PARSE_TEXT('gnd:{}', x, 1)                      ~ x = x                                    ~ neither cancel
       x = 'gnd:' || x                                     ~ x = PARSE_TEXT('gnd{}', x, 1)            ~ neither cancel
-      x = FORMAT_TEXT('{}, {}', x, y)                     ~ x = PARSE_TEXT('{}, {}', x, 1) || '!'    ~ neither cancel
+      x = FORMAT_TEXT('{}, {}', x, y)                     ~ x, y = PARSE_TEXT('{}, {}', x, 1) || '!', 'y' ~ neither cancel
       x = x || ', a'                                      ~ x = 'b' || PARSE_TEXT('{}, {}', x, 1)    ~ neither cancel
-      x = FORMAT_TEXT('{}, {}', x, y)                     ~ x = PARSE_TEXT('{} {}', x, 1)            ~ neither cancel
+      x = FORMAT_TEXT('{}, {}', x, y)                     ~ x, y = PARSE_TEXT('{} {}', x, 1), 'y'    ~ neither cancel
       n = n * 10                                          ~ n = n / 100                              ~ neither cancel
       x = CAST(code + 1 AS TEXT)                          ~ code = CAST(x AS INTEGER)                ~ neither cancel
       code, x = 8, x || '!' WHERE code = 7                ~ code, x = CASE code WHEN 8 THEN 7 END, x ~ neither cancel
@@ -92,6 +94,17 @@ class CycleCheckTest {
     assertThatThrownBy(
             () -> MappingChecker.checkCycles(graph.getGraph(), List.of("a_to_b", "b_to_a")))
         .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void refusesAMappingThatMakesAProvenCycleUnbounded() {
+    graph.saveMapping(formatRules("a", "b", "x = FORMAT_TEXT('{}, {}', x, y)"));
+    graph.saveMapping(formatRules("b", "a", "x = PARSE_TEXT('{} {}', x, 1)"));
+    graph.saveMapping(formatRules("a", "c", "x = x"));
+
+    assertThatThrownBy(() -> graph.saveMapping(formatRules("c", "a", "x, y = x, 'y'")))
+        .hasMessageStartingWith("mapping 'c_to_a', line 1: ")
+        .hasMessageContaining("change on every round");
   }
 
   @Test

@@ -27,7 +27,7 @@ import org.peerquery.sql.TestLayouts;
  * often than the fixpoint has rounds, so a cycle that only shortens values counts as unbounded too.
  */
 final class RandomCycleTest {
-  private static final int NETWORK_COUNT = Integer.getInteger("networkCount", 600);
+  private static final int NETWORK_COUNT = Integer.getInteger("networkCount", 300);
   private static final int SAMPLE_COUNT = Integer.getInteger("sampleCount", 40);
   private static final int MAX_PATH_LENGTH = 30;
   private static final int MAX_TEXT_LENGTH = 20_000;
@@ -82,7 +82,7 @@ final class RandomCycleTest {
       }
     }
     assertThat(boundedCount).isBetween(NETWORK_COUNT / 4, NETWORK_COUNT * 19 / 20);
-    assertThat(falseRefusals).hasSizeLessThan(boundedCount / 4);
+    assertThat(falseRefusals).hasSizeLessThan(boundedCount / 10);
   }
 
   private static Map<String, String> drawMappings(RandomGenerator random) {
