@@ -226,7 +226,20 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/layout/accept:
     post:
-      summary: Publishes the tables and columns that are new in this peer's database. Returns them as `accepted`, with the `version`.
+      summary: Publishes the tables and columns that are new in this peer's database. Returns them as `accepted`, with the `version`. With `awaits_publish`, they appear with the next snapshot.
+      x-access: admin
+      responses:
+        "200": {$ref: "#/components/responses/Object"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/publish:
+    post:
+      summary: Publishes all that this peer's database has committed. Returns the `data_version` and the `mirrors` that hold the snapshot, once that is saved. After 503 it may still take effect.
+      x-access: admin
+      responses:
+        "200": {$ref: "#/components/responses/Object"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      summary: Returns the `progress` of a running publish, `next_publish_at`, and the `problem` that keeps the peer from publishing. Each may be null.
       x-access: admin
       responses:
         "200": {$ref: "#/components/responses/Object"}
@@ -578,7 +591,7 @@ components:
       properties:
         name: {type: string}
         ready: {type: boolean}
-        phase: {type: string, enum: [waiting_for_registry, warming_up, ready, not_member]}
+        phase: {type: string, enum: [waiting_for_registry, warming_up, publishing, ready, not_member]}
         roles: {type: array, items: {type: string, enum: [voter, relay, coordinator]}}
         member_count: {type: integer}
         highest_version: {type: integer}

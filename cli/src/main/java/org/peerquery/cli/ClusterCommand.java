@@ -10,8 +10,12 @@ import org.peerquery.cluster.Cluster;
 import org.peerquery.cluster.ClusterFile;
 import org.peerquery.cluster.ClusterInitializer;
 import org.peerquery.cluster.HostsFile;
+import org.peerquery.cluster.PublishDefaults;
 import org.peerquery.cluster.RoleCounts;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.PeerQueryException;
 import org.peerquery.reference.NetworkDirectory;
+import org.peerquery.storage.config.Publishing;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -73,9 +77,36 @@ final class ClusterCommand {
             "The coordinators of a new cluster. Default: sqrt(n) from 24 peers up, 2 from 4 peers up, else 0.")
     @Nullable Integer coordinatorCount;
 
+    @Option(
+        names = "--publish",
+        paramLabel = "MODE",
+        description =
+            "live or snapshot, for peers whose peer.yaml names none. DIR keeps it for later starts. Default: live.")
+    Publishing.@Nullable Mode publishMode;
+
+    @Option(
+        names = "--mirrors",
+        paramLabel = "N",
+        description =
+            "With --publish snapshot, the mirrors of each peer whose peer.yaml names none. Default: 0.")
+    @Nullable Integer mirrorCount;
+
+    @Nullable PublishDefaults findPublishDefaults() {
+      if (mirrorCount != null && publishMode != Publishing.Mode.SNAPSHOT) {
+        throw new PeerQueryException(
+            ErrorCode.INVALID_CONFIGURATION, "--mirrors needs --publish snapshot");
+      }
+      return publishMode == null
+          ? null
+          : new PublishDefaults(publishMode, mirrorCount == null ? 0 : mirrorCount);
+    }
+
     ClusterInitializer createInitializer(NetworkDirectory network) {
       return new ClusterInitializer(
-          network, stateDirectory, new RoleCounts(voterCount, relayCount, coordinatorCount));
+          network,
+          stateDirectory,
+          new RoleCounts(voterCount, relayCount, coordinatorCount),
+          findPublishDefaults());
     }
   }
 
@@ -99,6 +130,8 @@ final class ClusterCommand {
       Path clusterFile = stateDirectory.resolve(ClusterFile.FILE_NAME);
       if (host == null && !Files.exists(clusterFile)) {
         createInitializer(network).initializeLoopback(basePort);
+      } else if (findPublishDefaults() instanceof PublishDefaults defaults) {
+        ClusterFile.savePublishDefaults(stateDirectory, defaults);
       }
       try (Cluster cluster = openCluster()) {
         ClusterFile running =

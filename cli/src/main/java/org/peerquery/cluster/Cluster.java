@@ -68,13 +68,14 @@ public final class Cluster implements AutoCloseable {
                     network.root().toString(),
                     host,
                     jvmOptions,
+                    current.publishDefaults(),
                     current.peers()));
     List<Peer> localPeers = listLocalPeers(cluster, network);
     RuntimeCache cache = openCache();
     if (localPeers.size() >= MIN_PEER_COUNT_FOR_TRAINING && cache.needsTraining()) {
       CacheTrainer.tryTraining(cache, log);
     }
-    PeerLauncher launcher = new PeerLauncher(cache, jvmOptions);
+    PeerLauncher launcher = new PeerLauncher(cache, cluster.listPeerOptions());
     Deadline deadline = Deadline.afterMillis(START_TIMEOUT_MILLIS);
     Map<String, Peer> started = new ConcurrentHashMap<>();
     // An interrupted command must leave no process that "cluster down" cannot find.
@@ -205,7 +206,9 @@ public final class Cluster implements AutoCloseable {
               return current.withPeers(
                   List.of(
                       launchPeer(
-                          current, peer, new PeerLauncher(openCache(), current.jvmOptions()))));
+                          current,
+                          peer,
+                          new PeerLauncher(openCache(), current.listPeerOptions()))));
             })
         .getPeer(name);
   }

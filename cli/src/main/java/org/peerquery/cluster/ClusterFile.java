@@ -26,6 +26,7 @@ import org.peerquery.transport.Role;
  * @param network the NETWORK directory of the last {@code cluster up}
  * @param localHost the {@code --host} of the last {@code cluster up} on this copy
  * @param jvmOptions the extra JVM options of the last {@code cluster up}, as {@code ROLE=OPTION}
+ * @param publishDefaults those of the last command that had {@code --publish}, if any
  */
 public record ClusterFile(
     int formatVersion,
@@ -33,6 +34,7 @@ public record ClusterFile(
     String network,
     @Nullable String localHost,
     List<String> jvmOptions,
+    @Nullable PublishDefaults publishDefaults,
     List<ClusterFile.Peer> peers) {
   public static final String FILE_NAME = "cluster.json";
   static final int FORMAT_VERSION = 1;
@@ -163,6 +165,26 @@ public record ClusterFile(
                     ErrorCode.NOT_FOUND, "peer '" + name + "' is not in " + FILE_NAME));
   }
 
+  /** Saves {@code defaults} for all peers that start from now on. */
+  public static void savePublishDefaults(Path directory, PublishDefaults defaults)
+      throws IOException {
+    updateFile(
+        directory,
+        current ->
+            new ClusterFile(
+                current.formatVersion,
+                current.caFile,
+                current.network,
+                current.localHost,
+                current.jvmOptions,
+                defaults,
+                current.peers));
+  }
+
+  List<String> listPeerOptions() {
+    return publishDefaults == null ? jvmOptions : publishDefaults.addJvmOptions(jvmOptions);
+  }
+
   Optional<Peer> findPeer(String name) {
     return peers.stream().filter(peer -> peer.name().equals(name)).findFirst();
   }
@@ -173,6 +195,12 @@ public record ClusterFile(
     Stream.concat(peers.stream(), changedPeers.stream())
         .forEach(peer -> merged.put(peer.name(), peer));
     return new ClusterFile(
-        formatVersion, caFile, network, localHost, jvmOptions, List.copyOf(merged.values()));
+        formatVersion,
+        caFile,
+        network,
+        localHost,
+        jvmOptions,
+        publishDefaults,
+        List.copyOf(merged.values()));
   }
 }

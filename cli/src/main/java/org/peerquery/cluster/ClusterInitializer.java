@@ -25,6 +25,8 @@ import org.peerquery.server.PeerSettings;
 import org.peerquery.sql.MappingParser;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.config.PeerConfig;
+import org.peerquery.storage.config.Publishing;
+import org.peerquery.storage.snapshot.Snapshot;
 import org.peerquery.transport.Member;
 import org.peerquery.transport.Role;
 
@@ -40,9 +42,19 @@ public final class ClusterInitializer {
   private final NetworkDirectory network;
   private final ClusterDirectory directory;
   private final RoleCounts roleCounts;
+  private final @Nullable PublishDefaults publishDefaults;
   private final List<String> names;
 
   public ClusterInitializer(NetworkDirectory network, Path stateDirectory, RoleCounts roleCounts) {
+    this(network, stateDirectory, roleCounts, null);
+  }
+
+  public ClusterInitializer(
+      NetworkDirectory network,
+      Path stateDirectory,
+      RoleCounts roleCounts,
+      @Nullable PublishDefaults publishDefaults) {
+    this.publishDefaults = publishDefaults;
     this.network = network;
     this.directory = new ClusterDirectory(stateDirectory);
     this.roleCounts = roleCounts;
@@ -138,22 +150,26 @@ public final class ClusterInitializer {
             network.root().toString(),
             null,
             List.of(),
+            publishDefaults,
             peers);
     cluster.writeFile(directory.root());
     return cluster;
   }
 
   private Map<String, Layout> readLayouts() throws IOException {
-    return Parallel.mapAll(
-            names,
-            Parallel.CORE_COUNT,
-            name ->
-                Map.entry(
-                    name,
-                    Catalog.openCatalog(PeerConfig.loadFile(network.getPeerConfigFile(name)))
-                        .getLayout()))
+    return Parallel.mapAll(names, Parallel.CORE_COUNT, name -> Map.entry(name, readLayout(name)))
         .stream()
         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+  }
+
+  /** Returns the layout that the peer will publish, so that its start makes no new version. */
+  private Layout readLayout(String name) {
+    Publishing.Mode mode = publishDefaults == null ? Publishing.Mode.LIVE : publishDefaults.mode();
+    PeerConfig config =
+        PeerConfig.loadFile(
+            network.getPeerConfigFile(name), Publishing.createClusterDefaults(mode, 0));
+    Layout layout = Catalog.openCatalog(config).getLayout();
+    return config.publishesSnapshots() ? Snapshot.toSnapshotLayout(layout) : layout;
   }
 
   private void writeCertificates(List<String> hosts) throws IOException {

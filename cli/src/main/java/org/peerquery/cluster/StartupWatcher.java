@@ -127,7 +127,9 @@ final class StartupWatcher {
     long startNanos = System.nanoTime();
     while (true) {
       PeerPhase phase = client.fetchPhase(peer);
-      if ((phase != null && isExpected.test(phase)) || deadline.isExpired()) {
+      // A first publish takes as long as its database needs, and its failure ends the phase.
+      if ((phase != null && isExpected.test(phase))
+          || (deadline.isExpired() && phase != PeerPhase.PUBLISHING)) {
         return phase;
       }
       if (Optional.ofNullable(peer.pid())

@@ -194,6 +194,11 @@ public final class CheckService {
 
   private byte[] handleCount(Message request) {
     var count = parseMessage(ServiceProto.CountInvalidValuesRequest.parser(), request.payload());
+    if (catalog.getConfig().publishesSnapshots()) {
+      throw new PeerQueryException(
+          ErrorCode.UNAVAILABLE,
+          "'" + transport.getLocalName() + "' publishes snapshots, which hold no invalid values");
+    }
     Layout layout = catalog.getLayout();
     if (count.getLayoutFingerprint() != layout.computeFingerprint()) {
       throw new PeerQueryException(

@@ -264,7 +264,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       idleIntervalCount = idle.isFirst() ? 1 : idleIntervalCount + 1;
       if (upload != null
           || (isWriting && !idle.isFirst())
-          || idleIntervalCount >= KEEP_ALIVE_INTERVAL_COUNT) {
+          || (exchanges.isEmpty() && idleIntervalCount >= KEEP_ALIVE_INTERVAL_COUNT)) {
         closeChannel(context);
       }
     }

@@ -94,6 +94,8 @@ final class LayoutRoutes {
                     json -> {
                       json.writeNumberField("version", change.version());
                       writeStrings(json, "accepted", acceptedNames);
+                      json.writeBooleanField(
+                          "awaits_publish", catalog.getConfig().publishesSnapshots());
                     }))
         .completeOnTimeout(
             ApiResponse.ofError(

@@ -13,6 +13,7 @@ import org.peerquery.registry.Registry;
 import org.peerquery.storage.catalog.AcceptedLayout;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.config.PeerConfig;
+import org.peerquery.storage.config.Publishing;
 
 /**
  * This peer's catalog, restricted to the tables and columns that its administrator has accepted.
@@ -25,13 +26,13 @@ final class LayoutSource {
   private final Catalog catalog;
   private volatile boolean isRestricted;
 
-  LayoutSource(StateDirectory state, Path configFile) {
+  LayoutSource(StateDirectory state, Path configFile, Publishing defaults) {
     file = state.getAcceptedLayoutFile();
     AcceptedLayout accepted = file.loadLayout();
     isRestricted = accepted != null;
     catalog =
         Catalog.openForServing(
-            PeerConfig.loadFile(configFile),
+            PeerConfig.loadFile(configFile, defaults),
             accepted == null ? null : new Catalog.Acceptance(accepted, file::saveLayout));
   }
 

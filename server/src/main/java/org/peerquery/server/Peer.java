@@ -19,12 +19,16 @@ import org.peerquery.dispatch.LoopbackEvaluator;
 import org.peerquery.dryrun.CheckService;
 import org.peerquery.lint.LintGraphValidator;
 import org.peerquery.model.Deadline;
+import org.peerquery.publish.LiveEvaluator;
+import org.peerquery.publish.Publisher;
 import org.peerquery.registry.node.MemberDirectory;
 import org.peerquery.registry.node.RegistryNode;
 import org.peerquery.security.Identity;
 import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.config.Publishing;
 import org.peerquery.storage.scheduler.DatabaseEvaluator;
 import org.peerquery.storage.scheduler.EvaluatorCounters;
+import org.peerquery.storage.snapshot.SnapshotStore;
 import org.peerquery.transport.EventLoops;
 import org.peerquery.transport.NettyTransport;
 import org.slf4j.Logger;
@@ -48,18 +52,25 @@ public final class Peer implements AutoCloseable {
   private final MemberDirectory members;
   private final RegistryNode registry;
   private final RegistryPublisher publisher;
+  private final Publisher snapshotPublisher;
   private final Routes routes = new Routes();
   private volatile PeerPhase phase = PeerPhase.WAITING_FOR_REGISTRY;
   private volatile boolean hasLeft;
 
   public Peer(StateDirectory state, Path configFile, DispatchMode dispatchMode) throws IOException {
+    this(state, configFile, dispatchMode, Publishing.DEFAULT);
+  }
+
+  /** {@code defaults} supplies the snapshot settings that {@code configFile} omits. */
+  public Peer(StateDirectory state, Path configFile, DispatchMode dispatchMode, Publishing defaults)
+      throws IOException {
     settings = state.readSettings();
     try {
       components.add(state.acquireLock());
       // The database and TLS each load a native library, which takes most of the start-up time.
       CompletableFuture<LayoutSource> catalogOpening =
           CompletableFuture.supplyAsync(
-              () -> new LayoutSource(state, configFile),
+              () -> new LayoutSource(state, configFile, defaults),
               task -> Thread.ofPlatform().daemon().start(task));
       members = MemberDirectory.loadDirectory(state.path());
       EventLoopGroup eventLoops = addEventLoops(1);
@@ -70,15 +81,25 @@ public final class Peer implements AutoCloseable {
               new RegistryNode(members, identity, new LintGraphValidator(), transport, eventLoops));
       LayoutSource layoutSource = awaitCatalog(catalogOpening);
       Catalog catalog = layoutSource.getCatalog();
-      DatabaseEvaluator evaluator =
-          addComponent(new DatabaseEvaluator(catalog, state.getSummaryFile()));
-      evaluator.runWarmUp();
-      // With a second core, the compiler does not delay the first subqueries.
-      if (Runtime.getRuntime().availableProcessors() == 1) {
-        try (NettyTransport loopback = new NettyTransport(identity, members, eventLoops)) {
-          evaluator.repeatWarmUp(new LoopbackEvaluator(loopback, members, evaluator));
-        }
+      EvaluatorCounters evaluatorCounters = new EvaluatorCounters();
+      LiveEvaluator evaluator =
+          addComponent(
+              new LiveEvaluator(
+                  () -> new DatabaseEvaluator(catalog, state.getSummaryFile(), evaluatorCounters)));
+      if (!catalog.getConfig().publishesSnapshots()) {
+        warmUpDatabase(evaluator.openDatabase(), identity, eventLoops);
       }
+      SnapshotStore snapshots =
+          addComponent(new SnapshotStore(state.getSnapshotDirectory(), evaluatorCounters));
+      snapshotPublisher =
+          addComponent(
+              new Publisher(
+                  settings.name(),
+                  registry,
+                  catalog,
+                  snapshots,
+                  evaluator,
+                  state.getPublishLogFile()));
       Dispatcher dispatcher =
           Dispatchers.startDispatcher(dispatchMode, transport, members, evaluator);
       QueryRouter router =
@@ -97,6 +118,7 @@ public final class Peer implements AutoCloseable {
           registry,
           CheckService.startService(transport, members, registry, dispatcher, catalog));
       new LayoutRoutes(catalog, publisher).addRoutes(routes);
+      PublishRoutes.addRoutes(routes, snapshotPublisher);
       ConsoleRoutes.addRoutes(routes, catalog.getConfig().searches());
       new StatusRoutes(registry, transport, this::getPhase)
           .addRoutes(
@@ -106,8 +128,7 @@ public final class Peer implements AutoCloseable {
                 metrics.addCounters(router.getCounters());
                 for (EvaluatorCounters.Counter counter : EvaluatorCounters.Counter.values()) {
                   metrics.addCounter(
-                      counter.name().toLowerCase(Locale.ROOT),
-                      evaluator.getCounters().getTotal(counter));
+                      counter.name().toLowerCase(Locale.ROOT), evaluatorCounters.getTotal(counter));
                 }
               });
 
@@ -126,7 +147,14 @@ public final class Peer implements AutoCloseable {
       components.add(
           new HttpServer(
               httpAddress, httpsContext, routes, state.readTokens(), httpCounters, httpEventLoops));
-      var _ = publisher.getFirstPublication().thenRun(() -> prepareRouter(router, eventLoops));
+      var _ =
+          publisher
+              .getFirstPublication()
+              .thenRun(
+                  () -> {
+                    snapshotPublisher.startPublishing(publisher::publishChanges);
+                    prepareRouter(router, eventLoops);
+                  });
     } catch (IOException | RuntimeException failure) {
       closeComponents();
       throw failure;
@@ -139,7 +167,9 @@ public final class Peer implements AutoCloseable {
             || publisher.isRefused()
             || members.findMember(settings.name()) == null
         ? PeerPhase.NOT_MEMBER
-        : phase;
+        : phase == PeerPhase.READY && snapshotPublisher.isSwitchingMode()
+            ? PeerPhase.PUBLISHING
+            : phase;
   }
 
   /** Finishes the active HTTP requests, then stops. Other peers treat that like a crash. */
@@ -151,6 +181,17 @@ public final class Peer implements AutoCloseable {
 
   List<Routes.Route> listRoutes() {
     return routes.listRoutes();
+  }
+
+  private void warmUpDatabase(
+      DatabaseEvaluator evaluator, Identity identity, EventLoopGroup eventLoops) {
+    evaluator.runWarmUp();
+    // With a second core, the compiler does not delay the first subqueries.
+    if (Runtime.getRuntime().availableProcessors() == 1) {
+      try (NettyTransport loopback = new NettyTransport(identity, members, eventLoops)) {
+        evaluator.repeatWarmUp(new LoopbackEvaluator(loopback, members, evaluator));
+      }
+    }
   }
 
   /** Queries fail without the graph, so unlike the warm-up this step is never skipped. */

@@ -6,12 +6,18 @@ import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.dispatch.DispatchMode;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.storage.config.Publishing;
 import org.slf4j.LoggerFactory;
 
 /** The entry point of a peer's JVM. It loads no command line library, to keep the process small. */
 public final class PeerMain {
   /** The system property that names the {@link DispatchMode}. */
   public static final String DISPATCH_PROPERTY = "peerquery.dispatch";
+
+  /** The system properties with a cluster's defaults for {@code publish} and {@code mirrors}. */
+  public static final String PUBLISH_PROPERTY = "peerquery.publish";
+
+  public static final String MIRRORS_PROPERTY = "peerquery.mirrors";
 
   private PeerMain() {}
 
@@ -22,7 +28,11 @@ public final class PeerMain {
           new Peer(
               new StateDirectory(Path.of(arguments[0])),
               Path.of(arguments[1]),
-              DispatchMode.parseMode(System.getProperty(DISPATCH_PROPERTY, "auto")));
+              DispatchMode.parseMode(System.getProperty(DISPATCH_PROPERTY, "auto")),
+              Publishing.createClusterDefaults(
+                  Publishing.Mode.valueOf(
+                      System.getProperty(PUBLISH_PROPERTY, Publishing.Mode.LIVE.name())),
+                  Integer.getInteger(MIRRORS_PROPERTY, 0)));
       Runtime.getRuntime().addShutdownHook(new Thread(peer::close, "shutdown"));
     } catch (PeerQueryException exception) {
       exitWithError(exception.getMessage());

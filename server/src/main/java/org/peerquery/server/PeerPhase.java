@@ -7,6 +7,8 @@ public enum PeerPhase {
   /** The peer listens, and has not yet saved its address and layout in the registry. */
   WAITING_FOR_REGISTRY,
   WARMING_UP,
+  /** The peer answers queries, and has not yet published its first snapshot. */
+  PUBLISHING,
   READY,
   /** The other members refuse this peer, because it has left or was expelled. */
   NOT_MEMBER;

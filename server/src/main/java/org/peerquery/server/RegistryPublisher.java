@@ -12,6 +12,8 @@ import org.peerquery.model.Layout;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.registry.Registry;
 import org.peerquery.registry.SavedChange;
+import org.peerquery.registry.protocol.Tasks;
+import org.peerquery.storage.catalog.Catalog;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -92,11 +94,12 @@ final class RegistryPublisher {
                         .thenApply(_ -> change))
             .thenComposeAsync(
                 change -> {
-                  // The layout is null until the database has been readable.
-                  sentLayout = source.getCatalog().findLayout();
+                  sentLayout = findLiveLayout();
                   return sentLayout == null
                       ? CompletableFuture.completedFuture(change)
-                      : registry.publishLayout(sentLayout, deadline);
+                      : registry
+                          .publishLayout(sentLayout, deadline)
+                          .exceptionally(failure -> ignoreSnapshotConflict(failure, change));
                 },
                 executor)
             .whenCompleteAsync(
@@ -110,7 +113,7 @@ final class RegistryPublisher {
                   retryMillis = MIN_RETRY_MILLIS;
                   lastErrorCode = null;
                   firstPublication.complete(true);
-                  isPublishing = !Objects.equals(sentLayout, source.getCatalog().findLayout());
+                  isPublishing = !Objects.equals(sentLayout, findLiveLayout());
                   if (isPublishing) {
                     sendChanges();
                   } else {
@@ -119,6 +122,21 @@ final class RegistryPublisher {
                   }
                 },
                 executor);
+  }
+
+  /** Returns null until the database has been readable, and if each snapshot brings its layout. */
+  private @Nullable Layout findLiveLayout() {
+    Catalog catalog = source.getCatalog();
+    return catalog.getConfig().publishesSnapshots() ? null : catalog.findLayout();
+  }
+
+  /** The registry refuses a layout until the switch to live is committed, which then brings it. */
+  private static SavedChange ignoreSnapshotConflict(Throwable failure, SavedChange current) {
+    PeerQueryException coded = Tasks.convertFailure(failure);
+    if (coded.getCode() != ErrorCode.PRECONDITION_FAILED) {
+      throw coded;
+    }
+    return current;
   }
 
   private void scheduleRetry(@Nullable Throwable failure) {

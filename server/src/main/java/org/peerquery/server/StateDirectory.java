@@ -93,6 +93,14 @@ public record StateDirectory(Path path) {
     return new AcceptedLayoutFile(path.resolve("accepted-layout.json"));
   }
 
+  Path getSnapshotDirectory() {
+    return path.resolve("snapshots");
+  }
+
+  Path getPublishLogFile() {
+    return path.resolve("publish.state");
+  }
+
   Path getSummaryFile() {
     return path.resolve("summary.cache");
   }

@@ -27,8 +27,9 @@ final class PeerAcceptLayoutCommand extends ClientCommand {
                 + (names.isEmpty()
                     ? "nothing new"
                     : TextTable.escapeControls(String.join(", ", names)))
-                + "; the layout is saved in version "
-                + result.path("version").asText());
+                + (result.path("awaits_publish").asBoolean()
+                    ? "; `peerquery peer publish` or the next refresh publishes the layout"
+                    : "; the layout is saved in version " + result.path("version").asText()));
     return Main.EXIT_SUCCESS;
   }
 }

@@ -20,6 +20,7 @@ import picocli.CommandLine.Command;
       PeerRunCommand.class,
       PeerInitCommand.class,
       PeerAcceptLayoutCommand.class,
+      PeerPublishCommand.class,
       PeerImportCommand.class,
     })
 public final class PeerCommand {}

@@ -1,6 +1,5 @@
 package org.peerquery.cli.peer;
 
-import java.io.Console;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.Charset;
@@ -19,6 +18,7 @@ import org.peerquery.sql.Keywords;
 import org.peerquery.storage.config.PeerConfig;
 import org.peerquery.storage.draft.ConfigDraft;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -85,14 +85,9 @@ final class PeerImportCommand extends ReportingCommand {
       description = "text, integer, decimal, date or boolean (default: inferred).")
   private Map<String, ValueType> types = new HashMap<>();
 
-  @Option(
-      names = "--progress",
-      negatable = true,
-      description = "Draw a progress bar (default: on a terminal).")
-  private @Nullable Boolean progress;
+  @Mixin ProgressOption progressOption = new ProgressOption();
 
   @Override
-  @SuppressWarnings("SystemConsoleNull") // JDK 25 again returns null without a terminal.
   public Integer call() throws IOException {
     if (decimalSeparator != null && ".,".indexOf(decimalSeparator) < 0) {
       throw createUsageError("--decimal-separator must be a point or a comma.");
@@ -110,8 +105,7 @@ final class PeerImportCommand extends ReportingCommand {
       throw createUsageError(
           directory + " is a file. Name the peer's directory first, then the CSV files.");
     }
-    Console console = System.console();
-    boolean drawsProgress = progress != null ? progress : console != null && console.isTerminal();
+    boolean drawsProgress = progressOption.drawsProgress();
     ProgressBar progressBar = new ProgressBar(getErr());
     CsvImporter importer =
         new CsvImporter(

@@ -8,17 +8,29 @@ final class ProgressBar implements AutoCloseable {
 
   private final PrintWriter out;
   private int drawnPercent = -1;
+  private String drawnLabel = "";
 
   ProgressBar(PrintWriter out) {
     this.out = out;
   }
 
   void drawProgress(double share) {
+    drawProgress(share, "");
+  }
+
+  void drawProgress(double share, String label) {
     int percent = Math.min(100, (int) (100 * share));
-    if (percent != drawnPercent) {
+    if (percent != drawnPercent || !label.equals(drawnLabel)) {
+      // Blanks overwrite the rest of a longer label.
+      String suffix =
+          (label.isEmpty() ? "" : " " + label)
+              + " ".repeat(Math.max(0, drawnLabel.length() - label.length()));
+      drawnLabel = label;
       drawnPercent = percent;
       int filled = percent * BAR_WIDTH / 100;
-      out.printf("\r[%s%s] %3d%%", "#".repeat(filled), " ".repeat(BAR_WIDTH - filled), percent)
+      out.printf(
+              "\r[%s%s] %3d%%%s",
+              "#".repeat(filled), " ".repeat(BAR_WIDTH - filled), percent, suffix)
           .flush();
     }
   }

@@ -49,6 +49,10 @@ public record PeerConfig(
         List.of());
   }
 
+  public boolean publishesSnapshots() {
+    return publishing.mode() == Publishing.Mode.SNAPSHOT;
+  }
+
   /** A table name or {@code table.column}, with its line for error messages. */
   public record Name(String text, int line) {}
 

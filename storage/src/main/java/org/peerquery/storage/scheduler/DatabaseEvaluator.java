@@ -42,12 +42,19 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
   private final SharedSnapshots sharedSnapshots;
 
   public DatabaseEvaluator(Catalog catalog) {
-    this(catalog, null);
+    this(catalog, null, new EvaluatorCounters());
   }
 
   /** {@code summaryFile} keeps the filters of an SQLite database across restarts. */
-  public DatabaseEvaluator(Catalog catalog, @Nullable Path summaryFile) {
-    this(catalog, summaryFile, computeMemoryLimit(catalog), fitsPageCache(catalog.getConfig()));
+  public DatabaseEvaluator(
+      Catalog catalog, @Nullable Path summaryFile, EvaluatorCounters counters) {
+    this(
+        catalog,
+        summaryFile,
+        computeMemoryLimit(catalog),
+        fitsPageCache(catalog.getConfig()),
+        counters,
+        null);
   }
 
   /**

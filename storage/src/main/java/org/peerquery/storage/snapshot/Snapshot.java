@@ -120,6 +120,14 @@ public final class Snapshot implements SubqueryEvaluator {
     }
   }
 
+  /** Loads and compiles the subquery path with a few lookups. Blocks for up to a second. */
+  public void runWarmUp() {
+    DatabaseEvaluator started = startEvaluator();
+    if (started != null) {
+      started.runWarmUp();
+    }
+  }
+
   @Override
   public void submitBatch(List<Task> tasks, Consumer<List<Completion>> listener) {
     DatabaseEvaluator started = startEvaluator();

@@ -1,13 +1,13 @@
 package org.peerquery.storage.snapshot;
 
-import org.peerquery.storage.catalog.Catalog;
-import java.util.EnumMap;
-import org.peerquery.storage.scheduler.EvaluatorCounters;
 import java.io.IOException;
-import java.util.Map;
 import java.nio.file.Path;
-import org.peerquery.storage.config.PeerConfig;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.function.DoubleSupplier;
+import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.config.PeerConfig;
+import org.peerquery.storage.scheduler.EvaluatorCounters;
 
 /**
  * Publishes the database of {@code PEER_YAML} once into {@code STORE_DIRECTORY}, and prints the
@@ -24,7 +24,8 @@ final class PublishBenchmark {
       long startNanos = System.nanoTime();
       DoubleSupplier clock = () -> (System.nanoTime() - startNanos) / 1e9;
       Snapshot snapshot =
-          store.exportSnapshot(catalog, base, (phase, _, _) -> endSeconds.put(phase, clock.getAsDouble()));
+          store.exportSnapshot(
+              catalog, base, (phase, _, _) -> endSeconds.put(phase, clock.getAsDouble()));
       System.out.printf(
           "rows %d, bytes %d, summary bytes %d, phases end at %s, wall %.1f s, CPU %.1f s%n",
           snapshot.getRowCount(),

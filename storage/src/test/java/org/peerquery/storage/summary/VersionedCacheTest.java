@@ -40,6 +40,7 @@ import org.peerquery.storage.Subqueries;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.connector.Jdbc;
 import org.peerquery.storage.scheduler.DatabaseEvaluator;
+import org.peerquery.storage.scheduler.EvaluatorCounters;
 import org.peerquery.storage.scheduler.EvaluatorCounters.Counter;
 
 class VersionedCacheTest {
@@ -65,7 +66,7 @@ class VersionedCacheTest {
     file = directory.resolve("catalog.db");
     layout = catalog.getLayout();
     summaryFile = directory.resolve("summary.cache");
-    evaluator = new DatabaseEvaluator(catalog, summaryFile);
+    evaluator = new DatabaseEvaluator(catalog, summaryFile, new EvaluatorCounters());
     SqliteFixture.assumeWatchable(directory);
     evaluator.runWarmUp();
     waitForFilter("Herder");
@@ -140,7 +141,7 @@ class VersionedCacheTest {
     evaluator.close();
     Catalog catalog = SqliteFixture.openCatalog(directory, peerYaml);
     layout = catalog.getLayout();
-    evaluator = new DatabaseEvaluator(catalog, summaryFile);
+    evaluator = new DatabaseEvaluator(catalog, summaryFile, new EvaluatorCounters());
     evaluator.runWarmUp();
     waitUntil("the file has a stable version", () -> findSummary(evaluator) != null);
   }

@@ -1,0 +1,363 @@
+package org.peerquery.publish;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Deadline;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.Layout;
+import org.peerquery.model.Manifest;
+import org.peerquery.model.MirrorSet;
+import org.peerquery.model.PeerQueryException;
+import org.peerquery.registry.ManifestRegistry;
+import org.peerquery.registry.SavedChange;
+import org.peerquery.registry.protocol.Tasks;
+import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.snapshot.Snapshot;
+import org.peerquery.storage.snapshot.SnapshotProgress;
+import org.peerquery.storage.snapshot.SnapshotStore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Publishes this member's snapshots, and switches it between snapshots and live reads, on a thread
+ * of its own. Thread-safe.
+ *
+ * <p>A publish reads the manifest's version, exports, syncs, and then compares and sets that
+ * version, even if no row changed. A delayed earlier publish therefore cannot restore withdrawn
+ * rows. See journal/snapshot-store.md.
+ */
+public final class Publisher implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Publisher.class);
+  private static final long READ_TIMEOUT_MILLIS = 5000;
+  private static final long COMMIT_TIMEOUT_MILLIS = 30_000;
+  private static final Duration READ_RETRY_DELAY = Duration.ofSeconds(1);
+  private static final long CLOSE_TIMEOUT_MILLIS = 5000;
+
+  /** Bounds the effect of a change of the wall clock on the schedule. */
+  private static final Duration MAX_WAIT = Duration.ofMinutes(1);
+
+  private static final String SUSPENDED_MESSAGE =
+      "the state directory is older than the last publish, as after a restore, so nothing is published by itself. Check the database, then run `peerquery peer publish`";
+
+  /** An acknowledged publish. */
+  public record Receipt(SavedChange change, Manifest manifest) {}
+
+  private final String name;
+  private final ManifestRegistry registry;
+  private final Catalog catalog;
+  private final SnapshotStore store;
+  private final LiveEvaluator live;
+  private final PublishLog log;
+  private final SnapshotRetention retention;
+  private final RefreshSchedule schedule;
+  private final boolean publishesSnapshots;
+  private final Thread thread =
+      Thread.ofPlatform().name("publisher").daemon().unstarted(this::runLoop);
+  private final Semaphore wakeUps = new Semaphore(0);
+
+  /** Shared by the commands that have arrived since the last publish began. */
+  private final AtomicReference<@Nullable CompletableFuture<Receipt>> command =
+      new AtomicReference<>();
+
+  private volatile PublishStatus.@Nullable Progress progress;
+  private volatile @Nullable Instant nextPublishAt;
+  private volatile @Nullable String problem;
+  private volatile boolean isSwitchingMode;
+  private volatile boolean isClosed;
+  private Runnable liveListener = () -> {};
+  private boolean hasReadManifests;
+  private long committedVersion;
+
+  public Publisher(
+      String name,
+      ManifestRegistry registry,
+      Catalog catalog,
+      SnapshotStore store,
+      LiveEvaluator live,
+      Path logFile)
+      throws IOException {
+    this.name = name;
+    this.registry = registry;
+    this.catalog = catalog;
+    this.store = store;
+    this.live = live;
+    publishesSnapshots = catalog.getConfig().publishesSnapshots();
+    isSwitchingMode = publishesSnapshots;
+    log = new PublishLog(logFile);
+    retention = new SnapshotRetention(store, log);
+    schedule = new RefreshSchedule(catalog.getConfig().publishing(), new Random());
+    Snapshot last = store.findSnapshot(log.getLastSnapshotId());
+    if (last != null) {
+      last.runWarmUp();
+    }
+  }
+
+  /**
+   * Starts once the catalog is restricted to the accepted layout.
+   *
+   * @param onLive runs after each switch to live, from which on the layout is saved by itself
+   */
+  public void startPublishing(Runnable onLive) {
+    liveListener = onLive;
+    registry.addManifestListener(wakeUps::release);
+    thread.start();
+  }
+
+  /**
+   * Returns whether the publish that puts {@code publish} of peer.yaml into effect is under way.
+   */
+  public boolean isSwitchingMode() {
+    return isSwitchingMode;
+  }
+
+  /** Publishes all that the database has committed before this call. */
+  public CompletableFuture<Receipt> requestPublish() {
+    if (thread.getState() == Thread.State.NEW) {
+      throw new PeerQueryException(
+          ErrorCode.UNAVAILABLE,
+          "the peer has not reached the voters yet; repeat this once it is ready");
+    }
+    CompletableFuture<Receipt> next =
+        Objects.requireNonNull(
+            command.updateAndGet(waiting -> waiting != null ? waiting : new CompletableFuture<>()));
+    wakeUps.release();
+    if (isClosed) {
+      next.completeExceptionally(Tasks.createStoppedError());
+    }
+    return next.copy();
+  }
+
+  public PublishStatus getStatus() {
+    return new PublishStatus(progress, nextPublishAt, problem);
+  }
+
+  /** Cancels a running publish, which may still take effect if its manifest was sent. */
+  @Override
+  public void close() {
+    isClosed = true;
+    thread.interrupt();
+    try {
+      if (thread.isAlive()) {
+        thread.join(CLOSE_TIMEOUT_MILLIS);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    failCommand(Tasks.createStoppedError());
+  }
+
+  private void runLoop() {
+    try {
+      while (!isClosed) {
+        wakeUps.drainPermits();
+        Duration wait = updateLocalManifests() ? runDueWork() : READ_RETRY_DELAY;
+        var _ = wakeUps.tryAcquire(wait.toNanos(), TimeUnit.NANOSECONDS);
+      }
+    } catch (InterruptedException e) {
+      LOGGER.debug("The publisher has stopped", e);
+    }
+  }
+
+  /** Returns whether the local manifests have been read, and include this member's last commit. */
+  private boolean updateLocalManifests() {
+    try {
+      if (!hasReadManifests
+          || registry.getLocalManifests().getManifestVersion(name) < committedVersion) {
+        readManifest();
+        hasReadManifests = true;
+        committedVersion = 0;
+      }
+      return true;
+    } catch (PeerQueryException e) {
+      failCommand(e);
+      return false;
+    }
+  }
+
+  /** Returns the time until more work is due. */
+  private Duration runDueWork() {
+    Manifest manifest = registry.getLocalManifests().byMember().get(name);
+    boolean hasSnapshot = manifest != null && manifest.hasSnapshot();
+    // While a switch of the mode can still commit, commitManifest's choice holds.
+    if (!log.hasPendingRequest(manifest == null ? 0 : manifest.version())) {
+      selectMode(hasSnapshot);
+    }
+    Duration wait = Collections.min(List.of(MAX_WAIT, deleteExpiredSnapshots(manifest)));
+    Instant now = Instant.now();
+    Instant start =
+        schedule.findNextStart(
+            manifest, manifest != null && store.findSnapshot(manifest.snapshotId()) != null, now);
+    if (start != null && !log.knowsManifest(manifest)) {
+      start = null;
+      reportProblem(SUSPENDED_MESSAGE);
+    }
+    nextPublishAt = start;
+    if (start == null || hasSnapshot == publishesSnapshots) {
+      isSwitchingMode = false;
+    }
+    CompletableFuture<Receipt> requested = command.getAndSet(null);
+    if (requested == null && (start == null || start.isAfter(now))) {
+      return start == null ? wait : Collections.min(List.of(wait, Duration.between(now, start)));
+    }
+    runPublish(requested);
+    return Duration.ZERO;
+  }
+
+  /** {@code requested} is null for a publish without a command. */
+  private void runPublish(@Nullable CompletableFuture<Receipt> requested) {
+    Instant start = Instant.now();
+    Receipt receipt = null;
+    try {
+      receipt = publishWithRetry(requested != null);
+      problem = null;
+      receipt.change().warnings().forEach(LOGGER::warn);
+    } catch (RuntimeException e) {
+      PeerQueryException failure = isClosed ? Tasks.createStoppedError() : Tasks.convertFailure(e);
+      reportProblem(failure.getMessage());
+      if (failure.getCode() == ErrorCode.INTERNAL_ERROR) {
+        LOGGER.error("The publish failed", e);
+      }
+      if (requested != null) {
+        requested.completeExceptionally(failure);
+      }
+    }
+    progress = null;
+    schedule.recordPublish(start, Instant.now(), receipt != null);
+    if (requested != null && receipt != null) {
+      requested.complete(receipt);
+    }
+  }
+
+  /** An earlier publish that timed out can commit meanwhile, and then no other one can. */
+  private Receipt publishWithRetry(boolean isRequested) {
+    try {
+      return publishOnce(isRequested);
+    } catch (PeerQueryException e) {
+      if (e.getCode() != ErrorCode.PRECONDITION_FAILED) {
+        throw e;
+      }
+      return publishOnce(isRequested);
+    }
+  }
+
+  private Receipt publishOnce(boolean isRequested) {
+    Manifest base = readManifest();
+    if (!isRequested && !log.knowsManifest(base)) {
+      throw new PeerQueryException(ErrorCode.UNAVAILABLE, SUSPENDED_MESSAGE);
+    }
+    long requestId = new SecureRandom().nextLong() | 1;
+    long exportedAtMillis = System.currentTimeMillis();
+    Manifest draft;
+    Layout layout;
+    try {
+      if (publishesSnapshots) {
+        Snapshot snapshot = exportSnapshot(base);
+        layout = snapshot.getLayout();
+        draft =
+            Manifest.createDraft(
+                name,
+                requestId,
+                snapshot.getId(),
+                exportedAtMillis,
+                snapshot.getByteCount(),
+                MirrorSet.NONE);
+      } else {
+        layout = catalog.refreshLayout();
+        draft = Manifest.createWithoutSnapshot(name, requestId);
+      }
+      log.recordRequest(base, draft);
+    } catch (IOException e) {
+      isSwitchingMode = false;
+      throw new PeerQueryException(
+          ErrorCode.UNAVAILABLE,
+          "nothing was published, since the state directory cannot take the snapshot: "
+              + e.getMessage(),
+          e);
+    } catch (RuntimeException e) {
+      isSwitchingMode = false;
+      throw e;
+    }
+    return commitManifest(base, draft, layout);
+  }
+
+  private Snapshot exportSnapshot(@Nullable Manifest base) throws IOException {
+    Snapshot previous = base == null ? null : store.findSnapshot(base.snapshotId());
+    progress = new PublishStatus.Progress(SnapshotProgress.Phase.EXPORTING, 0, 0);
+    Snapshot snapshot =
+        store.exportSnapshot(
+            catalog,
+            previous,
+            (phase, completedCount, totalCount) ->
+                progress = new PublishStatus.Progress(phase, completedCount, totalCount));
+    if (previous == null) {
+      snapshot.runWarmUp();
+    }
+    return snapshot;
+  }
+
+  private Receipt commitManifest(@Nullable Manifest base, Manifest draft, Layout layout) {
+    // A query can name the new manifest before this member learns that it is committed.
+    selectMode(draft.hasSnapshot());
+    SavedChange change =
+        Tasks.awaitResult(
+            registry.commitManifest(
+                base == null ? 0 : base.version(),
+                draft,
+                layout,
+                Deadline.afterMillis(COMMIT_TIMEOUT_MILLIS)));
+    committedVersion = change.dataVersion();
+    if (!draft.hasSnapshot()) {
+      liveListener.run();
+    }
+    return new Receipt(change, draft);
+  }
+
+  private void selectMode(boolean usesSnapshots) {
+    if (usesSnapshots) {
+      live.close();
+    } else {
+      live.openDatabase();
+    }
+  }
+
+  private @Nullable Manifest readManifest() {
+    return Tasks.awaitResult(registry.readLocalManifests(Deadline.afterMillis(READ_TIMEOUT_MILLIS)))
+        .byMember()
+        .get(name);
+  }
+
+  private Duration deleteExpiredSnapshots(@Nullable Manifest manifest) {
+    try {
+      return Duration.ofNanos(retention.deleteExpiredSnapshots(manifest, System.nanoTime()));
+    } catch (IOException e) {
+      LOGGER.warn("Deleting a replaced snapshot failed, and is retried: {}", e.toString());
+      return MAX_WAIT;
+    }
+  }
+
+  private void reportProblem(@Nullable String message) {
+    if (!Objects.equals(message, problem) && !isClosed) {
+      LOGGER.warn("Cannot publish: {}", message);
+    }
+    problem = message;
+  }
+
+  private void failCommand(PeerQueryException failure) {
+    CompletableFuture<Receipt> waiting = command.getAndSet(null);
+    if (waiting != null) {
+      waiting.completeExceptionally(failure);
+    }
+  }
+}
