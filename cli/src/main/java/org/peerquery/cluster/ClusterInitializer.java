@@ -127,7 +127,10 @@ public final class ClusterInitializer {
                   peer.port(),
                   roles.get(index),
                   Identity.loadFile(directory.getPeerState(peer.name()).getIdentityFile())
-                      .getFingerprint());
+                      .getFingerprint(),
+                  // Otherwise each peer's first start would send all others a new directory.
+                  (layouts.isEmpty() ? getDefaults() : loadConfig(peer.name()).publishing())
+                      .mirrorCapacityBytes());
             });
     NetworkBootstrap bootstrap =
         NetworkBootstrap.createNetwork(
@@ -164,12 +167,19 @@ public final class ClusterInitializer {
 
   /** Returns the layout that the peer will publish, so that its start makes no new version. */
   private Layout readLayout(String name) {
-    Publishing.Mode mode = publishDefaults == null ? Publishing.Mode.LIVE : publishDefaults.mode();
-    PeerConfig config =
-        PeerConfig.loadFile(
-            network.getPeerConfigFile(name), Publishing.createClusterDefaults(mode, 0));
+    PeerConfig config = loadConfig(name);
     Layout layout = Catalog.openCatalog(config).getLayout();
     return config.publishesSnapshots() ? Snapshot.toSnapshotLayout(layout) : layout;
+  }
+
+  private PeerConfig loadConfig(String name) {
+    return PeerConfig.loadFile(network.getPeerConfigFile(name), getDefaults());
+  }
+
+  private Publishing getDefaults() {
+    return publishDefaults == null
+        ? Publishing.DEFAULT
+        : Publishing.createClusterDefaults(publishDefaults.mode(), publishDefaults.mirrorCount());
   }
 
   private void writeCertificates(List<String> hosts) throws IOException {

@@ -1,5 +1,6 @@
 package org.peerquery.cluster;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +23,10 @@ final class StartupWatcher {
   private static final long OTHER_HOSTS_TIMEOUT_MILLIS = 30_000;
   private static final long RUNNING_VOTERS_TIMEOUT_MILLIS = 180_000;
   private static final long QUORUM_TIMEOUT_MILLIS = 10_000;
+
+  /** How long the number of snapshots that lack copies may stay the same. */
+  private static final long MIRROR_TIMEOUT_MILLIS = 20_000;
+
   private static final long MAX_POLL_MILLIS = 250;
 
   private final ClusterDirectory directory;
@@ -73,6 +78,48 @@ final class StartupWatcher {
     }
     if (!pendingTargets.isEmpty()) {
       client.savePendingMappings(pendingTargets, cluster, deadline);
+    }
+    if (running.size() == cluster.peers().size()) {
+      awaitMirrors(running);
+    }
+  }
+
+  /** A peer that published before its mirrors had started gets its copies a little later. */
+  private void awaitMirrors(List<Peer> running) throws IOException, InterruptedException {
+    Optional<Peer> asked =
+        running.stream()
+            .filter(peer -> peer.voter() && client.fetchPhase(peer) == PeerPhase.READY)
+            .findFirst();
+    Deadline deadline = Deadline.afterMillis(MIRROR_TIMEOUT_MILLIS);
+    int lastCount = Integer.MAX_VALUE;
+    while (asked.isPresent()) {
+      JsonNode listing = client.getPeerClient(asked.get()).getJson("/v1/snapshots");
+      List<String> incomplete =
+          listing
+              .path("snapshots")
+              .valueStream()
+              .filter(
+                  snapshot ->
+                      snapshot.path("mirrors").size() < running.size() - 1
+                          && snapshot.path("pending_mirrors").size()
+                                  + snapshot.path("missing_mirror_count").asInt()
+                              > 0)
+              .map(snapshot -> snapshot.path("peer").asText())
+              .toList();
+      if (incomplete.isEmpty()) {
+        return;
+      }
+      if (incomplete.size() < lastCount) {
+        deadline = Deadline.afterMillis(MIRROR_TIMEOUT_MILLIS);
+        lastCount = incomplete.size();
+      } else if (deadline.isExpired()) {
+        log.accept(
+            "the snapshots of "
+                + String.join(", ", incomplete)
+                + " still lack copies; 'peerquery status' at those peers shows which");
+        return;
+      }
+      Thread.sleep(MAX_POLL_MILLIS);
     }
   }
 

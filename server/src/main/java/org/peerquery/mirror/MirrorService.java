@@ -127,9 +127,9 @@ public final class MirrorService implements AutoCloseable {
    * Has the mirrors store this member's {@code snapshot}, and returns them for its manifest. Blocks
    * while they work. One that is down, full or too slow is not a holder, and catches up later.
    *
-   * @param base the manifests from which the publish has its base version
+   * @param base the manifest that the publish replaces, if there is one
    */
-  public MirrorSet stageSnapshot(Manifests base, Snapshot snapshot) {
+  public MirrorSet stageSnapshot(@Nullable Manifest base, Snapshot snapshot) {
     return stager.stageSnapshot(base, snapshot);
   }
 

@@ -269,7 +269,11 @@ final class MirroredMember implements AutoCloseable {
 
   private SnapshotRetention getRetention() throws IOException {
     if (retention == null) {
-      retention = new SnapshotRetention(getStore(), context.settings.idleMillis());
+      // Withdrawn rows leave a mirror soon. A slow query finds its snapshot at the owner.
+
+      retention =
+          new SnapshotRetention(
+              getStore(), context.settings.idleMillis(), context.settings.idleMillis());
     }
     return retention;
   }

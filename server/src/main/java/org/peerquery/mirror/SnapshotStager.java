@@ -6,7 +6,6 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.Manifest;
-import org.peerquery.model.Manifests;
 import org.peerquery.model.MirrorSet;
 import org.peerquery.proto.MirrorProto;
 import org.peerquery.registry.protocol.Tasks;
@@ -44,14 +43,14 @@ final class SnapshotStager {
   }
 
   /** See {@link MirrorService#stageSnapshot}. */
-  MirrorSet stageSnapshot(Manifests base, Snapshot snapshot) {
-    String owner = transport.getLocalName();
-    List<String> assigned = listMirrors(base.findSnapshotManifest(owner), snapshot);
-    staging = new Staging(base.getManifestVersion(owner), snapshot.getId(), assigned);
+  MirrorSet stageSnapshot(@Nullable Manifest base, Snapshot snapshot) {
+    long baseVersion = base == null ? 0 : base.version();
+    List<String> assigned = listMirrors(base, snapshot);
+    staging = new Staging(baseVersion, snapshot.getId(), assigned);
     byte[] request =
         MirrorProto.StageRequest.newBuilder()
             .setSnapshotId(snapshot.getId())
-            .setBaseVersion(base.getManifestVersion(owner))
+            .setBaseVersion(baseVersion)
             .setByteCount(snapshot.getByteCount())
             .build()
             .toByteArray();

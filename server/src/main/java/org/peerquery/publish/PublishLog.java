@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Manifest;
 import org.peerquery.model.PeerQueryException;
@@ -48,13 +47,8 @@ final class PublishLog {
         || (manifest.isSuspended() && hasPendingRequest(manifest.version()));
   }
 
-  /** Returns whether a manifest after {@code manifestVersion} can still name the snapshot. */
-  boolean isPending(long snapshotId, long manifestVersion) {
-    return canStillCommit(manifestVersion, request -> request.getSnapshotId() == snapshotId);
-  }
-
   boolean hasPendingRequest(long manifestVersion) {
-    return canStillCommit(manifestVersion, _ -> true);
+    return requests.stream().anyMatch(request -> request.getBaseVersion() >= manifestVersion);
   }
 
   /** Returns the snapshot of the last request, or 0. */
@@ -79,12 +73,5 @@ final class PublishLog {
             .setBaseVersion(baseVersion));
     DurableFiles.replaceFile(file, RecordFile.encodeFile(List.of(log.build().toByteArray())));
     requests = log.build().getRequestsList();
-  }
-
-  private boolean canStillCommit(
-      long manifestVersion, Predicate<SnapshotProto.PublishLog.Request> condition) {
-    return requests.stream()
-        .anyMatch(
-            request -> request.getBaseVersion() >= manifestVersion && condition.test(request));
   }
 }

@@ -14,11 +14,11 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.mirror.MirrorService;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Manifest;
-import org.peerquery.model.MirrorSet;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.registry.ManifestRegistry;
 import org.peerquery.registry.SavedChange;
@@ -26,6 +26,7 @@ import org.peerquery.registry.protocol.Tasks;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.snapshot.Snapshot;
 import org.peerquery.storage.snapshot.SnapshotProgress;
+import org.peerquery.storage.snapshot.SnapshotRetention;
 import org.peerquery.storage.snapshot.SnapshotStore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,6 +49,11 @@ public final class Publisher implements AutoCloseable {
   /** Bounds the effect of a change of the wall clock on the schedule. */
   private static final Duration MAX_WAIT = Duration.ofMinutes(1);
 
+  /** The longest query timeout. */
+  private static final Duration RETENTION = Duration.ofMinutes(10);
+
+  private static final Duration RESTORE_RETRY_DELAY = Duration.ofSeconds(2);
+
   private static final String SUSPENDED_MESSAGE =
       "the state directory is older than the last publish, as after a restore, so nothing is published by itself. Check the database, then run `peerquery peer publish`";
 
@@ -58,6 +64,7 @@ public final class Publisher implements AutoCloseable {
   private final ManifestRegistry registry;
   private final Catalog catalog;
   private final SnapshotStore store;
+  private final MirrorService mirrors;
   private final LiveEvaluator live;
   private final PublishLog log;
   private final SnapshotRetention retention;
@@ -78,6 +85,7 @@ public final class Publisher implements AutoCloseable {
   private volatile boolean isClosed;
   private Runnable liveListener = () -> {};
   private boolean hasReadManifests;
+  private boolean hasRestoreFailed;
   private long committedVersion;
 
   public Publisher(
@@ -85,6 +93,7 @@ public final class Publisher implements AutoCloseable {
       ManifestRegistry registry,
       Catalog catalog,
       SnapshotStore store,
+      MirrorService mirrors,
       LiveEvaluator live,
       Path logFile)
       throws IOException {
@@ -92,11 +101,12 @@ public final class Publisher implements AutoCloseable {
     this.registry = registry;
     this.catalog = catalog;
     this.store = store;
+    this.mirrors = mirrors;
     this.live = live;
     publishesSnapshots = catalog.getConfig().publishesSnapshots();
     isSwitchingMode = publishesSnapshots;
     log = new PublishLog(logFile);
-    retention = new SnapshotRetention(store, log);
+    retention = new SnapshotRetention(store, SnapshotRetention.IDLE_MILLIS, RETENTION.toMillis());
     schedule = new RefreshSchedule(catalog.getConfig().publishing(), new Random());
     Snapshot last = store.findSnapshot(log.getLastSnapshotId());
     if (last != null) {
@@ -194,7 +204,8 @@ public final class Publisher implements AutoCloseable {
     if (!log.hasPendingRequest(manifest == null ? 0 : manifest.version())) {
       selectMode(hasSnapshot);
     }
-    Duration wait = Collections.min(List.of(MAX_WAIT, deleteExpiredSnapshots(manifest)));
+    Duration wait =
+        Collections.min(List.of(restoreSnapshot(manifest), deleteExpiredSnapshots(manifest)));
     Instant now = Instant.now();
     Instant start =
         schedule.findNextStart(
@@ -265,6 +276,7 @@ public final class Publisher implements AutoCloseable {
       if (publishesSnapshots) {
         Snapshot snapshot = exportSnapshot(base);
         layout = snapshot.getLayout();
+        retention.keepSnapshot(snapshot.getId(), (base == null ? 0 : base.version()) + 1);
         draft =
             Manifest.createDraft(
                 name,
@@ -272,7 +284,7 @@ public final class Publisher implements AutoCloseable {
                 snapshot.getId(),
                 exportedAtMillis,
                 snapshot.getByteCount(),
-                MirrorSet.NONE);
+                mirrors.stageSnapshot(base, snapshot));
       } else {
         layout = catalog.refreshLayout();
         draft = Manifest.createWithoutSnapshot(name, requestId);
@@ -338,9 +350,39 @@ public final class Publisher implements AutoCloseable {
         .get(name);
   }
 
+  /**
+   * Fetches the snapshot of {@code manifest} if the disk has lost it. Returns the time until a
+   * retry.
+   */
+  private Duration restoreSnapshot(@Nullable Manifest manifest) {
+    if (manifest == null
+        || manifest.mirrors().assigned().isEmpty()
+        || manifest.isSuspended()
+        || store.findSnapshot(manifest.snapshotId()) != null
+        || command.get() != null) {
+      return MAX_WAIT;
+    }
+    try {
+      mirrors.restoreSnapshot(manifest).runWarmUp();
+      LOGGER.info("Restored the snapshot of data version {} from a mirror", manifest.version());
+      return MAX_WAIT;
+    } catch (IOException | PeerQueryException e) {
+      if (!hasRestoreFailed && !isClosed) {
+        LOGGER.warn("Restoring the snapshot failed, and is retried: {}", e.getMessage());
+      }
+      hasRestoreFailed = true;
+      return RESTORE_RETRY_DELAY;
+    }
+  }
+
   private Duration deleteExpiredSnapshots(@Nullable Manifest manifest) {
     try {
-      return Duration.ofNanos(retention.deleteExpiredSnapshots(manifest, System.nanoTime()));
+      return retention.deleteReplaced(
+              manifest == null ? 0 : manifest.version(),
+              manifest == null ? 0 : manifest.snapshotId(),
+              false)
+          ? Duration.ofMillis(SnapshotRetention.IDLE_MILLIS)
+          : MAX_WAIT;
     } catch (IOException e) {
       LOGGER.warn("Deleting a replaced snapshot failed, and is retried: {}", e.toString());
       return MAX_WAIT;

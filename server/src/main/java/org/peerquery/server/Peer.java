@@ -18,6 +18,8 @@ import org.peerquery.dispatch.Dispatchers;
 import org.peerquery.dispatch.LoopbackEvaluator;
 import org.peerquery.dryrun.CheckService;
 import org.peerquery.lint.LintGraphValidator;
+import org.peerquery.mirror.MirrorService;
+import org.peerquery.mirror.MirrorSettings;
 import org.peerquery.model.Deadline;
 import org.peerquery.publish.LiveEvaluator;
 import org.peerquery.publish.Publisher;
@@ -91,6 +93,17 @@ public final class Peer implements AutoCloseable {
       }
       SnapshotStore snapshots =
           addComponent(new SnapshotStore(state.getSnapshotDirectory(), evaluatorCounters));
+      MirrorService mirrors =
+          addComponent(
+              new MirrorService(
+                  MirrorSettings.createDefault(
+                      state.getMirrorDirectory(), catalog.getConfig().publishing()),
+                  snapshots,
+                  evaluatorCounters,
+                  transport,
+                  registry,
+                  () -> getPhase() == PeerPhase.NOT_MEMBER,
+                  eventLoops));
       snapshotPublisher =
           addComponent(
               new Publisher(
@@ -98,6 +111,7 @@ public final class Peer implements AutoCloseable {
                   registry,
                   catalog,
                   snapshots,
+                  mirrors,
                   evaluator,
                   state.getPublishLogFile()));
       Dispatcher dispatcher =
@@ -137,6 +151,7 @@ public final class Peer implements AutoCloseable {
       // From here on every query of the network waits for this peer, so slow steps come before.
       transport.bindPort(PeerSettings.getListenHost(settings.host()), settings.port());
       registry.startRoles();
+      mirrors.startFollowing();
       catalog.addLayoutListener(layout -> publisher.publishChanges());
       publisher.publishChanges();
       InetSocketAddress httpAddress =

@@ -93,6 +93,10 @@ public record StateDirectory(Path path) {
     return new AcceptedLayoutFile(path.resolve("accepted-layout.json"));
   }
 
+  Path getMirrorDirectory() {
+    return path.resolve("mirrors");
+  }
+
   Path getSnapshotDirectory() {
     return path.resolve("snapshots");
   }

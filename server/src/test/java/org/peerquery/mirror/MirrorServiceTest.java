@@ -275,7 +275,12 @@ final class MirrorServiceTest {
             .findAny()
             .orElseThrow();
 
-    assertThat(network.getNode("jena").service().stageSnapshot(readManifests(), second).holders())
+    assertThat(
+            network
+                .getNode("jena")
+                .service()
+                .stageSnapshot(readManifests().findSnapshotManifest("jena"), second)
+                .holders())
         .containsExactly("gotha");
     assertThat(network.storesText("gotha", "Goethe")).isTrue();
     assertThat(network.storesText("gotha", "Herder")).isFalse();
@@ -307,7 +312,7 @@ final class MirrorServiceTest {
         snapshot.getId(),
         0,
         snapshot.getByteCount(),
-        jena.service().stageSnapshot(base, snapshot));
+        jena.service().stageSnapshot(previous, snapshot));
   }
 
   /** Returns the manifest as it was committed. */

@@ -3,6 +3,7 @@ package org.peerquery.storage.config;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.MirrorSet;
 
 /**
  * The settings of {@code peer.yaml} for snapshots.
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Publishing(
     Mode mode, @Nullable Duration refreshInterval, Mirrors mirrors, long mirrorCapacityBytes) {
-  public static final int MAX_MIRRORS = 8;
+  public static final int MAX_MIRRORS = MirrorSet.MAX_COUNT;
   public static final Publishing DEFAULT =
       new Publishing(Mode.LIVE, Duration.ofHours(1), Mirrors.NONE, 0);
 

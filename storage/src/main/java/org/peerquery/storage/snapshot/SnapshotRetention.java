@@ -6,12 +6,15 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.peerquery.model.Deadline;
 
 /**
  * Decides when a store may delete a snapshot, at its owner and at a mirror: once a manifest past
@@ -20,21 +23,32 @@ import org.peerquery.model.Deadline;
  * the thread that changes the store may use it.
  */
 public final class SnapshotRetention {
-  /** Lets the queries that were pinned to a replaced snapshot finish their rounds. */
+  /** Twice the default query timeout, which lets most queries on a replaced snapshot finish. */
   public static final long IDLE_MILLIS = 10_000;
+
+  /** Bounds the disk space under frequent publishes: only this many get {@code graceMillis}. */
+  private static final int MAX_RETAINED_COUNT = 2;
 
   private static final Pattern MARKER_PATTERN =
       Pattern.compile("([0-9a-f]{16})\\.([0-9]{1,18})\\.kept");
 
   private final SnapshotStore store;
   private final long idleMillis;
+  private final long graceMillis;
 
   /** The highest manifest version that may name each snapshot. An empty file records it. */
   private final Map<Long, Long> keptVersions = new HashMap<>();
 
-  private final Map<Long, Deadline> graceEnds = new HashMap<>();
+  /** When each snapshot was first seen to be replaced, the oldest first. */
+  private final SequencedMap<Long, Long> replacementNanos = new LinkedHashMap<>();
 
-  public SnapshotRetention(SnapshotStore store, long idleMillis) throws IOException {
+  /**
+   * @param idleMillis how long a snapshot stays after its replacement and its last subquery
+   * @param graceMillis how long the last two stay after their replacement
+   */
+  public SnapshotRetention(SnapshotStore store, long idleMillis, long graceMillis)
+      throws IOException {
+    this.graceMillis = graceMillis;
     this.store = store;
     this.idleMillis = idleMillis;
     if (Files.isDirectory(store.getDirectory())) {
@@ -74,22 +88,27 @@ public final class SnapshotRetention {
     Set<Long> ids = new HashSet<>(keptVersions.keySet());
     store.listSnapshots().forEach(snapshot -> ids.add(snapshot.getId()));
     ids.removeIf(id -> id == currentId || keptVersions.getOrDefault(id, 0L) > manifestVersion);
-    graceEnds.keySet().retainAll(ids);
-    for (long id : ids) {
+    replacementNanos.keySet().retainAll(ids);
+    long nowNanos = System.nanoTime();
+    ids.forEach(id -> replacementNanos.putIfAbsent(id, nowNanos));
+    int newerCount = 0;
+    for (long id : List.copyOf(replacementNanos.reversed().keySet())) {
       Snapshot snapshot = store.findSnapshot(id);
-      Deadline graceEnd = graceEnds.computeIfAbsent(id, _ -> Deadline.afterMillis(idleMillis));
-      if (snapshot == null
-          || ((skipsGrace || graceEnd.isExpired()) && snapshot.isIdleFor(idleMillis))) {
+      long ageMillis =
+          TimeUnit.NANOSECONDS.toMillis(nowNanos - replacementNanos.getOrDefault(id, nowNanos));
+      boolean isExpired =
+          skipsGrace || ageMillis >= (newerCount++ < MAX_RETAINED_COUNT ? graceMillis : idleMillis);
+      if (snapshot == null || (isExpired && snapshot.isIdleFor(idleMillis))) {
         deleteSnapshot(id);
       }
     }
-    return !graceEnds.isEmpty();
+    return !replacementNanos.isEmpty();
   }
 
   /** Deletes a snapshot at once, whatever may name it. */
   public void deleteSnapshot(long snapshotId) throws IOException {
     store.deleteSnapshot(snapshotId);
-    graceEnds.remove(snapshotId);
+    replacementNanos.remove(snapshotId);
     Long version = keptVersions.remove(snapshotId);
     if (version != null) {
       Files.deleteIfExists(resolveMarker(snapshotId, version));
