@@ -23,14 +23,16 @@ public final class Dispatchers {
       DispatchMode mode,
       NettyTransport transport,
       AddressBook addressBook,
-      SubqueryEvaluator evaluator) {
+      SubqueryEvaluator evaluator,
+      SnapshotSource snapshots) {
     Relay relay = new Relay(transport);
     CircuitBreaker breaker = new CircuitBreaker(evaluator, System::nanoTime);
     transport.registerStreamHandler(
-        EVALUATE, stream -> new EvaluationSession(stream, transport.getEventLoop(), breaker));
+        EVALUATE,
+        stream -> new EvaluationSession(stream, transport.getEventLoop(), breaker, snapshots));
     transport.registerStreamHandler(
         RELAY, stream -> new RelaySession(stream, transport.getEventLoop(), relay));
-    transport.registerRequestHandler(SUMMARY, new SummaryService(transport, evaluator));
+    transport.registerRequestHandler(SUMMARY, new SummaryService(transport, evaluator, snapshots));
     GroupDirectory groups = new GroupDirectory(transport, addressBook, mode);
     TargetRouter router = new TargetRouter(transport, relay, groups::getGroups);
     SummaryStore summaries =

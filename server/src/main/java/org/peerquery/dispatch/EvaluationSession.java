@@ -2,10 +2,12 @@ package org.peerquery.dispatch;
 
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.peerquery.logic.EncodedSubquery;
+import org.peerquery.model.UnreachedReason;
 import org.peerquery.proto.DispatchProto;
 import org.peerquery.storage.scheduler.SubqueryEvaluator;
 import org.peerquery.storage.summary.DataSummary;
@@ -13,8 +15,8 @@ import org.peerquery.transport.MessageStream;
 import org.peerquery.wire.Messages;
 
 /**
- * Answers the checks and subqueries of one {@link PeerChannel}. Each message becomes one batch of
- * the evaluator.
+ * Answers the checks and subqueries of one {@link PeerChannel}. Each message becomes one batch for
+ * the live database, and one for each snapshot that it names.
  */
 final class EvaluationSession extends CallSession {
   private final EventLoop eventLoop;
@@ -22,10 +24,17 @@ final class EvaluationSession extends CallSession {
   private final StreamDictionary dictionary = StreamDictionary.createForPeer();
   private final Consumer<List<SubqueryEvaluator.Completion>> completionListener =
       this::handleCompletions;
-  private List<SubqueryEvaluator.Task> batch = new ArrayList<>();
+  private final SnapshotSource snapshots;
+  private final Map<SubqueryEvaluator, List<SubqueryEvaluator.Task>> batches =
+      new IdentityHashMap<>(2);
 
-  EvaluationSession(MessageStream stream, EventLoop eventLoop, SubqueryEvaluator evaluator) {
+  EvaluationSession(
+      MessageStream stream,
+      EventLoop eventLoop,
+      SubqueryEvaluator evaluator,
+      SnapshotSource snapshots) {
     super(stream);
+    this.snapshots = snapshots;
     this.eventLoop = eventLoop;
     this.evaluator = evaluator;
   }
@@ -33,11 +42,8 @@ final class EvaluationSession extends CallSession {
   @Override
   public void handleData(byte[] payload) {
     super.handleData(payload);
-    if (!batch.isEmpty()) {
-      List<SubqueryEvaluator.Task> tasks = batch;
-      batch = new ArrayList<>(tasks.size());
-      evaluator.submitBatch(tasks, completionListener);
-    }
+    batches.forEach((source, tasks) -> source.submitBatch(tasks, completionListener));
+    batches.clear();
     // The reply to a check does not wait for subqueries that run on another thread.
     flushReplies();
   }
@@ -48,12 +54,22 @@ final class EvaluationSession extends CallSession {
       evaluator.findCurrentSummary(summary -> handleSummary(call.getId(), summary));
       return;
     }
-    EncodedSubquery subquery =
-        call.getTargetsCount() == 1 ? dictionary.decodeTarget(call.getTargets(0)).subquery() : null;
-    if (subquery == null) {
+    Target target =
+        call.getTargetsCount() == 1 ? dictionary.decodeTarget(call.getTargets(0)) : null;
+    if (target == null || target.subquery() == null) {
       throw Messages.createError("a call must have exactly one subquery");
     }
-    batch.add(beginCall(call).createTask(call.getId(), subquery));
+    List<SubqueryEvaluator.Task> tasks =
+        List.of(beginCall(call).createTask(call.getId(), target.subquery()));
+    SubqueryEvaluator source =
+        target.snapshotOwner().isEmpty()
+            ? evaluator
+            : snapshots.findSnapshot(target.snapshotOwner(), target.summaryId());
+    if (source == null) {
+      handleCompletions(SubqueryEvaluator.Completion.failTasks(tasks, UnreachedReason.UNREACHABLE));
+    } else {
+      batches.computeIfAbsent(source, _ -> new ArrayList<>()).addAll(tasks);
+    }
   }
 
   /** A database server confirms its summary later, on another thread. */

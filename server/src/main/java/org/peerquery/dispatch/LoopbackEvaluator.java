@@ -21,7 +21,8 @@ public final class LoopbackEvaluator implements SubqueryEvaluator {
       NettyTransport transport, AddressBook addressBook, SubqueryEvaluator evaluator) {
     localName = transport.getLocalName();
     dispatcher =
-        Dispatchers.startDispatcher(DispatchMode.DIRECT, transport, addressBook, evaluator);
+        Dispatchers.startDispatcher(
+            DispatchMode.DIRECT, transport, addressBook, evaluator, SnapshotSource.NONE);
     transport.bindPort(InetAddress.getLoopbackAddress().getHostAddress(), 0);
   }
 

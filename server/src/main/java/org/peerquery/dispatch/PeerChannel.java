@@ -131,8 +131,7 @@ final class PeerChannel extends CallChannel {
     @Override
     void writeRequest(DispatchProto.Call.Builder request, StreamDictionary dictionary) {
       header.writeTo(request);
-      // The stream identifies the peer.
-      request.addTargets(dictionary.encodeTarget(new Target("", target.subquery(), null, 0)));
+      request.addTargets(dictionary.encodeTarget(target.reduceForPeer()));
     }
 
     @Override

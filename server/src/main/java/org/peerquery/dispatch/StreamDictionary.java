@@ -48,7 +48,10 @@ final class StreamDictionary {
 
   DispatchProto.Target encodeTarget(Target target) {
     DispatchProto.Target.Builder encoded =
-        DispatchProto.Target.newBuilder().setPeer(target.peer()).setSummaryId(target.summaryId());
+        DispatchProto.Target.newBuilder()
+            .setPeer(target.peer())
+            .setSummaryId(target.summaryId())
+            .setSnapshotOwner(target.snapshotOwner());
     if (target.selection() != null) {
       encoded.setSelection(Messages.wrapBytes(target.selection()));
     }
@@ -63,7 +66,8 @@ final class StreamDictionary {
         encoded.getPeer(),
         readSubquery(encoded),
         encoded.hasSelection() ? encoded.getSelection().toByteArray() : null,
-        encoded.getSummaryId());
+        encoded.getSummaryId(),
+        encoded.getSnapshotOwner());
   }
 
   private void writeSubquery(DispatchProto.Target.Builder encoded, EncodedSubquery subquery) {

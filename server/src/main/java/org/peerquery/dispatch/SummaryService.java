@@ -30,11 +30,13 @@ final class SummaryService implements RequestHandler {
 
   private final Transport transport;
   private final SubqueryEvaluator evaluator;
+  private final SnapshotSource snapshots;
 
   /** By request, which holds the hashes of its blocks. Most peers never create it. */
   private @Nullable AsyncCache<ByteString, byte[]> blocks;
 
-  SummaryService(Transport transport, SubqueryEvaluator evaluator) {
+  SummaryService(Transport transport, SubqueryEvaluator evaluator, SnapshotSource snapshots) {
+    this.snapshots = snapshots;
     this.transport = transport;
     this.evaluator = evaluator;
   }
@@ -44,7 +46,15 @@ final class SummaryService implements RequestHandler {
     var request = parseMessage(SummaryProto.SummaryRequest.parser(), message.payload());
     if (request.getPeer().equals(transport.getLocalName())) {
       CompletableFuture<@Nullable DataSummary> summary = new CompletableFuture<>();
-      evaluator.findCurrentSummary(summary::complete);
+      SubqueryEvaluator source =
+          request.getSnapshotOwner().isEmpty()
+              ? evaluator
+              : snapshots.findSnapshot(request.getSnapshotOwner(), request.getSnapshotId());
+      if (source == null) {
+        summary.complete(null);
+      } else {
+        source.findCurrentSummary(summary::complete);
+      }
       return summary.thenApply(current -> readSummary(current, request));
     }
     if (request.getBlocksCount() == 0) {

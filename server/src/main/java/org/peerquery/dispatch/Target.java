@@ -11,15 +11,27 @@ import org.peerquery.logic.EncodedSubquery;
  * @param selection replaces that of the call
  * @param summaryId unless it is 0, a relay may reply with the result of an equal target, which the
  *     caller must confirm
+ * @param snapshotOwner unless it is empty, {@code peer} evaluates the snapshot of this member whose
+ *     id is {@code summaryId}
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 record Target(
-    String peer, @Nullable EncodedSubquery subquery, byte @Nullable [] selection, long summaryId) {
+    String peer,
+    @Nullable EncodedSubquery subquery,
+    byte @Nullable [] selection,
+    long summaryId,
+    String snapshotOwner) {
   static Target ofCheck(String peer) {
-    return new Target(peer, null, null, 0);
+    return new Target(peer, null, null, 0, "");
   }
 
-  static Target ofSubquery(String peer, EncodedSubquery subquery) {
-    return new Target(peer, subquery, null, 0);
+  /** Returns the target that asks {@code replica} for a snapshot of this target's peer. */
+  Target redirectToSnapshot(String replica, long snapshotId) {
+    return new Target(replica, subquery, selection, snapshotId, peer);
+  }
+
+  /** Returns what the peer needs to know, on a stream of its own that carries the selection. */
+  Target reduceForPeer() {
+    return new Target("", subquery, null, snapshotOwner.isEmpty() ? 0 : summaryId, snapshotOwner);
   }
 }

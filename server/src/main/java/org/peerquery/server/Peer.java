@@ -115,7 +115,12 @@ public final class Peer implements AutoCloseable {
                   evaluator,
                   state.getPublishLogFile()));
       Dispatcher dispatcher =
-          Dispatchers.startDispatcher(dispatchMode, transport, members, evaluator);
+          Dispatchers.startDispatcher(
+              dispatchMode,
+              transport,
+              members,
+              evaluator,
+              (owner, id) -> owner.equals(settings.name()) ? snapshots.findSnapshot(id) : null);
       QueryRouter router =
           addComponent(QueryRouter.startRouter(transport, members, registry, dispatcher));
       publisher = new RegistryPublisher(registry, settings, layoutSource, eventLoops.next());

@@ -73,7 +73,9 @@ class DecoderFuzzTest {
     var eventLoop = new EmbeddedChannel().eventLoop();
     ByteFuzzer.fuzzMutations(
         batch.build().toByteArray(),
-        bytes -> new EvaluationSession(stream, eventLoop, (_, _) -> {}).handleData(bytes));
+        bytes ->
+            new EvaluationSession(stream, eventLoop, (_, _) -> {}, SnapshotSource.NONE)
+                .handleData(bytes));
   }
 
   @Test
@@ -97,6 +99,6 @@ class DecoderFuzzTest {
   }
 
   private static Target createTarget(String peer) {
-    return Target.ofSubquery(peer, new EncodedSubquery(new byte[5]));
+    return new Target(peer, new EncodedSubquery(new byte[5]), null, 7, "");
   }
 }

@@ -4,7 +4,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.PeerSubquery;
@@ -30,6 +32,7 @@ final class TestNetwork implements AutoCloseable {
   private final TestPeer[] peers = new TestPeer[PEER_COUNT];
   private final ScriptedEvaluator[] evaluators = new ScriptedEvaluator[PEER_COUNT];
   private final Dispatcher[] dispatchers = new Dispatcher[PEER_COUNT];
+  private final Map<List<Object>, SubqueryEvaluator> snapshots = new ConcurrentHashMap<>();
 
   TestNetwork(DispatchMode mode, int relayCount) {
     this.mode = mode;
@@ -45,6 +48,11 @@ final class TestNetwork implements AutoCloseable {
 
   ScriptedEvaluator getEvaluator(int index) {
     return evaluators[index];
+  }
+
+  /** Lets the peer at {@code index} evaluate a snapshot of {@code owner}. */
+  void addSnapshot(int index, String owner, long snapshotId, SubqueryEvaluator snapshot) {
+    snapshots.put(List.of("p" + index, owner, snapshotId), snapshot);
   }
 
   void restartPeer(int index) {
@@ -71,7 +79,9 @@ final class TestNetwork implements AutoCloseable {
     NettyTransport transport = peers[index].getTransport();
     transport.registerStreamHandler(
         Dispatchers.EVALUATE,
-        stream -> new EvaluationSession(stream, transport.getEventLoop(), evaluators[index]));
+        stream ->
+            new EvaluationSession(
+                stream, transport.getEventLoop(), evaluators[index], SnapshotSource.NONE));
   }
 
   static Dispatcher createDirectDispatcher(
@@ -120,7 +130,12 @@ final class TestNetwork implements AutoCloseable {
   private void startPeer(int index, Identity identity, int port, SubqueryEvaluator evaluator) {
     peers[index] = new TestPeer(identity, addressBook);
     dispatchers[index] =
-        Dispatchers.startDispatcher(mode, peers[index].getTransport(), addressBook, evaluator);
+        Dispatchers.startDispatcher(
+            mode,
+            peers[index].getTransport(),
+            addressBook,
+            evaluator,
+            (owner, id) -> snapshots.get(List.of(identity.getName(), owner, id)));
     addressBook.putMember(
         index >= 1 && index <= relayCount
             ? peers[index].bindPort(port, Role.RELAY)

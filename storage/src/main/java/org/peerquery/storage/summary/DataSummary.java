@@ -16,6 +16,7 @@ import org.peerquery.logic.Interval;
 import org.peerquery.logic.OutputSources;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.Selection;
+import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.proto.SummaryProto;
 import org.peerquery.storage.catalog.PublishedTable;
@@ -28,10 +29,8 @@ import org.peerquery.storage.catalog.Schema;
 public final class DataSummary {
   static final int MAX_FILTERS = 256;
 
-  /** A live database rebuilds its filters after each commit, and so has fewer. */
-  private static final int MAX_LIVE_FILTERS = 12;
-
   private final long stateId;
+  private final SubqueryResult emptyResult;
   private final long fingerprint;
   private final boolean hasRepeatableResults;
 
@@ -50,6 +49,7 @@ public final class DataSummary {
       BloomFilter[] filters,
       LongConsumer missingFilterListener) {
     this.stateId = stateId;
+    this.emptyResult = SubqueryResult.EMPTY.withStateId(stateId);
     this.fingerprint = fingerprint;
     this.hasRepeatableResults = hasRepeatableResults;
     this.keys = keys;
@@ -69,6 +69,11 @@ public final class DataSummary {
   }
 
   public static DataSummary fromProto(SummaryProto.DataSummary summary) {
+    return fromProto(summary, _ -> {});
+  }
+
+  static DataSummary fromProto(
+      SummaryProto.DataSummary summary, LongConsumer missingFilterListener) {
     long[] keys = new long[checkIndex(summary.getFiltersCount(), MAX_FILTERS + 1)];
     BloomFilter[] filters = new BloomFilter[keys.length];
     for (int index = 0; index < keys.length; index++) {
@@ -81,7 +86,7 @@ public final class DataSummary {
         summary.getHasRepeatableResults(),
         keys,
         filters,
-        _ -> {});
+        missingFilterListener);
   }
 
   public SummaryProto.DataSummary toProto() {
@@ -111,6 +116,15 @@ public final class DataSummary {
   public long getId() {
     long id = stateId ^ BloomFilter.mixHash(fingerprint);
     return id == 0 ? 1 : id;
+  }
+
+  /** Returns the result of a subquery that this summary excludes. */
+  public SubqueryResult getEmptyResult() {
+    return emptyResult;
+  }
+
+  int getFilterCount() {
+    return keys.length;
   }
 
   public long getByteCount() {
@@ -238,7 +252,7 @@ public final class DataSummary {
   private boolean excludesDomain(int tableIndex, int column, Domain domain) {
     long key = createKey(tableIndex, column);
     BloomFilter filter = findFilter(key);
-    if (filter == null && keys.length < MAX_LIVE_FILTERS && BloomFilter.appliesTo(domain)) {
+    if (filter == null && BloomFilter.appliesTo(domain)) {
       missingFilterListener.accept(key);
     }
     return filter != null && filter.excludesDomain(domain);

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.proto.SummaryProto;
 import org.peerquery.wire.Messages;
@@ -32,9 +33,16 @@ public final class SummaryTransfer {
 
   private int receivedBlockCount;
 
-  /** {@code base} is an earlier summary of the same peer, whose equal blocks are reused. */
-  public SummaryTransfer(SummaryProto.Outline outline, @Nullable DataSummary base) {
-    summary = DataSummary.fromProto(outline.getHeader());
+  /**
+   * @param base an earlier summary of the same peer, whose equal blocks are reused
+   * @param missingFilterListener receives the key of each column whose filter a test of the copy
+   *     lacks
+   */
+  public SummaryTransfer(
+      SummaryProto.Outline outline,
+      @Nullable DataSummary base,
+      LongConsumer missingFilterListener) {
+    summary = DataSummary.fromProto(outline.getHeader(), missingFilterListener);
     checkIndex(outline.getFiltersCount(), DataSummary.MAX_FILTERS + 1);
     for (SummaryProto.Outline.Filter filter : outline.getFiltersList()) {
       addFilter(filter, base == null ? null : base.findFilter(filter.getKey()));
@@ -69,13 +77,6 @@ public final class SummaryTransfer {
       words.put(filter.getBlock(block.getIndex()));
     }
     return Arrays.copyOf(bytes, words.position() * Long.BYTES);
-  }
-
-  /** Returns the size of the filters that {@code outline} describes. */
-  public static long countBytes(SummaryProto.Outline outline) {
-    return outline.getFiltersList().stream()
-        .mapToLong(filter -> (long) BloomFilter.checkWordCount(filter.getWordCount()) * Long.BYTES)
-        .sum();
   }
 
   /** Returns the blocks to request next. There are none once the copy is complete. */

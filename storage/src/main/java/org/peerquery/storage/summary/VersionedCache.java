@@ -20,6 +20,9 @@ import org.peerquery.storage.scheduler.EvaluatorCounters.Counter;
  * that was read into the contents, and no commit can be missed.
  */
 public final class VersionedCache {
+  /** A live database rebuilds its filters after each commit, and so has few. */
+  private static final int MAX_FILTER_COUNT = 12;
+
   /** What is known about one version of the database. */
   public record Contents(Version version, Schema schema, DataSummary summary) {}
 
@@ -50,7 +53,7 @@ public final class VersionedCache {
       builder.resetLookupCounts();
       DataSummary summary =
           DataSummary.createEmpty(
-              stableVersion.stateId(), schema, key -> builder.recordLookup(stableVersion, key));
+              stableVersion.stateId(), schema, key -> recordLookup(stableVersion, key));
       DataSummary saved =
           summaryFile == null || hasAdoptedVersion || stableVersion.findPersistentKey() == null
               ? null
@@ -91,6 +94,13 @@ public final class VersionedCache {
 
   public void closeCache() {
     builder.closeBuilder();
+  }
+
+  private void recordLookup(Version version, long key) {
+    Contents contents = current;
+    if (contents != null && contents.summary.getFilterCount() < MAX_FILTER_COUNT) {
+      builder.recordLookup(version, key);
+    }
   }
 
   private synchronized void dropContents(Version staleVersion) {

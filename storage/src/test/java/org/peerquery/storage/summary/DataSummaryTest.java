@@ -67,10 +67,11 @@ class DataSummaryTest {
   void transferAfterACommitRequestsOnlyTheChangedBlocks() {
     DataSummary before = createNumberSummary(100_000);
     DataSummary after = createNumberSummary(100_003);
-    SummaryTransfer first = new SummaryTransfer(SummaryTransfer.createOutline(before), null);
+    SummaryTransfer first =
+        new SummaryTransfer(SummaryTransfer.createOutline(before), null, _ -> {});
     assertThat(runTransfer(first, before)).isEqualTo(before.getByteCount());
     SummaryTransfer second =
-        new SummaryTransfer(SummaryTransfer.createOutline(after), first.getSummary());
+        new SummaryTransfer(SummaryTransfer.createOutline(after), first.getSummary(), _ -> {});
     assertThat(runTransfer(second, after)).isBetween(1L, 3L * BloomFilter.BLOCK_WORDS * Long.BYTES);
     assertThat(first.getSummary().toProto()).isEqualTo(before.toProto());
     assertThat(second.getSummary().toProto()).isEqualTo(after.toProto());
@@ -80,14 +81,17 @@ class DataSummaryTest {
   void transferFailsIfTheSummaryChangesOrTheOutlineIsMalformed() {
     SummaryProto.Outline outline = SummaryTransfer.createOutline(createNumberSummary(1_000));
     assertThatThrownBy(
-            () -> runTransfer(new SummaryTransfer(outline, null), createNumberSummary(1_001)))
+            () ->
+                runTransfer(
+                    new SummaryTransfer(outline, null, _ -> {}), createNumberSummary(1_001)))
         .isInstanceOf(PeerQueryException.class);
     DataSummary summary = createNumberSummary(1_000);
     ByteFuzzer.fuzzMutations(
         outline.toByteArray(),
         bytes ->
             runTransfer(
-                new SummaryTransfer(parseMessage(SummaryProto.Outline.parser(), bytes), summary),
+                new SummaryTransfer(
+                    parseMessage(SummaryProto.Outline.parser(), bytes), summary, _ -> {}),
                 summary));
   }
 

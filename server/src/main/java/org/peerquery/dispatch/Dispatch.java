@@ -1,0 +1,54 @@
+package org.peerquery.dispatch;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.PeerSubquery;
+import org.peerquery.logic.Selection;
+import org.peerquery.logic.SelectionCodec;
+import org.peerquery.model.QueryBudget;
+import org.peerquery.proto.DispatchProto.Call.Priority;
+import org.peerquery.storage.summary.DataSummary;
+
+/** What the reads of live and of snapshot members share in one dispatch. */
+record Dispatch(
+    TargetRouter router,
+    SummaryStore summaries,
+    Selection selection,
+    RequestHeader header,
+    ResultCollector collector) {
+
+  /**
+   * Returns null if {@code summary} excludes {@code subquery}. Otherwise assembles it, so the event
+   * loop must not call this.
+   */
+  @SuppressWarnings("ReferenceEquality") // narrowFilters returns its argument if it drops nothing.
+  @Nullable Target createTarget(PeerSubquery subquery, @Nullable DataSummary summary) {
+    List<Selection.Filter> filters =
+        summary == null
+            ? selection.filters()
+            : summary.narrowFilters(subquery, selection.filters());
+    if (filters == null) {
+      return null;
+    }
+    summaries.recordSubquery(subquery.peer());
+    return new Target(
+        subquery.peer(),
+        subquery.subquery(),
+        filters == selection.filters()
+            ? null
+            : SelectionCodec.encodeSelection(selection.withFilters(filters)),
+        summary != null && summary.hasRepeatableResults() ? summary.getId() : 0,
+        "");
+  }
+
+  /** On the event loop. The calls end with the dispatch. */
+  void sendTargets(List<Target> targets, Priority priority, ResultListener listener) {
+    if (!targets.isEmpty() && !collector.isFinished()) {
+      // A peer counts the requests of a shared snapshot, so they must not arrive twice.
+      long hedgeDelayMillis =
+          selection.snapshot() == null ? QueryBudget.computeHedgeDelayMillis(header.deadline()) : 0;
+      collector.addCancellation(
+          router.sendTargets(header.withPriority(priority), targets, hedgeDelayMillis, listener));
+    }
+  }
+}

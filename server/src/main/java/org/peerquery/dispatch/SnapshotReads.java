@@ -1,0 +1,141 @@
+package org.peerquery.dispatch;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.peerquery.logic.PeerSubquery;
+import org.peerquery.logic.SubqueryResult;
+import org.peerquery.model.Manifest;
+import org.peerquery.model.UnreachedReason;
+import org.peerquery.proto.DispatchProto.Call.Priority;
+import org.peerquery.storage.summary.DataSummary;
+
+/**
+ * Obtains the results of the snapshot members in one dispatch. It screens on the caller's thread,
+ * and is then confined to the event loop.
+ *
+ * <p>The manifest fixes each member's state, so a summary or a cached result of that snapshot needs
+ * no confirmation. A subquery goes to one replica, and to the next if that fails or is slow.
+ */
+final class SnapshotReads {
+  /**
+   * If more than one in this many is slow, so is the network, and hedging would add to its load.
+   */
+  private static final int HEDGED_SHARE_DIVISOR = 4;
+
+  private static final int MIN_HEDGED_COUNT = 3;
+
+  private static final class Read {
+    final int index;
+    final Target target;
+    final Manifest manifest;
+
+    /** In the order in which they were asked. */
+    final List<String> askedReplicas = new ArrayList<>(1);
+
+    int failureCount;
+
+    Read(int index, Target target, Manifest manifest) {
+      this.index = index;
+      this.target = target;
+      this.manifest = manifest;
+    }
+
+    boolean hasUnaskedReplica() {
+      return askedReplicas.size() <= manifest.mirrors().holders().size();
+    }
+  }
+
+  private final Dispatch dispatch;
+  private final ReplicaSelector replicas;
+  private final ResultCollector collector;
+  private final List<Read> reads = new ArrayList<>();
+
+  SnapshotReads(Dispatch dispatch, ReplicaSelector replicas) {
+    this.dispatch = dispatch;
+    this.replicas = replicas;
+    this.collector = dispatch.collector();
+  }
+
+  void screenSubquery(int index, PeerSubquery subquery, Manifest manifest) {
+    DataSummary summary = dispatch.summaries().findSummary(subquery.peer());
+    if (summary != null && summary.getStateId() != manifest.snapshotId()) {
+      summary = null;
+    }
+    Target target = dispatch.createTarget(subquery, summary);
+    if (target != null) {
+      reads.add(new Read(index, target, manifest));
+    } else {
+      collector.presetResult(index, Objects.requireNonNull(summary).getEmptyResult());
+    }
+  }
+
+  void startCalls() {
+    sendReads(reads);
+    scheduleHedge(replicas.getHedgeDelayMillis());
+  }
+
+  private void scheduleHedge(long delayMillis) {
+    if (reads.stream().anyMatch(this::canHedge)) {
+      collector.scheduleTask(
+          () -> {
+            List<Read> slowReads = reads.stream().filter(this::canHedge).toList();
+            if (slowReads.size()
+                <= Math.max(MIN_HEDGED_COUNT, reads.size() / HEDGED_SHARE_DIVISOR)) {
+              sendReads(slowReads);
+            }
+            scheduleHedge(2 * delayMillis);
+          },
+          delayMillis);
+    }
+  }
+
+  private boolean canHedge(Read read) {
+    return collector.isPending(read.index) && read.hasUnaskedReplica();
+  }
+
+  /** Sends each of {@code sent} to a replica that it has not been sent to. */
+  private void sendReads(List<Read> sent) {
+    long sentNanos = System.nanoTime();
+    List<Target> targets = new ArrayList<>(sent.size());
+    for (Read read : sent) {
+      String replica = replicas.selectReplica(read.manifest, read.askedReplicas, sentNanos);
+      read.askedReplicas.add(replica);
+      targets.add(read.target.redirectToSnapshot(replica, read.manifest.snapshotId()));
+    }
+    dispatch.sendTargets(
+        targets,
+        Priority.IMMEDIATE,
+        (index, result, isCached) -> {
+          if (handleResult(sent.get(index), targets.get(index).peer(), result) && !isCached) {
+            replicas.recordLatency(System.nanoTime() - sentNanos);
+          }
+        });
+  }
+
+  /** Returns whether {@code replica} has supplied the result. */
+  private boolean handleResult(Read read, String replica, byte[] encodedResult) {
+    SubqueryResult result = collector.decodeResult(read.index, encodedResult);
+    if (result == null) {
+      return false;
+    }
+    UnreachedReason failure = result.failure();
+    if (failure == null
+        || failure == UnreachedReason.ROW_LIMIT
+        || failure == UnreachedReason.LAYOUT_CHANGED) {
+      read.askedReplicas
+          .subList(0, read.askedReplicas.indexOf(replica))
+          .forEach(replicas::recordFailure);
+      collector.setResult(read.index, result);
+      return true;
+    }
+    replicas.recordFailure(replica);
+    read.failureCount++;
+    if (read.hasUnaskedReplica()) {
+      sendReads(List.of(read));
+    } else if (read.failureCount == read.askedReplicas.size()) {
+      collector.setResult(read.index, result);
+    }
+    return false;
+  }
+}

@@ -1,0 +1,238 @@
+package org.peerquery.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.peerquery.Polling.waitUntil;
+
+import java.nio.charset.StandardCharsets;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.peerquery.logic.EncodedSubquery;
+import org.peerquery.logic.GoalCodec;
+import org.peerquery.logic.PeerSubquery;
+import org.peerquery.logic.Subquery;
+import org.peerquery.logic.SubqueryResult;
+import org.peerquery.model.Deadline;
+import org.peerquery.model.Manifest;
+import org.peerquery.model.Manifests;
+import org.peerquery.model.MirrorSet;
+import org.peerquery.model.Row;
+import org.peerquery.model.UnreachedReason;
+import org.peerquery.storage.Subqueries;
+import org.peerquery.storage.scheduler.SubqueryEvaluator;
+import org.peerquery.storage.summary.DataSummary;
+import org.peerquery.storage.summary.SummaryBuilder;
+import org.peerquery.transport.NettyTransport;
+
+/** p0 reads the snapshots of p5, which p6 and p7 may mirror. */
+@Timeout(60)
+class SnapshotReadsTest {
+  private static final int OWNER_INDEX = 5;
+  private static final String OWNER = "p" + OWNER_INDEX;
+  private static final EncodedSubquery SUBQUERY =
+      GoalCodec.encodeSubquery(
+          new Subquery(1, List.of(Subqueries.createGoal(List.of(Subqueries.createAtom(0, 0)), 0))));
+
+  private final TestNetwork network = new TestNetwork(DispatchMode.AUTO, 2);
+  private final AtomicInteger absentNameCount = new AtomicInteger();
+
+  @AfterEach
+  void stopNetwork() {
+    network.close();
+  }
+
+  @Test
+  void ownerThatIsDownIsCoveredByItsSummaryAndByCachedResults() throws SQLException {
+    NameSnapshot snapshot = addSnapshot(OWNER_INDEX, 1, "Kant");
+    Dispatcher dispatcher = pinSnapshot(1);
+    waitForScreening(dispatcher, snapshot);
+    for (int count = 0; count < 2; count++) {
+      assertThat(findName(dispatcher, "Kant")).isEqualTo(createResult(1, "Kant"));
+    }
+    network.getPeer(OWNER_INDEX).close();
+    assertThat(findName(dispatcher, "Herder")).isEqualTo(createResult(1));
+    assertThat(findName(dispatcher, "Kant")).isEqualTo(createResult(1, "Kant"));
+    assertThat(findName(pinSnapshot(2), "Herder").failure()).isEqualTo(UnreachedReason.UNREACHABLE);
+  }
+
+  @Test
+  void eachQueryReadsTheSnapshotThatItsManifestNames() throws SQLException {
+    NameSnapshot first = addSnapshot(OWNER_INDEX, 1, "Kant");
+    NameSnapshot second = addSnapshot(OWNER_INDEX, 2, "Herder");
+    waitForScreening(pinSnapshot(1), first);
+    assertThat(findName(pinSnapshot(2), "Herder")).isEqualTo(createResult(2, "Herder"));
+    waitForScreening(pinSnapshot(2), second);
+    for (int count = 0; count < 3; count++) {
+      assertThat(findName(pinSnapshot(1), "Kant")).isEqualTo(createResult(1, "Kant"));
+      assertThat(findName(pinSnapshot(2), "Kant")).isEqualTo(createResult(2));
+    }
+  }
+
+  @Test
+  void mirrorSuppliesRowsAndSummaryIfTheOwnerIsDownAndAnotherMirrorLacksTheSnapshot()
+      throws SQLException {
+    NameSnapshot copy = addSnapshot(7, 1, "Kant");
+    network.getPeer(OWNER_INDEX).close();
+    Dispatcher dispatcher = pinSnapshot(1, "p6", "p7");
+    assertThat(findName(dispatcher, "Kant")).isEqualTo(createResult(1, "Kant"));
+    waitForScreening(dispatcher, copy);
+    network.getPeer(7).close();
+    assertThat(findName(dispatcher, "Herder")).isEqualTo(createResult(1));
+    assertThat(findName(dispatcher, "Kant").failure()).isEqualTo(UnreachedReason.UNREACHABLE);
+  }
+
+  @Test
+  void slowOwnerIsHedgedAndThenAvoided() throws SQLException {
+    AtomicInteger heldCount = new AtomicInteger();
+    network.addSnapshot(OWNER_INDEX, OWNER, 1, (tasks, _) -> heldCount.addAndGet(tasks.size()));
+    addSnapshot(6, 1, "Kant");
+    Dispatcher dispatcher = pinSnapshot(1, "p6");
+    assertThat(findName(dispatcher, "Kant")).isEqualTo(createResult(1, "Kant"));
+    assertThat(listReplicas(new ReplicaSelector(), 0)).containsExactly(OWNER, "p6", "p7");
+    ReplicaSelector selector = ((ScreeningDispatcher) dispatcher).replicas();
+    assertThat(
+            network
+                .getPeer(0)
+                .getTransport()
+                .getEventLoop()
+                .submit(() -> listReplicas(selector, 0)))
+        .succeedsWithin(Duration.ofSeconds(30))
+        .isEqualTo(List.of("p6", "p7", OWNER));
+    assertThat(heldCount).hasValueLessThanOrEqualTo(1);
+  }
+
+  @Test
+  void replicaThatFailedLongestAgoIsPreferredUntilThePenaltyEnds() {
+    ReplicaSelector selector = new ReplicaSelector();
+    List.of("p7", OWNER, "p6").forEach(selector::recordFailure);
+    assertThat(listReplicas(selector, 0)).containsExactly("p7", OWNER, "p6");
+    assertThat(listReplicas(selector, 2 * ReplicaSelector.PENALTY_NANOS))
+        .containsExactly(OWNER, "p6", "p7");
+  }
+
+  @Test
+  void filterBeyondTheSpeculativeShareIsFetchedOnceItIsNeeded() throws SQLException {
+    NameSnapshot snapshot = addSnapshot(OWNER_INDEX, 1, "Kant");
+    NettyTransport transport = network.getPeer(4).getTransport();
+    MemoryPool budget = new MemoryPool(snapshot.summary.getByteCount());
+    waitForScreening(
+        TestNetwork.createDirectDispatcher(transport, new Relay(transport), budget)
+            .pinManifests(createManifests(1)),
+        snapshot);
+    assertThat(budget.getFreeBytes()).isZero();
+  }
+
+  @Test
+  void liveAndSnapshotMembersShareADispatch() throws SQLException {
+    addSnapshot(OWNER_INDEX, 1, "Kant");
+    List<SubqueryResult> results =
+        pinSnapshot(1)
+            .dispatchSubqueries(
+                TestNetwork.ASKER,
+                List.of(
+                    new PeerSubquery(OWNER, SUBQUERY, List.of()),
+                    new PeerSubquery(
+                        "p6",
+                        new EncodedSubquery("empty".getBytes(StandardCharsets.UTF_8)),
+                        List.of())),
+                Subqueries.selectValue(0, "Kant"),
+                Deadline.afterMillis(30_000))
+            .join();
+    assertThat(results).containsExactly(createResult(1, "Kant"), SubqueryResult.EMPTY);
+  }
+
+  private static List<String> listReplicas(ReplicaSelector selector, long laterNanos) {
+    Manifest manifest = createManifests(1, "p6", "p7").listSnapshotManifests().getFirst();
+    List<String> replicas = new ArrayList<>();
+    while (replicas.size() < 3) {
+      replicas.add(selector.selectReplica(manifest, replicas, System.nanoTime() + laterNanos));
+    }
+    return replicas;
+  }
+
+  private NameSnapshot addSnapshot(int peerIndex, long snapshotId, String name)
+      throws SQLException {
+    NameSnapshot snapshot = new NameSnapshot(snapshotId, name);
+    network.addSnapshot(peerIndex, OWNER, snapshotId, snapshot);
+    return snapshot;
+  }
+
+  private Dispatcher pinSnapshot(long snapshotId, String... mirrors) {
+    return network.getDispatcher().pinManifests(createManifests(snapshotId, mirrors));
+  }
+
+  /** The id of the snapshot is also its data version. */
+  private static Manifests createManifests(long snapshotId, String... mirrors) {
+    MirrorSet holders = new MirrorSet(List.of(mirrors), List.of(mirrors), 0);
+    Manifest manifest = Manifest.createDraft(OWNER, 1, snapshotId, 0, 0, holders);
+    return new Manifests(snapshotId, Map.of(OWNER, manifest.assignVersion(snapshotId, false)));
+  }
+
+  private void waitForScreening(Dispatcher dispatcher, NameSnapshot snapshot) {
+    waitUntil(
+        "the coordinator has the filter",
+        () -> {
+          int taskCount = snapshot.taskCount.get();
+          assertThat(findName(dispatcher, "Absent " + absentNameCount.incrementAndGet()))
+              .isEqualTo(snapshot.summary.getEmptyResult());
+          return snapshot.taskCount.get() == taskCount;
+        });
+  }
+
+  private static SubqueryResult findName(Dispatcher dispatcher, String name) {
+    return dispatcher
+        .dispatchSubqueries(
+            TestNetwork.ASKER,
+            List.of(new PeerSubquery(OWNER, SUBQUERY, List.of())),
+            Subqueries.selectValue(0, name),
+            Deadline.afterMillis(30_000))
+        .join()
+        .getFirst();
+  }
+
+  private static SubqueryResult createResult(long snapshotId, String... names) {
+    List<Row> rows = Arrays.stream(names).map(name -> new Row(new Object[] {name})).toList();
+    return new SubqueryResult(rows, false, null, snapshotId);
+  }
+
+  /** A snapshot with one name. */
+  private static final class NameSnapshot implements SubqueryEvaluator {
+    private final String name;
+    private final DataSummary summary;
+    private final AtomicInteger taskCount = new AtomicInteger();
+
+    NameSnapshot(long snapshotId, String name) throws SQLException {
+      this.name = name;
+      SummaryBuilder builder = new SummaryBuilder(snapshotId, 1, null);
+      builder.addFilter(0, 0, new ArrayDeque<>(List.of(name))::poll);
+      summary = builder.buildSummary();
+    }
+
+    @Override
+    public void submitBatch(List<Task> tasks, Consumer<List<Completion>> listener) {
+      taskCount.addAndGet(tasks.size());
+      for (Task task : tasks) {
+        SubqueryResult result =
+            task.selection().filters().getFirst().domain().contains(name)
+                ? createResult(summary.getStateId(), name)
+                : summary.getEmptyResult();
+        listener.accept(List.of(new Completion(task.id(), result)));
+      }
+    }
+
+    @Override
+    public void findCurrentSummary(Consumer<@Nullable DataSummary> listener) {
+      listener.accept(summary);
+    }
+  }
+}
