@@ -1,14 +1,14 @@
 package org.peerquery.logic;
 
-import static org.peerquery.wire.Messages.convertAll;
 import static org.peerquery.wire.Messages.parseMessage;
 
 import com.google.protobuf.ByteString;
+import java.util.stream.IntStream;
 import org.peerquery.proto.SubqueryProto;
 import org.peerquery.wire.Messages;
 
 /**
- * Converts goals and subqueries to and from subquery.proto. Equal goals have equal bytes. Decoding
+ * Converts subqueries to and from subquery.proto. Equal subqueries have equal bytes. Decoding
  * checks variable and column indexes; the evaluator checks table indexes against its layout.
  */
 public final class GoalCodec {
@@ -20,38 +20,36 @@ public final class GoalCodec {
   private GoalCodec() {}
 
   public static EncodedSubquery encodeSubquery(Subquery subquery) {
-    SubqueryProto.Subquery.Builder encoded =
-        SubqueryProto.Subquery.newBuilder().setHeader(OutputSources.createHeader(subquery));
-    GoalEncoder encoder = new GoalEncoder();
-    for (Goal goal : subquery.goals()) {
-      encoded.addGoals(encoder.convertGoal(goal));
-    }
     return new EncodedSubquery(
-        encoded.setDefinitions(encoder.buildDefinitions()).build().toByteArray());
+        GoalMerger.encodeGoals(subquery.goals())
+            .setHeader(OutputSources.createHeader(subquery))
+            .build()
+            .toByteArray());
   }
 
-  public static Subquery decodeSubquery(EncodedSubquery encoded) {
+  public static MergedSubquery decodeMergedSubquery(EncodedSubquery encoded) {
     var subquery = parseMessage(SubqueryProto.Subquery.parser(), encoded.getBytes());
     Messages.checkRevision(subquery.getHeader().getRequiredRevision());
-    GoalDecoder.Definitions definitions = GoalDecoder.decodeDefinitions(subquery.getDefinitions());
-    return new Subquery(
-        subquery.getHeader().getLayoutFingerprint(),
-        convertAll(subquery.getGoalsList(), goal -> GoalDecoder.decodeGoal(goal, definitions)));
+    return new SubqueryDecoder(subquery.getExpressions()).decodeSubquery(subquery);
   }
 
-  static ByteString encodeConversion(Term term) {
-    GoalEncoder encoder = new GoalEncoder();
-    return SubqueryProto.Conversion.newBuilder()
-        .setTerm(encoder.convertTerm(term))
-        .setDefinitions(encoder.buildDefinitions())
-        .build()
-        .toByteString();
+  /** Returns goals with the same rows on a database. Their variables can have other numbers. */
+  public static Subquery decodeSubquery(EncodedSubquery encoded) {
+    MergedSubquery merged = decodeMergedSubquery(encoded);
+    return new Subquery(
+        merged.layoutFingerprint(),
+        IntStream.range(0, merged.goals().length).mapToObj(merged::extractGoal).toList());
+  }
+
+  /** {@code term} must be a call. */
+  static ByteString encodeConversion(Term term, int variableCount) {
+    ExpressionEncoder encoder = new ExpressionEncoder();
+    encoder.addTerm(term, IntStream.generate(encoder::addVariable).limit(variableCount).toArray());
+    return encoder.buildMessage().toByteString();
   }
 
   static Term decodeConversion(ByteString encoded, int variableCount) {
-    var conversion = parseMessage(SubqueryProto.Conversion.parser(), encoded);
-    return new GoalDecoder(
-            variableCount, 0, GoalDecoder.decodeDefinitions(conversion.getDefinitions()))
-        .decodeTerm(conversion.getTerm(), 0);
+    return new SubqueryDecoder(parseMessage(SubqueryProto.Expressions.parser(), encoded))
+        .decodeLastTerm(variableCount);
   }
 }

@@ -165,7 +165,9 @@ public final class OutputSources {
         .setTableIndex(source.tableIndex())
         .setColumn(source.column())
         .setConversion(
-            conversion == null ? ByteString.EMPTY : GoalCodec.encodeConversion(conversion))
+            conversion == null
+                ? ByteString.EMPTY
+                : GoalCodec.encodeConversion(conversion, CONVERSION_VARIABLE_COUNT))
         .build();
   }
 

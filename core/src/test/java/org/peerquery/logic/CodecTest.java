@@ -18,6 +18,7 @@ import org.peerquery.model.ValueFunction;
 import org.peerquery.model.ValueFunction.OneWay;
 import org.peerquery.model.ValueType;
 import org.peerquery.proto.SubqueryProto;
+import org.peerquery.proto.SubqueryProto.Expressions.Kind;
 import org.peerquery.wire.ByteFuzzer;
 
 /** Tests the wire formats on messages that use each kind of function, domain and constraint. */
@@ -93,7 +94,7 @@ final class CodecTest {
     EncodedSubquery original = GoalCodec.encodeSubquery(createSubquery(CALLS));
     var newer = parseMessage(SubqueryProto.Subquery.parser(), original.getBytes()).toBuilder();
     newer
-        .getGoalsBuilder(0)
+        .getExpressionsBuilder()
         .setUnknownFields(
             UnknownFieldSet.newBuilder()
                 .addField(999, UnknownFieldSet.Field.newBuilder().addVarint(1).build())
@@ -127,9 +128,50 @@ final class CodecTest {
     assertThatThrownBy(
             () -> GoalCodec.decodeSubquery(encodeNestedCalls(GoalCodec.MAX_TERM_DEPTH + 1)))
         .hasMessageContaining("nested deeper");
-    assertThatThrownBy(
-            () -> GoalCodec.decodeSubquery(encodeNestedCalls(2 * GoalCodec.MAX_TERM_DEPTH)))
-        .hasMessageContaining("too many levels of nesting");
+  }
+
+  @Test
+  void rejectsTermThatSharingMakesExponentiallyLarge() {
+    var subquery = parseMessage(SubqueryProto.Subquery.parser(), encodeNestedCalls(0).getBytes());
+    var expressions =
+        SubqueryProto.Expressions.newBuilder()
+            .addFunctions(FunctionCodec.encodeFunction(OneWay.CONCAT).toByteString())
+            .addAllTuples(List.of(2, Kind.VARIABLE_VALUE, 0));
+    for (int previous = 0; previous < 40; previous++) {
+      expressions.addAllTuples(List.of(4, Kind.CALL_VALUE, 0, previous, previous));
+    }
+    byte[] payload = subquery.toBuilder().setExpressions(expressions).build().toByteArray();
+    assertThatThrownBy(() -> GoalCodec.decodeSubquery(new EncodedSubquery(payload)))
+        .hasMessageContaining("expand to more than");
+  }
+
+  @Test
+  void goalsShareTheirPiecesHoweverTheyNumberVariables() {
+    Goal first = createLetterGoal(0, 1, 2, 3, 1L);
+    Goal renumbered = createLetterGoal(3, 0, 1, 2, 1L);
+    Goal otherRole = createLetterGoal(2, 3, 0, 1, 2L);
+    MergedSubquery merged =
+        GoalCodec.decodeMergedSubquery(
+            GoalCodec.encodeSubquery(new Subquery(0, List.of(first, renumbered, otherRole))));
+    assertThat(merged.goals()).hasDimensions(2, 2);
+    assertThat(merged.atoms()).hasSize(3);
+    assertThat(merged.parts()).hasSize(3);
+    assertThat(merged.extractGoal(0)).isEqualTo(first);
+  }
+
+  private static Goal createLetterGoal(int id, int title, int role, int name, long roleCode) {
+    Conjunction letter =
+        new Conjunction(
+            List.of(new Atom(0, new int[] {id, title}, false)),
+            List.of(),
+            List.of(new Output(0, new Term.Variable(title))));
+    Conjunction link =
+        new Conjunction(
+            List.of(new Atom(1, new int[] {id, role, name}, false)),
+            List.of(
+                new Constraint.Member(new Term.Variable(role), Domain.ofPoints(List.of(roleCode)))),
+            List.of(new Output(1, new Term.Variable(name))));
+    return new Goal(4, 2, letter, List.of(List.of(link)));
   }
 
   @Test
@@ -175,7 +217,7 @@ final class CodecTest {
   private static Subquery createSubquery(List<Term> outputTerms) {
     Conjunction required =
         new Conjunction(
-            List.of(new Atom(0, new int[] {0, Atom.UNUSED, 1}, true)),
+            List.of(new Atom(0, new int[] {0, Atom.UNUSED, 1}, false)),
             List.of(
                 new Constraint.Member(NUMBER, RANGES),
                 new Constraint.Member(TEXT, Domain.NOT_NULL),

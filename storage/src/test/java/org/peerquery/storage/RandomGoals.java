@@ -8,6 +8,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -153,21 +154,16 @@ public final class RandomGoals {
   public void checkSubqueries(SubqueryEvaluator evaluator, int count) {
     int nonEmptyCount = 0;
     for (int iteration = 0; iteration < count; iteration++) {
-      Goal[] goals =
-          Stream.generate(this::createGoal).limit(1 + random.nextInt(2)).toArray(Goal[]::new);
+      Goal[] goals = createGoals();
       Set<Row> allRows = new HashSet<>();
+      Set<Row> paddedRows = new HashSet<>();
       for (Goal goal : goals) {
-        evaluateGoal(goal, allRows);
+        evaluateGoal(goal, /* padsMatches= */ false, allRows);
+        evaluateGoal(goal, /* padsMatches= */ true, paddedRows);
       }
       for (int request = 0; request < 4; request++) {
         Selection selection = createSelection(goals[0], List.copyOf(allRows));
-        List<Row> expected =
-            allRows.stream()
-                .filter(
-                    row ->
-                        selection.filters().stream()
-                            .allMatch(filter -> filter.domain().contains(row.get(filter.column()))))
-                .toList();
+        List<Row> expected = allRows.stream().filter(row -> passesFilters(row, selection)).toList();
         SubqueryResult result =
             Subqueries.runTask(evaluator, Subqueries.createTask(layout, selection, goals));
         String description =
@@ -185,33 +181,81 @@ public final class RandomGoals {
                 .sorted(order)
                 .toList();
         if (page == null) {
-          assertThat(allRows.containsAll(result.rows())).as(description).isTrue();
+          assertThat(paddedRows.containsAll(result.rows())).as(description).isTrue();
           assertThat(result.rows()).as(description).doesNotHaveDuplicates();
           assertThat(Subsumption.removeSubsumed(result.rows()).stream().sorted(order).toList())
               .as(description)
               .isEqualTo(Subsumption.removeSubsumed(sorted));
           assertThat(result.hasMore()).as(description).isFalse();
-        } else if (goals.length == 1) {
-          assertThat(result.rows())
-              .as(description)
-              .isEqualTo(sorted.subList(0, Math.min(sorted.size(), selection.rowLimit())));
-          assertThat(result.hasMore())
-              .as(description)
-              .isEqualTo(sorted.size() > selection.rowLimit());
         } else {
           List<Row> covered =
               result.hasMore()
-                  ? sorted.subList(0, sorted.indexOf(result.rows().getLast()) + 1)
+                  ? sorted.stream()
+                      .filter(row -> order.compare(row, result.rows().getLast()) <= 0)
+                      .toList()
                   : sorted;
           assertThat(result.rows())
               .as(description)
               .hasSizeLessThanOrEqualTo(selection.rowLimit())
-              .isEqualTo(covered.size() > 1 ? Subsumption.removeSubsumed(covered) : covered);
+              .isSortedAccordingTo(order)
+              .doesNotHaveDuplicates()
+              .allMatch(row -> page.after() == null || order.compare(row, page.after()) > 0)
+              .containsAll(
+                  Subsumption.removeSubsumed(expected).stream().filter(covered::contains).toList());
+          assertThat(paddedRows.containsAll(result.rows())).as(description).isTrue();
+          assertThat(result.rows()).as(description).allMatch(row -> passesFilters(row, selection));
         }
         nonEmptyCount += sorted.isEmpty() ? 0 : 1;
       }
     }
     assertThat(nonEmptyCount).isGreaterThan(count);
+  }
+
+  private static boolean passesFilters(Row row, Selection selection) {
+    return selection.filters().stream()
+        .allMatch(filter -> filter.domain().contains(row.get(filter.column())));
+  }
+
+  /** Returns unrelated goals, or variants of one goal, as the paths to a peer yield them. */
+  private Goal[] createGoals() {
+    if (random.nextBoolean()) {
+      return Stream.generate(this::createGoal).limit(1 + random.nextInt(2)).toArray(Goal[]::new);
+    }
+    Goal base = createGoal();
+    return Stream.generate(() -> varyGoal(base)).limit(2 + random.nextInt(4)).toArray(Goal[]::new);
+  }
+
+  /** Loses columns, adds conditions, and drops, requires or replaces optional parts. */
+  private Goal varyGoal(Goal base) {
+    List<Integer> scope =
+        base.required().atoms().stream()
+            .flatMap(atom -> IntStream.range(0, atom.getWidth()).mapToObj(atom::getVariable))
+            .distinct()
+            .toList();
+    List<Atom> atoms = new ArrayList<>(base.required().atoms());
+    List<Constraint> constraints = new ArrayList<>(base.required().constraints());
+    List<Output> outputs = new ArrayList<>(base.required().outputs());
+    outputs.removeIf(_ -> random.nextInt(6) == 0);
+    if (random.nextInt(3) == 0) {
+      constraints.add(createMember(scope));
+    }
+    List<List<Conjunction>> groups = new ArrayList<>();
+    for (List<Conjunction> group : base.groups()) {
+      int choice = group.isEmpty() ? 0 : random.nextInt(6);
+      if (choice == 1 && atoms.size() + group.getFirst().atoms().size() <= 4) {
+        atoms.addAll(group.getFirst().atoms());
+        constraints.addAll(group.getFirst().constraints());
+        outputs.addAll(group.getFirst().outputs());
+      } else if (choice == 2) {
+        int column = group.getFirst().outputs().getFirst().column();
+        groups.add(List.of(createPart(new ArrayList<>(scope), 1, column, column + 1)));
+      } else if (choice > 0) {
+        groups.add(group);
+      }
+    }
+    Collections.shuffle(atoms, random);
+    return new Goal(
+        variableTypes.size(), COLUMN_COUNT, new Conjunction(atoms, constraints, outputs), groups);
   }
 
   private Goal createGoal() {
@@ -370,7 +414,8 @@ public final class RandomGoals {
         1 + random.nextInt(5));
   }
 
-  private void evaluateGoal(Goal goal, Set<Row> rows) {
+  /** {@code padsMatches} adds the subsumed rows that skip a group although it has a match. */
+  private void evaluateGoal(Goal goal, boolean padsMatches, Set<Row> rows) {
     matchAtoms(
         goal.required(),
         0,
@@ -391,7 +436,10 @@ public final class RandomGoals {
                     (match, _) -> extended.add(addOutputs(alternative, match, cells)));
               }
             }
-            results = extended.isEmpty() ? results : extended;
+            if (padsMatches || extended.isEmpty()) {
+              extended.addAll(results);
+            }
+            results = extended;
           }
           results.forEach(cells -> rows.add(new Row(cells.toArray())));
         });

@@ -13,7 +13,7 @@ import org.peerquery.logic.Terms;
 import org.peerquery.model.Row;
 
 /** Evaluates one goal as a pipeline of block operators, in bounded memory. Used once. */
-final class BlockJoin {
+final class BlockJoin implements GoalExecution.Join {
   private static final long MAX_BLOCK_BYTES = 8 << 20;
 
   private final GoalRequest request;
@@ -33,8 +33,9 @@ final class BlockJoin {
     groups.flushBindings();
   }
 
-  /** Starts from the candidate rows of the required atom at {@code atomIndex}. */
-  void joinStartRows(int atomIndex, RowStream rows, boolean stopsAtFullPage) throws SQLException {
+  @Override
+  public void joinStartRows(int atomIndex, RowStream rows, boolean stopsAtFullPage)
+      throws SQLException {
     JoinSequence sequence = request.compiled().planRequiredPart(atomIndex);
     @Nullable Object[] binding = createBinding();
     if (!applyProjection(sequence.entry(), binding)) {
@@ -48,12 +49,13 @@ final class BlockJoin {
             variableDomains,
             buildJoins(steps.subList(1, steps.size()), variableDomains, buildGroups()));
     boolean finished;
-    long rowCount = stopsAtFullPage ? request.collector().getRowLimit() + 1L : Long.MAX_VALUE;
+    long rowCount =
+        stopsAtFullPage ? request.task().collector().getRowLimit() + 1L : Long.MAX_VALUE;
     do {
       finished = start.joinStartRows(rows, binding, rowCount);
       start.flushBindings();
       rowCount *= 2;
-    } while (!finished && request.collector().findPageBound() == null);
+    } while (!finished && request.task().collector().findPageBound() == null);
   }
 
   Operator buildJoins(List<JoinSequence.Step> steps, @Nullable Domain[] domains, Operator exit) {
@@ -70,6 +72,7 @@ final class BlockJoin {
           @Override
           public void acceptBinding(@Nullable Object[] binding) {
             request
+                .task()
                 .collector()
                 .addRow(
                     new Row(Arrays.copyOfRange(binding, goal.variableCount(), binding.length - 1)));
@@ -98,7 +101,7 @@ final class BlockJoin {
   boolean projectBinding(
       JoinSequence.Projection projection, @Nullable Object[] binding, Operator next)
       throws SQLException {
-    request.budget().chargeRows(1);
+    request.task().budget().chargeRows(1);
     boolean matches = applyProjection(projection, binding);
     if (matches) {
       next.acceptBinding(binding);
@@ -137,18 +140,18 @@ final class BlockJoin {
   }
 
   RowFetcher getFetcher() {
-    return request.fetcher();
+    return request.task().fetcher();
   }
 
   /** Returns the most bindings in an operator's first block. */
   long getFirstBlockSize() {
-    return request.collector().estimateFirstBlockSize();
+    return request.task().collector().estimateFirstBlockSize();
   }
 
   /** Gives all the goal's buffers together less memory than the result can take. */
   long getBlockBytes() {
     return Math.min(
         MAX_BLOCK_BYTES,
-        request.collector().getMemoryLimit() / (2L * request.compiled().getPartCount() + 1));
+        request.task().collector().getMemoryLimit() / (2L * request.compiled().getPartCount() + 1));
   }
 }

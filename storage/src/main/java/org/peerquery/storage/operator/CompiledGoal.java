@@ -27,7 +27,6 @@ final class CompiledGoal {
   private final Goal goal;
   private final Schema schema;
   private final int partCount;
-  private final boolean supportsLookupJoin;
   private final @Nullable Output[] requiredOutputs;
   private final @Nullable JoinSequence[] sequencesByStart;
   private @Nullable Domain @Nullable [] constantDomains;
@@ -38,7 +37,6 @@ final class CompiledGoal {
     this.goal = goal;
     this.schema = schema;
     this.partCount = partCount;
-    this.supportsLookupJoin = VariableMasks.supportsGoal(goal, partCount);
     this.requiredOutputs = new Output[goal.columnCount()];
     for (Output output : goal.required().getOutputArray()) {
       requiredOutputs[output.column()] = output;
@@ -59,10 +57,6 @@ final class CompiledGoal {
   /** Returns the number of atoms and groups, each of which buffers bindings. */
   int getPartCount() {
     return partCount;
-  }
-
-  boolean supportsLookupJoin() {
-    return supportsLookupJoin;
   }
 
   @Nullable Output findRequiredOutput(int column) {

@@ -1,14 +1,12 @@
 package org.peerquery.storage.operator;
 
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Atom;
-import org.peerquery.logic.Conjunction;
 import org.peerquery.logic.Goal;
-import org.peerquery.logic.Subquery;
+import org.peerquery.logic.MergedSubquery;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.storage.catalog.PublishedTable;
@@ -19,28 +17,24 @@ public final class CompiledSubquery {
   private static final int MAX_PARTS = 512;
   private static final int MAX_SLOTS = 8192;
 
+  private final MergedSubquery merged;
   private final Schema schema;
-  private final List<CompiledGoal> goals = new ArrayList<>();
+  private final int[] partCounts;
+  private final @Nullable CompiledGoal[] goals;
   private final @Nullable BitSet[] columnsByTable;
-  private final int columnCount;
 
-  /** Throws {@code MALFORMED_MESSAGE} if {@code subquery} reads anything that is not published. */
-  public CompiledSubquery(Subquery subquery, Schema schema) {
+  /** Throws {@code MALFORMED_MESSAGE} if {@code merged} reads anything that is not published. */
+  public CompiledSubquery(MergedSubquery merged, Schema schema) {
+    this.merged = merged;
     this.schema = schema;
+    this.partCounts = new int[merged.goals().length];
+    this.goals = new CompiledGoal[partCounts.length];
     this.columnsByTable = new BitSet[schema.tables().size()];
-    this.columnCount = subquery.goals().isEmpty() ? 0 : subquery.goals().get(0).columnCount();
-    for (Goal goal : subquery.goals()) {
-      int partCount = addAtoms(goal.required()) + goal.getGroupArrays().length;
-      for (Conjunction[] group : goal.getGroupArrays()) {
-        for (Conjunction alternative : group) {
-          partCount += addAtoms(alternative);
-        }
-      }
-      checkSubquery(
-          partCount <= MAX_PARTS && goal.variableCount() + goal.columnCount() <= MAX_SLOTS,
-          "a goal exceeds the size limit");
-      checkSubquery(goal.columnCount() == columnCount, "its goals differ in column count");
-      goals.add(new CompiledGoal(goal, schema, partCount));
+    for (Atom atom : merged.atoms()) {
+      addAtom(atom);
+    }
+    for (int index = 0; index < partCounts.length; index++) {
+      partCounts[index] = countParts(merged.goals()[index]);
     }
   }
 
@@ -59,12 +53,21 @@ public final class CompiledSubquery {
     return schema.tables().stream().filter(table -> columnsByTable[table.index()] != null).toList();
   }
 
-  List<CompiledGoal> getGoals() {
-    return goals;
+  MergedSubquery getMergedGoals() {
+    return merged;
   }
 
-  int getColumnCount() {
-    return columnCount;
+  /** Extracts the goal on first use, because only block joins need it. */
+  CompiledGoal getGoal(int index) {
+    CompiledGoal compiled = goals[index];
+    if (compiled == null) {
+      Goal goal = merged.extractGoal(index);
+      checkSubquery(
+          goal.variableCount() + goal.columnCount() <= MAX_SLOTS, "a goal exceeds the size limit");
+      compiled = new CompiledGoal(goal, schema, partCounts[index]);
+      goals[index] = compiled;
+    }
+    return compiled;
   }
 
   /**
@@ -74,22 +77,30 @@ public final class CompiledSubquery {
     return Objects.requireNonNull(columnsByTable[tableIndex]);
   }
 
-  private int addAtoms(Conjunction conjunction) {
-    for (Atom atom : conjunction.getAtomArray()) {
-      int tableIndex = atom.getTableIndex();
-      checkSubquery(
-          tableIndex < columnsByTable.length
-              && atom.getWidth() <= schema.tables().get(tableIndex).columns().size(),
-          "an atom is outside the published layout");
-      if (columnsByTable[tableIndex] == null) {
-        columnsByTable[tableIndex] = new BitSet();
-      }
-      for (int column = 0; column < atom.getWidth(); column++) {
-        if (atom.getVariable(column) != Atom.UNUSED) {
-          getUsedColumns(tableIndex).set(column);
-        }
+  private void addAtom(Atom atom) {
+    int tableIndex = atom.getTableIndex();
+    checkSubquery(
+        tableIndex < columnsByTable.length
+            && atom.getWidth() <= schema.tables().get(tableIndex).columns().size(),
+        "an atom is outside the published layout");
+    if (columnsByTable[tableIndex] == null) {
+      columnsByTable[tableIndex] = new BitSet();
+    }
+    for (int column = 0; column < atom.getWidth(); column++) {
+      if (atom.getVariable(column) != Atom.UNUSED) {
+        getUsedColumns(tableIndex).set(column);
       }
     }
-    return conjunction.getAtomArray().length;
+  }
+
+  private int countParts(int[] goal) {
+    long partCount = merged.parts()[goal[0]].atoms().length + goal.length - 1;
+    for (int index = 1; index < goal.length; index++) {
+      for (int alternative : merged.groups()[goal[index]]) {
+        partCount += merged.parts()[alternative].atoms().length;
+      }
+    }
+    checkSubquery(partCount <= MAX_PARTS, "a goal exceeds the size limit");
+    return (int) partCount;
   }
 }

@@ -21,7 +21,7 @@ import org.peerquery.storage.catalog.PublishedColumn;
 import org.peerquery.storage.connector.Probe;
 import org.peerquery.storage.connector.ProbePlanner;
 
-/** Chooses the rows that one goal starts from, and passes them to a lookup join or a block join. */
+/** Chooses the rows that one goal starts from, and passes them to a join. */
 final class GoalExecution {
   /**
    * A frequent name has thousands of rows in a large table. Once they are all buffered, no other
@@ -32,11 +32,19 @@ final class GoalExecution {
   /** A given name has far more rows than a surname, although their paths have the same rank. */
   private static final int TRIAL_BYTES = 8 << 10;
 
+  /** Continues from the candidate rows of the required atom at {@code atomIndex}. */
+  interface Join {
+    void joinStartRows(int atomIndex, RowStream rows, boolean stopsAtFullPage) throws SQLException;
+  }
+
   private final GoalRequest request;
+  private final @Nullable Join join;
   private final Goal goal;
   private final @Nullable Domain[] variableDomains;
 
-  GoalExecution(GoalRequest request) {
+  /** Without a {@code join}, the goal runs as block joins. */
+  GoalExecution(GoalRequest request, @Nullable Join join) {
+    this.join = join;
     this.request = request;
     this.goal = request.compiled().getGoal();
     this.variableDomains = new Domain[goal.variableCount()];
@@ -62,7 +70,7 @@ final class GoalExecution {
     if (paths == null) {
       return;
     }
-    if (request.fetcher().isEmbedded()
+    if (request.task().fetcher().isEmbedded()
         && paths.stream().filter(path -> path.cost() < AccessPath.RANGE_COST).count() > 1
         && joinSmallPath(paths, AccessPath.RANGE_COST, TRIAL_BYTES)) {
       return;
@@ -91,12 +99,13 @@ final class GoalExecution {
       int tableIndex = goal.required().getAtomArray()[path.atomIndex()].getTableIndex();
       List<Row> rows =
           path.usesIndex() && path.cost() < costLimit
-              ? request.fetcher().readFewRows(tableIndex, path, maxBytes)
+              ? request.task().fetcher().readFewRows(tableIndex, path, maxBytes)
               : null;
       if (rows != null) {
         joinRows(
             path.atomIndex(),
-            RowStream.ofRows(request.fetcher(), request.fetcher().getTable(tableIndex), rows),
+            RowStream.ofRows(
+                request.task().fetcher(), request.task().fetcher().getTable(tableIndex), rows),
             false);
         return true;
       }
@@ -127,7 +136,7 @@ final class GoalExecution {
       Atom atom = atoms.get(atomIndex);
       for (int index = 0; index < atom.getWidth(); index++) {
         PublishedColumn column =
-            request.fetcher().getTable(atom.getTableIndex()).columns().get(index);
+            request.task().fetcher().getTable(atom.getTableIndex()).columns().get(index);
         if (atom.getVariable(index) == variable.index()
             && column.stored().indexed()
             && column.probeMethod().supportsRanges()) {
@@ -141,6 +150,7 @@ final class GoalExecution {
               List.of(ProbePlanner.planOrderedProbe(column, index, hull, key.descending()));
           try (RowStream rows =
               request
+                  .task()
                   .fetcher()
                   .openProbes(
                       atom.getTableIndex(), new AccessPath(atomIndex, index, domain, 0), probes)) {
@@ -152,6 +162,12 @@ final class GoalExecution {
     }
   }
 
+  /** Returns whether a filter has so few rows that no sort key needs a sample. */
+  boolean isSelective() {
+    List<AccessPath> paths = listPaths();
+    return paths == null || (!paths.isEmpty() && paths.get(0).cost() < AccessPath.RANGE_COST);
+  }
+
   /** A sample would read most of the sort column's index to find the few rows on such a path. */
   private boolean hasSelectivePath(List<AccessPath> paths, int sortVariable) throws SQLException {
     for (AccessPath path : paths) {
@@ -161,6 +177,7 @@ final class GoalExecution {
               && path.isFromRequest()
               && atom.getVariable(path.column()) != sortVariable
               && request
+                      .task()
                       .fetcher()
                       .readFewRows(atom.getTableIndex(), path, RowStream.READ_AHEAD_BYTES)
                   != null)) {
@@ -190,7 +207,7 @@ final class GoalExecution {
             AccessPath.estimatePath(
                 atomIndex,
                 column,
-                request.fetcher().getTable(atom.getTableIndex()).columns().get(column),
+                request.task().fetcher().getTable(atom.getTableIndex()).columns().get(column),
                 domain,
                 domain != request.compiled().getConstantDomains()[variable]));
         if (paths.getLast().cost() < paths.get(0).cost()) {
@@ -203,6 +220,7 @@ final class GoalExecution {
 
   private RowStream openRows(@Nullable AccessPath path, int readAheadBytes) throws SQLException {
     return request
+        .task()
         .fetcher()
         .openRows(
             goal.required().atoms().get(path == null ? 0 : path.atomIndex()).getTableIndex(),
@@ -212,15 +230,10 @@ final class GoalExecution {
 
   private void joinRows(int atomIndex, RowStream rows, boolean stopsAtFullPage)
       throws SQLException {
-    if (!rows.isFullyBuffered() || !joinFewRows(atomIndex, rows.getBufferedRows())) {
-      new BlockJoin(request, variableDomains).joinStartRows(atomIndex, rows, stopsAtFullPage);
+    if (rows.isFullyBuffered() && rows.getBufferedRows().isEmpty()) {
+      return;
     }
-  }
-
-  /** Returns false if {@code startRows} need block joins. */
-  private boolean joinFewRows(int atomIndex, List<Row> startRows) throws SQLException {
-    return startRows.isEmpty()
-        || (LookupJoin.appliesTo(request)
-            && new LookupJoin(request).joinStartRows(atomIndex, startRows));
+    (join != null ? join : new BlockJoin(request, variableDomains))
+        .joinStartRows(atomIndex, rows, stopsAtFullPage);
   }
 }

@@ -22,10 +22,6 @@ import org.peerquery.storage.summary.LookupCache;
 
 /** Reads the tables for one task. Small results go to its {@link SharedRows}. */
 final class RowFetcher {
-  static final int MAX_LOOKUP_ROWS = 32;
-
-  private static final int MAX_LOOKUP_BYTES = 32 << 10;
-
   private final Session session;
   private final CompiledSubquery subquery;
   private final WorkBudget budget;
@@ -42,6 +38,11 @@ final class RowFetcher {
     return executionCount;
   }
 
+  /** Returns how many rows the task can use again without SQL. */
+  long getSharedRowCount() {
+    return sharedRows.getRowCount();
+  }
+
   PublishedTable getTable(int tableIndex) {
     return subquery.getSchema().tables().get(tableIndex);
   }
@@ -54,20 +55,21 @@ final class RowFetcher {
     return session.isEmbedded();
   }
 
-  /** Returns the rows that have {@code key} in {@code column}, or null if there are many. */
-  @Nullable List<Row> lookUpRows(int tableIndex, int column, Object key) throws SQLException {
+  /** Returns the rows that have {@code key} in {@code column}, or null beyond {@code maxBytes}. */
+  @Nullable List<Row> lookUpRows(int tableIndex, int column, Object key, int maxBytes)
+      throws SQLException {
     Read read = new Read(tableIndex, column, key);
     List<Row> known = sharedRows.findRows(read);
-    if (known != null || sharedRows.isKnownToExceed(read, 0)) {
+    if (known != null || sharedRows.isKnownToExceed(read, maxBytes)) {
       return known;
     }
     PublishedTable table = getTable(tableIndex);
     LookupCache cache = table.isVolatile() ? null : session.findLookupCache();
     Lookup lookup = new Lookup(tableIndex, column, key, subquery.getUsedColumns(tableIndex));
     Lookup cached = cache == null ? null : cache.findLookup(lookup);
-    Row[] rows = cached != null ? cached.getRows() : readKeyRows(table, column, key);
+    Row[] rows = cached != null ? cached.getRows() : readKeyRows(table, column, key, maxBytes);
     if (rows == null) {
-      sharedRows.recordExcess(read, 0);
+      sharedRows.recordExcess(read, maxBytes);
       return null;
     }
     if (cache != null && cached == null) {
@@ -79,30 +81,26 @@ final class RowFetcher {
     return known;
   }
 
-  private Row @Nullable [] readKeyRows(PublishedTable table, int column, Object key)
+  private Row @Nullable [] readKeyRows(PublishedTable table, int column, Object key, int maxBytes)
       throws SQLException {
     List<Probe> probes = ProbePlanner.planLookup(table.columns().get(column), column, key);
-    Row[] buffer = new Row[MAX_LOOKUP_ROWS];
-    int rowCount = 0;
+    List<Row> rows = new ArrayList<>(2);
     long bytes = 0;
     for (int index = 0; index < probes.size(); index++) {
       try (Cursor cursor = openCursor(table, probes.get(index))) {
         while (cursor.advanceRow()) {
           Row row = Objects.requireNonNull(readRow(cursor, table, null));
           bytes += MemoryEstimates.estimateBytes(row);
-          if (rowCount == buffer.length || bytes > MAX_LOOKUP_BYTES) {
+          if (bytes > maxBytes) {
             return null;
           }
           if (key.equals(row.get(column))) {
-            buffer[rowCount++] = row;
+            rows.add(row);
           }
         }
       }
     }
-    // C1 code runs Arrays.copyOf on a Row[] as a call into the JVM.
-    Row[] rows = new Row[rowCount];
-    System.arraycopy(buffer, 0, rows, 0, rowCount);
-    return rows;
+    return rows.toArray(new Row[rows.size()]);
   }
 
   /**

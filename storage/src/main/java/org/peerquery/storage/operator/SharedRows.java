@@ -51,6 +51,11 @@ final class SharedRows {
   private final Map<Read, Integer> exceededBytes = new HashMap<>();
 
   private long bytes;
+  private long rowCount;
+
+  long getRowCount() {
+    return rowCount;
+  }
 
   @Nullable List<Row> findRows(Read read) {
     return rowsByRead.get(read);
@@ -60,6 +65,7 @@ final class SharedRows {
     if (bytes < MAX_BYTES) {
       rowsByRead.put(read, rows);
       bytes += ENTRY_BYTES;
+      rowCount += rows.size();
       for (int index = 0; index < rows.size(); index++) {
         bytes += MemoryEstimates.estimateBytes(rows.get(index));
       }

@@ -4,7 +4,7 @@ import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.GoalCodec;
-import org.peerquery.logic.Subquery;
+import org.peerquery.logic.MergedSubquery;
 import org.peerquery.storage.catalog.Schema;
 
 /**
@@ -36,7 +36,7 @@ public final class SubqueryCache {
 
   /** Returns null if {@code encoded} was planned for another layout. */
   public @Nullable CompiledSubquery compileSubquery(EncodedSubquery encoded) {
-    Subquery subquery = GoalCodec.decodeSubquery(encoded);
+    MergedSubquery subquery = GoalCodec.decodeMergedSubquery(encoded);
     if (subquery.layoutFingerprint() != schema.fingerprint()) {
       return null;
     }

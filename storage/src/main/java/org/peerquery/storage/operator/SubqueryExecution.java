@@ -2,10 +2,12 @@ package org.peerquery.storage.operator;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Interval;
+import org.peerquery.logic.MergedSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Row;
@@ -22,9 +24,8 @@ import org.peerquery.storage.scheduler.WorkBudget;
 public final class SubqueryExecution {
   private final CompiledSubquery subquery;
   private final Selection selection;
-  private final WorkBudget budget;
-  private final RowFetcher fetcher;
-  private final ResultCollector collector;
+  private final MergedSubquery merged;
+  private final TaskState task;
 
   public SubqueryExecution(
       CompiledSubquery subquery,
@@ -34,22 +35,24 @@ public final class SubqueryExecution {
       long memoryLimit) {
     this.subquery = subquery;
     this.selection = selection;
-    this.budget = budget;
-    this.fetcher = new RowFetcher(session, subquery, budget);
-    this.collector =
-        new ResultCollector(selection, subquery.getGoals().size(), memoryLimit, budget);
+    this.merged = subquery.getMergedGoals();
+    this.task =
+        new TaskState(
+            new RowFetcher(session, subquery, budget),
+            budget,
+            new ResultCollector(selection, merged.goals().length, memoryLimit, budget));
   }
 
   public int getExecutionCount() {
-    return fetcher.getExecutionCount();
+    return task.fetcher().getExecutionCount();
   }
 
   public SubqueryResult buildTruncatedResult() {
-    return collector.buildTruncatedResult();
+    return task.collector().buildTruncatedResult();
   }
 
   public SubqueryResult evaluateSubquery() throws SQLException {
-    if (subquery.getGoals().isEmpty()) {
+    if (merged.goals().length == 0) {
       return SubqueryResult.EMPTY;
     }
     List<Selection.Filter> filters = selection.filters();
@@ -57,8 +60,8 @@ public final class SubqueryExecution {
       checkColumn(filters.get(index).column());
     }
     Selection.Page page = selection.page();
-    evaluateGoals(subquery.getGoals(), page == null ? filters : boundPage(page), null);
-    return collector.buildResult();
+    evaluateFamilies(listAllGoals(), page == null ? filters : boundPage(page), null);
+    return task.collector().buildResult();
   }
 
   /**
@@ -69,7 +72,7 @@ public final class SubqueryExecution {
     page.order().forEach(key -> checkColumn(key.column()));
     Row after = page.after();
     CompiledSubquery.checkSubquery(
-        after == null || after.size() == subquery.getColumnCount(),
+        after == null || after.size() == merged.columnCount(),
         "the page's row has another column count");
     if (page.order().isEmpty()) {
       return selection.filters();
@@ -77,12 +80,9 @@ public final class SubqueryExecution {
     SortKey key = page.order().get(0);
     Object first = after == null ? null : after.get(key.column());
     if (after == null || first != null) {
-      evaluateGoals(
-          subquery.getGoals(),
-          selection.filters(),
-          new Sample(key, createInterval(key, first, null)));
+      sampleFamilies(new Sample(key, createInterval(key, first, null)));
     }
-    Row bound = collector.findPageBound();
+    Row bound = task.collector().findPageBound();
     Object last = bound == null ? null : bound.get(key.column());
     if (last == null) {
       return selection.filters();
@@ -97,40 +97,86 @@ public final class SubqueryExecution {
   /** The sort key and its range after the previous page, for {@link GoalExecution#sampleRows}. */
   private record Sample(SortKey key, Interval remaining) {}
 
-  private void evaluateGoals(
-      List<CompiledGoal> goals, List<Selection.Filter> filters, @Nullable Sample sample)
-      throws SQLException {
-    for (int index = 0; index < goals.size(); index++) {
-      CompiledGoal goal = goals.get(index);
-      budget.chargeRows(1);
-      int optionalColumn = findOptionalColumn(goal, filters, sample);
-      if (optionalColumn >= 0) {
-        evaluateGoals(goal.promoteAlternatives(optionalColumn), filters, sample);
-        continue;
-      }
-      GoalRequest request = new GoalRequest(goal, filters, fetcher, budget, collector);
-      if (sample != null) {
-        new GoalExecution(request).sampleRows(sample.key(), sample.remaining());
-      } else if (!LookupJoin.appliesTo(request) || !new LookupJoin(request).joinFilterValues()) {
-        new GoalExecution(request).collectRows();
+  private int[] listAllGoals() {
+    int[] goals = new int[merged.goals().length];
+    Arrays.setAll(goals, index -> index);
+    return goals;
+  }
+
+  private void sampleFamilies(Sample sample) throws SQLException {
+    List<Selection.Filter> filters = selection.filters();
+    for (GoalFamily family :
+        GoalFamily.splitGoals(merged, listAllGoals(), listColumns(filters, null))) {
+      MergedSubquery.Part common = family.common();
+      if (common == null || !createExecution(common, filters, null).isSelective()) {
+        evaluateFamilies(family.goals(), filters, sample);
       }
     }
   }
 
-  /**
-   * Returns a column that must have a value although the goal's required part does not output it,
-   * or -1.
-   */
-  private static int findOptionalColumn(
-      CompiledGoal goal, List<Selection.Filter> filters, @Nullable Sample sample) {
-    for (int index = 0; index < filters.size(); index++) {
-      if (goal.findRequiredOutput(filters.get(index).column()) == null) {
-        return filters.get(index).column();
+  private void evaluateFamilies(
+      int[] goals, List<Selection.Filter> filters, @Nullable Sample sample) throws SQLException {
+    for (GoalFamily family : GoalFamily.splitGoals(merged, goals, listColumns(filters, sample))) {
+      task.budget().chargeRows(1);
+      MergedSubquery.Part common = family.common();
+      long remainingGoals = FamilyJoin.ALL_GOALS;
+      // On a server each lookup would be a round trip.
+      if (common != null && task.fetcher().isEmbedded()) {
+        FamilyJoin join = new FamilyJoin(task, merged, family.goals(), common.atoms(), filters);
+        runExecution(createExecution(common, filters, join), sample);
+        remainingGoals = join.getAbortedGoals();
+      }
+      for (int index = 0; index < family.goals().length; index++) {
+        if ((remainingGoals & 1L << index) != 0) {
+          runBlockJoins(subquery.getGoal(family.goals()[index]), filters, sample);
+        }
       }
     }
-    return sample != null && goal.findRequiredOutput(sample.key().column()) == null
-        ? sample.key().column()
-        : -1;
+  }
+
+  private GoalExecution createExecution(
+      MergedSubquery.Part common,
+      List<Selection.Filter> filters,
+      GoalExecution.@Nullable Join join) {
+    CompiledGoal goal =
+        new CompiledGoal(merged.extractGoal(common), subquery.getSchema(), common.atoms().length);
+    return new GoalExecution(new GoalRequest(goal, filters, task), join);
+  }
+
+  private void runBlockJoins(
+      CompiledGoal goal, List<Selection.Filter> filters, @Nullable Sample sample)
+      throws SQLException {
+    task.budget().chargeRows(1);
+    for (int column : listColumns(filters, sample)) {
+      if (goal.findRequiredOutput(column) == null) {
+        for (CompiledGoal promoted : goal.promoteAlternatives(column)) {
+          runBlockJoins(promoted, filters, sample);
+        }
+        return;
+      }
+    }
+    runExecution(new GoalExecution(new GoalRequest(goal, filters, task), null), sample);
+  }
+
+  private static void runExecution(GoalExecution execution, @Nullable Sample sample)
+      throws SQLException {
+    if (sample == null) {
+      execution.collectRows();
+    } else {
+      execution.sampleRows(sample.key(), sample.remaining());
+    }
+  }
+
+  /** Returns the columns that must have a value. */
+  private static int[] listColumns(List<Selection.Filter> filters, @Nullable Sample sample) {
+    int[] columns = new int[filters.size() + (sample == null ? 0 : 1)];
+    for (int index = 0; index < filters.size(); index++) {
+      columns[index] = filters.get(index).column();
+    }
+    if (sample != null) {
+      columns[filters.size()] = sample.key().column();
+    }
+    return columns;
   }
 
   private static Interval createInterval(
@@ -142,7 +188,6 @@ public final class SubqueryExecution {
 
   private void checkColumn(int column) {
     CompiledSubquery.checkSubquery(
-        column >= 0 && column < subquery.getColumnCount(),
-        "its selection names a column that it lacks");
+        column >= 0 && column < merged.columnCount(), "its selection names a column that it lacks");
   }
 }

@@ -30,9 +30,12 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.peerquery.logic.Conjunction;
+import org.peerquery.logic.Constraint;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.Goal;
+import org.peerquery.logic.GoalCodec;
 import org.peerquery.logic.LikePattern;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.Subquery;
@@ -149,7 +152,9 @@ class DatabaseEvaluatorTest {
                       });
           CompiledSubquery subquery =
               new CompiledSubquery(
-                  new Subquery(0, List.of(goals)), catalog.resolveSchema(session, digest));
+                  GoalCodec.decodeMergedSubquery(
+                      GoalCodec.encodeSubquery(new Subquery(0, List.of(goals)))),
+                  catalog.resolveSchema(session, digest));
           WorkBudget budget =
               new WorkBudget(
                   Deadline.afterMillis(Subqueries.TIMEOUT_MILLIS),
@@ -166,17 +171,44 @@ class DatabaseEvaluatorTest {
         });
   }
 
+  /** Each has the rows of {@code BY_PERSON}, and a constraint of its own. */
+  private static Goal[] createDistinctGoals(int goalCount) {
+    Conjunction part = BY_PERSON.required();
+    Goal[] goals = new Goal[goalCount];
+    for (int index = 0; index < goalCount; index++) {
+      Constraint constraint =
+          new Constraint.Member(
+              part.outputs().getFirst().term(),
+              Domain.ofPoints(List.of("unknown " + index)).complementValues());
+      goals[index] =
+          new Goal(
+              BY_PERSON.variableCount(),
+              BY_PERSON.columnCount(),
+              new Conjunction(part.atoms(), List.of(constraint), part.outputs()),
+              BY_PERSON.groups());
+    }
+    return goals;
+  }
+
+  @Test
+  void goalsThatShareAtomsReadEachRowOnceAndSendEachRecordOnce() {
+    Selection selection = selectValue(0, "Kant");
+    Map.Entry<SubqueryResult, Integer> one = countFetchedRows(1 << 20, selection, BY_PERSON);
+    Map.Entry<SubqueryResult, Integer> many =
+        countFetchedRows(1 << 20, selection, createDistinctGoals(150));
+    assertThat(many.getKey().rows()).isNotEmpty().hasSameElementsAs(one.getKey().rows());
+    assertThat(many.getValue()).isEqualTo(one.getValue());
+  }
+
   @Test
   void largeSubqueryIsNotCompiledInTheCallersThread() {
-    Goal[] goals = new Goal[BatchQueue.MAX_INLINE_SUBQUERY_BYTES / 8];
-    Arrays.fill(goals, BY_PERSON);
+    Goal[] goals = createDistinctGoals(BatchQueue.MAX_INLINE_SUBQUERY_BYTES / 8);
     assertThat(countInlineCompletions(List.of(createTask(selectValue(0, "Kant"), goals)))).isZero();
   }
 
   @Test
   void longBatchOfQuickTasksLeavesTheCallersThread() {
-    Goal[] goals = new Goal[50];
-    Arrays.fill(goals, BY_PERSON);
+    Goal[] goals = createDistinctGoals(50);
     List<Task> tasks = Collections.nCopies(3_000, createTask(selectValue(0, "Kant"), goals));
     assertThat(countInlineCompletions(tasks)).isLessThan(tasks.size());
   }
