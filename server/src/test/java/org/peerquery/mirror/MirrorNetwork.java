@@ -29,7 +29,7 @@ import org.peerquery.transport.Role;
 /**
  * Members with a registry, a store and a mirror service in this process. The first is the voter.
  */
-final class MirrorNetwork implements AutoCloseable {
+public final class MirrorNetwork implements AutoCloseable {
   private static final long LOSS_MILLIS = 1_000;
   static final long IDLE_MILLIS = 200;
   private static final String HOST = "127.0.0.1";
@@ -113,12 +113,16 @@ final class MirrorNetwork implements AutoCloseable {
     return directory.resolve(name).resolve("mirrors");
   }
 
-  /** Returns whether a file of the copies at {@code name} contains {@code text}. */
   boolean storesText(String name, String text) {
-    if (!Files.exists(resolveMirrors(name))) {
+    return storesText(resolveMirrors(name), text);
+  }
+
+  /** Returns whether a file under {@code directory} contains {@code text}. */
+  public static boolean storesText(Path directory, String text) {
+    if (!Files.exists(directory)) {
       return false;
     }
-    try (Stream<Path> files = Files.walk(resolveMirrors(name))) {
+    try (Stream<Path> files = Files.walk(directory)) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
         if (Files.readString(file, StandardCharsets.ISO_8859_1).contains(text)) {
           return true;
@@ -126,7 +130,7 @@ final class MirrorNetwork implements AutoCloseable {
       }
       return false;
     } catch (IOException | UncheckedIOException deletedMeanwhile) {
-      return storesText(name, text);
+      return storesText(directory, text);
     }
   }
 
