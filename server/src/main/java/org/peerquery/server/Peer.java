@@ -116,11 +116,7 @@ public final class Peer implements AutoCloseable {
                   state.getPublishLogFile()));
       Dispatcher dispatcher =
           Dispatchers.startDispatcher(
-              dispatchMode,
-              transport,
-              members,
-              evaluator,
-              (owner, id) -> owner.equals(settings.name()) ? snapshots.findSnapshot(id) : null);
+              dispatchMode, transport, members, evaluator, mirrors::findSnapshot);
       QueryRouter router =
           addComponent(QueryRouter.startRouter(transport, members, registry, dispatcher));
       publisher = new RegistryPublisher(registry, settings, layoutSource, eventLoops.next());

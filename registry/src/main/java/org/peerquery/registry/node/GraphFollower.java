@@ -51,8 +51,8 @@ final class GraphFollower implements AutoCloseable {
   private final Set<ViewRequest> viewRequests = ConcurrentHashMap.newKeySet();
   private volatile @Nullable NetworkView latestView;
 
-  /** A version that the voters have saved with another content than this process knows, or 0. */
-  private volatile long reusedVersion;
+  /** Names a version that the voters have saved with another content than this process knows. */
+  private volatile @Nullable String reusedVersion;
 
   // The compiler thread writes these. The list holds the most recently compiled graph first.
   private volatile List<MappingGraph> cachedGraphs = List.of();
@@ -135,6 +135,7 @@ final class GraphFollower implements AutoCloseable {
 
   /** Throws if {@code status}, or an earlier reply, shows that the voters have reused a version. */
   void checkHistory(NodeStatus status) {
+    checkDataVersion(getState(), status.dataVersion(), status.manifestHash());
     checkVersion(status.version(), status.versionHash());
   }
 
@@ -164,15 +165,26 @@ final class GraphFollower implements AutoCloseable {
   }
 
   private void checkVersion(long version, OptionalLong hash) {
-    if (reusedVersion == 0 && getState().conflictsWith(version, hash)) {
-      reusedVersion = version;
-      LOGGER.error("the voters have saved version {} twice, so they have lost changes", version);
+    checkReuse(getState().conflictsWith(version, hash) ? "version " + version : null);
+  }
+
+  private void checkDataVersion(RegistryState known, long dataVersion, long manifestHash) {
+    checkReuse(
+        known.getManifests().dataVersion() == dataVersion && known.getManifestHash() != manifestHash
+            ? "data version " + dataVersion
+            : null);
+  }
+
+  private void checkReuse(@Nullable String foundVersion) {
+    if (reusedVersion == null && foundVersion != null) {
+      reusedVersion = foundVersion;
+      LOGGER.error("the voters have saved {} twice, so they have lost changes", foundVersion);
     }
-    if (reusedVersion != 0) {
+    if (reusedVersion != null) {
       PeerQueryException error =
           new PeerQueryException(
               ErrorCode.VERSION_UNCONFIRMED,
-              "the voters have saved version "
+              "the voters have saved "
                   + reusedVersion
                   + " twice, as after a restore from backups, and have lost acknowledged changes; see 'peerquery peer recover --help'");
       requests.forEach(request -> request.result.completeExceptionally(error));
@@ -209,12 +221,14 @@ final class GraphFollower implements AutoCloseable {
               if (delta.oldestVersion() > getVersion()) {
                 // No version that this process knows can be requested any more, as after 'peer
                 // recover'.
-                reusedVersion = 0;
+                reusedVersion = null;
               }
               checkVersion(base.getVersion(), page.baseHash());
               if (delta.getVersions().isNewerThan(base.getVersions())) {
-                offerState(
-                    (delta.baseVersion() == 0 ? RegistryState.EMPTY : base).applyDelta(delta));
+                RegistryState next =
+                    (delta.baseVersion() == 0 ? RegistryState.EMPTY : base).applyDelta(delta);
+                checkDataVersion(next, delta.manifests().dataVersion(), page.manifestHash());
+                offerState(next);
               }
               return CompletableFuture.completedFuture(delta.version());
             },

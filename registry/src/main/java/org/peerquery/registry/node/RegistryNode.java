@@ -7,7 +7,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
@@ -60,7 +60,8 @@ public final class RegistryNode implements Registry, AutoCloseable {
   private final ChangeSender sender;
   private final MemberChanges memberChanges;
   private final LocalManifests localManifests = new LocalManifests();
-  private final AtomicLong highestVersion = new AtomicLong();
+  private final AtomicReference<Versions> highestVersions =
+      new AtomicReference<>(new Versions(0, 0));
   private final ExecutorService requestPool = Tasks.createPool("registry-request", 16, 1_024);
 
   /**
@@ -91,7 +92,9 @@ public final class RegistryNode implements Registry, AutoCloseable {
             transport, timer, directory, graphFollower, localManifests, this::fetchMissingData);
     confirmer =
         new VersionConfirmer(quorumReader, timer, directory::getVersion, watcher::isLockedOut);
-    graphLoader = new GraphLoader(graphFollower, watcher, confirmer, timer, highestVersion::get);
+    graphLoader =
+        new GraphLoader(
+            graphFollower, watcher, confirmer, timer, () -> highestVersions.get().version());
     service =
         new RegistryService(
             directory,
@@ -101,11 +104,11 @@ public final class RegistryNode implements Registry, AutoCloseable {
             timer,
             quorumReader,
             this::handleVoterState);
-    reads = new RemoteReads(transport, directory, confirmer, highestVersion::get);
+    reads = new RemoteReads(transport, directory, confirmer, () -> highestVersions.get().version());
     sender = new ChangeSender(transport, directory, confirmer::checkQuorum);
     memberChanges = new MemberChanges(transport.getLocalName(), directory, sender);
     markStore =
-        new MarkStore(directory.getStateDirectory(), directory::getDirectory, highestVersion::get);
+        new MarkStore(directory.getStateDirectory(), directory::getDirectory, highestVersions::get);
     transport.registerRequestHandler(Protocol.MARK, markStore::handleRequest);
     announcer = new Announcer(transport, timer, directory, directoryFollower);
     transport.registerRequestHandler(Protocol.ANNOUNCE, announcer::handleAnnouncement);
@@ -300,7 +303,7 @@ public final class RegistryNode implements Registry, AutoCloseable {
 
   @Override
   public RegistryStatus getStatus() {
-    return service.describeVoter(highestVersion.get());
+    return service.describeVoter(highestVersions.get().version());
   }
 
   /** Returns whether the voters no longer accept this peer's key. */
@@ -313,19 +316,24 @@ public final class RegistryNode implements Registry, AutoCloseable {
         requestPool,
         () -> {
           SavedChange saved = sender.sendChange(command, deadline).change();
-          highestVersion.accumulateAndGet(saved.version(), Math::max);
+          recordVersions(new Versions(saved.version(), saved.dataVersion()));
           return saved;
         });
   }
 
+  private void recordVersions(Versions seen) {
+    highestVersions.accumulateAndGet(
+        seen, (known, other) -> other.isNewerThan(known) ? other : known);
+  }
+
   private void handleVoterState(RegistryState state) {
-    highestVersion.accumulateAndGet(state.getVersion(), Math::max);
+    recordVersions(state.getVersions());
     graphFollower.offerState(state);
   }
 
   private CompletableFuture<?> fetchMissingData(QuorumReader.Reply reply) {
     NodeStatus status = reply.status();
-    highestVersion.accumulateAndGet(status.version(), Math::max);
+    recordVersions(status.getVersions());
     CompletableFuture<Long> directoryFetch = directoryFollower.fetchReportedVersion(reply);
     return graphFollower.isFollowing()
         ? CompletableFuture.allOf(

@@ -20,6 +20,7 @@ public record NodeStatus(
     long directoryVersion,
     long version,
     long dataVersion,
+    long manifestHash,
     boolean canConfirm,
     boolean hasLeader,
     int term,
@@ -29,6 +30,7 @@ public record NodeStatus(
   public static NodeStatus createWithoutReplica(long directoryVersion) {
     return new NodeStatus(
         directoryVersion,
+        0,
         0,
         0,
         false,
@@ -48,6 +50,7 @@ public record NodeStatus(
         status.getDirectoryVersion(),
         status.getVersion(),
         status.getDataVersion(),
+        status.getManifestHash(),
         status.getCanConfirm(),
         status.getHasLeader(),
         checkUnsigned(status.getTerm()),
@@ -61,6 +64,7 @@ public record NodeStatus(
         otherVersion,
         version,
         dataVersion,
+        manifestHash,
         canConfirm,
         hasLeader,
         term,
@@ -85,6 +89,7 @@ public record NodeStatus(
         .setDirectoryVersion(directoryVersion)
         .setVersion(version)
         .setDataVersion(dataVersion)
+        .setManifestHash(manifestHash)
         .setCanConfirm(canConfirm)
         .setHasLeader(hasLeader)
         .setTerm(term)

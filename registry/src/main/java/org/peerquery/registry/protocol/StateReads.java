@@ -39,7 +39,7 @@ public final class StateReads {
    * A part of the delta from some version. While {@code oldestVersion} stays the same, the delta
    * only grows at its end, so an offset into it remains valid. Each page has all changed manifests.
    */
-  public record DeltaPage(Delta delta, boolean isLast, OptionalLong baseHash) {}
+  public record DeltaPage(Delta delta, boolean isLast, OptionalLong baseHash, long manifestHash) {}
 
   public static byte[] encodeDeltaRequest(Versions base, int offset) {
     return RegistryProto.DeltaRequest.newBuilder()
@@ -68,6 +68,7 @@ public final class StateReads {
     baseHash.ifPresent(reply::setBaseHash);
     return reply
         .setDelta(StateCodec.encodeDelta(delta.replaceRevisions(page)))
+        .setManifestHash(state.getManifestHash())
         .setIsLast(page.size() == remaining.size())
         .build()
         .toByteArray();
@@ -78,7 +79,8 @@ public final class StateReads {
     return new DeltaPage(
         StateCodec.decodeDelta(page.getDelta()),
         page.getIsLast(),
-        page.hasBaseHash() ? OptionalLong.of(page.getBaseHash()) : OptionalLong.empty());
+        page.hasBaseHash() ? OptionalLong.of(page.getBaseHash()) : OptionalLong.empty(),
+        page.getManifestHash());
   }
 
   /** Encodes a read of the manifests that name {@code member}, or of all if that is null. */

@@ -47,6 +47,7 @@ public final class RegistryState {
   private final long totalByteCount;
   private final long currentByteCount;
   private final Manifests manifests;
+  private final long manifestHash;
 
   private RegistryState(
       long version,
@@ -58,6 +59,10 @@ public final class RegistryState {
       long currentByteCount,
       Manifests manifests) {
     this.manifests = manifests;
+    manifestHash =
+        manifests.byMember().values().stream()
+            .mapToLong(manifest -> manifest.requestId() * (2 * manifest.revision() + 1))
+            .sum();
     this.version = version;
     this.oldestVersion = oldestVersion;
     this.directory = directory;
@@ -82,6 +87,13 @@ public final class RegistryState {
 
   public Manifests getManifests() {
     return manifests;
+  }
+
+  /**
+   * Differs between two histories that have reached one data version, since request ids are random.
+   */
+  public long getManifestHash() {
+    return manifestHash;
   }
 
   public long getOldestVersion() {

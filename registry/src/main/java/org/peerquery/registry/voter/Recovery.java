@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.Versions;
 import org.peerquery.registry.protocol.Configuration;
 import org.peerquery.registry.protocol.Tasks;
 import org.peerquery.registry.state.Directory;
@@ -32,7 +34,7 @@ final class Recovery {
   private final MarkRegister marks;
   private final Supplier<Directory> directories;
   private final String localName;
-  private final Map<String, Long> seenVersionByMember = new HashMap<>();
+  private final Map<String, Versions> seenVersionByMember = new HashMap<>();
   private @Nullable Deadline gracePeriod;
   private boolean hasRecovered;
 
@@ -55,13 +57,16 @@ final class Recovery {
     MarkReading reading = marks.readMarks();
     reading
         .getSeenVersions()
-        .forEach((member, version) -> seenVersionByMember.merge(member, version, Math::max));
+        .forEach(
+            (member, version) ->
+                seenVersionByMember.merge(
+                    member, version, BinaryOperator.maxBy(Versions::compareTo)));
     StartRule rule = new StartRule(localName, collectStatuses(reading), reading.getPosition());
     LogImage image = findWitnessedLog(rule, reading);
     if (image == null) {
       image = getComparedLog(rule, reading, hasWaited);
     }
-    checkLogVersion(image, localName, directoryVersion);
+    checkLogVersion(image, localName, new Versions(directoryVersion, 0));
     Endpoint endpoint = getEndpoint(image);
     // A lost disk may have held a vote in the newest term, so this voter casts no other in it.
     // Without witnesses, a vote in a later term is not counted; see VoteVerifier.
@@ -115,16 +120,19 @@ final class Recovery {
     }
   }
 
-  private static void checkLogVersion(LogImage image, String member, long seenVersion) {
-    long logVersion = image.computeState(Long.MAX_VALUE).getVersion();
-    if (logVersion < seenVersion) {
+  private static void checkLogVersion(LogImage image, String member, Versions seen) {
+    Versions stored = image.computeState(Long.MAX_VALUE).getVersions();
+    if (seen.isNewerThan(stored)) {
+      boolean lacksVersion = stored.version() < seen.version();
       throw StartRule.createWaitError(
-          "the log ends at version "
-              + logVersion
+          "the log ends at "
+              + (lacksVersion
+                  ? "version " + stored.version()
+                  : "data version " + stored.dataVersion())
               + ", but peer '"
               + member
-              + "' has seen version "
-              + seenVersion
+              + "' has seen "
+              + (lacksVersion ? "version " + seen.version() : "data version " + seen.dataVersion())
               + "; start the current voters, or see 'peerquery peer recover --help'");
     }
   }

@@ -128,6 +128,7 @@ public final class Voter implements AutoCloseable {
         state.getDirectory().version(),
         state.getVersion(),
         state.getManifests().dataVersion(),
+        state.getManifestHash(),
         canConfirm,
         findLeader() != null,
         image == null ? 0 : image.vote().term(),

@@ -2,14 +2,15 @@ package org.peerquery.registry.witness;
 
 import java.util.Collection;
 import java.util.Map;
+import org.peerquery.model.Versions;
 import org.peerquery.registry.protocol.LogPosition;
 
 /** What the members that answered know about a starting voter. */
 public final class MarkReading {
   private final Mark mark;
-  private final Map<String, Long> seenVersionByMember;
+  private final Map<String, Versions> seenVersionByMember;
 
-  MarkReading(Mark mark, Map<String, Long> seenVersionByMember) {
+  MarkReading(Mark mark, Map<String, Versions> seenVersionByMember) {
     this.mark = mark;
     this.seenVersionByMember = Map.copyOf(seenVersionByMember);
   }
@@ -25,7 +26,7 @@ public final class MarkReading {
   }
 
   /** Returns the highest version that each member that answered has seen. */
-  public Map<String, Long> getSeenVersions() {
+  public Map<String, Versions> getSeenVersions() {
     return seenVersionByMember;
   }
 

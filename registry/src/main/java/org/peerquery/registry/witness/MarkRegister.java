@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.peerquery.model.Versions;
 import org.peerquery.proto.WitnessProto;
 import org.peerquery.registry.protocol.LogPosition;
 import org.peerquery.registry.state.Directory;
@@ -64,13 +65,15 @@ public final class MarkRegister {
    */
   public MarkReading readMarks() throws IOException {
     Mark merged = readPolicyFile();
-    Map<String, Long> seenVersions = new HashMap<>();
+    Map<String, Versions> seenVersions = new HashMap<>();
     Set<String> askedMembers = new HashSet<>();
     Set<String> nextMembers = new HashSet<>(createSelector().listCandidates());
     nextMembers.addAll(merged.policy().listHolders());
     while (askedMembers.addAll(nextMembers)) {
       for (var reply : client.readMarks(nextMembers).entrySet()) {
-        seenVersions.put(reply.getKey(), reply.getValue().getSeenVersion());
+        seenVersions.put(
+            reply.getKey(),
+            new Versions(reply.getValue().getSeenVersion(), reply.getValue().getSeenDataVersion()));
         merged = merged.mergeMark(signer.verifyMark(reply.getValue().getMark()));
       }
       nextMembers = new HashSet<>(merged.policy().listHolders());

@@ -11,10 +11,10 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.Versions;
 import org.peerquery.proto.WitnessProto;
 import org.peerquery.registry.protocol.Configuration;
 import org.peerquery.registry.protocol.Tasks;
@@ -30,7 +30,7 @@ public final class MarkStore implements AutoCloseable {
 
   private final Path markDirectory;
   private final Supplier<Directory> directories;
-  private final LongSupplier seenVersion;
+  private final Supplier<Versions> seenVersions;
   private final Map<String, Object> locksByVoter = new ConcurrentHashMap<>();
 
   // All voters flush the same entry at once, and their syncs overlap.
@@ -39,12 +39,13 @@ public final class MarkStore implements AutoCloseable {
           "registry-marks", Configuration.TARGET_VOTER_COUNT, MAX_QUEUED_REQUEST_COUNT);
 
   /**
-   * Creates a store whose {@code seenVersion} gives the highest version that this process knows.
+   * Creates a store whose {@code seenVersions} gives the highest versions that this process knows.
    */
-  public MarkStore(Path stateDirectory, Supplier<Directory> directories, LongSupplier seenVersion) {
+  public MarkStore(
+      Path stateDirectory, Supplier<Directory> directories, Supplier<Versions> seenVersions) {
     markDirectory = resolveMarkDirectory(stateDirectory);
     this.directories = directories;
-    this.seenVersion = seenVersion;
+    this.seenVersions = seenVersions;
   }
 
   /** Stores the sender's mark durably if it covers the held one, and replies with the result. */
@@ -102,7 +103,8 @@ public final class MarkStore implements AutoCloseable {
     Directory directory = directories.get();
     var reply =
         WitnessProto.MarkReply.newBuilder()
-            .setSeenVersion(Math.max(seenVersion.getAsLong(), directory.version()))
+            .setSeenVersion(Math.max(seenVersions.get().version(), directory.version()))
+            .setSeenDataVersion(seenVersions.get().dataVersion())
             .setIsFenced(
                 directory.version() > request.getDirectoryVersion()
                     && !directory.hasVoter(message.sender()));

@@ -217,6 +217,33 @@ final class ManifestTest {
         .isEmpty();
   }
 
+  @Test
+  void restoredVoterDoesNotBringBackAnEarlierSnapshot() throws IOException {
+    commitManifest(0, FIRST_ID, MirrorSet.NONE).join();
+    network.stopNodes("bonn");
+    network.backUpState("bonn");
+    network.startNodes("bonn").awaitConfirmation("jena");
+    commitManifest(1, SECOND_ID, MirrorSet.NONE).join();
+    network.getNode("halle").getCurrentView(createDeadline()).join();
+    network.stopNodes("bonn jena gotha");
+    network.restoreState("bonn");
+    network.startNodes("bonn").awaitOutage("bonn", "peer 'halle' has seen data version 2");
+
+    network.stopNodes("bonn");
+    network.getCutLinks().addAll(List.of(List.of("bonn", "halle"), List.of("halle", "bonn")));
+    network.startNodes("jena bonn").awaitConfirmation("jena");
+    network
+        .getNode("jena")
+        .commitManifest(
+            1,
+            Manifest.createDraft("jena", 99, FIRST_ID, 0, 0, MirrorSet.NONE),
+            LAYOUT,
+            createDeadline())
+        .join();
+    network.getCutLinks().clear();
+    network.awaitOutage("halle", "saved data version 2 twice");
+  }
+
   private CompletableFuture<SavedChange> commitManifest(
       long baseVersion, long snapshotId, MirrorSet mirrors) {
     return network

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.Versions;
 import org.peerquery.proto.WitnessProto;
 import org.peerquery.registry.protocol.LogPosition;
 import org.peerquery.registry.state.Directory;
@@ -25,7 +26,8 @@ class MarkTest {
   }
 
   private Mark storeMark(Path directory, String fingerprint, Mark mark) {
-    try (MarkStore store = new MarkStore(directory, () -> new Directory(0, List.of()), () -> 0)) {
+    try (MarkStore store =
+        new MarkStore(directory, () -> new Directory(0, List.of()), () -> new Versions(0, 0))) {
       byte[] request =
           WitnessProto.MarkRequest.newBuilder()
               .setMark(signer.signMark(mark))
