@@ -599,5 +599,13 @@ components:
         leader: {type: [string, "null"]}
         open_connections: {type: integer}
         uptime_seconds: {type: integer}
+        circuit_breaker: {type: string, enum: [closed, open]}
+        stalls:
+          type: array
+          description: Why subqueries were slow or failed in the last minute, the likeliest cause first.
+          items:
+            type: object
+            required: [cause, cure, count]
+            properties: {cause: {type: string}, cure: {type: string}, count: {type: integer}}
         access: {type: string, enum: [query, admin]}
         snapshots: {type: array, items: {$ref: "#/components/schemas/Snapshot"}, description: "This peer's own, and those that it mirrors."}

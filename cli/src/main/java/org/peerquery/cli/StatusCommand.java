@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "status",
     description =
-        "Prints a peer's readiness, roles and view of the registry, and what its database holds that is not published.",
+        "Prints a peer's readiness, roles and view of the registry, why its subqueries stall, and what its database holds that is not published.",
     footer =
         "%nExit status: 0 if the peer is ready, 3 if it runs but is not ready, 1 or 2 for an error.")
 final class StatusCommand extends ClientCommand {
@@ -39,6 +39,8 @@ final class StatusCommand extends ClientCommand {
     for (var field : status.properties()) {
       if (field.getKey().equals("snapshots")) {
         field.getValue().forEach(snapshot -> printSnapshot(snapshot, status.path("name").asText()));
+      } else if (field.getKey().equals("stalls")) {
+        field.getValue().forEach(this::printStall);
       } else {
         printField(field.getKey(), field.getValue());
       }
@@ -52,6 +54,11 @@ final class StatusCommand extends ClientCommand {
       printLine("lost_values", "unknown: " + e.getMessage());
     }
     return status.path("ready").asBoolean() ? Main.EXIT_SUCCESS : Main.EXIT_PARTIAL;
+  }
+
+  private void printStall(JsonNode stall) {
+    printLine("stall", stall.path("cause").asText() + " (count: " + stall.path("count") + ")");
+    printLine("  cure", stall.path("cure").asText());
   }
 
   private void printLayoutStatus(JsonNode layout) {

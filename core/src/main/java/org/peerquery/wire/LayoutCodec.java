@@ -5,6 +5,7 @@ import static org.peerquery.wire.Messages.convertAll;
 import java.util.List;
 import java.util.Optional;
 import org.peerquery.model.Column;
+import org.peerquery.model.IndexUse;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Row;
 import org.peerquery.model.Table;
@@ -66,6 +67,8 @@ public final class LayoutCodec {
             .setLocal(column.local())
             .setUnique(column.unique())
             .setIndexed(column.indexed())
+            .setIndexLacksPrefixes(column.indexUse() == IndexUse.EQUALITY)
+            .setIndexLacksOrder(column.indexUse() == IndexUse.PREFIX)
             .setPeerScoped(column.peerScoped());
     Optional.ofNullable(column.referencedTable()).ifPresent(encoded::setReferencedTable);
     Optional.ofNullable(column.referencedColumn()).ifPresent(encoded::setReferencedColumn);
@@ -75,13 +78,22 @@ public final class LayoutCodec {
     return encoded.build();
   }
 
+  private static IndexUse decodeIndexUse(LayoutProto.Column column) {
+    if (!column.getIndexed()) {
+      return IndexUse.NONE;
+    }
+    return column.getIndexLacksPrefixes()
+        ? IndexUse.EQUALITY
+        : column.getIndexLacksOrder() ? IndexUse.PREFIX : IndexUse.ORDER;
+  }
+
   private static Column decodeColumn(LayoutProto.Column column) {
     return new Column(
         column.getName().intern(),
         VALUE_TYPES.decodeConstant(column.getType()),
         column.getLocal(),
         column.getUnique(),
-        column.getIndexed(),
+        decodeIndexUse(column),
         column.hasReferencedTable() ? column.getReferencedTable().intern() : null,
         column.hasReferencedColumn() ? column.getReferencedColumn().intern() : null,
         column.getPeerScoped(),

@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
 import org.peerquery.execute.RootUse;
 import org.peerquery.keys.KeyedLayout;
 import org.peerquery.logic.GoalCodec;
@@ -53,6 +54,7 @@ final class ExplanationWriter {
                 json.writeStringField("peer", index.peer());
                 json.writeStringField("table", index.table());
                 json.writeStringField("column", index.column());
+                json.writeStringField("use", index.use().name().toLowerCase(Locale.ROOT));
                 json.writeEndObject();
               }
               json.writeEndArray();

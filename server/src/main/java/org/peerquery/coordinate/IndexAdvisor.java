@@ -4,11 +4,12 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.peerquery.logic.Atom;
 import org.peerquery.logic.Conjunction;
@@ -16,26 +17,35 @@ import org.peerquery.logic.Constraint;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Goal;
 import org.peerquery.logic.GoalCodec;
+import org.peerquery.logic.Output;
 import org.peerquery.logic.PeerSubquery;
+import org.peerquery.logic.Prefixes;
 import org.peerquery.logic.Term;
 import org.peerquery.logic.Terms;
 import org.peerquery.model.Column;
+import org.peerquery.model.IndexUse;
 import org.peerquery.model.Layout;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.model.Query;
+import org.peerquery.model.Table;
 import org.peerquery.rewrite.JoinPlan;
 import org.peerquery.rewrite.QueryPlan;
 
 /**
- * Finds the columns at which a subquery enters a table without an index. It walks each goal from
- * its filtered columns along its joins, and takes an indexed step wherever there is one.
+ * Finds the columns at which a subquery enters a table without an index that serves its condition.
+ * It walks each goal from its filtered columns along its joins, and takes an indexed step wherever
+ * there is one.
  */
 final class IndexAdvisor {
-  record MissingIndex(String peer, String table, String column) {}
+  /** {@code use} is what the index must serve. */
+  record MissingIndex(String peer, String table, String column, IndexUse use) {}
 
   private final String peer;
   private final Layout layout;
   private final Set<MissingIndex> missing;
+
+  /** What the variables of the current goal need of an index, once they are bound. */
+  private final Map<Integer, IndexUse> requiredUses = new HashMap<>();
 
   private IndexAdvisor(String peer, Layout layout, Set<MissingIndex> missing) {
     this.peer = peer;
@@ -48,23 +58,27 @@ final class IndexAdvisor {
         new TreeSet<>(
             Comparator.comparing(MissingIndex::peer)
                 .thenComparing(MissingIndex::table)
-                .thenComparing(MissingIndex::column));
+                .thenComparing(MissingIndex::column)
+                .thenComparing(MissingIndex::use));
     List<JoinPlan> joins = new ArrayList<>(plan.joins());
     plan.goalPlans()
         .values()
         .forEach(
             goalPlan -> goalPlan.derivations().forEach(derivation -> joins.add(derivation.join())));
     for (JoinPlan join : joins) {
-      BitSet entryVariables = findFilteredVariables(join.constraints());
+      Map<Integer, IndexUse> entryVariables = findFilteredVariables(join.constraints());
       if (entryVariables.isEmpty() && query.limit().isPresent() && plan.joins().contains(join)) {
         // A page is read in the order of the leading sort column, by default the first column.
         int sortColumn = query.orderBy().isEmpty() ? 0 : query.orderBy().getFirst().column();
         join.outputs().stream()
             .filter(output -> output.column() == sortColumn)
-            .forEach(output -> Terms.visitVariables(output.term(), entryVariables::set));
+            .forEach(
+                output ->
+                    Terms.visitVariables(
+                        output.term(), variable -> entryVariables.put(variable, IndexUse.ORDER)));
       }
       for (JoinPlan.Component component : join.components()) {
-        Set<Integer> entryColumns = findEntryColumns(join, component, entryVariables);
+        Map<Integer, IndexUse> entryColumns = findEntryColumns(join, component, entryVariables);
         for (PeerSubquery subquery :
             Objects.requireNonNull(plan.goalPlans().get(component.root())).subqueries()) {
           IndexAdvisor advisor =
@@ -79,41 +93,55 @@ final class IndexAdvisor {
   }
 
   /** Returns the columns of {@code entryVariables}, or else those that a bind join can supply. */
-  private static Set<Integer> findEntryColumns(
-      JoinPlan join, JoinPlan.Component component, BitSet entryVariables) {
-    BitSet variables = (BitSet) entryVariables.clone();
-    if (component.variables().stream().noneMatch(variables::get)) {
+  private static Map<Integer, IndexUse> findEntryColumns(
+      JoinPlan join, JoinPlan.Component component, Map<Integer, IndexUse> entryVariables) {
+    Map<Integer, IndexUse> uses = new HashMap<>(entryVariables);
+    if (component.variables().stream().noneMatch(uses::containsKey)) {
       join.components().stream()
           .filter(other -> !other.equals(component))
-          .forEach(other -> other.variables().forEach(variables::set));
+          .forEach(
+              other ->
+                  other.variables().forEach(variable -> uses.put(variable, IndexUse.EQUALITY)));
     }
-    return IntStream.range(0, component.variables().size())
-        .filter(column -> variables.get(component.variables().get(column)))
-        .boxed()
-        .collect(Collectors.toSet());
-  }
-
-  private static BitSet findFilteredVariables(List<Constraint> constraints) {
-    BitSet variables = new BitSet();
-    for (Constraint constraint : constraints) {
-      if (constraint instanceof Constraint.Member(Term term, Domain domain)
-          && isIndexable(domain)) {
-        Terms.visitVariables(term, variables::set);
+    Map<Integer, IndexUse> usesByColumn = new HashMap<>();
+    for (int column = 0; column < component.variables().size(); column++) {
+      IndexUse use = uses.get(component.variables().get(column));
+      if (use != null) {
+        usesByColumn.put(column, use);
       }
     }
-    return variables;
+    return usesByColumn;
   }
 
-  private static boolean isIndexable(Domain domain) {
-    return !domain.intervals().equals(Domain.VALUES.intervals())
-        || domain.patterns().stream()
-            .anyMatch(
-                pattern ->
-                    !pattern.negated() && !pattern.ignoreCase() && !pattern.getPrefix().isEmpty());
+  private static Map<Integer, IndexUse> findFilteredVariables(List<Constraint> constraints) {
+    Map<Integer, IndexUse> uses = new HashMap<>();
+    for (Constraint constraint : constraints) {
+      if (constraint instanceof Constraint.Member(Term term, Domain domain)) {
+        IndexUse use = findRequiredUse(domain);
+        if (use != IndexUse.NONE) {
+          Terms.visitVariables(term, variable -> uses.merge(variable, use, IndexUse::limitTo));
+        }
+      }
+    }
+    return uses;
+  }
+
+  /** Returns {@code NONE} if no index finds the values of {@code domain}. */
+  private static IndexUse findRequiredUse(Domain domain) {
+    if (domain.getPoints() != null) {
+      return IndexUse.EQUALITY;
+    }
+    if (domain.patterns().stream()
+            .anyMatch(pattern -> !pattern.negated() && !pattern.getPrefix().isEmpty())
+        || domain.intervals().stream()
+            .allMatch(interval -> Prefixes.findPrefix(interval) != null)) {
+      return IndexUse.PREFIX;
+    }
+    return domain.intervals().equals(Domain.VALUES.intervals()) ? IndexUse.NONE : IndexUse.ORDER;
   }
 
   /** A goal that outputs no entry column has no row with a value there, and is not read. */
-  private void walkGoal(Goal goal, Set<Integer> entryColumns) {
+  private void walkGoal(Goal goal, Map<Integer, IndexUse> entryColumns) {
     if (entryColumns.isEmpty() || hasOutput(goal.required(), entryColumns)) {
       walkParts(goal, goal.required(), entryColumns);
     } else {
@@ -124,15 +152,19 @@ final class IndexAdvisor {
     }
   }
 
-  private static boolean hasOutput(Conjunction part, Set<Integer> columns) {
-    return part.outputs().stream().anyMatch(output -> columns.contains(output.column()));
+  private static boolean hasOutput(Conjunction part, Map<Integer, IndexUse> columns) {
+    return part.outputs().stream().anyMatch(output -> columns.containsKey(output.column()));
   }
 
-  private void walkParts(Goal goal, Conjunction entryPart, Set<Integer> entryColumns) {
+  private void walkParts(Goal goal, Conjunction entryPart, Map<Integer, IndexUse> entryColumns) {
     BitSet bound = new BitSet();
-    entryPart.outputs().stream()
-        .filter(output -> entryColumns.contains(output.column()))
-        .forEach(output -> Terms.visitVariables(output.term(), bound::set));
+    requiredUses.clear();
+    for (Output output : entryPart.outputs()) {
+      IndexUse use = entryColumns.get(output.column());
+      if (use != null) {
+        Terms.visitVariables(output.term(), variable -> bindVariable(variable, use, bound));
+      }
+    }
     if (!entryPart.equals(goal.required())) {
       walkAtoms(entryPart, bound);
     }
@@ -147,35 +179,54 @@ final class IndexAdvisor {
     while (!remaining.isEmpty()) {
       if (remaining.stream().allMatch(atom -> listBoundColumns(atom, bound).isEmpty())) {
         // A code in the goal itself is less selective than a parameter, so it comes second.
-        bound.or(findFilteredVariables(part.constraints()));
+        findFilteredVariables(part.constraints())
+            .forEach((variable, use) -> bindVariable(variable, use, bound));
       }
       Atom next =
           Collections.max(
               remaining,
-              Comparator.comparing(
-                      (Atom atom) ->
-                          listBoundColumns(atom, bound).stream().anyMatch(Column::indexed))
+              Comparator.comparing((Atom atom) -> hasUsableIndex(atom, bound))
                   .thenComparing(atom -> !listBoundColumns(atom, bound).isEmpty()));
-      List<Column> columns = listBoundColumns(next, bound);
-      if (!columns.isEmpty() && columns.stream().noneMatch(Column::indexed)) {
+      List<Integer> columns = listBoundColumns(next, bound);
+      if (!columns.isEmpty() && !hasUsableIndex(next, bound)) {
+        Table table = layout.tables().get(next.getTableIndex());
+        int column = columns.getFirst();
         missing.add(
             new MissingIndex(
-                peer, layout.tables().get(next.getTableIndex()).name(), columns.getFirst().name()));
+                peer,
+                table.name(),
+                table.columns().get(column).name(),
+                getRequiredUse(next, column)));
       }
       IntStream.range(0, next.getWidth())
           .map(next::getVariable)
           .filter(variable -> variable != Atom.UNUSED)
-          .forEach(bound::set);
+          .forEach(variable -> bindVariable(variable, IndexUse.EQUALITY, bound));
       remaining.remove(next);
     }
   }
 
-  private List<Column> listBoundColumns(Atom atom, BitSet bound) {
+  private void bindVariable(int variable, IndexUse use, BitSet bound) {
+    requiredUses.put(variable, use);
+    bound.set(variable);
+  }
+
+  private IndexUse getRequiredUse(Atom atom, int column) {
+    return Objects.requireNonNull(requiredUses.get(atom.getVariable(column)));
+  }
+
+  private boolean hasUsableIndex(Atom atom, BitSet bound) {
+    List<Column> columns = layout.tables().get(atom.getTableIndex()).columns();
+    return listBoundColumns(atom, bound).stream()
+        .anyMatch(column -> columns.get(column).indexUse().includes(getRequiredUse(atom, column)));
+  }
+
+  private static List<Integer> listBoundColumns(Atom atom, BitSet bound) {
     return IntStream.range(0, atom.getWidth())
         .filter(
             column ->
                 atom.getVariable(column) != Atom.UNUSED && bound.get(atom.getVariable(column)))
-        .mapToObj(layout.tables().get(atom.getTableIndex()).columns()::get)
+        .boxed()
         .toList();
   }
 }

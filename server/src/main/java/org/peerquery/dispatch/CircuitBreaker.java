@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * tasks continue as probes, and the breaker stays open only as long as those fail. See
  * journal/weak-members.md.
  */
-final class CircuitBreaker implements SubqueryEvaluator {
+public final class CircuitBreaker implements SubqueryEvaluator {
   static final int MIN_FAILURE_COUNT = 8;
   static final int MAX_PROBE_COUNT = 2;
   static final long MIN_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -63,6 +63,10 @@ final class CircuitBreaker implements SubqueryEvaluator {
   private long closeNanos;
   private long periodNanos = FIRST_OPEN_NANOS;
 
+  public CircuitBreaker(SubqueryEvaluator delegate) {
+    this(delegate, System::nanoTime);
+  }
+
   CircuitBreaker(SubqueryEvaluator delegate, LongSupplier nanoClock) {
     this.delegate = delegate;
     this.nanoClock = nanoClock;
@@ -93,7 +97,7 @@ final class CircuitBreaker implements SubqueryEvaluator {
     }
   }
 
-  synchronized boolean isOpen() {
+  public synchronized boolean isOpen() {
     return nanoClock.getAsLong() - closeNanos < 0;
   }
 
@@ -113,8 +117,8 @@ final class CircuitBreaker implements SubqueryEvaluator {
 
         LoggerFactory.getLogger(CircuitBreaker.class)
             .warn(
-                "{} of the last {} subqueries stalled in the database, so each now gets {} ms; look"
-                    + " for locked tables, and for missing indexes with 'peerquery explain'",
+                "{} of the last {} subqueries stalled in the database, so each now gets {} ms;"
+                    + " 'peerquery status' names the cause",
                 Math.round(failureCount),
                 Math.round(taskCount),
                 OPEN_TIMEOUT_MILLIS);

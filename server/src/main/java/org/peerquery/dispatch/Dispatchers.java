@@ -26,10 +26,9 @@ public final class Dispatchers {
       SubqueryEvaluator evaluator,
       SnapshotSource snapshots) {
     Relay relay = new Relay(transport);
-    CircuitBreaker breaker = new CircuitBreaker(evaluator, System::nanoTime);
     transport.registerStreamHandler(
         EVALUATE,
-        stream -> new EvaluationSession(stream, transport.getEventLoop(), breaker, snapshots));
+        stream -> new EvaluationSession(stream, transport.getEventLoop(), evaluator, snapshots));
     transport.registerStreamHandler(
         RELAY, stream -> new RelaySession(stream, transport.getEventLoop(), relay));
     transport.registerRequestHandler(SUMMARY, new SummaryService(transport, evaluator, snapshots));

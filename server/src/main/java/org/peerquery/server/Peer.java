@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import org.peerquery.coordinate.QueryRouter;
+import org.peerquery.dispatch.CircuitBreaker;
 import org.peerquery.dispatch.DispatchMode;
 import org.peerquery.dispatch.Dispatcher;
 import org.peerquery.dispatch.Dispatchers;
@@ -114,9 +115,10 @@ public final class Peer implements AutoCloseable {
                   mirrors,
                   evaluator,
                   state.getPublishLogFile()));
+      CircuitBreaker breaker = new CircuitBreaker(evaluator);
       Dispatcher dispatcher =
           Dispatchers.startDispatcher(
-              dispatchMode, transport, members, evaluator, mirrors::findSnapshot);
+              dispatchMode, transport, members, breaker, mirrors::findSnapshot);
       QueryRouter router =
           addComponent(QueryRouter.startRouter(transport, members, registry, dispatcher));
       publisher = new RegistryPublisher(registry, settings, layoutSource, eventLoops.next());
@@ -135,7 +137,7 @@ public final class Peer implements AutoCloseable {
       new LayoutRoutes(catalog, publisher).addRoutes(routes);
       PublishRoutes.addRoutes(routes, snapshotPublisher);
       ConsoleRoutes.addRoutes(routes, catalog.getConfig().searches());
-      new StatusRoutes(registry, transport, this::getPhase)
+      new StatusRoutes(registry, transport, this::getPhase, breaker, evaluatorCounters.getStalls())
           .addRoutes(
               routes,
               metrics -> {

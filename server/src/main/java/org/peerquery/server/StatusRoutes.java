@@ -8,9 +8,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.peerquery.dispatch.CircuitBreaker;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.registry.Registry;
 import org.peerquery.registry.RegistryStatus;
+import org.peerquery.storage.scheduler.StallLog;
 import org.peerquery.transport.Member;
 import org.peerquery.transport.Transport;
 import org.peerquery.transport.TransportCounters;
@@ -21,8 +23,17 @@ final class StatusRoutes {
   private final Registry registry;
   private final Transport transport;
   private final Supplier<PeerPhase> phase;
+  private final CircuitBreaker breaker;
+  private final StallLog stalls;
 
-  StatusRoutes(Registry registry, Transport transport, Supplier<PeerPhase> phase) {
+  StatusRoutes(
+      Registry registry,
+      Transport transport,
+      Supplier<PeerPhase> phase,
+      CircuitBreaker breaker,
+      StallLog stalls) {
+    this.breaker = breaker;
+    this.stalls = stalls;
     this.registry = registry;
     this.transport = transport;
     this.phase = phase;
@@ -82,6 +93,16 @@ final class StatusRoutes {
           json.writeNumberField(
               "uptime_seconds", TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos));
           json.writeStringField("access", formatName(access));
+          json.writeStringField("circuit_breaker", breaker.isOpen() ? "open" : "closed");
+          json.writeArrayFieldStart("stalls");
+          for (StallLog.Stall stall : stalls.listStalls()) {
+            json.writeStartObject();
+            json.writeStringField("cause", stall.diagnosis().cause());
+            json.writeStringField("cure", stall.diagnosis().cure());
+            json.writeNumberField("count", stall.count());
+            json.writeEndObject();
+          }
+          json.writeEndArray();
           SnapshotRoutes.writeSnapshots(json, registry.getLocalManifests());
         });
   }

@@ -134,7 +134,7 @@ final class TestNetwork implements AutoCloseable {
             mode,
             peers[index].getTransport(),
             addressBook,
-            evaluator,
+            new CircuitBreaker(evaluator),
             (owner, id) -> snapshots.get(List.of(identity.getName(), owner, id)));
     addressBook.putMember(
         index >= 1 && index <= relayCount

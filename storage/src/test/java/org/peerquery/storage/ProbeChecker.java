@@ -6,9 +6,13 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Random;
+import java.util.stream.Collectors;
 import org.peerquery.logic.Domain;
+import org.peerquery.logic.Interval;
 import org.peerquery.logic.LikePattern;
+import org.peerquery.model.Values;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.connector.Cursor;
@@ -96,8 +100,9 @@ final class ProbeChecker {
   }
 
   /**
-   * Returns the conditions on the first column of a table for which the probes miss a row. They are
-   * equality with each value, and a random prefix of it.
+   * Returns the conditions on the first column of a table for which the probes miss a row, alone or
+   * in a batch. They are equality with each value, a random prefix and substring of it, and a
+   * range.
    */
   static List<String> findMisses(Catalog catalog, Random random) {
     return Catalog.readDatabase(
@@ -107,31 +112,63 @@ final class ProbeChecker {
           for (PublishedTable table : catalog.resolveSchema(session, digest).tables()) {
             List<Object> scanned = readValues(session, table, Probe.SCAN);
             assertThat(scanned).as(table.fromSql()).isNotEmpty();
-            for (Object value : scanned.stream().distinct().toList()) {
-              if (value instanceof String text) {
-                int length = random.nextInt(text.codePointCount(0, text.length()) + 1);
-                String prefix = text.substring(0, text.offsetByCodePoints(0, length));
-                for (Domain domain :
-                    List.of(Domain.ofPoints(List.of(text)), createPrefixDomain(prefix))) {
-                  if (missesRow(session, table, domain, scanned)) {
-                    misses.add(
-                        table.fromSql()
-                            + " "
-                            + domain
-                            + " for "
-                            + text.codePoints().mapToObj(Integer::toHexString).toList());
-                  }
+            List<Domain> domains = createDomains(scanned, random);
+            List<Session.RowReader> readers = new ArrayList<>();
+            for (Domain domain : domains) {
+              readers.add(() -> missesRow(session, table, domain, scanned));
+            }
+            for (String mode : List.of("alone", "in a batch")) {
+              for (Domain domain : domains) {
+                if (missesRow(session, table, domain, scanned)) {
+                  misses.add(table.fromSql() + " " + mode + " " + escapeText(domain.toString()));
                 }
               }
+              session.prefetchRows(readers);
             }
           }
           return misses;
         });
   }
 
-  private static Domain createPrefixDomain(String prefix) {
+  private static List<Domain> createDomains(List<Object> scanned, Random random) {
+    List<Object> values = scanned.stream().filter(String.class::isInstance).distinct().toList();
+    List<Domain> domains = new ArrayList<>();
+    for (Object value : values) {
+      String text = (String) value;
+      int length = random.nextInt(text.codePointCount(0, text.length()) + 1);
+      String prefix = text.substring(0, text.offsetByCodePoints(0, length));
+      String part = prefix.substring(prefix.offsetByCodePoints(0, random.nextInt(length + 1)));
+      domains.add(Domain.ofPoints(List.of(text)));
+      domains.add(createPatternDomain("", prefix, false));
+      domains.add(
+          switch (random.nextInt(3)) {
+            case 0 -> createPatternDomain("%", part, false);
+            case 1 ->
+                createPatternDomain("%", Values.normalizeText(part.toUpperCase(Locale.ROOT)), true);
+            default -> createRangeDomain(text, values.get(random.nextInt(values.size())));
+          });
+    }
+    return domains;
+  }
+
+  private static Domain createPatternDomain(String start, String literal, boolean ignoresCase) {
     return Domain.ofPattern(
-        new LikePattern(prefix.replaceAll("[%_\\\\]", "\\\\$0") + "%", false, false));
+        new LikePattern(
+            start + literal.replaceAll("[%_\\\\]", "\\\\$0") + "%", ignoresCase, false));
+  }
+
+  /** Returns the values up to {@code high}, from {@code low} on if that is lower. */
+  private static Domain createRangeDomain(Object low, Object high) {
+    boolean hasLow = Values.compareValues(low, high) < 0;
+    return Domain.ofIntervals(List.of(new Interval(hasLow ? low : null, hasLow, high, true)));
+  }
+
+  private static String escapeText(String text) {
+    return text.codePoints()
+        .mapToObj(
+            point ->
+                point >= ' ' && point < 0x7F ? Character.toString(point) : "<%x>".formatted(point))
+        .collect(Collectors.joining());
   }
 
   private static boolean missesRow(

@@ -161,11 +161,18 @@ public final class RandomGoals {
         evaluateGoal(goal, /* padsMatches= */ false, allRows);
         evaluateGoal(goal, /* padsMatches= */ true, paddedRows);
       }
-      for (int request = 0; request < 4; request++) {
-        Selection selection = createSelection(goals[0], List.copyOf(allRows));
+      List<Selection> selections =
+          Stream.generate(() -> createSelection(goals[0], List.copyOf(allRows))).limit(4).toList();
+      List<SubqueryResult> results =
+          Subqueries.runBatch(
+              evaluator,
+              selections.stream()
+                  .map(selection -> Subqueries.createTask(layout, selection, goals))
+                  .toList());
+      for (int request = 0; request < selections.size(); request++) {
+        Selection selection = selections.get(request);
         List<Row> expected = allRows.stream().filter(row -> passesFilters(row, selection)).toList();
-        SubqueryResult result =
-            Subqueries.runTask(evaluator, Subqueries.createTask(layout, selection, goals));
+        SubqueryResult result = results.get(request);
         String description =
             "iteration " + iteration + ": " + Arrays.toString(goals) + " " + selection;
         assertThat(result.failure()).as(description).isNull();

@@ -125,6 +125,12 @@ class ServerProbeTest extends ServerEngineFixture {
       for (int index = 0; index < types.size(); index++) {
         createTable(connection, "t" + index, types.get(index), createValueSqls());
       }
+      for (String name : List.of("patterned", "collated")) {
+        createTable(connection, name, "VARCHAR(40)", createValueSqls());
+      }
+      Jdbc.executeSql(
+          connection,
+          "CREATE INDEX ON patterned (v text_pattern_ops); CREATE INDEX ON collated (v COLLATE \"C\")");
       Jdbc.executeSql(
           connection,
           "INSERT INTO t4 SELECT 'ΚΩΝΣ' || n || 'Τ' FROM unnest('{Α,Β,Γ,Δ,Ε,Ζ,Η,Θ,Ι,Κ,Λ,Μ}'::text[]) n");

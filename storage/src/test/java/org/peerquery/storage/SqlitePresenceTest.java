@@ -18,6 +18,7 @@ import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,7 +28,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.config.PeerConfig;
 import org.peerquery.storage.connector.Jdbc;
+import org.peerquery.storage.connector.Session;
 import org.peerquery.storage.scheduler.DatabaseEvaluator;
+import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
 
 /** A peer that reads a file in WAL mode leaves the member's own programs as they would be alone. */
 class SqlitePresenceTest {
@@ -102,6 +105,50 @@ class SqlitePresenceTest {
         });
     assertThat(log).doesNotExist();
     assertThat(readBackup()).containsExactly("[edited]");
+  }
+
+  /** The session that kept the log has closed before the last other one releases its lock. */
+  @Test
+  void logThatOverlappingReadsKeptIsApplied() throws Exception {
+    evaluator.close();
+    Session first = Catalog.createSession(catalog.getConfig());
+    first.preferLocks();
+    first.beginSnapshot(() -> false);
+    SqliteFixture.executeSql(directory, "UPDATE letter SET title = 'edited'");
+    try (Session second = Catalog.createSession(catalog.getConfig())) {
+      second.preferLocks();
+      second.beginSnapshot(() -> false);
+      first.close();
+      assertThat(log).exists();
+    }
+    assertThat(log).doesNotExist();
+    assertThat(readBackup()).containsExactly("[edited]");
+  }
+
+  @Test
+  void closedEvaluatorLeavesNoLog() throws Exception {
+    for (int round = 0; round < Integer.getInteger("closeCount", 20); round++) {
+      try (Connection writer = SqliteFixture.openWriter(directory)) {
+        Jdbc.executeSql(writer, "UPDATE letter SET title = 'edit " + round + "'");
+        Task task =
+            createTask(catalog.getLayout(), selectAll(), createGoal(List.of(createAtom(0, 0)), 0));
+        readTitles();
+        Thread reader = Thread.ofPlatform().start(() -> readUntilFailure(task));
+        LockSupport.parkNanos(round % 20 * 100_000);
+        writer.close();
+        evaluator.close();
+        assertThat(directory).isDirectoryNotContaining("glob:**.db-*");
+        reader.join();
+      }
+      evaluator = new DatabaseEvaluator(catalog, null, 1 << 20, /* inline= */ false);
+    }
+  }
+
+  private void readUntilFailure(Task task) {
+    DatabaseEvaluator current = evaluator;
+    while (runTask(current, task).failure() == null) {
+      Thread.onSpinWait();
+    }
   }
 
   @ParameterizedTest

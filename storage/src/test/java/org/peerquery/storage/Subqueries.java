@@ -1,5 +1,6 @@
 package org.peerquery.storage;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -83,6 +84,26 @@ public final class Subqueries {
 
   public static SubqueryResult runTask(SubqueryEvaluator evaluator, Task task) {
     return submitTask(evaluator, task).join();
+  }
+
+  /**
+   * Submits {@code tasks} together, with their indexes as ids, and returns the results in order.
+   */
+  public static List<SubqueryResult> runBatch(SubqueryEvaluator evaluator, List<Task> tasks) {
+    List<Task> numbered = new ArrayList<>();
+    List<CompletableFuture<SubqueryResult>> results = new ArrayList<>();
+    for (Task task : tasks) {
+      numbered.add(
+          new Task(
+              numbered.size(), task.asker(), task.subquery(), task.selection(), task.deadline()));
+      results.add(
+          new CompletableFuture<SubqueryResult>().orTimeout(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS));
+    }
+    evaluator.submitBatch(
+        numbered,
+        completions ->
+            completions.forEach(done -> results.get((int) done.taskId()).complete(done.result())));
+    return results.stream().map(CompletableFuture::join).toList();
   }
 
   /** Returns null if {@code evaluator} has no current summary. */

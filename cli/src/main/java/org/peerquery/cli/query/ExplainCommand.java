@@ -80,11 +80,15 @@ public final class ExplainCommand extends ClientCommand {
               + index.path("table").asText()
               + " ("
               + index.path("column").asText()
-              + ")");
+              + switch (index.path("use").asText()) {
+                case "prefix" -> "), for prefixes";
+                case "order" -> "), for ranges and ORDER BY";
+                default -> ")";
+              });
     }
     if (!explanation.path("missing_indexes").isEmpty()) {
       out.println(
-          "hint: for a large table, ask that member to create the index, or filter and ORDER BY an indexed column");
+          "hint: for a large table, ask that member to create the index (see Indexes in docs/databases.md), or filter and ORDER BY an indexed column");
     }
     AnswerPrinter.printWarnings(explanation, out);
     printLine(

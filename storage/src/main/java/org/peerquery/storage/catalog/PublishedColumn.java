@@ -2,6 +2,7 @@ package org.peerquery.storage.catalog;
 
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.IndexUse;
 import org.peerquery.model.ValueType;
 import org.peerquery.storage.connector.ProbeMethod;
 import org.peerquery.storage.snapshot.StoredCells;
@@ -60,6 +61,26 @@ public record PublishedColumn(
   /** Returns whether an index finds the rows with one value. */
   public boolean supportsLookups() {
     return stored.indexed() && probeMethod != ProbeMethod.NONE;
+  }
+
+  /** Returns whether the engine can test a range and sort by it, with or without an index. */
+  public boolean supportsRanges() {
+    return probeMethod.supportsRanges() || hasServerTextOrder();
+  }
+
+  public boolean hasServerTextOrder() {
+    return type == ValueType.TEXT && stored.textOrder() != null;
+  }
+
+  public IndexUse getIndexUse() {
+    if (!supportsLookups()) {
+      return IndexUse.NONE;
+    }
+    IndexUse use =
+        type == ValueType.TEXT && !probeMethod.supportsPrefixes()
+            ? IndexUse.EQUALITY
+            : supportsRanges() ? IndexUse.ORDER : IndexUse.PREFIX;
+    return use.limitTo(stored.indexLimit());
   }
 
   public boolean isNumeric() {

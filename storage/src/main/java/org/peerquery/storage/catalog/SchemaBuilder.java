@@ -108,7 +108,7 @@ final class SchemaBuilder {
               publishedColumn.type(),
               new ColumnClassifier(settings).classifyColumn(column).local(),
               publishedColumn.isUnique(),
-              publishedColumn.stored().indexed(),
+              publishedColumn.getIndexUse(),
               parent == null ? null : parent.table().name(),
               parent == null ? null : parent.column().name(),
               settings.peerScoped.containsKey(column),

@@ -14,10 +14,15 @@ import org.peerquery.model.Values;
 /** Derives conditions that an engine can test from the patterns of a domain. Each is a superset. */
 public final class PatternProbes {
   private static final int MAX_CASE_VARIANTS = 16;
-  private static final int MAX_SQLITE_PATTERN_LENGTH = 64;
+  private static final int MAX_PATTERN_LENGTH = 64;
 
   /** The ASCII characters that a stored character outside ASCII can normalize or fold to. */
   private static final String AMBIGUOUS_CHARACTERS = Spellings.AMBIGUOUS_ASCII + "kSs";
+
+  /**
+   * The syntax of a server's {@code LIKE}, and the substitutes for codes that it cannot convert.
+   */
+  private static final String SERVER_SPECIAL_CHARACTERS = "%_\\?\uFFFD";
 
   /** Initialized by the first {@code ILIKE}. */
   private static final class CaseVariants {
@@ -71,7 +76,7 @@ public final class PatternProbes {
   /** Returns the texts that fold to a leading part of {@code prefix}. */
   private static List<String> listCaseVariants(String prefix) {
     List<String> variants = List.of("");
-    for (int codePoint : prefix.codePoints().limit(MAX_SQLITE_PATTERN_LENGTH).toArray()) {
+    for (int codePoint : prefix.codePoints().limit(MAX_PATTERN_LENGTH).toArray()) {
       int folded = LikePattern.foldCase(codePoint);
       List<String> others = CaseVariants.BY_FOLDED.getOrDefault(folded, List.of());
       if (variants.size() * (1 + others.size()) > MAX_CASE_VARIANTS) {
@@ -98,7 +103,7 @@ public final class PatternProbes {
       boolean hasLiteral = false;
       for (String literal : pattern.negated() ? List.<String>of() : pattern.listLiterals()) {
         for (int index = 0;
-            index < literal.length() && text.length() < MAX_SQLITE_PATTERN_LENGTH;
+            index < literal.length() && text.length() < MAX_PATTERN_LENGTH;
             index++) {
           char character = literal.charAt(index);
           if (character == 0 || character >= 0x80) {
@@ -115,6 +120,48 @@ public final class PatternProbes {
       }
     }
     return null;
+  }
+
+  /**
+   * Returns a probe for a server's {@code LIKE} that each stored spelling of a text in {@code
+   * domain} passes, or null if any text would. Only characters with a single spelling stay in its
+   * pattern.
+   */
+  static @Nullable Probe planServerPattern(int columnIndex, Domain domain) {
+    for (LikePattern pattern : domain.patterns()) {
+      StringBuilder text = new StringBuilder();
+      for (String literal : pattern.negated() ? List.<String>of() : pattern.listLiterals()) {
+        for (int codePoint : literal.codePoints().toArray()) {
+          if (text.length() < MAX_PATTERN_LENGTH
+              && hasOneSpelling(codePoint, pattern.ignoreCase())) {
+            text.appendCodePoint(codePoint);
+          } else {
+            appendWildcard(text);
+          }
+        }
+        appendWildcard(text);
+      }
+      if (text.length() > 1) {
+        return new Probe(
+            pattern.ignoreCase() ? Probe.Kind.CASELESS_PATTERN : Probe.Kind.PATTERN,
+            columnIndex,
+            List.of(text.toString()));
+      }
+    }
+    return null;
+  }
+
+  private static boolean hasOneSpelling(int codePoint, boolean ignoresCase) {
+    if (codePoint == 0 || SERVER_SPECIAL_CHARACTERS.indexOf(codePoint) >= 0) {
+      return false;
+    }
+    if (codePoint < 0x80) {
+      return (ignoresCase ? AMBIGUOUS_CHARACTERS : Spellings.AMBIGUOUS_ASCII).indexOf(codePoint)
+          < 0;
+    }
+    String character = Character.toString(codePoint);
+    return Spellings.listPrefixes(character).equals(List.of(character))
+        && (!ignoresCase || listCaseVariants(character).size() == 1);
   }
 
   private static void appendWildcard(StringBuilder text) {

@@ -2,8 +2,10 @@ package org.peerquery.storage.connector;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.IndexUse;
 import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.StoredColumn;
 import org.peerquery.storage.snapshot.WordProbes;
@@ -30,6 +32,12 @@ public record Probe(Kind kind, int column, List<@Nullable Object> parameters) {
     RANGE,
     /** A range, then a pattern that the text matches under {@code LIKE}. Only SQLite gets it. */
     MATCHING_RANGE,
+    /** Text that matches the one parameter under {@code LIKE}. Only servers get it. */
+    PATTERN,
+    /** The same, but ASCII letters match in either case. */
+    CASELESS_PATTERN,
+    /** The rows of any of the parameters, which are prefixes or ranges. Only servers get it. */
+    UNION,
     /** A range in index order. The engine may return only its first rows. */
     ASCENDING_RANGE,
     /** A range in reverse index order. The engine may return only its first rows. */
@@ -38,6 +46,36 @@ public record Probe(Kind kind, int column, List<@Nullable Object> parameters) {
     WORDS,
     /** A range of a snapshot's vocabulary, then a substring of the words to find. */
     WORD_PART
+  }
+
+  /** Returns the probes that a {@link Kind#UNION} consists of, or else this one. */
+  public List<Probe> listParts() {
+    return kind == Kind.UNION
+        ? parameters.stream().map(part -> (Probe) Objects.requireNonNull(part)).toList()
+        : List.of(this);
+  }
+
+  /** Returns what an index of the column must serve, or null if none can find the rows. */
+  public @Nullable IndexUse findRequiredUse() {
+    return switch (kind) {
+      case SCAN, DISTINCT, PATTERN, CASELESS_PATTERN -> null;
+      case KEYS, WORDS, WORD_PART -> IndexUse.EQUALITY;
+      case PREFIX, MATCHING_RANGE -> IndexUse.PREFIX;
+      case RANGE, ASCENDING_RANGE, DESCENDING_RANGE -> IndexUse.ORDER;
+      case UNION ->
+          listParts().stream().allMatch(part -> part.kind == Kind.PREFIX)
+              ? IndexUse.PREFIX
+              : IndexUse.ORDER;
+    };
+  }
+
+  public boolean usesIndex(PublishedTable table) {
+    IndexUse required = findRequiredUse();
+    return required != null && table.columns().get(column).getIndexUse().includes(required);
+  }
+
+  public boolean isOrdered() {
+    return kind == Kind.ASCENDING_RANGE || kind == Kind.DESCENDING_RANGE;
   }
 
   /** Returns the clauses after {@code FROM}, with {@code keyCount} placeholders for keys. */

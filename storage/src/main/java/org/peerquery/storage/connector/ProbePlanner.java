@@ -13,6 +13,7 @@ import org.peerquery.logic.Domain;
 import org.peerquery.logic.Interval;
 import org.peerquery.logic.Prefixes;
 import org.peerquery.model.Fraction;
+import org.peerquery.model.IndexUse;
 import org.peerquery.model.ValueType;
 import org.peerquery.model.Values;
 import org.peerquery.storage.catalog.PublishedColumn;
@@ -23,6 +24,9 @@ import org.peerquery.storage.snapshot.SnapshotProbes;
 public final class ProbePlanner {
   /** Each probe of a column without an index is a scan inside the engine. */
   private static final int MAX_UNINDEXED_PROBES = 4;
+
+  /** The prefixes and ranges in one statement of a server. */
+  private static final int MAX_UNION_PARTS = 64;
 
   private static final String SUBSTITUTES = "?\uFFFD";
   private static final List<Probe> SCAN = List.of(Probe.SCAN);
@@ -54,8 +58,15 @@ public final class ProbePlanner {
     List<Interval> intervals = PatternProbes.narrowIntervals(domain);
     for (int index = 0; index < intervals.size(); index++) {
       if (!planner.addInterval(intervals.get(index))) {
-        return planner.planScan();
+        return planner.planScan(domain);
       }
+    }
+    if (planner.isServerText()) {
+      if (planner.probes.size() > MAX_UNION_PARTS
+          && !column.getIndexUse().includes(IndexUse.PREFIX)) {
+        return planner.planScan(domain);
+      }
+      planner.uniteProbes();
     }
     List<@Nullable Object> keys = planner.keys;
     for (int start = 0; start < keys.size(); start += Probe.MAX_KEYS) {
@@ -69,10 +80,27 @@ public final class ProbePlanner {
     }
     return column.stored().indexed() || planner.probes.size() <= MAX_UNINDEXED_PROBES
         ? planner.probes
-        : planner.planScan();
+        : planner.planScan(domain);
   }
 
-  private List<Probe> planScan() {
+  /** Each statement is a round trip, and without a usable index also a scan. */
+  private void uniteProbes() {
+    List<Probe> parts = List.copyOf(probes);
+    probes.clear();
+    for (int start = 0; start < parts.size(); start += MAX_UNION_PARTS) {
+      List<Probe> united = parts.subList(start, Math.min(parts.size(), start + MAX_UNION_PARTS));
+      probes.add(
+          united.size() == 1
+              ? united.getFirst()
+              : new Probe(Probe.Kind.UNION, columnIndex, new ArrayList<>(united)));
+    }
+  }
+
+  private List<Probe> planScan(Domain domain) {
+    if (column.probeMethod() == ProbeMethod.TEXT_LIKE || column.hasServerTextOrder()) {
+      Probe pattern = PatternProbes.planServerPattern(columnIndex, domain);
+      return pattern == null ? SCAN : List.of(pattern);
+    }
     return sqlitePattern == null ? SCAN : List.of(createRangeProbe(TextRanges.toBounds("", null)));
   }
 
@@ -88,7 +116,7 @@ public final class ProbePlanner {
 
   /**
    * Plans a read of the index from one end of {@code range}. It may miss rows. Requires {@link
-   * ProbeMethod#supportsRanges}.
+   * PublishedColumn#supportsRanges}.
    */
   public static Probe planOrderedProbe(
       PublishedColumn column, int columnIndex, Interval range, boolean descending) {
@@ -100,7 +128,9 @@ public final class ProbePlanner {
                     getText(range.low()), range.high() instanceof String high ? high : null)
                 : new ProbePlanner(column, columnIndex).convertBounds(range);
     return new Probe(
-        descending ? Probe.Kind.DESCENDING_RANGE : Probe.Kind.ASCENDING_RANGE, columnIndex, bounds);
+        descending ? Probe.Kind.DESCENDING_RANGE : Probe.Kind.ASCENDING_RANGE,
+        columnIndex,
+        column.hasServerTextOrder() ? TextRanges.toServerBounds(bounds) : bounds);
   }
 
   /** Returns false if only a scan finds the rows in {@code interval}. */
@@ -123,10 +153,14 @@ public final class ProbePlanner {
     if (method == ProbeMethod.TEXT_RANGE) {
       TextRanges.coverRange(
           getText(low), interval.high() instanceof String high ? high : null, this::addRange);
+    } else if (column.hasServerTextOrder()) {
+      TextRanges.listServerRanges(
+              getText(low), interval.high() instanceof String high ? high : null, MAX_UNION_PARTS)
+          .forEach(this::addRange);
     } else if (method.supportsRanges()) {
       addRange(convertBounds(interval));
     }
-    return method.supportsRanges();
+    return column.supportsRanges();
   }
 
   /** Skips a key that the column cannot hold. */

@@ -25,6 +25,11 @@ public interface Session extends AutoCloseable {
     }
   }
 
+  /** Opens cursors on the session, and has no other effect. */
+  interface RowReader {
+    void readRows() throws SQLException;
+  }
+
   /**
    * Starts a read transaction that sees every earlier commit, and returns a hash of the schema.
    *
@@ -40,6 +45,12 @@ public interface Session extends AutoCloseable {
    * another {@link #getStateId state id}. Requires that no cursor is open.
    */
   default void prepareTables(List<PublishedTable> tables) throws SQLException {}
+
+  /**
+   * Fetches rows for several {@code readers} together, so that they later need few statements on
+   * the open snapshot. Runs each reader repeatedly, with cursors that may lack rows.
+   */
+  default void prefetchRows(List<RowReader> readers) throws SQLException {}
 
   /**
    * Returns a number that is equal for two valid snapshots only if they have the same rows in the
@@ -92,6 +103,11 @@ public interface Session extends AutoCloseable {
 
   /** Returns whether {@code failure} only means that a writer holds a lock. */
   boolean isLockConflict(SQLException failure);
+
+  /** Returns the likeliest reason for a delay since the previous call, or null if there is none. */
+  default @Nullable SlowAccess takeSlowAccess() {
+    return null;
+  }
 
   /** Returns whether SQL runs in the calling thread, where its work can be counted. */
   boolean isEmbedded();

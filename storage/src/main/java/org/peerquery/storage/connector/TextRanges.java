@@ -1,5 +1,6 @@
 package org.peerquery.storage.connector;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -8,7 +9,7 @@ import org.peerquery.logic.Prefixes;
 import org.peerquery.model.Values;
 
 /**
- * Covers a range of NFC text with ranges of SQLite text as it is stored.
+ * Covers a range of NFC text with ranges of text as it is stored, in code point order.
  *
  * <p>The bounds are widened to their leading ASCII characters. Normalization then moves a text
  * across a bound in two ways only. It raises an ASCII character by composing it with a following
@@ -26,6 +27,32 @@ final class TextRanges {
 
   static List<@Nullable Object> toBounds(String low, @Nullable String high) {
     return Arrays.<@Nullable Object>asList(low, high == null ? ABOVE_ALL_TEXT : high);
+  }
+
+  /** A server takes null for no bound. Its text may not hold NUL, so the bounds end before one. */
+  static List<@Nullable Object> toServerBounds(List<@Nullable Object> bounds) {
+    return Arrays.asList(cutAtNul(bounds.get(0), ""), cutAtNul(bounds.get(1), "\u0001"));
+  }
+
+  private static @Nullable Object cutAtNul(@Nullable Object bound, String suffix) {
+    if (!(bound instanceof String text)) {
+      return null;
+    }
+    int index = text.indexOf(0);
+    return index < 0 ? text : text.substring(0, index) + suffix;
+  }
+
+  /** Covers a range for a server, with a lower bound that is short enough for {@code maxCount}. */
+  static List<List<@Nullable Object>> listServerRanges(
+      String low, @Nullable String high, int maxCount) {
+    for (String start = low; ; ) {
+      List<List<@Nullable Object>> ranges = new ArrayList<>();
+      coverRange(start, high, bounds -> ranges.add(toServerBounds(bounds)));
+      if (ranges.size() <= maxCount || start.isEmpty()) {
+        return ranges;
+      }
+      start = start.substring(0, Math.max(0, takeAsciiPrefix(start).length() - 1));
+    }
   }
 
   static void coverRange(

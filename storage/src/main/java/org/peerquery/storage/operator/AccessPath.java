@@ -6,6 +6,7 @@ import org.peerquery.logic.Domain;
 import org.peerquery.logic.Interval;
 import org.peerquery.logic.LikePattern;
 import org.peerquery.logic.Prefixes;
+import org.peerquery.model.IndexUse;
 import org.peerquery.storage.catalog.PublishedColumn;
 import org.peerquery.storage.connector.ProbeMethod;
 
@@ -47,13 +48,15 @@ record AccessPath(int atomIndex, int column, Domain domain, int cost) {
         probed &= column.probeMethod() != ProbeMethod.NONE;
         cost += column.isUnique() ? 1 : ROWS_PER_KEY;
       } else if (hasPrefix || Prefixes.findPrefix(interval) != null) {
-        probed &= column.probeMethod().supportsPrefixes();
+        probed &=
+            column.probeMethod().supportsPrefixes()
+                && column.getIndexUse().includes(IndexUse.PREFIX);
         cost += PREFIX_COST;
       } else if (hasPattern && column.probeMethod().supportsPatterns()) {
         cost += INFIX_COST;
       } else {
         probed &=
-            column.probeMethod().supportsRanges()
+            column.getIndexUse() == IndexUse.ORDER
                 && (interval.low() != null || interval.high() != null);
         cost += interval.low() == null || interval.high() == null ? OPEN_RANGE_COST : RANGE_COST;
         uniqueKeys = false;

@@ -139,7 +139,7 @@ final class GoalExecution {
             request.task().fetcher().getTable(atom.getTableIndex()).columns().get(index);
         if (atom.getVariable(index) == variable.index()
             && column.stored().indexed()
-            && column.probeMethod().supportsRanges()) {
+            && column.supportsRanges()) {
           Interval hull =
               new Interval(
                   domain.intervals().getFirst().low(),

@@ -1,5 +1,6 @@
 package org.peerquery.storage.scheduler;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
@@ -20,6 +21,7 @@ import org.peerquery.storage.summary.VersionedCache;
  */
 public final class BatchQueue {
   private static final int MAX_QUEUED_TASKS = 8192;
+  private static final int MAX_SHARING_TASKS = 64;
 
   /** Decoding and compiling a subquery cannot be interrupted, and take time by its size. */
   static final int MAX_INLINE_SUBQUERY_BYTES = 16 << 10;
@@ -119,12 +121,13 @@ public final class BatchQueue {
     }
   }
 
-  /** Fails the queued tasks and interrupts the running ones, in the later queues too. */
+  /** Fails the queued tasks and interrupts and awaits the running ones, in the later queues too. */
   void closeQueue() {
     closed = true;
     thread.interrupt();
     slicedQueue.closeQueue();
     failQueuedBatches();
+    Threads.joinThreads(List.of(thread));
   }
 
   private boolean runInline(Batch batch) {
@@ -137,7 +140,7 @@ public final class BatchQueue {
       if (closed || !inlineBudget.hasCredit(startNanos) || !worker.tryBeginBatch()) {
         return false;
       }
-      runBatch(batch, /* isInline= */ true);
+      runBatch(batch, /* isInline= */ true, /* endsSnapshot= */ true);
       return true;
     } finally {
       inlineBudget.endEvaluation(System.nanoTime());
@@ -154,7 +157,7 @@ public final class BatchQueue {
       if (batch != null) {
         workerLock.lock();
         try {
-          runBatch(batch, /* isInline= */ false);
+          runQueuedBatches(batch);
         } finally {
           workerLock.unlock();
         }
@@ -203,8 +206,27 @@ public final class BatchQueue {
         && inlineBudget.hasCredit(System.nanoTime());
   }
 
+  /** On a server, the waiting batches share the transaction and the statements of {@code first}. */
+  private void runQueuedBatches(Batch first) {
+    List<Batch> batches = new ArrayList<>(List.of(first));
+    if (!worker.isEmbedded()) {
+      List<Task> tasks = new ArrayList<>(first.tasks());
+      for (Batch next; tasks.size() < MAX_SHARING_TASKS && (next = pollBatch()) != null; ) {
+        batches.add(next);
+        tasks.addAll(next.tasks());
+      }
+      worker.prefetchRows(tasks);
+    }
+    for (int index = 0; index < batches.size(); index++) {
+      runBatch(
+          batches.get(index),
+          /* isInline= */ false,
+          /* endsSnapshot= */ index == batches.size() - 1);
+    }
+  }
+
   /** If {@code isInline}, queues the tasks that could block the caller for long. */
-  private void runBatch(Batch batch, boolean isInline) {
+  private void runBatch(Batch batch, boolean isInline, boolean endsSnapshot) {
     List<Task> tasks = batch.tasks();
     List<Completion> completions = batch.earlyCompletions();
     for (int index = 0; index < tasks.size(); index++) {
@@ -228,7 +250,9 @@ public final class BatchQueue {
         slicedQueue.submitTask(task, batch.listener());
       }
     }
-    worker.endBatch();
+    if (endsSnapshot) {
+      worker.endBatch();
+    }
     if (!completions.isEmpty()) {
       batch.deliverCompletions(completions);
     }

@@ -237,8 +237,8 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
   }
 
   /**
-   * Fails the waiting tasks and interrupts the running ones. The threads close their connections as
-   * they end.
+   * Fails the waiting tasks and interrupts the running ones, and waits for their connections to
+   * close.
    */
   @Override
   public void close() {
@@ -248,6 +248,8 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
     }
     if (serverWatch != null) {
       serverWatch.close();
+    } else if (!isImmutable) {
+      SqliteFileWatch.forPath(Catalog.resolveFile(catalog.getConfig())).removeKeptLog();
     }
   }
 

@@ -22,7 +22,13 @@ public final class EvaluatorCounters {
 
   private final AtomicLongArray totals = new AtomicLongArray(Counter.values().length);
 
+  private final StallLog stalls = new StallLog();
+
   public EvaluatorCounters() {}
+
+  public StallLog getStalls() {
+    return stalls;
+  }
 
   public long getTotal(Counter counter) {
     return totals.get(counter.ordinal());

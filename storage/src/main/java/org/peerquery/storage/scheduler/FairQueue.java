@@ -26,7 +26,6 @@ import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
 final class FairQueue {
   private static final int MAX_QUEUED_TASKS = 256;
   private static final long IDLE_TIMEOUT_MILLIS = 10_000;
-  private static final long CLOSE_TIMEOUT_MILLIS = 1000;
 
   /** Tasks for one snapshot, which stays open afterwards if {@code held} is not null. */
   private record Group(Batch batch, @Nullable HeldSnapshot held) {
@@ -85,10 +84,7 @@ final class FairQueue {
     }
   }
 
-  /**
-   * Fails the queued tasks, and interrupts the running ones and waits for them. A lock that
-   * outlived this call could keep an SQLite file's owner from deleting its log.
-   */
+  /** Fails the queued tasks, and interrupts the running ones and waits for them. */
   void closeQueue() {
     List<Group> dropped = new ArrayList<>();
     List<Thread> runningThreads;
@@ -103,13 +99,7 @@ final class FairQueue {
     if (nextQueue != null) {
       nextQueue.closeQueue();
     }
-    try {
-      for (Thread thread : runningThreads) {
-        thread.join(CLOSE_TIMEOUT_MILLIS);
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
+    Threads.joinThreads(runningThreads);
   }
 
   /**

@@ -36,6 +36,9 @@ public final class Worker implements AutoCloseable {
   private static final long MAX_LOCK_HOLD_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long IDLE_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int MAX_INVALID_SNAPSHOTS = 2;
+  private static final long PREFETCH_TIMEOUT_MILLIS = 250;
+  private static final long PREFETCH_BACKOFF_MILLIS = 500;
+  private static final long MIN_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long LOG_INTERVAL_MILLIS = 10_000;
 
   private final Catalog catalog;
@@ -53,6 +56,7 @@ public final class Worker implements AutoCloseable {
   private boolean unavailable;
   private @Nullable Deadline lockDeadline;
   private Deadline logDeadline = Deadline.afterMillis(0);
+  private Deadline prefetchBackoff = Deadline.afterMillis(0);
   private long resumeNanos = System.nanoTime();
 
   public Worker(Catalog catalog, EvaluatorCounters counters, long memoryLimit) {
@@ -88,6 +92,8 @@ public final class Worker implements AutoCloseable {
         return null;
       }
       stopReason = null;
+      long attemptNanos = System.nanoTime();
+      var _ = session.takeSlowAccess();
       try {
         List<Completion> completions = attemptTasks(tasks, sliceNanos, lockHoldNanos);
         if (completions != null) {
@@ -116,6 +122,11 @@ public final class Worker implements AutoCloseable {
           retried = true;
         }
       }
+      if (System.nanoTime() - attemptNanos >= MIN_STALL_NANOS && cache != null) {
+        counters
+            .getStalls()
+            .recordStall(StallDiagnosis.explainAccess(session.takeSlowAccess(), getSchema()));
+      }
       if (stopReason == WorkBudget.StopReason.TIME_SLICE) {
         counters.addCount(Counter.DEMOTIONS, 1);
         return null;
@@ -127,6 +138,49 @@ public final class Worker implements AutoCloseable {
     }
     counters.addCount(Counter.DATABASE_ERRORS, 1);
     return failTasks(tasks, UnreachedReason.DATABASE_ERROR);
+  }
+
+  /**
+   * Opens a snapshot and {@linkplain Session#prefetchRows prefetches} the rows of {@code tasks},
+   * which arrived before this call. Any failure is left for the tasks themselves to meet.
+   */
+  void prefetchRows(List<Task> tasks) {
+    if (tasks.size() < 2 || !prefetchBackoff.isExpired()) {
+      return;
+    }
+    WorkBudget attempt =
+        new WorkBudget(
+            Deadline.afterMillis(PREFETCH_TIMEOUT_MILLIS),
+            WorkBudget.UNLIMITED,
+            WorkBudget.UNLIMITED,
+            session);
+    try {
+      beginSnapshot();
+      budget = attempt;
+      List<CompiledSubquery> subqueries = new ArrayList<>();
+      List<Session.RowReader> readers = new ArrayList<>();
+      for (Task task : tasks) {
+        CompiledSubquery subquery = task.deadline().isExpired() ? null : compileSubquery(task);
+        if (subquery != null) {
+          subqueries.add(subquery);
+          readers.add(() -> evaluateTask(task, subquery, attempt));
+        }
+      }
+      prepareTables(subqueries);
+      session.prefetchRows(readers);
+      if (attempt.getStopReason() != null
+          || !session.validateSnapshot()
+          || session.isValidatedByRereading()) {
+        endSnapshot();
+      }
+    } catch (SQLException | RuntimeException | OutOfMemoryError e) {
+      LoggerFactory.getLogger(Worker.class).debug("Each subquery runs its own statements", e);
+      inSnapshot = false;
+      session.abandonSnapshot(e);
+      prefetchBackoff = Deadline.afterMillis(PREFETCH_BACKOFF_MILLIS);
+    } finally {
+      budget = null;
+    }
   }
 
   /** See {@link Session#preferLocks}. */
@@ -327,6 +381,8 @@ public final class Worker implements AutoCloseable {
         lookups.clearEntries();
       }
     }
+    // The scan of a code table is no cause of a stall.
+    var _ = session.takeSlowAccess();
     inSnapshot = true;
     lockDeadline = null;
     counters.addCount(Counter.SNAPSHOTS, 1);
@@ -375,6 +431,10 @@ public final class Worker implements AutoCloseable {
 
   private UnreachedReason reportFailure(Throwable failure) {
     counters.addCount(Counter.DATABASE_ERRORS, 1);
+    boolean isLocked = failure instanceof SQLException conflict && session.isLockConflict(conflict);
+    counters
+        .getStalls()
+        .recordStall(isLocked ? StallDiagnosis.LOCKED_DATABASE : StallDiagnosis.DATABASE_ERROR);
     if (logDeadline.isExpired()) {
       logDeadline = Deadline.afterMillis(LOG_INTERVAL_MILLIS);
       boolean expected = failure instanceof SQLException || failure instanceof PeerQueryException;

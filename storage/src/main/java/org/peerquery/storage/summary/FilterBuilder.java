@@ -16,6 +16,7 @@ import org.peerquery.storage.connector.Cursor;
 import org.peerquery.storage.connector.Probe;
 import org.peerquery.storage.connector.Session;
 import org.peerquery.storage.connector.StateWatch.Version;
+import org.peerquery.storage.scheduler.Threads;
 import org.peerquery.storage.scheduler.WorkBudget;
 import org.slf4j.LoggerFactory;
 
@@ -95,10 +96,15 @@ final class FilterBuilder {
     candidates.values().forEach(candidate -> candidate.lookupCount = 0);
   }
 
-  synchronized void closeBuilder() {
-    closed = true;
-    if (thread != null) {
-      thread.interrupt();
+  void closeBuilder() {
+    Thread running;
+    synchronized (this) {
+      closed = true;
+      running = thread;
+    }
+    if (running != null) {
+      running.interrupt();
+      Threads.joinThreads(List.of(running));
     }
   }
 

@@ -4,6 +4,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Properties;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.SchemaReader;
@@ -91,10 +92,13 @@ sealed interface Dialect permits PostgresDialect, MariaDbDialect {
   String getTablesSql();
 
   /**
-   * Returns a query, with a table name as parameter, for the first column and a uniqueness flag of
-   * each index.
+   * Returns a query, with a table name as parameter, for the first column, a uniqueness flag and
+   * the kind of each index.
    */
   String getIndexesSql();
+
+  /** Returns {@code column} as it is probed with indexes of the given {@code kinds}. */
+  StoredColumn applyIndexes(StoredColumn column, String typeName, Set<String> kinds);
 
   /** Returns a query, with a table name as parameter, for its primary key's columns in order. */
   String getPrimaryKeySql();
@@ -135,7 +139,13 @@ sealed interface Dialect permits PostgresDialect, MariaDbDialect {
     return column.probeSql() + " LIKE " + column.parameterSql() + " ESCAPE '!'";
   }
 
-  /** Returns the clauses after {@code FROM} for any probe but a prefix. */
+  /**
+   * Returns a condition with one parameter that holds at least for the text that matches it as a
+   * pattern, by code point or, if {@code ignoresCase}, with ASCII letters in either case.
+   */
+  String formatPatternCondition(StoredColumn column, boolean ignoresCase);
+
+  /** Returns the clauses after {@code FROM} for a scan or for keys. */
   default String formatClauses(PublishedTable table, Probe probe) {
     return probe.formatClauses(table, probe.parameters().size());
   }

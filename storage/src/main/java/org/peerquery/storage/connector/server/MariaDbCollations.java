@@ -46,6 +46,11 @@ final class MariaDbCollations {
         : Storage.TEXT_WITHOUT_LIKE;
   }
 
+  /** The other binary collations pad text with spaces, and so sort a tab before its absence. */
+  static boolean sortsByCodePoint(String collation) {
+    return collation.equals("utf8mb4_nopad_bin") || collation.equals("utf8mb4_0900_bin");
+  }
+
   /** Returns the longest start of {@code prefix} for which an index range is right. */
   static String shortenPrefix(String prefix) {
     Matcher matcher = SORTABLE_PREFIX.matcher(prefix);

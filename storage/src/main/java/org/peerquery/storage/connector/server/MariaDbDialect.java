@@ -4,6 +4,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Properties;
@@ -13,11 +14,13 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.mariadb.jdbc.Driver;
+import org.peerquery.model.IndexUse;
 import org.peerquery.model.ValueType;
 import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.SchemaReader;
 import org.peerquery.storage.catalog.Storage;
 import org.peerquery.storage.catalog.StoredColumn;
+import org.peerquery.storage.catalog.StoredColumn.TextOrder;
 import org.peerquery.storage.catalog.TableColumn;
 import org.peerquery.storage.connector.Jdbc;
 import org.peerquery.storage.connector.Probe;
@@ -66,6 +69,9 @@ final class MariaDbDialect implements Dialect {
   private final SchemaDigests digests;
   private boolean hasToken;
 
+  /** Tests whether the optimizer ignores an index, which the servers spell differently. */
+  private String ignoredIndexSql = "FALSE";
+
   /** The quoted names of the tables that have snapshots. */
   private Set<String> transactionalTables = Set.of();
 
@@ -108,6 +114,12 @@ final class MariaDbDialect implements Dialect {
             + LOCK_TIMEOUT_SECONDS);
     Jdbc.executeSql(
         connection, "SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY");
+    List<String> indexFields =
+        ServerSchemaReader.readSignature(connection, "information_schema.statistics");
+    ignoredIndexSql =
+        indexFields.contains("IGNORED")
+            ? "ignored = 'YES'"
+            : indexFields.contains("IS_VISIBLE") ? "is_visible = 'NO'" : "FALSE";
     // Galera's threads apply the commits of other nodes without counting as running.
     hasToken =
         TOKEN_VERSION.matcher(connection.getMetaData().getDatabaseProductVersion()).matches()
@@ -256,14 +268,15 @@ final class MariaDbDialect implements Dialect {
     digests.lockTables(connection, this);
   }
 
-  private static String getSchemaDigestSql() {
+  private String getSchemaDigestSql() {
     return """
         SELECT hex(concat_ws(',', table_name, ordinal_position, column_name, column_type, collation_name, extra)) FROM information_schema.columns WHERE table_schema = database()
-        UNION ALL SELECT hex(concat_ws(',', table_name, index_name, seq_in_index, column_name, non_unique)) FROM information_schema.statistics WHERE table_schema = database()
+        UNION ALL SELECT hex(concat_ws(',', table_name, index_name, seq_in_index, column_name, non_unique, %s)) FROM information_schema.statistics WHERE table_schema = database()
         UNION ALL SELECT hex(concat_ws(',', table_name, column_name, referenced_table_name, referenced_column_name)) FROM information_schema.key_column_usage WHERE table_schema = database()
         UNION ALL SELECT hex(concat_ws(',', table_name, engine)) FROM information_schema.tables WHERE table_schema = database()
         ORDER BY 1
-        """;
+        """
+        .formatted(ignoredIndexSql);
   }
 
   @Override
@@ -271,12 +284,29 @@ final class MariaDbDialect implements Dialect {
     return "SELECT table_name, table_schema, table_type = 'VIEW' FROM information_schema.tables WHERE table_schema = database() AND table_type <> 'SEQUENCE'";
   }
 
+  /** An index of leading characters has no order. InnoDB's hashes only enforce uniqueness. */
   @Override
   public String getIndexesSql() {
     return """
-        SELECT max(CASE WHEN seq_in_index = 1 THEN column_name END), max(non_unique) = 0 AND count(*) = 1 FROM information_schema.statistics
+        SELECT max(CASE WHEN seq_in_index = 1 THEN column_name END), max(non_unique) = 0 AND count(*) = 1,
+          max(CASE WHEN seq_in_index > 1 THEN NULL WHEN %s OR index_type <> 'BTREE' THEN 'NONE' WHEN sub_part IS NULL THEN 'ORDER' ELSE 'PREFIX' END)
+        FROM information_schema.statistics
         WHERE table_schema = database() AND table_name = ? AND index_type <> 'FULLTEXT' GROUP BY index_name
-        """;
+        """
+        .formatted(ignoredIndexSql);
+  }
+
+  @Override
+  public StoredColumn applyIndexes(StoredColumn column, String typeName, Set<String> kinds) {
+    IndexUse best = Collections.max(kinds.stream().map(IndexUse::valueOf).toList());
+    return column.withComparison(
+        column.probeSql(), best.limitTo(column.indexLimit()), column.textOrder());
+  }
+
+  @Override
+  public String formatPatternCondition(StoredColumn column, boolean ignoresCase) {
+    return "CONVERT(%s USING utf8mb4) COLLATE %s LIKE ?"
+        .formatted(column.probeSql(), ignoresCase ? "utf8mb4_general_ci" : "utf8mb4_bin");
   }
 
   @Override
@@ -381,6 +411,8 @@ final class MariaDbDialect implements Dialect {
             : ValueLimit.formatReadSql(
                 storage, quoted, "CAST(" + quoted + conversion + " AS CHAR)");
     String parameterSql = "?";
+    TextOrder order = null;
+    IndexUse indexLimit = IndexUse.ORDER;
     if (storage == Storage.TEXT) {
       // A parameter outside the column's character set is an error unless it is converted, and the
       // index needs its collation.
@@ -389,8 +421,15 @@ final class MariaDbDialect implements Dialect {
       parameterSql =
           "CONVERT(? USING %s) COLLATE %s"
               .formatted(quoteIdentifier(names[0]), quoteIdentifier(names[1]));
+      if (baseName.equals("VARCHAR") && MariaDbCollations.sortsByCodePoint(names[1])) {
+        order = new TextOrder(quoted, parameterSql, false);
+      } else if (storage != Storage.OTHER) {
+        order = new TextOrder("CAST(CONVERT(" + quoted + " USING utf8mb4) AS BINARY)", "?", false);
+        indexLimit = IndexUse.PREFIX;
+      }
     }
-    return new StoredColumn(name, type, storage, readSql, quoted, parameterSql, false, false);
+    return new StoredColumn(
+        name, type, storage, readSql, quoted, parameterSql, false, false, indexLimit, order);
   }
 
   /**

@@ -13,10 +13,12 @@ import java.util.Objects;
 import java.util.Properties;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.IndexUse;
 import org.peerquery.model.ValueType;
 import org.peerquery.storage.catalog.SchemaReader;
 import org.peerquery.storage.catalog.Storage;
 import org.peerquery.storage.catalog.StoredColumn;
+import org.peerquery.storage.catalog.StoredColumn.TextOrder;
 import org.peerquery.storage.catalog.TableColumn;
 import org.peerquery.storage.connector.Jdbc;
 import org.peerquery.storage.connector.ValueLimit;
@@ -118,6 +120,7 @@ final class PostgresDialect implements Dialect {
   private List<String> contendedTables = List.of();
 
   private boolean hasPrepareThreshold;
+  private boolean isUtf8;
   private @Nullable Charset serverCharset;
   private Storage textStorage = Storage.OTHER;
 
@@ -175,6 +178,7 @@ final class PostgresDialect implements Dialect {
     if (!hasPrepareThreshold && Integer.parseInt(settings[2]) == driverConnection.getBackendPID()) {
       driverConnection.setPrepareThreshold(DIRECT_PREPARE_THRESHOLD);
     }
+    isUtf8 = settings[0].equals("UTF8");
     serverCharset =
         PROBED_ENCODINGS.contains(settings[0])
             ? Charset.forName(settings[0].replace("SQL_ASCII", "UTF8").replace("WIN", "windows-"))
@@ -299,14 +303,62 @@ final class PostgresDialect implements Dialect {
         + " AND pg_table_is_visible(c.oid) AND NOT c.relispartition AND has_table_privilege(c.oid, 'SELECT')";
   }
 
-  /** A unique index does not cover the rows of inheriting tables. */
+  /**
+   * A unique index does not cover the rows of inheriting tables. The kind of a B-tree that sorts
+   * text by its bytes is {@code pattern}, or else its quoted collation.
+   */
   @Override
   public String getIndexesSql() {
     return """
-        SELECT a.attname, (i.indisunique AND i.indnkeyatts = 1 AND NOT (c.relhassubclass AND c.relkind = 'r'))::int
+        SELECT a.attname, (i.indisunique AND i.indnkeyatts = 1 AND NOT (c.relhassubclass AND c.relkind = 'r'))::int,
+          CASE WHEN m.amname = 'hash' THEN 'equality'
+            WHEN m.amname <> 'btree' THEN 'other'
+            WHEN o.opcname IN ('text_pattern_ops', 'varchar_pattern_ops', 'bpchar_pattern_ops') THEN 'pattern'
+            WHEN k.collname IN ('C', 'POSIX', 'ucs_basic') OR (k.collname = 'default' AND d.datcollate IN ('C', 'POSIX')
+              AND coalesce(to_jsonb(d) ->> 'datlocprovider', 'c') = 'c') THEN '"' || k.collname || '"'
+            WHEN i.indcollation[0] = a.attcollation THEN 'btree' ELSE 'other' END
         FROM pg_index i JOIN pg_class c ON c.oid = i.indrelid JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum = i.indkey[0]
+          JOIN pg_opclass o ON o.oid = i.indclass[0] JOIN pg_am m ON m.oid = o.opcmethod
+          LEFT JOIN pg_collation k ON k.oid = i.indcollation[0] AND k.collnamespace = 'pg_catalog'::regnamespace
+          JOIN pg_database d ON d.datname = current_database()
         WHERE c.oid = quote_ident(?)::regclass AND i.indisvalid AND i.indpred IS NULL
         """;
+  }
+
+  @Override
+  public StoredColumn applyIndexes(StoredColumn column, String typeName, Set<String> kinds) {
+    String operandSql = column.probeSql();
+    TextOrder order = column.textOrder();
+    String collation =
+        kinds.stream().filter(kind -> kind.startsWith("\"")).sorted().findFirst().orElse(null);
+    boolean isText =
+        column.storage() == Storage.TEXT || column.storage() == Storage.TEXT_WITHOUT_LIKE;
+    if (!isText || (collation == null && !kinds.contains("pattern"))) {
+      return column.withComparison(
+          operandSql,
+          kinds.equals(Set.of("other"))
+              ? IndexUse.NONE
+              : !isText && kinds.contains("btree") ? IndexUse.ORDER : IndexUse.EQUALITY,
+          order);
+    }
+    String collatedSql = collation == null ? operandSql : operandSql + " COLLATE " + collation;
+    if (column.storage() == Storage.TEXT) {
+      // All deterministic collations have the same equality, but an index serves only its own.
+      operandSql = collatedSql;
+    }
+    return order == null || !Set.of("text", "varchar").contains(typeName)
+        ? column.withComparison(operandSql, IndexUse.PREFIX, order)
+        : column.withComparison(
+            operandSql, IndexUse.ORDER, new TextOrder(collatedSql, "?", collation == null));
+  }
+
+  /** The column's own collation lets a trigram index apply, but could fold I to a dotless i. */
+  @Override
+  public String formatPatternCondition(StoredColumn column, boolean ignoresCase) {
+    String quoted = quoteIdentifier(column.name());
+    return column.storage() == Storage.TEXT && !ignoresCase
+        ? quoted + " LIKE ?"
+        : quoted + "::text COLLATE \"C\" " + (ignoresCase ? "ILIKE ?" : "LIKE ?");
   }
 
   @Override
@@ -428,6 +480,18 @@ final class PostgresDialect implements Dialect {
           ValueLimit.formatInvalidSql(
               textSql + " COLLATE \"C\" !~ " + validTextPatternSql, readSql);
     }
-    return new StoredColumn(name, type, storage, readSql, quoted, "?", false, false);
+    boolean hasTextOrder =
+        isUtf8 && (storage == Storage.TEXT || storage == Storage.TEXT_WITHOUT_LIKE);
+    return new StoredColumn(
+        name,
+        type,
+        storage,
+        readSql,
+        quoted,
+        "?",
+        false,
+        false,
+        IndexUse.ORDER,
+        hasTextOrder ? new TextOrder(textSql + " COLLATE \"C\"", "?", false) : null);
   }
 }

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.storage.catalog.SchemaReader;
 import org.peerquery.storage.catalog.StoredColumn;
@@ -62,11 +63,11 @@ final class ServerSchemaReader implements SchemaReader {
   @Override
   public StoredTable describeTable(String name) throws SQLException {
     TableEntry entry = Objects.requireNonNull(tables.get(name));
-    Map<String, Boolean> uniquenessByColumn = new HashMap<>();
-    for (String[] row : Jdbc.queryRows(connection, dialect.getIndexesSql(), name)) {
-      uniquenessByColumn.merge(row[0], row[1].equals("1"), Boolean::logicalOr);
-    }
-    StoredTable table = describeRelation(name, dialect.quoteIdentifier(name), uniquenessByColumn);
+    StoredTable table =
+        describeRelation(
+            name,
+            dialect.quoteIdentifier(name),
+            Jdbc.queryRows(connection, dialect.getIndexesSql(), name));
     if (entry.view()) {
       return table;
     }
@@ -119,7 +120,7 @@ final class ServerSchemaReader implements SchemaReader {
 
   @Override
   public StoredTable describeView(String name, String sql) throws SQLException {
-    return describeRelation(name, StoredTable.wrapView(sql), Map.of());
+    return describeRelation(name, StoredTable.wrapView(sql), List.of());
   }
 
   @Override
@@ -130,8 +131,9 @@ final class ServerSchemaReader implements SchemaReader {
         || failure.getErrorCode() == MARIADB_INVALID_VIEW_ERROR;
   }
 
-  private StoredTable describeRelation(
-      String name, String fromSql, Map<String, Boolean> uniquenessByColumn) throws SQLException {
+  /** {@code indexes} are the rows of {@link Dialect#getIndexesSql}. */
+  private StoredTable describeRelation(String name, String fromSql, List<String[]> indexes)
+      throws SQLException {
     List<String> signature;
     try {
       signature = readSignature(connection, fromSql);
@@ -147,8 +149,16 @@ final class ServerSchemaReader implements SchemaReader {
       String columnName = signature.get(index);
       StoredColumn column =
           dialect.describeColumn(connection, fromSql, columnName, signature.get(index + 1));
-      Boolean unique = uniquenessByColumn.get(columnName);
-      if (columns.put(columnName, unique == null ? column : column.withIndex(unique)) != null) {
+      List<String[]> ownIndexes =
+          indexes.stream().filter(row -> row[0].equals(columnName)).toList();
+      if (!ownIndexes.isEmpty()) {
+        column =
+            dialect.applyIndexes(
+                column.withIndex(ownIndexes.stream().anyMatch(row -> row[1].equals("1"))),
+                signature.get(index + 1),
+                ownIndexes.stream().map(row -> row[2]).collect(Collectors.toSet()));
+      }
+      if (columns.put(columnName, column) != null) {
         throw new SQLException("two columns are named " + columnName, "42701");
       }
     }

@@ -3,7 +3,6 @@ package org.peerquery.storage.connector.server;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -18,7 +17,9 @@ import org.peerquery.storage.connector.Cursor;
 import org.peerquery.storage.connector.Jdbc;
 import org.peerquery.storage.connector.Probe;
 import org.peerquery.storage.connector.Session;
+import org.peerquery.storage.connector.SlowAccess;
 import org.peerquery.storage.connector.StateWatch;
+import org.peerquery.storage.scheduler.WorkBudget;
 
 /**
  * A session on PostgreSQL or MariaDB, in read-only transactions at REPEATABLE READ.
@@ -38,16 +39,15 @@ public final class ServerSession implements Session {
   /** Hashing the schema takes at most one part in this many of the time. */
   private static final int DIGEST_INTERVAL_FACTOR = 100;
 
-  /** Without a limit, a server sorts the table in place of reading the start of an index. */
-  private static final int ORDERED_ROW_LIMIT = 10_000;
-
   private final ServerConnector connector;
   private final Dialect dialect;
   private final @Nullable ServerWatch watch;
+  private final DelayTracker delays = new DelayTracker();
   private final BitSet checkedTables = new BitSet();
   private @Nullable Connection connection;
   private @Nullable StatementWatchdog watchdog;
   private @Nullable ServerCursor lastCursor;
+  private ProbeBatch probeBatch = new ProbeBatch();
   private Deadline digestExpiry = Deadline.afterMillis(0);
   private long schemaDigest;
   private long digestNanos;
@@ -144,8 +144,10 @@ public final class ServerSession implements Session {
     boolean wasHeld = isHeld;
     try {
       if (watchdog != null
-          && failure instanceof SQLException sqlFailure
-          && (watchdog.hasCancelled() || dialect.isLockConflict(sqlFailure))) {
+          && (watchdog.hasCancelled()
+              || failure instanceof WorkBudget.StoppedException
+              || (failure instanceof SQLException sqlFailure
+                  && dialect.isLockConflict(sqlFailure)))) {
         endSnapshot();
       } else {
         close();
@@ -176,7 +178,7 @@ public final class ServerSession implements Session {
     boolean hasNewTable = tables.stream().anyMatch(table -> !checkedTables.get(table.index()));
     if (!isReadingRows || (hasNewTable && dialect.locksBeforeSnapshot())) {
       restartTransaction();
-      dialect.lockTables(getConnection(), tables);
+      delays.lockTables(tables, () -> dialect.lockTables(getConnection(), tables));
       isReadingRows = true;
       readSet = tables.stream().allMatch(dialect::hasSnapshots) ? null : new ReadSet();
     }
@@ -234,8 +236,36 @@ public final class ServerSession implements Session {
     return readSet != null;
   }
 
+  /** A {@link ReadSet} would repeat the statements of all readers for each of them. */
+  @Override
+  public void prefetchRows(List<RowReader> readers) throws SQLException {
+    if (readSet == null) {
+      probeBatch.prefetchRows(
+          readers,
+          (table, columns, probe, maxRowCount) ->
+              openStatement(
+                  table,
+                  columns,
+                  ProbeSql.formatProbe(dialect, table, probe).limitRows(0, maxRowCount)));
+    }
+  }
+
   @Override
   public Cursor openCursor(PublishedTable table, BitSet columns, Probe probe) throws SQLException {
+    Cursor prefetched = isReadingRows ? probeBatch.findRows(table, columns, probe) : null;
+    if (prefetched != null) {
+      return prefetched;
+    }
+    delays.recordProbe(table, probe);
+    ProbeSql sql = ProbeSql.formatProbe(dialect, table, probe);
+    return probe.isOrdered()
+        ? new PagedCursor(
+            (offset, rowCount) -> openStatement(table, columns, sql.limitRows(offset, rowCount)))
+        : openStatement(table, columns, sql);
+  }
+
+  private Cursor openStatement(PublishedTable table, BitSet columns, ProbeSql sql)
+      throws SQLException {
     if (lastCursor != null && !dialect.interleavesResults()) {
       lastCursor.spoolRows();
     }
@@ -244,20 +274,9 @@ public final class ServerSession implements Session {
       checkColumns(table);
     }
     hasUnvalidatedRows = true;
-    List<@Nullable Object> parameters =
-        probe.kind() == Probe.Kind.PREFIX ? new ArrayList<>() : probe.parameters();
-    String clauses =
-        probe.kind() == Probe.Kind.PREFIX
-            ? " WHERE "
-                + dialect.formatPrefixCondition(
-                    table.columns().get(probe.column()).stored(),
-                    String.valueOf(probe.parameters().get(0)),
-                    parameters)
-            : dialect.formatClauses(table, probe);
-    boolean ordered =
-        probe.kind() == Probe.Kind.ASCENDING_RANGE || probe.kind() == Probe.Kind.DESCENDING_RANGE;
+    List<@Nullable Object> parameters = sql.parameters();
     String from = " FROM " + table.fromSql();
-    String source = from + clauses + (ordered ? " LIMIT " + ORDERED_ROW_LIMIT : "");
+    String source = from + sql.clauses();
     String select = table.formatSelect(columns);
     select = select.substring(0, select.length() - from.length());
     ReadSet.Read read = null;
@@ -266,7 +285,7 @@ public final class ServerSession implements Session {
       select += ", " + rowHash;
       read = readSet.addRead(rowHash, source, parameters);
     }
-    // On failure the caller closes the connection, and the statement with it.
+    // On failure the statement holds no result, and is only garbage.
     lastCursor =
         new ServerCursor(
             prepareStatement(select + source, parameters),
@@ -285,6 +304,7 @@ public final class ServerSession implements Session {
     tokenStateId = usesToken && token != null ? token.computeStateId() : 0;
     expectedVersion = usesToken && token == null ? version : null;
     checkedTables.clear();
+    probeBatch = new ProbeBatch();
     isReadingRows = false;
     hasUnvalidatedRows = false;
     readSet = null;
@@ -293,11 +313,19 @@ public final class ServerSession implements Session {
 
   /** Also locks the definition of {@code table} until the transaction ends. */
   private void checkColumns(PublishedTable table) throws SQLException {
-    if (!checkedTables.get(table.index())
-        && !ServerSchemaReader.readSignature(getConnection(), table.fromSql())
-            .equals(table.signature())) {
-      throw new SQLException("the columns of a published table changed");
+    if (checkedTables.get(table.index())) {
+      return;
     }
+    delays.lockTables(
+        List.of(table),
+        () -> {
+          long startNanos = System.nanoTime();
+          if (!ServerSchemaReader.readSignature(getConnection(), table.fromSql())
+              .equals(table.signature())) {
+            throw new SQLException("the columns of a published table changed");
+          }
+          delays.recordRoundTrip(System.nanoTime() - startNanos);
+        });
     checkedTables.set(table.index());
   }
 
@@ -319,6 +347,11 @@ public final class ServerSession implements Session {
   @Override
   public boolean isLockConflict(SQLException failure) {
     return dialect.isLockConflict(failure);
+  }
+
+  @Override
+  public @Nullable SlowAccess takeSlowAccess() {
+    return delays.takeSlowAccess();
   }
 
   @Override
@@ -346,6 +379,7 @@ public final class ServerSession implements Session {
     StatementWatchdog stopped = watchdog;
     watchdog = null;
     lastCursor = null;
+    probeBatch = new ProbeBatch();
     return stopped == null || stopped.stopWatching();
   }
 

@@ -26,12 +26,6 @@ final class LockedAccess {
   private @Nullable SharedLock lock;
   private @Nullable Observation observation;
 
-  /**
-   * The database file when a lock of this session may have kept its log from being deleted. The log
-   * must not be applied to a file that has replaced it.
-   */
-  private @Nullable FileStatus keptLogDatabase;
-
   LockedAccess(SqliteFileWatch watch) {
     this.watch = watch;
   }
@@ -39,6 +33,14 @@ final class LockedAccess {
   /** Takes a SHARED lock, and returns the state of the files under it. */
   Observation acquireLock() throws IOException, SQLException {
     boolean hasOtherConnection = watch.hasLockHolder();
+    Observation locked = lockFile();
+    if (locked.isWal() && (hasOtherConnection || !locked.hasLog() || !watch.isWatchable())) {
+      watch.getKeptLog().recordDatabase(locked.database());
+    }
+    return locked;
+  }
+
+  private Observation lockFile() throws IOException, SQLException {
     watch.beginLocking();
     lock = watch.tryLockShared();
     if (lock == null) {
@@ -47,9 +49,6 @@ final class LockedAccess {
     }
     Observation locked = watch.observeFiles();
     observation = locked;
-    if (locked.isWal() && (hasOtherConnection || !locked.hasLog() || !watch.isWatchable())) {
-      keptLogDatabase = locked.database();
-    }
     return locked;
   }
 
@@ -76,38 +75,57 @@ final class LockedAccess {
         && before.isWal()
         && (before.version() == null
             || watch.checkVersion(before.version()) == SqliteFileWatch.Status.CHANGED)) {
-      keptLogDatabase = before.database();
+      watch.getKeptLog().recordDatabase(before.database());
     }
     unlockFile();
     removeKeptLog();
   }
 
-  /** Closes the database in place of a connection that closed while this session held a lock. */
-  void removeKeptLog() {
-    if (keptLogDatabase == null) {
-      return;
+  /**
+   * Closes the database in place of a connection that closed while this process held a lock.
+   * Returns false if that remains to be done, because a lock is held.
+   */
+  boolean removeKeptLog() {
+    KeptLog keptLog = watch.getKeptLog();
+    if (keptLog.findEntry() == null) {
+      return true;
     }
+    // A session that waits here retries a checkpoint that its own lock has foiled.
+    synchronized (keptLog) {
+      KeptLog.Entry entry = keptLog.findEntry();
+      return entry == null || applyLog(keptLog, entry);
+    }
+  }
+
+  private boolean applyLog(KeptLog keptLog, KeptLog.Entry entry) {
     try {
-      if (watch.hasLockHolder()) {
-        return;
+      // Whoever releases the last lock applies the log: a session does so here.
+      if (watch.hasLockingSession() || watch.hasLockHolder()) {
+        return false;
       }
       FileStatus database = watch.observeFiles().database();
-      if (database.equals(keptLogDatabase)
-          && Files.exists(database.resolveCompanion("-wal"))
+      Path log = database.resolveCompanion("-wal");
+      if (database.equals(entry.database())
+          && Files.exists(log)
           && Files.isWritable(database.path())) {
         checkpointLog();
+        if (Files.exists(log)) {
+          return keptLog.recordFailure(entry);
+        }
       }
     } catch (IOException | SQLException e) {
-      LoggerFactory.getLogger(LockedAccess.class).debug("The log stays until the next close", e);
+      LoggerFactory.getLogger(LockedAccess.class).debug("Applying the log failed", e);
+      return keptLog.recordFailure(entry);
     }
-    keptLogDatabase = null;
+    keptLog.removeEntry(entry);
+    return true;
   }
 
   private void checkpointLog() throws IOException, SQLException {
     watch.beginLocking();
     try (SqliteSession session = new SqliteSession(watch.getPath(), SqliteSession.Mode.WRITABLE)) {
       try {
-        checkConnectable(acquireLock());
+        checkConnectable(lockFile());
         session.beginSnapshot(() -> false);
       } finally {
         unlockFile();

@@ -11,6 +11,7 @@ import org.peerquery.storage.catalog.SchemaReader;
 import org.peerquery.storage.connector.Cursor;
 import org.peerquery.storage.connector.Probe;
 import org.peerquery.storage.connector.Session;
+import org.peerquery.storage.connector.SlowAccess;
 import org.peerquery.storage.connector.sqlite.SqliteFileWatch.Observation;
 import org.peerquery.storage.connector.sqlite.SqliteFileWatch.Version;
 import org.peerquery.storage.summary.LookupCache;
@@ -42,6 +43,7 @@ public final class OptimisticSession implements Session {
 
   private @Nullable LookupCache lookupCache;
   private BooleanSupplier interruption = () -> false;
+  private @Nullable SlowAccess firstScan;
   private boolean requiresLock;
   private boolean isInvalid;
   private int invalidCount;
@@ -142,7 +144,17 @@ public final class OptimisticSession implements Session {
 
   @Override
   public Cursor openCursor(PublishedTable table, BitSet columns, Probe probe) throws SQLException {
+    if (firstScan == null && !probe.usesIndex(table)) {
+      firstScan = new SlowAccess.TableScan(table, probe);
+    }
     return getReader().openCursor(table, columns, probe);
+  }
+
+  @Override
+  public @Nullable SlowAccess takeSlowAccess() {
+    SlowAccess scan = firstScan;
+    firstScan = null;
+    return scan;
   }
 
   @Override

@@ -18,9 +18,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
+import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.connector.Session;
 import org.peerquery.storage.connector.StateWatch;
 import org.slf4j.LoggerFactory;
@@ -113,6 +115,7 @@ public final class SqliteFileWatch implements StateWatch {
 
   private final Path path;
   private final List<Closeable> retiredDescriptors = new ArrayList<>();
+  private final KeptLog keptLog = new KeptLog();
   private @Nullable OpenFile file;
   private @Nullable RandomAccessFile index;
   private @Nullable Object indexKey;
@@ -156,6 +159,26 @@ public final class SqliteFileWatch implements StateWatch {
     } catch (IOException unreadable) {
       return Status.CHANGED;
     }
+  }
+
+  /**
+   * Applies a log that this process has kept, before it stops reading the file. A program that is
+   * closing has already seen the lock, so this waits briefly for it.
+   */
+  public void removeKeptLog() {
+    Deadline deadline = Deadline.afterMillis(WRITER_WAIT_MILLIS);
+    LockedAccess access = new LockedAccess(this);
+    while (!access.removeKeptLog() && !deadline.isExpired()) {
+      LockSupport.parkNanos(Catalog.LOCK_RETRY_NANOS);
+    }
+  }
+
+  KeptLog getKeptLog() {
+    return keptLog;
+  }
+
+  synchronized boolean hasLockingSession() {
+    return lockingSessionCount > 0;
   }
 
   Path getPath() {

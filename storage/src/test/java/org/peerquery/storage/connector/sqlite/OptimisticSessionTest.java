@@ -166,7 +166,8 @@ class OptimisticSessionTest {
     new RandomGoals(catalog, 1)
         .checkSubqueries(
             (tasks, listener) ->
-                listener.accept(List.of(new Completion(0, runTask(tasks.getFirst())))),
+                listener.accept(
+                    tasks.stream().map(task -> new Completion(task.id(), runTask(task))).toList()),
             Integer.getInteger("goalCount", 300));
   }
 }
