@@ -19,7 +19,8 @@ start_cluster() {
   fi
   state_directory=$(mktemp -d "$work_directory/state-XXXXXX")
   start_seconds=$SECONDS
-  "$peerquery" cluster up "$network_directory" --state "$state_directory" --base-port "$base_port" >&2
+  "$peerquery" cluster up "$network_directory" --state "$state_directory" --base-port "$base_port" \
+    ${PUBLISH:+--publish "$PUBLISH"} ${MIRRORS:+--mirrors "$MIRRORS"} >&2
   echo "cluster up took $((SECONDS - start_seconds)) s" >&2
 }
 

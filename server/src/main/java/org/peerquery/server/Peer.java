@@ -152,7 +152,7 @@ public final class Peer implements AutoCloseable {
       SslContext httpsContext = settings.usesHttps() ? state.loadHttpsContext(settings) : null;
 
       // From here on every query of the network waits for this peer, so slow steps come before.
-      transport.bindPort(PeerSettings.getListenHost(settings.host()), settings.port());
+      transport.bindPort(PeerSettings.getListenHost(settings.host()), settings.listenPort());
       registry.startRoles();
       mirrors.startFollowing();
       catalog.addLayoutListener(layout -> publisher.publishChanges());

@@ -18,9 +18,12 @@ import org.peerquery.model.PeerQueryException;
  *
  * @param host the DNS name or IP address under which other members reach the peer
  * @param port the port of the peer-to-peer transport
+ * @param listenPort the local port of that transport, which differs from {@code port} behind a
+ *     gateway or a proxy
  * @param httpHost the DNS name or IP address under which clients reach the HTTP API
  */
-public record PeerSettings(String name, String host, int port, String httpHost, int httpPort) {
+public record PeerSettings(
+    String name, String host, int port, int listenPort, String httpHost, int httpPort) {
   public static final String LOOPBACK_HOST = "127.0.0.1";
   private static final String FORMAT_VERSION = "1";
   private static final int MAX_PORT = 65_535;
@@ -48,6 +51,21 @@ public record PeerSettings(String name, String host, int port, String httpHost, 
               + " must differ and lie between 1 and "
               + MAX_PORT);
     }
+    if (listenPort < 1 || listenPort > MAX_PORT || listenPort == httpPort) {
+      throw createError(
+          "listen_port "
+              + listenPort
+              + " must differ from http_port and lie between 1 and "
+              + MAX_PORT);
+    }
+  }
+
+  public PeerSettings(String name, String host, int port, String httpHost, int httpPort) {
+    this(name, host, port, port, httpHost, httpPort);
+  }
+
+  public PeerSettings withListenPort(int otherPort) {
+    return new PeerSettings(name, host, port, otherPort, httpHost, httpPort);
   }
 
   public static boolean isValidHost(String host) {
@@ -77,7 +95,8 @@ public record PeerSettings(String name, String host, int port, String httpHost, 
 
   String formatProperties() {
     return "format_version=%s\nname=%s\nhost=%s\nport=%s\nhttp_host=%s\nhttp_port=%s\n"
-        .formatted(FORMAT_VERSION, name, host, port, httpHost, httpPort);
+            .formatted(FORMAT_VERSION, name, host, port, httpHost, httpPort)
+        + (listenPort == port ? "" : "listen_port=" + listenPort + "\n");
   }
 
   static PeerSettings readFile(Path file) throws IOException {
@@ -95,10 +114,12 @@ public record PeerSettings(String name, String host, int port, String httpHost, 
           getValue.apply("name"),
           getValue.apply("host"),
           Integer.parseInt(getValue.apply("port")),
+          Integer.parseInt(
+              getValue.apply(properties.containsKey("listen_port") ? "listen_port" : "port")),
           getValue.apply("http_host"),
           Integer.parseInt(getValue.apply("http_port")));
     } catch (NumberFormatException exception) {
-      throw createError(file + ": port and http_port must be integers");
+      throw createError(file + ": listen_port, port and http_port must be integers");
     } catch (PeerQueryException | IllegalArgumentException exception) {
       throw createError(file + ": " + exception.getMessage());
     }

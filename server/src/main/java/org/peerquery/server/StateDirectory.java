@@ -42,7 +42,7 @@ public record StateDirectory(Path path) {
         Secrets.writeSecretFile(path.resolve(tokenFile), Secrets.generateToken() + "\n");
       }
     }
-    Secrets.writeSecretFile(path.resolve(SETTINGS_FILE), settings.formatProperties());
+    writeSettings(settings);
     return identity;
   }
 
@@ -74,6 +74,11 @@ public record StateDirectory(Path path) {
               + " is not a peer's state directory; create it with 'peerquery peer join' or 'peerquery peer create'");
     }
     return PeerSettings.readFile(path.resolve(SETTINGS_FILE));
+  }
+
+  /** The peer uses {@code settings} from its next start. */
+  public void writeSettings(PeerSettings settings) throws IOException {
+    Secrets.writeSecretFile(path.resolve(SETTINGS_FILE), settings.formatProperties());
   }
 
   public Tokens readTokens() throws IOException {

@@ -44,6 +44,7 @@ final class AnswerReader {
   ReceivedAnswer readAnswer(byte[] body, int asker) throws IOException {
     String status = "";
     long version = -1;
+    long dataVersion = -1;
     List<String> columns = new ArrayList<>();
     List<Row> rows = new ArrayList<>();
     List<BitSet> sources = new ArrayList<>();
@@ -58,6 +59,7 @@ final class AnswerReader {
         switch (field) {
           case "status" -> status = parser.getText();
           case "version" -> version = parser.getLongValue();
+          case "data_version" -> dataVersion = parser.getLongValue();
           case "columns" -> {
             while (hasNextElement(parser)) {
               columns.add(parser.getText());
@@ -88,6 +90,7 @@ final class AnswerReader {
     return new ReceivedAnswer(
         status,
         version,
+        dataVersion,
         columns,
         rows,
         sources,

@@ -2,14 +2,18 @@ package org.peerquery.bench;
 
 import java.io.IOException;
 import java.io.Writer;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.bench.Report.Event;
@@ -20,7 +24,8 @@ import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 
 /**
- * One run against a running cluster: queries, restarts and mapping edits, each on its own schedule.
+ * One run against a running cluster: queries, restarts, publishes and mapping edits, each on its
+ * own schedule.
  */
 public final class Benchmark {
   /** When a hub, a relay and the registry leader fail, counted from the end of the warm-up. */
@@ -41,7 +46,8 @@ public final class Benchmark {
   }
 
   /**
-   * Runs the benchmark, and leaves all peers up and all mappings as generated, also on SIGINT.
+   * Runs the benchmark, and leaves all peers up and all mappings and letters as generated, also on
+   * SIGINT.
    *
    * @param sampleOutput receives one line for each query, after the load has ended
    */
@@ -54,10 +60,12 @@ public final class Benchmark {
       throws IOException {
     try (ClusterUnderTest cluster = new ClusterUnderTest(network, stateDirectory)) {
       if (!cluster.isLocal()
-          && (scenario.roleFault() != null || computeWriteRate(cluster, scenario) > 0)) {
+          && (scenario.roleFault() != null
+              || scenario.downShare() + scenario.lateShare() > 0
+              || computeWriteRate(cluster, scenario) > 0)) {
         throw new PeerQueryException(
             ErrorCode.INVALID_CONFIGURATION,
-            "--role-fault and --writes need a cluster whose peers all run on this machine");
+            "--role-fault, --down-share, --late-share and --writes need a cluster whose peers all run on this machine");
       }
       scenario.externalOutages().forEach(outage -> cluster.findPeers(outage.peerOrHost()));
       return new Benchmark(cluster, profile, scenario).runLoad(sampleOutput);
@@ -73,19 +81,34 @@ public final class Benchmark {
   private Report runLoad(@Nullable Writer sampleOutput) throws IOException {
     MappingEditor editor = new MappingEditor(cluster);
     List<Long> editOffsets = listOffsets(scenario.editInterval().toNanos());
-    List<AnswerOracle.Edit> edits = editor.drawEdits(editOffsets.size(), random);
+    int downCount = countPeers(scenario.downShare());
+    List<Integer> weakPeers = drawPeers(downCount + countPeers(scenario.lateShare()));
+    List<Integer> downPeers = weakPeers.subList(0, downCount);
+    List<Integer> latePeers = weakPeers.subList(downCount, weakPeers.size());
+    List<AnswerOracle.Edit> edits = editor.drawEdits(editOffsets.size(), downPeers, random);
+    PublishLoad publishes = new PublishLoad(cluster, profile.seed() + 4);
+    publishes.removeAccessions();
+    LatePeers delays = new LatePeers(cluster, scenario.lateDelay());
     UsageMeter meter = new UsageMeter(cluster);
-    try (QueryRunner runner = new QueryRunner(cluster, editor.getHistory(), profile, scenario)) {
+    try (QueryRunner runner =
+        new QueryRunner(cluster, editor.getHistory(), publishes.getHistory(), profile, scenario)) {
       FaultInjector faults = new FaultInjector(cluster, meter, runner::abandonPeer);
       Runnable restoreCluster =
           () -> {
+            publishes.stopPublishes();
             faults.recoverPeers();
+            delays.restorePeers();
             editor.restoreMappings();
+            publishes.removeAccessions();
           };
       Thread shutdownHook = new Thread(restoreCluster);
       Runtime.getRuntime().addShutdownHook(shutdownHook);
       try {
+        delays.delayPeers(latePeers);
+        downPeers.forEach(peer -> faults.beginOutage(peer, Fault.KILL));
         OpenLoop loop = new OpenLoop(profile);
+        recordCondition("down", downPeers);
+        recordCondition(scenario.lateDelay().toMillis() + " ms late", latePeers);
         scheduleTask(loop, 0, meter::startMeasurement);
         scheduleEdits(loop, editOffsets, edits, editor, runner);
         if (cluster.isLocal()) {
@@ -96,6 +119,11 @@ public final class Benchmark {
             new WriteLoad(cluster, computeWriteRate(cluster, scenario), profile.seed() + 2);
         CompletableFuture<LatencySummary> commitLatency =
             CompletableFuture.supplyAsync(() -> writes.runWrites(loop), Thread.ofVirtual()::start);
+        CompletableFuture<LatencySummary> publishLatency =
+            CompletableFuture.supplyAsync(
+                () ->
+                    publishes.runPublishes(loop, scenario.publishInterval(), runner::requestQuery),
+                Thread.ofVirtual()::start);
         OpenLoop.Result result =
             loop.runQueries(scheduledNanos -> runner.startQuery(loop, scheduledNanos));
         meter.stopMeasurement();
@@ -112,11 +140,45 @@ public final class Benchmark {
             result,
             usage,
             events,
-            commitLatency.join());
+            commitLatency.join(),
+            publishLatency.join());
       } finally {
         restoreCluster.run();
         Runtime.getRuntime().removeShutdownHook(shutdownHook);
       }
+    }
+  }
+
+  /** Rounds up, so that a small cluster has a weak peer too. */
+  private int countPeers(double share) {
+    return BigDecimal.valueOf(share)
+        .multiply(BigDecimal.valueOf(cluster.getPeers().size()))
+        .setScale(0, RoundingMode.UP)
+        .intValue();
+  }
+
+  /** Draws among all peers, whatever their roles. */
+  private List<Integer> drawPeers(int count) {
+    return new Random(profile.seed() + 5)
+        .ints(0, cluster.getPeers().size())
+        .distinct()
+        .limit(count)
+        .boxed()
+        .toList();
+  }
+
+  private void recordCondition(String condition, List<Integer> peers) {
+    if (!peers.isEmpty()) {
+      events.add(
+          new Event(
+              -profile.warmUp().toSeconds(),
+              profile.warmUp().plus(profile.duration()).toSeconds(),
+              condition
+                  + " "
+                  + peers.stream()
+                      .collect(
+                          Collectors.groupingBy(
+                              cluster::getRole, TreeMap::new, Collectors.counting()))));
     }
   }
 

@@ -1,7 +1,13 @@
 package org.peerquery.bench;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -19,6 +25,17 @@ import org.peerquery.model.PeerQueryException;
 
 /** A running cluster of a generated network, addressed by the generator's peer indexes. */
 final class ClusterUnderTest implements AutoCloseable {
+  static final Duration CHANGE_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+  private static final int LOCK_TIMEOUT_MILLIS = 30_000;
+  private static final long STOP_TIMEOUT_MILLIS = 15_000;
+
+  /** An idempotent request. */
+  interface Change {
+    /** Returns the version of the change. {@code attempt} counts from 0. */
+    long sendRequest(int attempt) throws IOException;
+  }
+
   private final GeneratedNetwork network;
   private final Path networkDirectory;
   private final Cluster processes;
@@ -49,8 +66,64 @@ final class ClusterUnderTest implements AutoCloseable {
     return peers;
   }
 
-  Path getDatabaseFile(int peer) {
-    return new NetworkWriter(network, networkDirectory).getDatabaseFile(peer);
+  /**
+   * Commits to the database of the local {@code peer} as the member's own application would: from
+   * another process, with a new connection, and synchronously to the disk. Returns the number of
+   * changed rows.
+   */
+  int commitStatements(int peer, List<String> statements) {
+    Path file = new NetworkWriter(network, networkDirectory).getDatabaseFile(peer);
+    try (Connection connection =
+            DriverManager.getConnection(
+                "jdbc:sqlite:" + file.toUri() + "?mode=rw&busy_timeout=" + LOCK_TIMEOUT_MILLIS);
+        Statement statement = connection.createStatement()) {
+      return statement.executeUpdate(
+          "BEGIN IMMEDIATE; " + String.join("; ", statements) + "; COMMIT");
+    } catch (SQLException e) {
+      throw new PeerQueryException(
+          ErrorCode.DATABASE_ERROR, "cannot commit to " + file + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Retries {@code change} through outages and elections, and returns its version. */
+  static long retryChange(String description, Change change) {
+    long deadlineNanos = System.nanoTime() + CHANGE_TIMEOUT.toNanos();
+    for (int attempt = 0; ; attempt++) {
+      try {
+        return change.sendRequest(attempt);
+      } catch (IOException | UncheckedIOException | PeerQueryException exception) {
+        boolean permanent =
+            exception instanceof PeerQueryException refusal
+                && refusal.getCode().getHttpStatus() < 429;
+        if (permanent || System.nanoTime() > deadlineNanos) {
+          throw new PeerQueryException(
+              ErrorCode.UNAVAILABLE,
+              "cannot " + description + ": " + exception.getMessage(),
+              exception);
+        }
+        OpenLoop.waitUntil(System.nanoTime() + RETRY_DELAY.toNanos());
+      }
+    }
+  }
+
+  PeerClient getVoterClient() {
+    return getAdminClient(listLivePeers(ClusterFile.Peer::voter).getFirst());
+  }
+
+  List<Integer> listSnapshotMembers() {
+    PeerClient voter = getVoterClient();
+    return IntStream.range(0, peers.size())
+        .parallel()
+        .filter(
+            peer -> {
+              try {
+                return voter.getJson("/v1/peers/" + peers.get(peer).name()).hasNonNull("snapshot");
+              } catch (IOException exception) {
+                throw new UncheckedIOException(exception);
+              }
+            })
+        .boxed()
+        .toList();
   }
 
   OutageLog getOutages() {
@@ -74,9 +147,28 @@ final class ClusterUnderTest implements AutoCloseable {
     return PeerProcesses.findProcess(peers.get(peer));
   }
 
-  /** Returns when the killed local {@code peer} serves again. */
-  void restartPeer(int peer) throws IOException, InterruptedException {
-    peers.set(peer, processes.startPeer(peers.get(peer).name()));
+  void stopPeer(int peer) {
+    try {
+      PeerProcesses.stopAll(findProcess(peer).stream().toList(), STOP_TIMEOUT_MILLIS);
+    } catch (InterruptedException exception) {
+      throw createProcessError("stop", peer, exception);
+    }
+  }
+
+  /** Returns when the killed or stopped local {@code peer} serves again. */
+  void restartPeer(int peer) {
+    try {
+      peers.set(peer, processes.startPeer(peers.get(peer).name()));
+    } catch (IOException | InterruptedException exception) {
+      throw createProcessError("restart", peer, exception);
+    }
+  }
+
+  private PeerQueryException createProcessError(String verb, int peer, Exception cause) {
+    return new PeerQueryException(
+        ErrorCode.UNAVAILABLE,
+        "cannot " + verb + " peer '" + peers.get(peer).name() + "': " + cause,
+        cause);
   }
 
   /** Returns the peers that are up and that {@code predicate} accepts. */

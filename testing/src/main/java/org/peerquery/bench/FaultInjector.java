@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntConsumer;
@@ -29,6 +30,18 @@ final class FaultInjector {
 
   /** Returns when {@code peer} serves again, or false at once if it is already down. */
   boolean causeOutage(int peer, Fault fault, Duration downtime) {
+    if (!beginOutage(peer, fault)) {
+      return false;
+    }
+    OpenLoop.waitUntil(System.nanoTime() + downtime.toNanos());
+    recoverPeer(peer);
+    return true;
+  }
+
+  /**
+   * The outage lasts until {@link #recoverPeers}. Returns false if {@code peer} is already down.
+   */
+  boolean beginOutage(int peer, Fault fault) {
     if (cluster.getOutages().isDown(peer) || activeFaults.putIfAbsent(peer, fault) != null) {
       return false;
     }
@@ -43,14 +56,12 @@ final class FaultInjector {
       sendSignal(process, "STOP");
     }
     onPeerDown.accept(peer);
-    OpenLoop.waitUntil(System.nanoTime() + downtime.toNanos());
-    recoverPeer(peer);
     return true;
   }
 
-  /** Ends all outages early, for a run that is interrupted. */
+  /** Ends all outages. */
   void recoverPeers() {
-    activeFaults.keySet().forEach(this::recoverPeer);
+    List.copyOf(activeFaults.keySet()).parallelStream().forEach(this::recoverPeer);
   }
 
   /** Returns the largest hub, a relay and the registry leader, each with its description. */
@@ -92,14 +103,7 @@ final class FaultInjector {
     if (fault == Fault.PAUSE) {
       sendSignal(getProcess(peer), "CONT");
     } else {
-      try {
-        cluster.restartPeer(peer);
-      } catch (IOException | InterruptedException exception) {
-        throw new PeerQueryException(
-            ErrorCode.UNAVAILABLE,
-            "cannot restart peer '" + cluster.getPeers().get(peer).name() + "': " + exception,
-            exception);
-      }
+      cluster.restartPeer(peer);
     }
     cluster.getOutages().endOutage(peer, System.nanoTime());
   }

@@ -2,14 +2,12 @@ package org.peerquery.bench;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import org.peerquery.client.PeerClient;
-import org.peerquery.cluster.ClusterFile;
 import org.peerquery.generate.AnswerOracle;
 import org.peerquery.generate.GeneratedNetwork;
 import org.peerquery.generate.MappingSpec;
@@ -20,9 +18,6 @@ import org.peerquery.model.PeerQueryException;
  * Saves the mapping edits of a run, records their versions, and restores the mappings afterwards.
  */
 final class MappingEditor {
-  private static final Duration SAVE_TIMEOUT = Duration.ofMinutes(2);
-  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
-
   private final ClusterUnderTest cluster;
   private final GeneratedNetwork network;
   private final VersionHistory history;
@@ -35,8 +30,7 @@ final class MappingEditor {
   MappingEditor(ClusterUnderTest cluster) throws IOException {
     this.cluster = cluster;
     network = cluster.getNetwork();
-    PeerClient voter =
-        cluster.getAdminClient(cluster.listLivePeers(ClusterFile.Peer::voter).getFirst());
+    PeerClient voter = cluster.getVoterClient();
     var listing = voter.getJson("/v1/network");
     long version = listing.path("version").asLong();
     if (listing.path("mappings").size() != network.getMappings().size()) {
@@ -66,12 +60,15 @@ final class MappingEditor {
     return history;
   }
 
-  /** Draws {@code count} edits ahead of the run, because the search costs CPU. */
-  List<AnswerOracle.Edit> drawEdits(long count, Random random) {
+  /**
+   * Draws {@code count} edits ahead of the run, because the search costs CPU. None has its target
+   * among {@code downPeers}.
+   */
+  List<AnswerOracle.Edit> drawEdits(long count, List<Integer> downPeers, Random random) {
     List<AnswerOracle.Edit> edits = new ArrayList<>();
     AnswerOracle oracle = new AnswerOracle(network);
     while (edits.size() < count) {
-      edits.add(oracle.drawEdit(random));
+      edits.add(oracle.drawEdit(random, target -> !downPeers.contains(target)));
       oracle = oracle.applyEdit(edits.getLast().mapping());
     }
     return edits;
@@ -100,39 +97,25 @@ final class MappingEditor {
     }
   }
 
-  /**
-   * Retries through outages and elections, and returns the first version that has {@code mapping}.
-   */
+  /** Returns the first version that has {@code mapping}. */
   private long putMapping(MappingSpec mapping) {
     PeerClient target = cluster.getAdminClient(mapping.target());
-    long deadlineNanos = System.nanoTime() + SAVE_TIMEOUT.toNanos();
-    for (int attempt = 0; ; attempt++) {
-      try {
-        long version =
-            target
-                .putMapping(mapping.name(), network.formatMapping(mapping))
-                .path("version")
-                .asLong();
-        // An attempt whose outcome was unknown may have saved the mapping in an earlier version.
-        while (attempt > 0
-            && version - 1 > history.getAcknowledgedVersion()
-            && isSaved(target, mapping, version - 1)) {
-          version--;
-        }
-        return version;
-      } catch (IOException | UncheckedIOException | PeerQueryException exception) {
-        boolean permanent =
-            exception instanceof PeerQueryException refusal
-                && refusal.getCode().getHttpStatus() < 429;
-        if (permanent || System.nanoTime() > deadlineNanos) {
-          throw new PeerQueryException(
-              ErrorCode.UNAVAILABLE,
-              "cannot save mapping '" + mapping.name() + "': " + exception.getMessage(),
-              exception);
-        }
-        OpenLoop.waitUntil(System.nanoTime() + RETRY_DELAY.toNanos());
-      }
-    }
+    return ClusterUnderTest.retryChange(
+        "save mapping '" + mapping.name() + "'",
+        attempt -> {
+          long version =
+              target
+                  .putMapping(mapping.name(), network.formatMapping(mapping))
+                  .path("version")
+                  .asLong();
+          // An attempt whose outcome was unknown may have saved the mapping in an earlier version.
+          while (attempt > 0
+              && version - 1 > history.getAcknowledgedVersion()
+              && isSaved(target, mapping, version - 1)) {
+            version--;
+          }
+          return version;
+        });
   }
 
   private boolean isSaved(PeerClient client, MappingSpec mapping, long version) {

@@ -7,6 +7,8 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
@@ -20,6 +22,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.zip.GZIPInputStream;
 import org.peerquery.bench.QueryClient.Response;
+import org.peerquery.generate.Accession;
 import org.peerquery.generate.AnswerOracle;
 import org.peerquery.generate.GeneratedNetwork;
 import org.peerquery.generate.LetterQuery;
@@ -37,6 +40,7 @@ final class QueryRunner implements AutoCloseable {
   private final GeneratedNetwork network;
   private final OutageLog outages;
   private final VersionHistory history;
+  private final DataHistory dataHistory;
   private final Scenario scenario;
   private final long timeoutMs;
   private final Workload workload;
@@ -65,13 +69,19 @@ final class QueryRunner implements AutoCloseable {
       boolean neverSent,
       boolean redirected,
       long minVersion,
+      long minDataVersion,
       long scheduledNanos,
       OpenLoop loop) {}
 
   QueryRunner(
-      ClusterUnderTest cluster, VersionHistory history, LoadProfile profile, Scenario scenario)
+      ClusterUnderTest cluster,
+      VersionHistory history,
+      DataHistory dataHistory,
+      LoadProfile profile,
+      Scenario scenario)
       throws IOException {
     this.history = history;
+    this.dataHistory = dataHistory;
     this.scenario = scenario;
     network = cluster.getNetwork();
     outages = cluster.getOutages();
@@ -134,6 +144,7 @@ final class QueryRunner implements AutoCloseable {
             sentTexts.add(asker + " " + statement.sql()),
             redirected || asker != query.asker(),
             history.getAcknowledgedVersion(),
+            dataHistory.getAcknowledgedVersion(),
             scheduledNanos,
             loop);
     byte[] body;
@@ -172,12 +183,13 @@ final class QueryRunner implements AutoCloseable {
         ReceivedAnswer answer = reader.readAnswer(decodeBody(response), query.asker());
         return history
             .findOracle(answer.version())
-            .thenApply(
-                oracle ->
+            .thenCombine(
+                dataHistory.findAccessionSets(query, answer.dataVersion()),
+                (oracle, accessionSets) ->
                     createSample(
                         attempt,
                         finishedNanos,
-                        checkAnswer(attempt, finishedNanos, answer, oracle),
+                        checkAnswer(attempt, finishedNanos, answer, oracle, accessionSets),
                         answer.rows().size(),
                         responseBytes));
       } catch (IOException exception) {
@@ -202,12 +214,31 @@ final class QueryRunner implements AutoCloseable {
     }
   }
 
+  /** Returns the best verdict for any of {@code accessionSets}. */
   private Verdict checkAnswer(
-      Attempt attempt, long finishedNanos, ReceivedAnswer answer, AnswerOracle oracle) {
-    return new AnswerChecker(answer, oracle.computeAnswer(attempt.query()), network.getPeerNames())
-        .checkAnswer(
-            attempt.minVersion(),
-            peer -> outages.explainsUnreached(peer, attempt.scheduledNanos(), finishedNanos));
+      Attempt attempt,
+      long finishedNanos,
+      ReceivedAnswer answer,
+      AnswerOracle oracle,
+      List<List<Accession>> accessionSets) {
+    if (answer.dataVersion() < attempt.minDataVersion()) {
+      return Verdict.createWrong(
+          "stale data version", answer.dataVersion() + " is below " + attempt.minDataVersion());
+    }
+    return accessionSets.stream()
+        .map(
+            accessions ->
+                new AnswerChecker(
+                        answer,
+                        oracle.computeAnswer(attempt.query(), accessions),
+                        network.getPeerNames())
+                    .checkAnswer(
+                        attempt.minVersion(),
+                        peer ->
+                            outages.explainsUnreached(
+                                peer, attempt.scheduledNanos(), finishedNanos)))
+        .min(Comparator.comparing(Verdict::outcome))
+        .orElseThrow();
   }
 
   private Sample createSample(

@@ -14,6 +14,7 @@ import org.peerquery.model.Row;
 record ReceivedAnswer(
     String status,
     long version,
+    long dataVersion,
     List<String> columns,
     List<Row> rows,
     List<BitSet> sources,

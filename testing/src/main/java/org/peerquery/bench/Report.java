@@ -21,6 +21,7 @@ import org.peerquery.generate.QueryKind;
  * @param roleFaultMinute the 60 s from the failure of a hub, a relay and the registry leader
  * @param measuredPeerCount the peers whose CPU time or memory could be read
  * @param commitLatency that of the writes to the members' databases
+ * @param publishLatency from the commit before a publish to its acknowledgement
  */
 public record Report(
     int peerCount,
@@ -42,7 +43,8 @@ public record Report(
     double sqlExecutionsPerPeerAndQuery,
     double clientCpuMsPerQuery,
     LatencySummary schedulingLag,
-    LatencySummary commitLatency) {
+    LatencySummary commitLatency,
+    LatencySummary publishLatency) {
   private static final long TIMELINE_STEP_SECONDS = 10;
 
   /** A set of queries. The means are over those that got an answer. */
@@ -90,7 +92,8 @@ public record Report(
       OpenLoop.Result result,
       UsageMeter.Usage usage,
       List<Event> events,
-      LatencySummary commitLatency) {
+      LatencySummary commitLatency,
+      LatencySummary publishLatency) {
     List<Sample> measured = selectInterval(result.samples(), Duration.ZERO, profile.duration());
     double queriesPerMs = Math.max(1, measured.size()) / (double) profile.duration().toMillis();
     Map<String, QueryGroup> byKind = new LinkedHashMap<>();
@@ -145,7 +148,8 @@ public record Report(
             / Math.max(1, result.samples().size()),
         usage.clientCpuSeconds() * 1000 / Math.max(1, measured.size()),
         result.lag(),
-        commitLatency);
+        commitLatency,
+        publishLatency);
   }
 
   static String formatName(Enum<?> constant) {

@@ -72,6 +72,10 @@ public final class ReportPrinter {
     if (commits.count() > 0) {
       out.println("writes: " + commits.count() + " commits, " + commits.formatPercentiles());
     }
+    LatencySummary publishes = report.publishLatency();
+    if (publishes.count() > 0) {
+      out.println("publishes: " + publishes.count() + ", " + publishes.formatPercentiles());
+    }
     out.println(formatSummaryLine(report));
   }
 
@@ -80,7 +84,7 @@ public final class ReportPrinter {
     double percentPerQuery = 100.0 / Math.max(1, total.latency().count());
     return String.format(
         Locale.ROOT,
-        "%d peers, %.0f queries/s: %s; complete %.2f%%, partial %.2f%%, unexplained partial %.2f%%, refused %.2f%%, wrong %.2f%% (%d with warm-up); CPU %.2f ms per query%s",
+        "%d peers, %.0f queries/s: %s; complete %.3f%%, partial %.2f%%, unexplained partial %.2f%%, refused %.2f%%, wrong %.2f%% (%d with warm-up); CPU %.2f ms per query%s; p99_ms=%.1f",
         report.peerCount(),
         report.rate(),
         total.latency().formatPercentiles(),
@@ -93,7 +97,8 @@ public final class ReportPrinter {
         report.cpuMsPerQuery(),
         report.measuredPeerCount() == report.peerCount()
             ? ""
-            : " on only " + report.measuredPeerCount() + " measured peers");
+            : " on only " + report.measuredPeerCount() + " measured peers",
+        total.latency().p99Ms());
   }
 
   static void printFailures(List<Report.Failure> failures, PrintWriter out) {

@@ -16,6 +16,9 @@ import org.peerquery.model.PeerQueryException;
  * @param gzip whether the client asks for compressed answers
  * @param fullCoverage whether the client asks for each path as a list of names
  * @param writesPerSecond the commits to all members' databases together, or null for the default
+ * @param publishInterval the time between two publishes of each snapshot member, or zero for none
+ * @param downShare the share of the peers that are down throughout
+ * @param lateShare the share of the peers that reply {@code lateDelay} late
  * @param restartsPerHour the share of the peers that restarts each hour
  * @param editInterval zero for no edits
  * @param roleFault what happens to a hub, a relay and the registry leader at once, or null
@@ -26,11 +29,16 @@ public record Scenario(
     boolean gzip,
     boolean fullCoverage,
     @Nullable Double writesPerSecond,
+    Duration publishInterval,
+    double downShare,
+    double lateShare,
+    Duration lateDelay,
     double restartsPerHour,
     Duration downtime,
     Duration editInterval,
     @Nullable Fault roleFault,
     List<ExternalOutage> externalOutages) {
+  private static final double MAX_WEAK_SHARE = 0.5;
   private static final int MAX_WRITES_PER_SECOND = 10_000;
 
   /** A kill closes a peer's connections, while a pause leaves them open and silent. */
@@ -48,6 +56,14 @@ public record Scenario(
       throw new PeerQueryException(
           ErrorCode.INVALID_CONFIGURATION,
           "--writes must be from 0 to " + MAX_WRITES_PER_SECOND + ", but is " + writesPerSecond);
+    }
+    if (!(downShare >= 0 && lateShare >= 0 && downShare + lateShare <= MAX_WEAK_SHARE)
+        || lateDelay.isNegative()
+        || publishInterval.isNegative()) {
+      throw new PeerQueryException(
+          ErrorCode.INVALID_CONFIGURATION,
+          "--down-share, --late-share, --late-ms and --publish-interval must not be negative, and the two shares together must not exceed "
+              + MAX_WEAK_SHARE);
     }
     if (!(hotShare >= 0 && hotShare <= 1 && restartsPerHour >= 0)
         || downtime.isNegative()

@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.generate.ExpectedAnswer.Derivation;
 import org.peerquery.generate.PathEffects.Edge;
@@ -66,13 +67,24 @@ public final class AnswerOracle {
   }
 
   public ExpectedAnswer computeAnswer(LetterQuery query) {
+    return computeAnswer(query, List.of());
+  }
+
+  /** Returns the answer while the peers also store {@code accessions}. */
+  public ExpectedAnswer computeAnswer(LetterQuery query, List<Accession> accessions) {
+    List<Letter> letters = new ArrayList<>(query.findLetters(corpus, network.getPersons()));
+    for (Accession accession : accessions) {
+      if (accession.matchesQuery(query)) {
+        letters.add(accession.getLetter());
+      }
+    }
     PathEffects effects =
         effectsByAsker.get(query.asker(), asker -> new PathEffects(asker, edgesByTarget));
     int requiredFields = query.getRequiredFields();
     boolean requiresBiography = query.requiresBiography();
     boolean joinsBiography = requiresBiography || query.selectsBiography();
     List<Derivation> derivations = new ArrayList<>();
-    for (Letter letter : query.findLetters(corpus, network.getPersons())) {
+    for (Letter letter : letters) {
       int biographyPeer = corpus.getBiographyPeer(letter.getSender());
       for (int fields : effects.listArrivingFields(letter)) {
         if ((requiredFields & ~fields) != 0) {
@@ -109,9 +121,17 @@ public final class AnswerOracle {
    * requested sender.
    */
   public Edit drawEdit(Random random) {
+    return drawEdit(random, _ -> true);
+  }
+
+  /** Like {@link #drawEdit(Random)}, for a mapping whose target {@code isEditable} accepts. */
+  public Edit drawEdit(Random random, IntPredicate isEditable) {
     Workload workload = new Workload(network, random.nextLong());
     for (int attempt = 0; attempt < MAX_EDIT_ATTEMPTS; attempt++) {
       MappingSpec edited = network.drawEdit(random);
+      if (!isEditable.test(edited.target())) {
+        continue;
+      }
       AnswerOracle editedOracle = applyEdit(edited);
       for (int person = 0; person < Math.min(5, network.getPersons().getCount()); person++) {
         LetterQuery query = workload.createFullQuery(edited.target(), person);

@@ -1,5 +1,6 @@
 package org.peerquery.generate;
 
+import java.text.Normalizer;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,6 +31,13 @@ record Conventions(
     return field.isName() && hasSplitNames()
         ? List.copyOf(List.of(((String) value).split(", ", -1)))
         : List.of(encodeValue(field, value));
+  }
+
+  /** Returns {@code cell} in the Unicode form that the database stores. */
+  Object normalizeCell(Object cell) {
+    return decomposedText && cell instanceof String text
+        ? Normalizer.normalize(text, Normalizer.Form.NFD)
+        : cell;
   }
 
   boolean hasSplitNames() {

@@ -109,6 +109,11 @@ final class Corpus {
     return createLetter(peer, -1 - index, index % persons.getCount(), value -> value);
   }
 
+  /** Returns a letter by {@code sender} whose shelfmark no generated letter of the peer has. */
+  Letter createAccessionLetter(int peer, int sender, int revision) {
+    return createLetter(peer, (long) Integer.MIN_VALUE - revision, sender, value -> value);
+  }
+
   /** A third of a person's letters lie at one archive. Some archives hold far more than others. */
   private int choosePeer(int person, int index) {
     long hash = computeHash(seed + 7000 + person, index);

@@ -9,18 +9,13 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.peerquery.generate.FieldStorage.ChildTable;
-import org.peerquery.generate.FieldStorage.LookupTable;
-import org.peerquery.generate.FieldStorage.Role;
 import org.peerquery.model.Row;
 import org.peerquery.model.Table;
 
@@ -29,18 +24,13 @@ final class DatabaseWriter {
   private static final int SAMPLE_LETTER_COUNT = 1000;
   private static final int EXTRA_TABLE_ROW_COUNT = 5;
 
-  /** Past this size the cache is cleared, so a person may get a second row. No answer changes. */
-  private static final int MAX_CACHED_LOOKUP_KEYS = 100_000;
-
   private final Connection connection;
   private final Corpus corpus;
   private final int peer;
   private final Persons persons;
   private final PeerSchema schema;
-  private final List<Field> inlineFields = new ArrayList<>();
-  private final List<Field> childFields = new ArrayList<>();
   private final Map<String, TableWriter> tables = new LinkedHashMap<>();
-  private final Map<String, Object> lookupKeys = new HashMap<>();
+  private final LetterWriter<SQLException> letters;
 
   private DatabaseWriter(Connection connection, GeneratedNetwork network, int peer)
       throws SQLException {
@@ -49,11 +39,7 @@ final class DatabaseWriter {
     corpus = network.getCorpus();
     persons = network.getPersons();
     schema = network.getSchema(peer);
-    for (Field field : Field.LETTER_FIELDS) {
-      if (schema.hasField(field) && field.getJoinField() == field) {
-        (schema.getStorage(field).child() == null ? inlineFields : childFields).add(field);
-      }
-    }
+    letters = new LetterWriter<>(schema, (table, row) -> getTable(table).insertRow(row));
     try (Statement statement = connection.createStatement()) {
       statement.execute("PRAGMA journal_mode = OFF");
       statement.execute("PRAGMA synchronous = OFF");
@@ -87,7 +73,7 @@ final class DatabaseWriter {
       DatabaseWriter writer = new DatabaseWriter(connection, network, peer);
       long emptyBytes = writer.flushAndMeasureBytes();
       for (int number = 0; number < SAMPLE_LETTER_COUNT; number++) {
-        writer.insertLetter(writer.corpus.createFillerLetter(peer, number), false);
+        writer.letters.insertLetter(writer.corpus.createFillerLetter(peer, number), false);
       }
       return (writer.flushAndMeasureBytes() - emptyBytes) / SAMPLE_LETTER_COUNT;
     }
@@ -100,101 +86,26 @@ final class DatabaseWriter {
     for (int index = 0;
         schema.suppressedColumn() != null && index <= sharedLetters.size() / 10;
         index++) {
-      insertLetter(corpus.createSuppressedLetter(peer, index), true);
+      letters.insertLetter(corpus.createSuppressedLetter(peer, index), true);
     }
     // Shared letters are spread over the table, so that lookups in a large file touch all of it.
     long stride = minBytes / bytesPerLetter / (sharedLetters.size() + 1);
     long fillerCount = 0;
     for (Letter letter : sharedLetters) {
-      insertLetter(letter, false);
+      letters.insertLetter(letter, false);
       for (long remaining = stride - 1; remaining > 0; remaining--) {
-        insertLetter(corpus.createFillerLetter(peer, fillerCount++), false);
+        letters.insertLetter(corpus.createFillerLetter(peer, fillerCount++), false);
       }
     }
     for (long bytes = flushAndMeasureBytes(); bytes < minBytes; bytes = flushAndMeasureBytes()) {
       for (long remaining = 20 + (minBytes - bytes) / bytesPerLetter; remaining > 0; remaining--) {
-        insertLetter(corpus.createFillerLetter(peer, fillerCount++), false);
+        letters.insertLetter(corpus.createFillerLetter(peer, fillerCount++), false);
       }
     }
     try (Statement statement = connection.createStatement()) {
       statement.execute("ANALYZE");
       connection.setAutoCommit(true);
       statement.execute("PRAGMA journal_mode = WAL");
-    }
-  }
-
-  /** A layout without child rows for senders stores a letter once for each sender. */
-  private void insertLetter(Letter letter, boolean suppressed) throws SQLException {
-    Object key = null;
-    for (Letter signed : letter.listBySender()) {
-      if (key != null && schema.getStorage(Field.SENDER).child() != null) {
-        insertChildRow(signed, Field.SENDER, key);
-        continue;
-      }
-      Map<String, @Nullable Object> row = new HashMap<>();
-      if (schema.suppressedColumn() != null) {
-        row.put(schema.suppressedColumn(), suppressed ? 1 : 0);
-      }
-      for (Field field : inlineFields) {
-        putField(row, signed, field);
-      }
-      key = getTable(schema.letterTable()).insertRow(row);
-      for (Field field : childFields) {
-        insertChildRow(signed, field, key);
-      }
-    }
-  }
-
-  private void insertChildRow(Letter letter, Field field, Object letterKey) throws SQLException {
-    if (letter.getValue(field) == null) {
-      return;
-    }
-    ChildTable child = Objects.requireNonNull(schema.getStorage(field).child());
-    Map<String, @Nullable Object> row = new HashMap<>();
-    row.put(child.letterColumn(), letterKey);
-    Role role = child.role();
-    if (role != null) {
-      row.put(role.column(), role.code());
-    }
-    putField(row, letter, field);
-    getTable(child.table()).insertRow(row);
-  }
-
-  /** Sets the cells of {@code field} in {@code row}, or the reference to its lookup row. */
-  private void putField(Map<String, @Nullable Object> row, Letter letter, Field field)
-      throws SQLException {
-    LookupTable lookup = schema.getStorage(field).lookup();
-    Object value = letter.getValue(field);
-    if (lookup == null) {
-      putCells(row, letter, field);
-    } else if (value == null) {
-      row.put(lookup.referenceColumn(), null);
-    } else {
-      String cacheKey = lookup.table() + " " + (field.isName() ? letter.getPerson(field) : value);
-      Object key = lookupKeys.get(cacheKey);
-      if (key == null) {
-        Map<String, @Nullable Object> lookupRow = new HashMap<>();
-        putCells(lookupRow, letter, field);
-        // A second row would violate a natural key.
-        if (lookupKeys.size() >= MAX_CACHED_LOOKUP_KEYS && !schema.isKeyedByAuthority()) {
-          lookupKeys.clear();
-        }
-        key = getTable(lookup.table()).insertRow(lookupRow);
-        lookupKeys.put(cacheKey, key);
-      }
-      row.put(lookup.referenceColumn(), key);
-    }
-  }
-
-  private void putCells(Map<String, @Nullable Object> row, Letter letter, Field field) {
-    Object value = letter.getValue(field);
-    List<String> columns = schema.getStorage(field).columns();
-    List<Object> cells = value == null ? null : schema.conventions().encodeCells(field, value);
-    for (int index = 0; index < columns.size(); index++) {
-      row.put(columns.get(index), cells == null ? null : cells.get(index));
-    }
-    if (field.isName() && schema.hasField(field.getIdentifierField())) {
-      putCells(row, letter, field.getIdentifierField());
     }
   }
 
@@ -219,8 +130,7 @@ final class DatabaseWriter {
 
   /** Fills the code tables, and the tables that have nothing to do with letters. */
   private void insertExtraRows() throws SQLException {
-    Set<String> usedTables = new HashSet<>(Set.of(schema.letterTable()));
-    schema.storages().values().forEach(storage -> usedTables.addAll(storage.listTables()));
+    Set<String> usedTables = schema.listLetterTables();
     if (schema.biography() != null) {
       usedTables.add(schema.getBiography().table());
     }

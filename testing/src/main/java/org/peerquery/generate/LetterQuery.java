@@ -117,12 +117,20 @@ public record LetterQuery(
                     ? persons.listByBirthplace(person)
                     : persons.listBySurname(person))
                 .stream().flatMap(sender -> corpus.listLettersBySender(sender).stream());
+    return candidates.filter(letter -> matchesLetter(letter, persons)).toList();
+  }
+
+  /** Tests whether {@code letter} satisfies the conditions where it is stored. */
+  boolean matchesLetter(Letter letter, Persons persons) {
     for (FieldCondition condition : conditions) {
-      if (!condition.field().isBiographical()) {
-        candidates =
-            candidates.filter(letter -> condition.testValue(letter.getValue(condition.field())));
+      Field field = condition.field();
+      if (!condition.testValue(
+          field.isBiographical()
+              ? persons.getBiographyValue(letter.getSender(), field)
+              : letter.getValue(field))) {
+        return false;
       }
     }
-    return candidates.toList();
+    return true;
   }
 }

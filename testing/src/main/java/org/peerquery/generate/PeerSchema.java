@@ -2,6 +2,8 @@ package org.peerquery.generate;
 
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Table;
@@ -66,6 +68,13 @@ record PeerSchema(
   /** Returns the institution that holds all letters of a peer without that field. */
   String getHolder() {
     return "Sammlung " + Vocabulary.capitalizeWord(peer);
+  }
+
+  /** Returns the tables that hold the rows of letters. */
+  Set<String> listLetterTables() {
+    Set<String> tables = new TreeSet<>(Set.of(letterTable));
+    storages.values().forEach(storage -> tables.addAll(storage.listTables()));
+    return tables;
   }
 
   /** Returns the name of the single-column primary key of {@code tableName}, if it has one. */

@@ -4,7 +4,6 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.text.Normalizer;
 import java.time.LocalDate;
 import java.util.Map;
 import java.util.Objects;
@@ -24,7 +23,7 @@ final class TableWriter {
   private final Table table;
   private final @Nullable Column primaryKey;
   private final boolean declaresPrimaryKey;
-  private final boolean decomposedText;
+  private final Conventions conventions;
   private final PreparedStatement insert;
   private long rowCount;
 
@@ -32,7 +31,7 @@ final class TableWriter {
   TableWriter(Connection connection, Table table, PeerSchema schema) throws SQLException {
     this.connection = connection;
     this.table = table;
-    decomposedText = schema.conventions().decomposedText();
+    conventions = schema.conventions();
     primaryKey = table.primaryKey().isEmpty() ? null : table.columns().getFirst();
     boolean declaresKeys = schema.declarations().inDatabase();
     declaresPrimaryKey =
@@ -76,11 +75,7 @@ final class TableWriter {
               : values.containsKey(column.name())
                   ? values.get(column.name())
                   : createFiller(column);
-      insert.setObject(
-          parameterIndex++,
-          decomposedText && value instanceof String text
-              ? Normalizer.normalize(text, Normalizer.Form.NFD)
-              : value);
+      insert.setObject(parameterIndex++, value == null ? null : conventions.normalizeCell(value));
     }
     insert.addBatch();
     if (rowCount % BATCH_SIZE == 0) {

@@ -76,6 +76,32 @@ final class BenchCommand extends ReportingCommand {
   private @Nullable Double writesPerSecond;
 
   @Option(
+      names = "--publish-interval",
+      paramLabel = "SECONDS",
+      description =
+          "Time between two publishes of each snapshot member, or 0 for none. Default: ${DEFAULT-VALUE}.")
+  private int publishIntervalSeconds = 3600;
+
+  @Option(
+      names = "--down-share",
+      paramLabel = "SHARE",
+      description = "Share of local peers that are down throughout. Default: ${DEFAULT-VALUE}.")
+  private double downShare = 0;
+
+  @Option(
+      names = "--late-share",
+      paramLabel = "SHARE",
+      description =
+          "Share of local peers that reply late to other members. Default: ${DEFAULT-VALUE}.")
+  private double lateShare = 0;
+
+  @Option(
+      names = "--late-ms",
+      paramLabel = "MS",
+      description = "The delay of --late-share. Default: ${DEFAULT-VALUE}.")
+  private int lateMillis = 300;
+
+  @Option(
       names = "--restarts-per-hour",
       paramLabel = "SHARE",
       description =
@@ -129,6 +155,10 @@ final class BenchCommand extends ReportingCommand {
             gzip,
             fullCoverage,
             writesPerSecond,
+            Duration.ofSeconds(publishIntervalSeconds),
+            downShare,
+            lateShare,
+            Duration.ofMillis(lateMillis),
             restartsPerHour,
             Duration.ofSeconds(downtimeSeconds),
             Duration.ofSeconds(editIntervalSeconds),

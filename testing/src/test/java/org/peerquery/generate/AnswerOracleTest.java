@@ -2,6 +2,10 @@ package org.peerquery.generate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +28,7 @@ import org.peerquery.reference.ReferenceEvaluator;
 
 class AnswerOracleTest {
   @TempDir Path directory;
+  private final List<Accession> accessions = new ArrayList<>();
 
   /** For a longer search: {@code -Dpeerquery.oracleSeeds=500}. */
   static IntStream listSeeds() {
@@ -32,7 +37,7 @@ class AnswerOracleTest {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void expectedAnswersEqualTheReferenceBeforeAndAfterAnEdit(int seed) throws IOException {
+  void expectedAnswersEqualTheReferenceBeforeAndAfterAnEditAndCommits(int seed) throws IOException, SQLException {
     GeneratedNetwork network = createNetwork(seed);
     int peerCount = network.getSpec().peerCount();
     NetworkWriter writer = new NetworkWriter(network, directory);
@@ -73,6 +78,12 @@ class AnswerOracleTest {
       reference = chaseNetwork();
       assertThat(assertSameAnswer(network, oracle, reference, edit.affectedQuery()))
           .isNotEqualTo(rowsBefore);
+      for (int peer = 0; peer < peerCount; peer++) {
+        commitAccession(network, peer, new Accession(network, peer, 0, 0));
+        accessions.add(new Accession(network, peer, workload.drawPerson(), 1));
+        commitAccession(network, peer, accessions.getLast());
+      }
+      reference = chaseNetwork();
     }
   }
 
@@ -114,6 +125,16 @@ class AnswerOracleTest {
         directory.resolve("mappings").resolve(edited.name() + ".sql"),
         network.formatMapping(edited));
     return oracle.applyEdit(edited);
+  }
+
+  private void commitAccession(GeneratedNetwork network, int peer, Accession accession)
+      throws SQLException {
+    Path file = new NetworkWriter(network, directory).getDatabaseFile(peer);
+    try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + file.toUri());
+        Statement statement = connection.createStatement()) {
+      statement.executeUpdate(String.join("; ", Accession.formatDeletion(network, peer)));
+      statement.executeUpdate(String.join("; ", accession.formatInsertion()));
+    }
   }
 
   private static GeneratedNetwork createNetwork(int seed) {
@@ -158,7 +179,7 @@ class AnswerOracleTest {
     return new Reference(data, data.chaseStoredRows());
   }
 
-  private static List<Row> assertSameAnswer(
+  private List<Row> assertSameAnswer(
       GeneratedNetwork network, AnswerOracle oracle, Reference reference, LetterQuery query) {
     LetterQuery.Statement statement = query.formatStatement(network);
     String asker = network.getPeerNames().get(query.asker());
@@ -177,7 +198,7 @@ class AnswerOracleTest {
                             .toArray()))
             .toList();
     assertThat(answer.isFinal()).isTrue();
-    assertThat(oracle.computeAnswer(query).listRows())
+    assertThat(oracle.computeAnswer(query, accessions).listRows())
         .as("%s at %s", statement, asker)
         .isEqualTo(referenceRows);
     return referenceRows;
