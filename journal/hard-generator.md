@@ -126,13 +126,13 @@ So one factor scales the rates of those seven, and all other rates stay. Fewer c
 | --- | --- | --- | --- | --- |
 | 0 | 0.30, 0.36 | 19 | 3.3 to 3.8 | 1.8 to 2.2; 40 |
 | 0.2 | 1.3, 1.4 | 19 | 8.0 to 8.1 | 2.4 to 3.4; 68 |
-| **0.25, the profile `hard`** | **1.8, 1.6, 1.6, 1.3, 2.1** | 41 | 9.8 to 12.7 | 2.2 to 4.0; 100 |
+| **0.25, the profile `hard`** | **1.8, 1.6, 1.6, 1.3, 2.1, 2.5** | 41 | 9.8 to 14.5 | 2.2 to 4.0; 100 |
 | 0.33 | 2.2, over 3, 2.2, 2.0, 1.9 | 41 | 12.3 to 14.9 | 2.4 to 4.2; 118 |
 | 0.5 | 2.8, 3.0 | 19 | 14.8 to 17.9 | 3.4 to 5.0; 105 |
 | 1, the profile `extreme` | 14 | 9 | 33 | 6.7; 162 |
 
 A quarter leaves a margin above 1 s for an idle machine. Its tail is heavier than that of the independent network: 35% of the queries took
-over 3 s. The median is 0.40 s at 240 peers and 14 ms at 24 (seed 1, 61 queries); on `extreme` it is 4.8 s at 240.
+over 3 s. Seed 6 was run after the choice, and stopped only at 30 s, which 3 of its queries reached. The median is 0.40 s at 240 peers and 14 ms at 24 (seed 1, 61 queries); on `extreme` it is 4.8 s at 240.
 
 ## The load
 

@@ -181,7 +181,7 @@ final class AnswerReader {
     for (; parser.currentToken() == JsonToken.START_ARRAY; parser.nextToken()) {
       int peer = asker;
       while (hasNextElement(parser)) {
-        peer = followMapping(parser, peer, parser.getText());
+        peer = followMapping(parser, peer, readMapping(parser));
       }
       if (origin != NO_PEER && origin != peer) {
         throw new JsonParseException(
@@ -192,17 +192,26 @@ final class AnswerReader {
     return origin;
   }
 
-  private int followMapping(JsonParser parser, int peer, String name) throws IOException {
-    MappingSpec mapping = mappings.get(name);
-    if (mapping == null || mapping.target() != peer) {
-      throw new JsonParseException(parser, "mapping " + name + " does not continue its path");
+  private MappingSpec readMapping(JsonParser parser) throws IOException {
+    MappingSpec mapping = mappings.get(parser.getText());
+    if (mapping == null) {
+      throw new JsonParseException(parser, "unknown mapping " + parser.getText());
+    }
+    return mapping;
+  }
+
+  private static int followMapping(JsonParser parser, int peer, MappingSpec mapping)
+      throws IOException {
+    if (mapping.target() != peer) {
+      throw new JsonParseException(
+          parser, "mapping " + mapping.name() + " does not continue its path");
     }
     return mapping.source();
   }
 
   /** The paths of the compact form, which are checked once {@code path_tree} has been read. */
   private final class CompactPaths {
-    private final List<String> names = new ArrayList<>();
+    private final List<MappingSpec> namedMappings = new ArrayList<>();
     private final IntStream.Builder parents = IntStream.builder();
     private final IntStream.Builder nameIndexes = IntStream.builder();
 
@@ -222,7 +231,7 @@ final class AnswerReader {
         parser.nextToken();
         while (hasNextElement(parser)) {
           switch (field) {
-            case "names" -> names.add(parser.getText());
+            case "names" -> namedMappings.add(readMapping(parser));
             case "parents" -> parents.add(parser.getIntValue());
             case "mappings" -> nameIndexes.add(parser.getIntValue());
             default -> throw new JsonParseException(parser, "unknown field " + field);
@@ -240,7 +249,8 @@ final class AnswerReader {
       try {
         for (int number = 1; number < origins.length; number++) {
           int parentOrigin = origins[Objects.checkIndex(parentNumbers[number - 1], number)];
-          origins[number] = followMapping(parser, parentOrigin, names.get(indexes[number - 1]));
+          origins[number] =
+              followMapping(parser, parentOrigin, namedMappings.get(indexes[number - 1]));
         }
         for (int index = 0; index < pairs.length; index += 2) {
           if (origins[pairs[index]] != pairs[index + 1]) {

@@ -34,7 +34,10 @@ final class QueryRunner implements AutoCloseable {
   /** How long after a query's deadline its partial answer may still arrive. */
   private static final Duration RESPONSE_MARGIN = Duration.ofSeconds(2);
 
-  private static final int CHECKER_THREAD_COUNT = 4;
+  /** One thread checks about 300 answers a second at 800 peers. */
+  private static final int CHECKER_THREAD_COUNT =
+      Math.max(4, Runtime.getRuntime().availableProcessors() / 2);
+
   private static final int MAX_UNCHECKED_RESPONSES = 2000;
 
   private final GeneratedNetwork network;

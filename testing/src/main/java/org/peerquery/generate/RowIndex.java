@@ -11,30 +11,21 @@ import java.util.function.Predicate;
 import org.peerquery.model.Row;
 
 /**
- * Finds the elements whose row equals or subsumes a given row. It scans the shortest list of
- * elements that share one of the row's cells.
+ * Finds the elements whose row equals or subsumes a given row. It scans a short list of elements
+ * that share one of the row's cells, and indexes a column only when the others give none. Not
+ * thread-safe.
  */
 public final class RowIndex<T> {
+  private static final int SHORT_LIST_SIZE = 16;
+
+  private final Collection<T> elements;
   private final Function<T, Row> getRow;
-  private final List<Map<Object, List<T>>> elementsByColumnAndCell = new ArrayList<>();
+  private final Map<Integer, Map<Object, List<T>>> elementsByColumnAndCell = new HashMap<>();
+  private int lastUsedColumn;
 
   public RowIndex(Collection<T> elements, Function<T, Row> getRow) {
+    this.elements = elements;
     this.getRow = getRow;
-    for (T element : elements) {
-      Row row = getRow.apply(element);
-      for (int column = 0; column < row.size(); column++) {
-        if (column == elementsByColumnAndCell.size()) {
-          elementsByColumnAndCell.add(new HashMap<>());
-        }
-        Object cell = row.get(column);
-        if (cell != null) {
-          elementsByColumnAndCell
-              .get(column)
-              .computeIfAbsent(cell, _ -> new ArrayList<>(2))
-              .add(element);
-        }
-      }
-    }
   }
 
   /**
@@ -43,11 +34,21 @@ public final class RowIndex<T> {
    */
   public boolean hasSubsuming(Row row, Predicate<T> predicate) {
     List<T> shortest = null;
-    for (int column = 0; column < elementsByColumnAndCell.size(); column++) {
+    int firstColumn = lastUsedColumn;
+    for (int offset = 0;
+        offset < row.size() && (shortest == null || shortest.size() > SHORT_LIST_SIZE);
+        offset++) {
+      int column = (firstColumn + offset) % row.size();
       Object cell = row.get(column);
       if (cell != null) {
-        List<T> elements = elementsByColumnAndCell.get(column).getOrDefault(cell, List.of());
-        shortest = shortest == null || elements.size() < shortest.size() ? elements : shortest;
+        List<T> matches =
+            elementsByColumnAndCell
+                .computeIfAbsent(column, this::indexColumn)
+                .getOrDefault(cell, List.of());
+        if (shortest == null || matches.size() < shortest.size()) {
+          shortest = matches;
+          lastUsedColumn = column;
+        }
       }
     }
     for (T element : Objects.requireNonNullElse(shortest, List.<T>of())) {
@@ -56,6 +57,17 @@ public final class RowIndex<T> {
       }
     }
     return false;
+  }
+
+  private Map<Object, List<T>> indexColumn(int column) {
+    Map<Object, List<T>> elementsByCell = HashMap.newHashMap(elements.size());
+    for (T element : elements) {
+      Object cell = getRow.apply(element).get(column);
+      if (cell != null) {
+        elementsByCell.computeIfAbsent(cell, _ -> new ArrayList<>(2)).add(element);
+      }
+    }
+    return elementsByCell;
   }
 
   private static boolean isSubsumed(Row row, Row other) {

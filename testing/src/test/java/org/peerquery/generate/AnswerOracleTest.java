@@ -2,13 +2,13 @@ package org.peerquery.generate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +37,8 @@ class AnswerOracleTest {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void expectedAnswersEqualTheReferenceBeforeAndAfterAnEditAndCommits(int seed) throws IOException, SQLException {
+  void expectedAnswersEqualTheReferenceBeforeAndAfterAnEditAndCommits(int seed)
+      throws IOException, SQLException {
     GeneratedNetwork network = createNetwork(seed);
     int peerCount = network.getSpec().peerCount();
     NetworkWriter writer = new NetworkWriter(network, directory);
