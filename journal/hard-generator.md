@@ -134,6 +134,20 @@ So one factor scales the rates of those seven, and all other rates stay. Fewer c
 A quarter leaves a margin above 1 s for an idle machine. Its tail is heavier than that of the independent network: 35% of the queries took
 over 3 s. Seed 6 was run after the choice, and stopped only at 30 s, which 3 of its queries reached. The median is 0.40 s at 240 peers and 14 ms at 24 (seed 1, 61 queries); on `extreme` it is 4.8 s at 240.
 
+## Publishes and weak members
+
+The commits of the live benchmark change no answer, so they cannot show a stale snapshot.
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| What does a publish change? | It adds one letter under negative row numbers, and withdraws the member's previous one. A new name at a member also tests its summary. | A new title for a stored letter: finding it scans the table. |
+| Which commits does a data version hold? | Each such commit comes directly before its publish, so only the versions in between are ambiguous. | Visible commits once a minute: a member's own refresh has no known data version, so nearly all would be ambiguous. |
+| How is a member late? | A proxy on its published port, with `listen_port` | `SIGSTOP` in a cycle: the delay would vary from 0 to 300 ms. `tc`: it needs root, and changes the machine's loopback device. |
+
+With the compact coverage, a synthetic answer at 800 peers with six paths for each peer has 142 kB. It takes 0.4 to 0.7 ms to compute, 1.5 ms to
+parse and 0.9 ms to check; indexing only the columns that a lookup needs saved 0.2 ms of that. Four checker threads would therefore have been
+saturated at about 1,300 queries a second, and there are now half as many as processors.
+
 ## The load
 
 A Pareto exponent of 1.5 for the index of a shape gave 44% never-sent texts in 72,000 queries, and 1.35 gives two fifths. The most

@@ -110,19 +110,13 @@ final class ClusterUnderTest implements AutoCloseable {
     return getAdminClient(listLivePeers(ClusterFile.Peer::voter).getFirst());
   }
 
-  List<Integer> listSnapshotMembers() {
-    PeerClient voter = getVoterClient();
-    return IntStream.range(0, peers.size())
-        .parallel()
-        .filter(
-            peer -> {
-              try {
-                return voter.getJson("/v1/peers/" + peers.get(peer).name()).hasNonNull("snapshot");
-              } catch (IOException exception) {
-                throw new UncheckedIOException(exception);
-              }
-            })
-        .boxed()
+  List<Integer> listSnapshotMembers() throws IOException {
+    return getVoterClient()
+        .getJson("/v1/snapshots")
+        .path("snapshots")
+        .findValuesAsText("peer")
+        .stream()
+        .map(network.getPeerNames()::indexOf)
         .toList();
   }
 

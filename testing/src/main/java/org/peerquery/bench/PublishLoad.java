@@ -1,5 +1,6 @@
 package org.peerquery.bench;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,7 +30,7 @@ final class PublishLoad {
   private final Set<Integer> busyMembers = ConcurrentHashMap.newKeySet();
   private volatile boolean stopped;
 
-  PublishLoad(ClusterUnderTest cluster, long seed) {
+  PublishLoad(ClusterUnderTest cluster, long seed) throws IOException {
     this.cluster = cluster;
     workload = new Workload(cluster.getNetwork(), seed);
     members = new ArrayList<>(cluster.listSnapshotMembers());

@@ -101,6 +101,27 @@ class BenchmarkTest {
   }
 
   @Test
+  void checksSnapshotsAgainstTheirDataVersionWhileAMemberIsLate() throws IOException {
+    assertSuccess("generate NETWORK --peers 4 --size 100KB");
+    assertSuccess(
+        "cluster up NETWORK --state STATE --publish snapshot --jvm-option all=-XX:TieredStopAtLevel=1");
+    String run =
+        "bench NETWORK --state STATE --seed 1 --rate 20 --warm-up 0 --edit-interval 0 --timeout-ms 20000";
+
+    JsonNode report =
+        Json.MAPPER.readTree(
+            assertSuccess(run + " --duration 4 --publish-interval 2 --late-share 0.25 --json"));
+
+    assertThat(report.at("/publish_latency/count").asInt()).isPositive();
+    assertThat(report.at("/total/complete_count").asInt()).isPositive();
+    assertThat(report.at("/total/latency/max_ms").asDouble()).isGreaterThan(300);
+    // The letters that the first run has published would be unexpected rows here.
+    assertThat(assertSuccess(run + " --duration 1 --down-share 0.25").strip())
+        .contains("down {")
+        .containsPattern("p99_ms=[0-9.]+$");
+  }
+
+  @Test
   void postgresFdwReturnsTheGeneratedLetters() throws Exception {
     assertSuccess("generate NETWORK --peers 3 --size 100KB --no-data");
     try (DatabaseServer server = DatabaseServer.startServer(DatabaseServer.Engine.POSTGRESQL)) {
