@@ -45,6 +45,7 @@ final class StatusCommand extends ClientCommand {
         printField(field.getKey(), field.getValue());
       }
     }
+    printPublishStatus(client);
     try {
       printLayoutStatus(
           client
@@ -59,6 +60,24 @@ final class StatusCommand extends ClientCommand {
   private void printStall(JsonNode stall) {
     printLine("stall", stall.path("cause").asText() + " (count: " + stall.path("count") + ")");
     printLine("  cure", stall.path("cure").asText());
+  }
+
+  private void printPublishStatus(PeerClient client) throws IOException {
+    JsonNode publish;
+    try {
+      publish = client.getJson("/v1/publish");
+    } catch (PeerQueryException e) {
+      // A query token may not read this, and a peer of an earlier release lacks it.
+      return;
+    }
+    if (publish.hasNonNull("progress")) {
+      printField("publishing", publish.path("progress").path("phase"));
+    } else if (publish.hasNonNull("next_publish_at")) {
+      printField("next_publish_at", publish.path("next_publish_at"));
+    }
+    if (publish.hasNonNull("problem")) {
+      printField("publish_problem", publish.path("problem"));
+    }
   }
 
   private void printLayoutStatus(JsonNode layout) {

@@ -200,9 +200,10 @@ public final class Publisher implements AutoCloseable {
   private Duration runDueWork() {
     Manifest manifest = registry.getLocalManifests().byMember().get(name);
     boolean hasSnapshot = manifest != null && manifest.hasSnapshot();
-    // While a switch of the mode can still commit, commitManifest's choice holds.
-    if (!log.hasPendingRequest(manifest == null ? 0 : manifest.version())) {
-      selectMode(hasSnapshot);
+    if (needsDatabase(manifest)) {
+      live.openDatabase();
+    } else {
+      live.close();
     }
     Duration wait =
         Collections.min(List.of(restoreSnapshot(manifest), deleteExpiredSnapshots(manifest)));
@@ -321,7 +322,9 @@ public final class Publisher implements AutoCloseable {
 
   private Receipt commitManifest(@Nullable Manifest base, Manifest draft, Layout layout) {
     // A query can name the new manifest before this member learns that it is committed.
-    selectMode(draft.hasSnapshot());
+    if (!draft.hasSnapshot()) {
+      live.openDatabase();
+    }
     SavedChange change =
         Tasks.awaitResult(
             registry.commitManifest(
@@ -336,12 +339,16 @@ public final class Publisher implements AutoCloseable {
     return new Receipt(change, draft);
   }
 
-  private void selectMode(boolean usesSnapshots) {
-    if (usesSnapshots) {
-      live.close();
-    } else {
-      live.openDatabase();
+  /** Returns whether a query can find this member live, now or once a sent manifest commits. */
+  private boolean needsDatabase(@Nullable Manifest manifest) {
+    if (manifest == null) {
+      return true;
     }
+    if (manifest.hasSnapshot()) {
+      return !publishesSnapshots && log.hasPendingRequest(manifest.version());
+    }
+    // A snapshot member that has left, and may have joined again, has no layout to be asked for.
+    return !publishesSnapshots || manifest.requestId() != 0;
   }
 
   private @Nullable Manifest readManifest() {

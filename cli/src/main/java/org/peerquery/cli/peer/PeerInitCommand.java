@@ -109,6 +109,10 @@ final class PeerInitCommand extends ReportingCommand {
           "Review its %d drafted settings, and the %d proposals in comments.%n",
           summary.settingCount(), summary.proposalCount());
     }
+    if (PeerConfig.loadFile(file).publishesSnapshots()) {
+      out.println(
+          "It has `publish: snapshot`, so queries read an hourly copy and not the database. No other member keeps that copy unless you set `mirrors`.");
+    }
     summary.notes().forEach(note -> out.println("note: " + TextTable.escapeControls(note)));
   }
 

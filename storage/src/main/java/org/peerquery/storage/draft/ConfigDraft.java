@@ -147,6 +147,23 @@ public final class ConfigDraft {
     appendSetting(draft, "database_user", config.database().user());
     appendSetting(draft, "database_password_env", config.database().passwordVariable());
     appendSetting(draft, "database_password_file", config.database().passwordFile());
+    draft.append(
+        """
+
+        # With `snapshot`, the peer copies the listed tables into its state directory, every `refresh` and on
+        # `peerquery peer publish`. Queries read that copy, and never this database. With `live`, each query
+        # reads the database.
+        %spublish: snapshot
+        # refresh: 1h
+        #
+        # A mirror is a member that keeps a copy of all that you publish on its disk, and answers for you while
+        # you are down. It erases the rows that you withdraw; you trust it to do so, and to answer truthfully.
+        # List the members that you allow, or give a count to let the network choose. By default there is none.
+        # mirrors: 2
+        # The disk space that you offer for other members' copies:
+        # mirror_capacity: 50GB
+        """
+            .formatted(Catalog.isEmbedded(config) ? "# " : ""));
     notes.forEach(note -> draft.append("\n# NOTE ").append(escapeControls(note)).append('\n'));
     draft.append(
         """

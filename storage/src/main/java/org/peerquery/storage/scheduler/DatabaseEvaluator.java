@@ -3,6 +3,7 @@ package org.peerquery.storage.scheduler;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -32,6 +33,10 @@ import org.peerquery.storage.summary.VersionedCache;
 public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable {
   private static final long MAX_INLINE_FILE_BYTES = 256 << 20;
   private static final long MEDIUM_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  // A process can have many snapshots open, whose large results must fit its heap together.
+  private static final Semaphore IMMUTABLE_SLICED_PERMITS = new Semaphore(1, true);
+  private static final Semaphore IMMUTABLE_HEAVY_PERMITS = new Semaphore(1, true);
 
   private final Catalog catalog;
   private final EvaluatorCounters counters;
@@ -111,6 +116,10 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
         limit.connections() > 2
             ? new FairQueue(workerFactory, counters, 1, MEDIUM_SLICE_NANOS, heavyQueue)
             : heavyQueue;
+    if (isImmutable) {
+      slicedQueue.sharePermits(IMMUTABLE_SLICED_PERMITS);
+      heavyQueue.sharePermits(IMMUTABLE_HEAVY_PERMITS);
+    }
     this.sharedSnapshots = new SharedSnapshots(slicedQueue, heavyQueue);
     if (isImmutable) {
       this.cache = null;

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,7 @@ final class FairQueue {
   private final LinkedHashMap<String, ArrayDeque<Group>> queuesByAsker = new LinkedHashMap<>();
 
   private final Set<Thread> threads = new HashSet<>();
+  private @Nullable Semaphore sharedPermits;
   private int queuedCount;
   private int idleThreadCount;
   private boolean closed;
@@ -67,6 +69,11 @@ final class FairQueue {
     this.maxThreadCount = maxThreadCount;
     this.sliceNanos = sliceNanos;
     this.nextQueue = nextQueue;
+  }
+
+  /** Runs each batch under one of {@code permits}. Must precede the first task. */
+  void sharePermits(Semaphore permits) {
+    sharedPermits = permits;
   }
 
   void submitTask(Task task, Consumer<List<Completion>> listener) {
@@ -144,12 +151,35 @@ final class FairQueue {
   }
 
   private void runBatch(Worker worker, Batch batch) {
-    List<Completion> completions = worker.runTasks(batch.tasks(), /* mayWait= */ true, sliceNanos);
+    Semaphore permits = acquirePermit();
+    List<Completion> completions;
+    try {
+      completions = worker.runTasks(batch.tasks(), /* mayWait= */ true, sliceNanos);
+    } finally {
+      if (permits != null) {
+        permits.release();
+      }
+    }
     worker.endBatch();
     if (completions == null) {
       Objects.requireNonNull(nextQueue).submitGroup(batch, null);
     } else {
       batch.deliverCompletions(completions);
+    }
+  }
+
+  /**
+   * Returns the semaphore to release. An interrupted worker needs none, since it fails its tasks.
+   */
+  private @Nullable Semaphore acquirePermit() {
+    try {
+      if (sharedPermits != null) {
+        sharedPermits.acquire();
+      }
+      return sharedPermits;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return null;
     }
   }
 

@@ -8,6 +8,7 @@ import java.nio.LongBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * temporary file, so the heap does not limit the number of rows. Used by one thread.
  */
 final class RowHashSet implements AutoCloseable {
+  static final int PREFETCH_COUNT = 64;
   private static final long MAX_HEAP_SLOTS = 1 << 16;
   private static final int SEGMENT_SHIFT = 26;
   private static final long SEGMENT_SLOTS = 1L << SEGMENT_SHIFT;
@@ -31,6 +33,10 @@ final class RowHashSet implements AutoCloseable {
   private long slotCount;
   private long size;
 
+  /** Keeps the loads of {@link #prefetchSlots} from being compiled away. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchedBits;
+
   RowHashSet(Path directory, long expectedSize) throws IOException {
     this.directory = directory;
     allocateSlots(expectedSize + expectedSize / 2 + 16);
@@ -44,6 +50,28 @@ final class RowHashSet implements AutoCloseable {
   /** Adds {@code hash} if it is absent, and marks it. Returns whether it was absent. */
   boolean markHash(RowHash hash) throws IOException {
     return putHash(hash, MARK);
+  }
+
+  /** Loads the slots of {@code hashes} in a row, so that their cache misses overlap. */
+  void prefetchSlots(List<RowHash> hashes) {
+    long[] slots = new long[hashes.size()];
+    for (int index = 0; index < slots.length; index++) {
+      slots[index] = Math.unsignedMultiplyHigh(hashes.get(index).high(), slotCount);
+    }
+    long bits = 0;
+    for (long slot : slots) {
+      bits |= getLow(segments, slot);
+    }
+    prefetchedBits = bits;
+  }
+
+  /** Adds {@code hashes} without a mark, and clears the list. */
+  void drainHashes(List<RowHash> hashes) throws IOException {
+    prefetchSlots(hashes);
+    for (RowHash hash : hashes) {
+      addHash(hash);
+    }
+    hashes.clear();
   }
 
   boolean containsHash(RowHash hash) {

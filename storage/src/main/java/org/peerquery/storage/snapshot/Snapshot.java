@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -45,6 +46,7 @@ public final class Snapshot implements SubqueryEvaluator {
   private @Nullable DatabaseEvaluator evaluator;
 
   private boolean isClosed;
+  private volatile boolean isDamaged;
 
   private final AtomicInteger runningTaskCount = new AtomicInteger();
   private volatile long lastCompletionNanos = System.nanoTime() - TimeUnit.DAYS.toNanos(1);
@@ -164,19 +166,28 @@ public final class Snapshot implements SubqueryEvaluator {
     return metadata;
   }
 
-  /** Returns whether another tokenizer built the word indexes, which are then not used. */
+  void markDamaged() {
+    isDamaged = true;
+  }
+
+  /** Returns whether the file is damaged, or another tokenizer built its word indexes. */
   boolean isOutdated() {
-    return !metadata.getTokenizerVersion().equals(WordTokenizer.VERSION);
+    return isDamaged || !metadata.getTokenizerVersion().equals(WordTokenizer.VERSION);
   }
 
   void loadRowHashes(int tableIndex, RowHashSet hashes) throws IOException {
     try (StoreConnection connection = StoreConnection.openForReading(file)) {
+      List<RowHash> batch = new ArrayList<>();
       new RowHashTable(connection, tableIndex)
           .visitRows(
               (_, hash) -> {
-                hashes.addHash(hash);
+                batch.add(hash);
+                if (batch.size() == RowHashSet.PREFETCH_COUNT) {
+                  hashes.drainHashes(batch);
+                }
                 return false;
               });
+      hashes.drainHashes(batch);
     } catch (SQLException e) {
       throw createReadError(e);
     }

@@ -40,6 +40,7 @@ final class SnapshotBuilder {
       }
       Files.copy(base.getFile(), file, StandardCopyOption.REPLACE_EXISTING);
     }
+    boolean needsScrubbing;
     try (StoreConnection connection = StoreConnection.openForWriting(file)) {
       List<TableWriter> writers = new ArrayList<>();
       for (int index = 0; index < diff.getLayout().tables().size(); index++) {
@@ -69,10 +70,16 @@ final class SnapshotBuilder {
       }
       connection.writeProperties(metadata.build(), buildSummary(connection, writers));
       connection.executeSql("COMMIT");
-      if (connection.queryNumber("PRAGMA freelist_count") * 3
-          > connection.queryNumber("PRAGMA page_count")) {
+      long pageCount = connection.queryNumber("PRAGMA page_count");
+      needsScrubbing = writers.stream().anyMatch(TableWriter::hasDeletions);
+      if (connection.queryNumber("PRAGMA freelist_count") * 3 > pageCount
+          || (needsScrubbing && pageCount >= PageScrubber.MAX_PAGE_COUNT)) {
         connection.executeSql("VACUUM");
+        needsScrubbing = false;
       }
+    }
+    if (needsScrubbing) {
+      PageScrubber.scrubFile(file);
     }
   }
 

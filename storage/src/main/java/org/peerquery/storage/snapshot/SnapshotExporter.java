@@ -3,6 +3,7 @@ package org.peerquery.storage.snapshot;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -26,12 +27,16 @@ import org.peerquery.wire.PackedValues;
  */
 final class SnapshotExporter {
   private static final int ROWS_PER_CHECK = 1024;
+  private static final int MAX_BATCHED_ROW_BYTES = 16 << 10;
   private static final int MAX_ATTEMPTS = 6;
   private static final long LOCK_TIMEOUT_MILLIS = 30_000;
   private static final long RETRY_MILLIS = 50;
 
   /** An SQLite writer in a rollback journal mode waits for this long before the export restarts. */
   private static final long MAX_WRITER_WAIT_MILLIS = 2000;
+
+  /** The committed state that an export has read, and the snapshot that holds it. */
+  record ExportedState(Schema schema, long stateId, long snapshotId) {}
 
   private final Catalog catalog;
   private final @Nullable Snapshot base;
@@ -49,14 +54,16 @@ final class SnapshotExporter {
     this.progress = progress;
   }
 
-  /** Throws {@code DATABASE_ERROR} if the database cannot be read. */
-  void exportDiff() throws IOException {
+  /**
+   * Reads only the volatile tables if the database is still in the {@code previous} state, and that
+   * is the base's. Throws {@code DATABASE_ERROR} if the database cannot be read.
+   */
+  ExportedState exportDiff(@Nullable ExportedState previous) throws IOException {
     Deadline lockDeadline = null;
     try (Session session = Catalog.createSession(catalog.getConfig())) {
       for (int attemptCount = 0; ; ) {
         try {
-          exportState(session);
-          return;
+          return exportState(session, previous);
         } catch (SQLException e) {
           if (session.isLockConflict(e)) {
             lockDeadline =
@@ -85,7 +92,8 @@ final class SnapshotExporter {
     }
   }
 
-  private void exportState(Session session) throws IOException, SQLException {
+  private ExportedState exportState(Session session, @Nullable ExportedState previous)
+      throws IOException, SQLException {
     rowCount = 0;
     writerDeadline = null;
     resumeNanos = System.nanoTime();
@@ -100,19 +108,26 @@ final class SnapshotExporter {
     Layout layout = Snapshot.toSnapshotLayout(schema.layout());
     Snapshot usedBase =
         base != null && StoreSchema.hasSameColumns(base.getLayout(), layout) ? base : null;
+    boolean isUnchanged =
+        usedBase != null
+            && Files.exists(usedBase.getFile())
+            && new ExportedState(schema, stateId, usedBase.getId()).equals(previous);
     try (DiffWriter diff = new DiffWriter(diffFile)) {
       List<SnapshotProto.SnapshotMetadata.Table> tables = new ArrayList<>();
       for (PublishedTable table : schema.tables()) {
-        tables.add(exportTable(session, table, usedBase, diff));
+        tables.add(
+            usedBase != null && isUnchanged && !table.isVolatile()
+                ? usedBase.getMetadata().getTables(table.index())
+                : exportTable(session, table, usedBase, diff));
+        diff.finishTable();
       }
       if (session.getStateId() != stateId) {
         throw new Session.RewrittenException();
       }
       session.checkSnapshot();
-      diff.writeFooter(
-          usedBase == null ? DiffFile.NO_BASE : usedBase.getId(),
-          TableDigest.computeSnapshotId(layout, tables),
-          layout);
+      long snapshotId = TableDigest.computeSnapshotId(layout, tables);
+      diff.writeFooter(usedBase == null ? DiffFile.NO_BASE : usedBase.getId(), snapshotId, layout);
+      return new ExportedState(schema, stateId, snapshotId);
     }
   }
 
@@ -129,28 +144,47 @@ final class SnapshotExporter {
       if (usedBase != null) {
         usedBase.loadRowHashes(table.index(), hashes);
       }
+      List<ByteString> batch = new ArrayList<>();
       TableScan.scanCells(
           session,
           table,
           cells -> {
             ByteString packedRow = PackedValues.packRow(table.convertRow(cells));
-            RowHash hash = RowHash.hashRow(packedRow);
-            if (hashes.markHash(hash)) {
-              diff.insertRow(packedRow);
-              digest.addRow(hash);
+            batch.add(packedRow);
+            if (batch.size() == RowHashSet.PREFETCH_COUNT
+                || packedRow.size() > MAX_BATCHED_ROW_BYTES) {
+              drainRows(batch, hashes, digest, diff);
             }
             if (++rowCount % ROWS_PER_CHECK == 0) {
               checkSession(session);
             }
           });
+      drainRows(batch, hashes, digest, diff);
       hashes.visitUnmarkedHashes(
           hash -> {
             diff.deleteRow(hash);
             digest.removeRow(hash);
           });
     }
-    diff.finishTable();
     return digest.toProto().build();
+  }
+
+  /** Marks the rows of {@code batch}, writes the new ones, and clears it. */
+  private static void drainRows(
+      List<ByteString> batch, RowHashSet hashes, TableDigest digest, DiffWriter diff)
+      throws IOException {
+    List<RowHash> batchHashes = new ArrayList<>(batch.size());
+    for (ByteString packedRow : batch) {
+      batchHashes.add(RowHash.hashRow(packedRow));
+    }
+    hashes.prefetchSlots(batchHashes);
+    for (int index = 0; index < batch.size(); index++) {
+      if (hashes.markHash(batchHashes.get(index))) {
+        diff.insertRow(batch.get(index));
+        digest.addRow(batchHashes.get(index));
+      }
+    }
+    batch.clear();
   }
 
   /** Ends an attempt that is already invalid or delays a writer, and applies the load limit. */

@@ -36,6 +36,7 @@ public final class SnapshotStore implements AutoCloseable {
   private final Path directory;
   private final EvaluatorCounters counters;
   private final Map<Long, Snapshot> snapshots = new ConcurrentHashMap<>();
+  private SnapshotExporter.@Nullable ExportedState lastExport;
 
   /**
    * Opens the snapshots in {@code directory}, which need not exist, and deletes unfinished ones.
@@ -90,9 +91,25 @@ public final class SnapshotStore implements AutoCloseable {
    */
   public Snapshot exportSnapshot(
       Catalog catalog, @Nullable Snapshot base, SnapshotProgress progress) throws IOException {
+    try {
+      return exportFromBase(catalog, base, progress);
+    } catch (IOException e) {
+      if (base == null
+          || !(e.getCause() instanceof SQLException cause
+              && StoreConnection.reportsDamage(cause))) {
+        throw e;
+      }
+      LOGGER.warn("Exporting all rows, since the last snapshot is damaged: {}", e.getMessage());
+      base.markDamaged();
+      return exportFromBase(catalog, null, progress);
+    }
+  }
+
+  private Snapshot exportFromBase(
+      Catalog catalog, @Nullable Snapshot base, SnapshotProgress progress) throws IOException {
     Path diffFile = createTemporaryFile();
     try {
-      new SnapshotExporter(catalog, base, diffFile, progress).exportDiff();
+      lastExport = new SnapshotExporter(catalog, base, diffFile, progress).exportDiff(lastExport);
       Snapshot snapshot = applyDiff(diffFile, progress);
       long baseId;
       try (DiffFile diff = new DiffFile(diffFile)) {

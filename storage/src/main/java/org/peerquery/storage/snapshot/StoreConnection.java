@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.proto.SnapshotProto;
 import org.peerquery.proto.SummaryProto;
@@ -16,6 +17,7 @@ import org.peerquery.wire.Messages;
 import org.sqlite.ProgressHandler;
 import org.sqlite.SQLiteConfig;
 import org.sqlite.SQLiteConnection;
+import org.sqlite.SQLiteErrorCode;
 import org.sqlite.SQLiteOpenMode;
 import org.sqlite.jdbc4.JDBC4Connection;
 
@@ -63,6 +65,7 @@ final class StoreConnection implements AutoCloseable {
     try {
       for (String sql :
           List.of(
+              "PRAGMA page_size = " + PageScrubber.PAGE_BYTES,
               "PRAGMA journal_mode = OFF",
               "PRAGMA synchronous = OFF",
               "PRAGMA secure_delete = ON",
@@ -76,6 +79,15 @@ final class StoreConnection implements AutoCloseable {
       opened.close();
       throw e;
     }
+  }
+
+  /** Returns whether {@code failure} means that a file is missing or corrupt. */
+  static boolean reportsDamage(SQLException failure) {
+    return Stream.of(
+            SQLiteErrorCode.SQLITE_CORRUPT,
+            SQLiteErrorCode.SQLITE_NOTADB,
+            SQLiteErrorCode.SQLITE_CANTOPEN)
+        .anyMatch(error -> error.code == (failure.getErrorCode() & 0xFF));
   }
 
   /** Runs a statement that is not repeated. */

@@ -68,6 +68,10 @@ final class TableWriter {
     return getChangeCount() > 0;
   }
 
+  boolean hasDeletions() {
+    return counts.getDeletedCount() > 0;
+  }
+
   boolean rebuildsIndexes() {
     return rebuildsIndexes;
   }
@@ -99,7 +103,7 @@ final class TableWriter {
     }
     try (RowHashSet deleted = new RowHashSet(temporaryDirectory, 0)) {
       insertRows(diff, deleted, updatedWords, workListener);
-      if (counts.getDeletedCount() > 0) {
+      if (hasDeletions()) {
         deleteRows(deleted, updatedWords, workListener);
       }
     }

@@ -176,8 +176,7 @@ final class WordIndex {
 
   private void appendText(int textColumnIndex, String text) {
     currentTag = columnTags[textColumnIndex];
-    tokenizer.visitWords(text, /* usesSecondSpelling= */ false, appender);
-    if (WordTokenizer.hasSecondSpelling(text)) {
+    if (tokenizer.visitWords(text, /* usesSecondSpelling= */ false, appender)) {
       tokenizer.visitWords(text, /* usesSecondSpelling= */ true, appender);
     }
   }

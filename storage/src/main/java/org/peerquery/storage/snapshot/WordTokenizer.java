@@ -49,21 +49,14 @@ final class WordTokenizer {
   private int length;
   private boolean isFirst;
 
-  static boolean hasSecondSpelling(String text) {
-    for (int index = 0; index < UMLAUTS.length(); index++) {
-      if (text.indexOf(UMLAUTS.charAt(index)) >= 0) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   /**
    * With {@code usesSecondSpelling}, visits only the words with an umlaut, as {@code ae} and so on.
+   * Returns whether {@code text} has an umlaut.
    */
-  void visitWords(String text, boolean usesSecondSpelling, WordVisitor visitor) {
+  boolean visitWords(String text, boolean usesSecondSpelling, WordVisitor visitor) {
     length = 0;
     isFirst = true;
+    boolean hasUmlaut = false;
     boolean isVisited = !usesSecondSpelling;
     for (int index = 0; index < text.length(); index++) {
       char character = text.charAt(index);
@@ -80,13 +73,16 @@ final class WordTokenizer {
           foldedCodePoints.computeIfAbsent(codePoint, WordTokenizer::foldCodePoint)) {
         isVisited = appendByte(folded, isVisited, usesSecondSpelling, visitor);
       }
-      if (usesSecondSpelling && UMLAUTS.indexOf(codePoint) >= 0) {
+      boolean isUmlaut = UMLAUTS.indexOf(codePoint) >= 0;
+      hasUmlaut |= isUmlaut;
+      if (usesSecondSpelling && isUmlaut) {
         isVisited = appendByte((byte) 'e', true, true, visitor);
       }
     }
     if (length > 0 && isVisited) {
       visitor.visitWord(word, length, isFirst, true);
     }
+    return hasUmlaut;
   }
 
   /** Returns the value of {@code isVisited} for the next byte's word. */

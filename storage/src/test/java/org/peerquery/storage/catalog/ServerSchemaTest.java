@@ -135,6 +135,8 @@ class ServerSchemaTest {
               INSERT INTO t VALUES (1, 5, '1792-06-01', '1792-06-01'), (2, 18446744073709551615, '1792-06-00', '0000-00-00')
               """));
       String draft = Files.readString(directory.resolve("draft.yaml"));
+      assertThat(PeerConfig.loadFile(directory.resolve("draft.yaml")).publishesSnapshots())
+          .isTrue();
       assertThat(scanRows(openCatalog(directory, draft.replace("tables: []", "tables: all")), 0))
           .containsExactly(
               "[1, 5, 1792-06-01, 1792-06-01]", "[2, 18446744073709551615, 1792-06-00, null]");

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerquery.logic.Goal;
+import org.peerquery.model.Deadline;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.storage.SqliteFixture;
@@ -186,6 +187,12 @@ class SnapshotStoreTest {
       store.deleteSnapshot(previous.getId());
       assertThat(findMarkers().stream().filter(withdrawn::contains)).isEmpty();
     }
+    try (StoreConnection connection = StoreConnection.openForReading(snapshot.getFile())) {
+      assertThat(
+              connection.queryNumber(
+                  "SELECT count(*) FROM pragma_integrity_check WHERE integrity_check <> 'ok'"))
+          .isZero();
+    }
   }
 
   @Test
@@ -207,6 +214,41 @@ class SnapshotStoreTest {
         .hasMessageContaining("Cannot read the database");
     assertThat(directory.resolve("owner").toFile().list()).hasSize(1);
     assertThat(readTitles(first)).containsExactlyInAnyOrder("To Goethe", "To Schiller");
+  }
+
+  @Test
+  void unchangedFileIsNotReadAgainButItsViewsAre() throws Exception {
+    SqliteFixture.assumeWatchable(directory);
+    Catalog catalog = createLargeCatalog(3000);
+    Snapshot first = exportSnapshot(catalog, null);
+    AtomicBoolean hasReadRows = new AtomicBoolean(true);
+    // A file has a stable version only once its last write is some milliseconds old.
+    for (Deadline deadline = Deadline.afterMillis(10_000); hasReadRows.getAndSet(false); ) {
+      assertThat(deadline.isExpired()).isFalse();
+      assertThat(store.exportSnapshot(catalog, first, (_, _, _) -> hasReadRows.set(true)))
+          .isSameAs(first);
+    }
+    Catalog withView =
+        SqliteFixture.openCatalog(
+            directory, "tables: all\nviews: {v: SELECT random() AS n}\ntypes: {v.n: integer}");
+    Snapshot second = exportSnapshot(withView, first);
+    Snapshot third = exportSnapshot(withView, second);
+    assertThat(third.getId()).isNotEqualTo(second.getId());
+    assertThat(third.getRowCount()).isEqualTo(3001);
+  }
+
+  @Test
+  void exportReplacesADamagedFile() throws Exception {
+    Catalog catalog = SqliteFixture.createCatalog(directory, LETTERS_SQL, "tables: all");
+    Snapshot first = exportSnapshot(catalog, null);
+    Files.delete(first.getFile());
+    Snapshot second = exportSnapshot(catalog, first);
+    assertThat(second.getId()).isEqualTo(first.getId());
+    assertThat(readTitles(second)).containsExactlyInAnyOrder("To Goethe", "To Schiller");
+
+    Files.writeString(second.getFile(), "not a database".repeat(1000));
+    SqliteFixture.executeSql(directory, "DELETE FROM letter WHERE id = 2");
+    assertThat(readTitles(exportSnapshot(catalog, second))).containsExactly("To Goethe");
   }
 
   @ParameterizedTest

@@ -1,0 +1,155 @@
+package org.peerquery.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.peerquery.Polling.waitUntil;
+import static org.peerquery.cli.CommandResult.runCommand;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.peerquery.reference.NetworkDirectory;
+import org.peerquery.storage.SqliteFixture;
+
+/** bonn is live, asks, and is the only voter. weimar changes how and what it publishes. */
+final class PublishClusterTest {
+  private static final String MANUAL = "publish: snapshot\nrefresh: manual";
+  private static final String EVERY_SECOND = "publish: snapshot\nrefresh: 1s";
+
+  @TempDir Path directory;
+  private TestCluster cluster;
+
+  @Test
+  void answersFollowTheAcknowledgedPublishes() throws Exception {
+    createPeer("bonn", "CREATE TABLE letter (title TEXT); INSERT INTO letter VALUES ('own')", "");
+    createPeer(
+        "weimar", "CREATE TABLE letter (title TEXT); INSERT INTO letter VALUES ('first')", MANUAL);
+    Files.writeString(
+        Files.createDirectory(directory.resolve("network/mappings")).resolve("weimar_to_bonn.sql"),
+        "INSERT INTO bonn.letter (title) SELECT l.title FROM weimar.letter l;");
+    try (TestCluster started =
+        TestCluster.startCluster(
+            NetworkDirectory.scanDirectory(directory.resolve("network")),
+            directory.resolve("state"),
+            new RoleCounts(1, 0, 0))) {
+      cluster = started;
+      checkRowsChangeOnlyWithAPublish();
+      checkLayoutChangesOnlyWithAPublish();
+      checkFailedPublishKeepsTheSnapshot();
+      checkRestoredStateSuspendsTheRefresh();
+      checkSwitchToLive();
+    }
+  }
+
+  private void checkRowsChangeOnlyWithAPublish() throws Exception {
+    JsonNode first = publishSnapshot();
+    JsonNode unchanged = publishSnapshot();
+    assertThat(unchanged.path("snapshot_id")).isEqualTo(first.path("snapshot_id"));
+    assertThat(unchanged.path("data_version").asLong())
+        .isGreaterThan(first.path("data_version").asLong());
+
+    setTitle("second");
+    assertThat(readTitle()).isEqualTo("first");
+    ClusterFile.Peer weimar = cluster.getPeer("weimar");
+    assertThat(
+            runCommand("peer", "publish", "--url", weimar.url(), "--token", weimar.queryToken())
+                .exitStatus())
+        .isNotZero();
+    assertThat(
+            runCommand("peer", "publish", "--url", weimar.url(), "--token", weimar.adminToken())
+                .out())
+        .matches("published snapshot [0-9a-f]{16} as data version \\d+; mirrors: none\\R");
+    assertThat(readTitle()).isEqualTo("second");
+  }
+
+  private void checkLayoutChangesOnlyWithAPublish() throws Exception {
+    SqliteFixture.executeSql(resolveDatabase(), "ALTER TABLE letter ADD COLUMN place TEXT");
+    cluster.getClient("weimar").postJson("/v1/layout/accept", Map.of());
+    assertThat(cluster.getClient("bonn").getJson("/v1/peers/weimar").toString())
+        .doesNotContain("place");
+    assertThat(readTitle()).isEqualTo("second");
+    publishSnapshot();
+    assertThat(cluster.getClient("bonn").getJson("/v1/peers/weimar").toString()).contains("place");
+    assertThat(readTitle()).isEqualTo("second");
+  }
+
+  private void checkFailedPublishKeepsTheSnapshot() throws Exception {
+    Path file = resolveDatabase().resolve("catalog.db");
+    Path moved = Files.move(file, directory.resolve("moved.db"));
+    assertThatThrownBy(this::publishSnapshot).hasMessageContaining("Cannot read the database");
+    cluster.killPeer("weimar");
+    cluster.startPeer("weimar");
+    assertThat(readTitle()).isEqualTo("second");
+    Files.move(moved, file);
+  }
+
+  private void checkRestoredStateSuspendsTheRefresh() throws Exception {
+    Path logFile = Path.of(cluster.getPeer("weimar").stateDir(), "publish.state");
+    byte[] backup = Files.readAllBytes(logFile);
+    setTitle("third");
+    publishSnapshot();
+    cluster.killPeer("weimar");
+    Files.write(logFile, backup);
+    setTitle("withdrawn");
+    restartWeimar(EVERY_SECOND);
+    waitUntil("the refresh is suspended", () -> readStatus().hasNonNull("problem"));
+    assertThat(readStatus().path("next_publish_at").isNull()).isTrue();
+    assertThat(readTitle()).isEqualTo("third");
+
+    setTitle("fourth");
+    publishSnapshot();
+    setTitle("fifth");
+    waitUntil("the refresh has resumed", () -> readTitle().equals("fifth"));
+  }
+
+  private void checkSwitchToLive() throws Exception {
+    restartWeimar("publish: live");
+    waitUntil(
+        "weimar is live",
+        () -> !cluster.getClient("bonn").getJson("/v1/peers/weimar").hasNonNull("snapshot"));
+    setTitle("sixth");
+    assertThat(readTitle()).isEqualTo("sixth");
+  }
+
+  /** Returns weimar's one title, from a complete answer. */
+  private String readTitle() throws IOException {
+    JsonNode answer =
+        cluster.runQuery("bonn", "SELECT title FROM letter WHERE title <> 'own'", List.of());
+    assertThat(answer.path("status").asText()).as("%s", answer).isEqualTo("complete");
+    assertThat(answer.path("rows")).hasSize(1);
+    return answer.path("rows").path(0).path(0).asText();
+  }
+
+  private JsonNode publishSnapshot() throws IOException {
+    return cluster.getClient("weimar").postJson("/v1/publish", Map.of());
+  }
+
+  private JsonNode readStatus() throws IOException {
+    return cluster.getClient("weimar").getJson("/v1/publish");
+  }
+
+  private void setTitle(String title) throws SQLException {
+    SqliteFixture.executeSql(resolveDatabase(), "UPDATE letter SET title = '" + title + "'");
+  }
+
+  private void restartWeimar(String settings) throws Exception {
+    cluster.stopPeer("weimar");
+    Files.writeString(resolveDatabase().resolve("peer.yaml"), "tables: all\n" + settings);
+    cluster.startPeer("weimar");
+  }
+
+  private void createPeer(String name, String sql, String settings) throws Exception {
+    SqliteFixture.createCatalog(
+        directory.resolve("network/peers/" + name), sql, "tables: all\n" + settings);
+  }
+
+  private Path resolveDatabase() {
+    return directory.resolve("network/peers/weimar");
+  }
+}

@@ -1,0 +1,56 @@
+package org.peerquery.publish;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.peerquery.model.Manifest;
+import org.peerquery.model.MirrorSet;
+
+final class PublishLogTest {
+  @TempDir Path directory;
+
+  @Test
+  void knowsEachRequestThatCanStillCommitAfterARestart() throws IOException {
+    Path file = directory.resolve("publish.state");
+    Manifest first = createManifest(11, 1);
+    PublishLog log = new PublishLog(file);
+    log.recordRequest(null, first);
+    log.recordRequest(first, createManifest(12, 0));
+    log.recordRequest(first, createManifest(13, 0));
+
+    PublishLog reopened = new PublishLog(file);
+    assertThat(List.of(first, createManifest(12, 5), createManifest(13, 5)))
+        .allMatch(reopened::knowsManifest);
+    assertThat(reopened.hasPendingRequest(1)).isTrue();
+    assertThat(reopened.hasPendingRequest(5)).isFalse();
+  }
+
+  @Test
+  void restoredOrDamagedFileKnowsNoLaterPublish() throws IOException {
+    Path file = directory.resolve("publish.state");
+    Manifest first = createManifest(11, 1);
+    new PublishLog(file).recordRequest(null, first);
+    assertThat(new PublishLog(file).knowsManifest(createManifest(12, 2))).isFalse();
+    Files.writeString(file, "damaged");
+    assertThat(new PublishLog(file).knowsManifest(first)).isFalse();
+    assertThat(new PublishLog(file).knowsManifest(null)).isTrue();
+  }
+
+  @Test
+  void knowsASuspendedManifestThatIsOlderThanItsRequests() throws IOException {
+    PublishLog log = new PublishLog(directory.resolve("publish.state"));
+    log.recordRequest(createManifest(15, 5), createManifest(16, 0));
+    assertThat(log.knowsManifest(createManifest(11, 0).assignVersion(1, true))).isTrue();
+    assertThat(log.knowsManifest(createManifest(19, 0).assignVersion(9, true))).isFalse();
+  }
+
+  private static Manifest createManifest(long requestId, long version) {
+    return Manifest.createDraft("weimar", requestId, 7, 0, 0, MirrorSet.NONE)
+        .assignVersion(version, false);
+  }
+}

@@ -1,0 +1,117 @@
+package org.peerquery.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import static org.peerquery.storage.Subqueries.createAtom;
+import static org.peerquery.storage.Subqueries.createGoal;
+import static org.peerquery.storage.Subqueries.createTask;
+import static org.peerquery.storage.Subqueries.formatRows;
+import static org.peerquery.storage.Subqueries.runTask;
+import static org.peerquery.storage.Subqueries.selectAll;
+import static org.peerquery.storage.Subqueries.selectDomain;
+import static org.peerquery.storage.Subqueries.selectValue;
+
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.peerquery.logic.Domain;
+import org.peerquery.logic.Goal;
+import org.peerquery.logic.Interval;
+import org.peerquery.logic.Selection;
+import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.scheduler.EvaluatorCounters;
+import org.peerquery.storage.snapshot.Snapshot;
+import org.peerquery.storage.snapshot.SnapshotProgress;
+import org.peerquery.storage.snapshot.SnapshotStore;
+
+/** A snapshot of a server holds one committed state, with the values that a live read gives. */
+class ServerExportTest extends ServerEngineFixture {
+  @Test
+  void snapshotEqualsNestedLoopsOnTheServer() throws Exception {
+    Catalog catalog =
+        createCatalog(
+            "exported",
+            "CREATE TABLE plain (a VARCHAR(80), b TEXT, c INTEGER, d BIGINT, e DECIMAL(30, 5), f DATE)",
+            "tables: all\nviews: {mixed: SELECT * FROM plain WHERE c > 2}");
+    server.executeSql(
+        "exported",
+        """
+        INSERT INTO plain VALUES ('a', 'Sömmerring', 1, 3, 2.50, '1793-07-23'), ('A', NULL, 3, 1, -1, NULL),
+        ('ab', 'a', 5, 9007199254740993, 0.00001, '1800-01-01'), (NULL, 'ä', 2, 2, 3, '0001-01-01')""");
+    try (SnapshotStore store = openStore()) {
+      new RandomGoals(catalog, 1)
+          .checkSubqueries(store.exportSnapshot(catalog, null, SnapshotProgress.IGNORED), 100);
+    }
+  }
+
+  @Test
+  void commitDuringTheExportIsInNoTable() throws Exception {
+    String values =
+        IntStream.range(0, 3000).mapToObj(id -> "(" + id + ")").collect(Collectors.joining(", "));
+    Catalog catalog =
+        createCatalog(
+            "atomic_export",
+            "CREATE TABLE a (n INTEGER); CREATE TABLE b (n INTEGER); CREATE TABLE code (n INTEGER); INSERT INTO a VALUES "
+                + values,
+            "tables: all\ncode_tables: [code]");
+    AtomicBoolean hasWritten = new AtomicBoolean();
+    try (SnapshotStore store = openStore()) {
+      Snapshot first =
+          store.exportSnapshot(
+              catalog,
+              null,
+              (_, _, _) -> {
+                try {
+                  if (!hasWritten.getAndSet(true)) {
+                    server.executeSql(
+                        "atomic_export", "INSERT INTO b VALUES (1); INSERT INTO code VALUES (1)");
+                  }
+                } catch (SQLException e) {
+                  throw new AssertionError(e);
+                }
+              });
+      assertThat(first.getRowCount()).isEqualTo(3000);
+      assertThat(first.getLayout().tables().getLast().codeRows()).isEmpty();
+      Snapshot second = store.exportSnapshot(catalog, first, SnapshotProgress.IGNORED);
+      assertThat(second.getRowCount()).isEqualTo(3002);
+      assertThat(second.getLayout().tables().getLast().codeRows()).hasSize(1);
+    }
+  }
+
+  @Test
+  void unsignedKeysAndCollatedForeignKeysJoin() throws Exception {
+    assumeFalse(isPostgres());
+    Catalog catalog =
+        createCatalog(
+            "exported_keys",
+            """
+            CREATE TABLE archive (id BIGINT UNSIGNED PRIMARY KEY, code VARCHAR(9) UNIQUE);
+            CREATE TABLE letter (archive_id BIGINT UNSIGNED, code VARCHAR(9),
+              FOREIGN KEY (archive_id) REFERENCES archive (id), FOREIGN KEY (code) REFERENCES archive (code));
+            INSERT INTO archive VALUES (18446744073709551615, 'StA'), (1, 'x');
+            INSERT INTO letter VALUES (18446744073709551615, 'STA')""",
+            "tables: all");
+    Goal join = createGoal(List.of(createAtom(0, 0, 1), createAtom(1, 0, 1)), 0, 1);
+    Object key = new BigDecimal("18446744073709551615");
+    try (SnapshotStore store = openStore()) {
+      Snapshot snapshot = store.exportSnapshot(catalog, null, SnapshotProgress.IGNORED);
+      for (Selection selection :
+          List.of(
+              selectAll(),
+              selectValue(0, key),
+              selectDomain(0, Domain.ofIntervals(List.of(new Interval(2L, true, key, true)))))) {
+        assertThat(formatRows(runTask(snapshot, createTask(snapshot.getLayout(), selection, join))))
+            .containsExactly("[18446744073709551615, StA]");
+      }
+    }
+  }
+
+  private SnapshotStore openStore() throws IOException {
+    return new SnapshotStore(directory.resolve("snapshots"), new EvaluatorCounters());
+  }
+}
