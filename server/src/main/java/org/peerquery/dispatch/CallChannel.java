@@ -75,6 +75,9 @@ abstract class CallChannel implements MessageStream.Listener {
   /** Runs after a flush that leaves the channel without a stream and without calls. */
   void handleDisconnection() {}
 
+  /** Receives each round trip, without the time for which the other end held its reply. */
+  void recordRoundTrip(long roundTripNanos, long nowNanos) {}
+
   final void submitCall(Call call, FlushScheduler scheduler) {
     if (queuedCalls.size() + sentCalls.size() >= MAX_CALL_COUNT) {
       call.handleFailure(UnreachedReason.OVERLOADED);
@@ -152,6 +155,7 @@ abstract class CallChannel implements MessageStream.Listener {
     if (timestamp > 0 && interval != null) {
       long nowNanos = System.nanoTime();
       long roundTripNanos = Math.max(0, nowNanos - startNanos - timestamp);
+      recordRoundTrip(roundTripNanos, nowNanos);
       baseRoundTrip.recordSample(roundTripNanos, nowNanos);
       interval.recordQueueingDelay(roundTripNanos - baseRoundTrip.getNanos());
     }

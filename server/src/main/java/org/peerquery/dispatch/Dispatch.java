@@ -15,7 +15,8 @@ record Dispatch(
     SummaryStore summaries,
     Selection selection,
     RequestHeader header,
-    ResultCollector collector) {
+    ResultCollector collector,
+    DispatchCounters counters) {
 
   /**
    * Returns null if {@code summary} excludes {@code subquery}. Otherwise assembles it, so the event
@@ -47,8 +48,18 @@ record Dispatch(
       // A peer counts the requests of a shared snapshot, so they must not arrive twice.
       long hedgeDelayMillis =
           selection.snapshot() == null ? QueryBudget.computeHedgeDelayMillis(header.deadline()) : 0;
+      counters.sent.add(targets.size());
       collector.addCancellation(
-          router.sendTargets(header.withPriority(priority), targets, hedgeDelayMillis, listener));
+          router.sendTargets(
+              header.withPriority(priority),
+              targets,
+              hedgeDelayMillis,
+              (index, result, isCached) -> {
+                if (isCached) {
+                  counters.cached.increment();
+                }
+                listener.handleResult(index, result, isCached);
+              }));
     }
   }
 }

@@ -1,6 +1,7 @@
 package org.peerquery.dispatch;
 
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.Selection;
@@ -17,6 +18,11 @@ public interface Dispatcher {
 
     /** Runs once if nearly all peers have answered, and the rest take much longer. */
     default void handleStragglers() {}
+  }
+
+  /** Returns the totals for {@code /metrics}, by name. */
+  default Map<String, Long> getCounters() {
+    return Map.of();
   }
 
   /** Starts, without blocking, the work for a query that has arrived and has no plan yet. */

@@ -34,9 +34,10 @@ public final class Dispatchers {
     transport.registerRequestHandler(SUMMARY, new SummaryService(transport, evaluator, snapshots));
     GroupDirectory groups = new GroupDirectory(transport, addressBook, mode);
     TargetRouter router = new TargetRouter(transport, relay, groups::getGroups);
+    DispatchCounters counters = new DispatchCounters();
     SummaryStore summaries =
-        new SummaryStore(transport, router, new MemoryPool(SUMMARY_BUDGET_BYTES));
+        new SummaryStore(transport, router, new MemoryPool(SUMMARY_BUDGET_BYTES), counters);
     groups.startWatching(summaries);
-    return new ScreeningDispatcher(transport.getEventLoop(), router, summaries);
+    return new ScreeningDispatcher(transport.getEventLoop(), router, summaries, counters);
   }
 }

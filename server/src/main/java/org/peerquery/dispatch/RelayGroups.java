@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.peerquery.transport.Member;
 import org.peerquery.transport.Role;
 
@@ -45,6 +46,15 @@ final class RelayGroups {
 
   List<String> getRelays() {
     return relays;
+  }
+
+  /** Returns the indexes of the relays that pass {@code test}. */
+  BitSet findRelays(Predicate<String> test) {
+    BitSet found = new BitSet();
+    for (int relay = 0; relay < relays.size(); relay++) {
+      found.set(relay, test.test(relays.get(relay)));
+    }
+    return found;
   }
 
   /** Returns the index of the first relay of the route not in {@code excluded}, else the count. */

@@ -29,6 +29,10 @@ record RequestHeader(ByteString asker, byte[] selection, Deadline deadline, Prio
         Priority.BATCHED);
   }
 
+  static RequestHeader createCheckHeader(Deadline deadline) {
+    return new RequestHeader(ByteString.EMPTY, new byte[0], deadline, Priority.BATCHED);
+  }
+
   /** Copies the fields, so that a slow call does not retain its whole batch. */
   static RequestHeader readFrom(DispatchProto.Call call) {
     return new RequestHeader(

@@ -3,6 +3,7 @@ package org.peerquery.dispatch;
 import com.google.protobuf.WireFormat;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import org.peerquery.logic.SelectionCodec;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.PeerQueryException;
@@ -22,6 +23,9 @@ final class Results {
 
   /** The size at which a message is sent without waiting. It holds at most one further result. */
   static final int FLUSH_BYTES = 256 << 10;
+
+  private static final byte[] UNREACHABLE = encodeFailure(UnreachedReason.UNREACHABLE);
+  private static final byte[] TIMEOUT = encodeFailure(UnreachedReason.TIMEOUT);
 
   private Results() {}
 
@@ -77,6 +81,11 @@ final class Results {
         .put(STATE_ID_TAG)
         .putLong(stateId)
         .array();
+  }
+
+  /** Returns whether {@code bytes} are what a relay reports of a peer that it cannot reach. */
+  static boolean isLinkFailure(byte[] bytes) {
+    return Arrays.equals(bytes, UNREACHABLE) || Arrays.equals(bytes, TIMEOUT);
   }
 
   static boolean isEmpty(byte[] bytes) {

@@ -2,6 +2,7 @@ package org.peerquery.dispatch;
 
 import io.netty.channel.EventLoop;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.Selection;
@@ -23,23 +24,32 @@ record ScreeningDispatcher(
     SummaryStore summaries,
     SummaryChecker checker,
     ReplicaSelector replicas,
+    DispatchCounters counters,
     Manifests manifests)
     implements Dispatcher {
 
-  ScreeningDispatcher(EventLoop eventLoop, TargetRouter router, SummaryStore summaries) {
+  ScreeningDispatcher(
+      EventLoop eventLoop, TargetRouter router, SummaryStore summaries, DispatchCounters counters) {
     this(
         eventLoop,
         router,
         summaries,
         new SummaryChecker(eventLoop, router),
         new ReplicaSelector(),
+        counters,
         Manifests.EMPTY);
   }
 
   @Override
   public Dispatcher pinManifests(Manifests pinned) {
     summaries.offerManifests(pinned);
-    return new ScreeningDispatcher(eventLoop, router, summaries, checker, replicas, pinned);
+    return new ScreeningDispatcher(
+        eventLoop, router, summaries, checker, replicas, counters, pinned);
+  }
+
+  @Override
+  public Map<String, Long> getCounters() {
+    return counters.getTotals();
   }
 
   @Override
@@ -69,7 +79,9 @@ record ScreeningDispatcher(
             summaries,
             selection,
             RequestHeader.encodeHeader(asker, selection, deadline),
-            collector);
+            collector,
+            counters);
+    counters.planned.add(subqueries.size());
     LiveReads liveReads = new LiveReads(dispatch, subqueries, checker, eventLoop);
     SnapshotReads snapshotReads = new SnapshotReads(dispatch, replicas);
     for (int index = 0; index < subqueries.size() && !deadline.isExpired(); index++) {

@@ -1,19 +1,20 @@
 package org.peerquery.dispatch;
 
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Gives a relay that was down a growing share of the queries. A new JVM without connections or
- * summaries would otherwise get its whole load at once, and delay every query. Thread-safe.
+ * Gives a relay that was down or slow a growing share of the queries. A new JVM without connections
+ * or cached results would otherwise get its whole load at once, and delay every query. Not
+ * thread-safe.
  */
 final class SlowStart {
   static final long DURATION_NANOS = TimeUnit.SECONDS.toNanos(20);
 
-  private final Map<String, Long> lastDownNanos = new ConcurrentHashMap<>();
+  private final Map<String, Long> lastDownNanos = new HashMap<>();
 
   /**
    * Returns the indexes of the recovering relays that one dispatch should avoid. There are none

@@ -82,6 +82,7 @@ final class SnapshotReads {
             List<Read> slowReads = reads.stream().filter(this::canHedge).toList();
             if (slowReads.size()
                 <= Math.max(MIN_HEDGED_COUNT, reads.size() / HEDGED_SHARE_DIVISOR)) {
+              dispatch.counters().hedged.add(slowReads.size());
               sendReads(slowReads);
             }
             scheduleHedge(2 * delayMillis);

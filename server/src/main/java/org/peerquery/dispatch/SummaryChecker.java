@@ -1,6 +1,5 @@
 package org.peerquery.dispatch;
 
-import com.google.protobuf.ByteString;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.UnreachedReason;
-import org.peerquery.proto.DispatchProto.Call.Priority;
 
 /**
  * Asks live members which summary describes their database now.
@@ -135,8 +133,7 @@ final class SummaryChecker {
       }
       Future<?> timer =
           eventLoop.schedule(this::expireChecks, SWEEP_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
-      RequestHeader header =
-          new RequestHeader(ByteString.EMPTY, new byte[0], deadline, Priority.BATCHED);
+      RequestHeader header = RequestHeader.createCheckHeader(deadline);
       deadline.addCancelListener(router.sendTargets(header, targets, HEDGE_DELAY_MILLIS, this));
       deadline.addCancelListener(() -> timer.cancel(false));
     }

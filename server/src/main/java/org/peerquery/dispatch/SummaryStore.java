@@ -83,6 +83,7 @@ final class SummaryStore {
   private final TargetRouter router;
   private final ReplicaSelector replicas = new ReplicaSelector();
   private final MemoryPool budget;
+  private final DispatchCounters counters;
   private final long speculativeBytes;
   private final Map<String, Entry> entries = new ConcurrentHashMap<>();
   private final ArrayDeque<Entry> queuedFetches = new ArrayDeque<>();
@@ -93,7 +94,9 @@ final class SummaryStore {
   private volatile Manifests manifests = Manifests.EMPTY;
 
   /** A summary is held without the filters that do not fit in {@code budget}. */
-  SummaryStore(NettyTransport transport, TargetRouter router, MemoryPool budget) {
+  SummaryStore(
+      NettyTransport transport, TargetRouter router, MemoryPool budget, DispatchCounters counters) {
+    this.counters = counters;
     this.transport = transport;
     this.router = router;
     this.budget = budget;
@@ -199,6 +202,7 @@ final class SummaryStore {
             .fetchSummary(outline -> createTransfer(entry, outline, manifest == null))
             .thenAccept(
                 summary -> {
+                  counters.summaryBytes.add(fetch.getReceivedBytes());
                   if (!Objects.equals(manifest, manifests.findSnapshotManifest(entry.peer))) {
                     startFetch(entry, List.of());
                   } else if (summary == null

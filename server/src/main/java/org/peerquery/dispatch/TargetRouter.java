@@ -1,44 +1,50 @@
 package org.peerquery.dispatch;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import org.peerquery.model.UnreachedReason;
-import org.peerquery.proto.DispatchProto;
-import org.peerquery.proto.DispatchProto.Call.Priority;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Deadline;
 import org.peerquery.transport.NettyTransport;
 
 /**
- * Sends each target through the first usable relay of its peer's route. When a relay fails, its
- * unanswered targets move on to the next, as do those of a relay that sends nothing while others
- * answer. This peer is the last relay of every route, so without relays the calls are direct.
+ * Chooses the relays for each {@link Delivery}. It avoids those that are down, slow or recovering,
+ * and takes a detour to a peer that its relay cannot reach. Without relays the calls are direct.
  * Confined to the event loop.
  */
 final class TargetRouter {
   /** Batches the calls to one relay under load, as {@link Relay} batches those to one peer. */
   private static final long INTERVAL_MILLIS = 2;
 
+  private static final long PROBE_TIMEOUT_MILLIS = 3_000;
+  private static final long SLOW_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private final NettyTransport transport;
-  private final Relay localRelay;
   private final Supplier<RelayGroups> groupSupplier;
-  private final Map<String, RelayChannel> channels = new HashMap<>();
+  private final Delivery.Context context;
+  private final Map<String, CallChannel> channels = new HashMap<>();
   private final SlowStart slowStart = new SlowStart();
-  private final FlushScheduler scheduler;
+  private final RelayLatencies latencies = new RelayLatencies();
+  private final Detours detours;
+  private long slowProbeNanos = System.nanoTime();
 
   TargetRouter(NettyTransport transport, Relay localRelay, Supplier<RelayGroups> groupSupplier) {
     this.transport = transport;
-    this.localRelay = localRelay;
     this.groupSupplier = groupSupplier;
-    this.scheduler =
-        new FlushScheduler(transport.getEventLoop(), BatchInterval.ofFixedMillis(INTERVAL_MILLIS));
+    this.context =
+        new Delivery.Context(
+            transport,
+            localRelay,
+            new FlushScheduler(
+                transport.getEventLoop(), BatchInterval.ofFixedMillis(INTERVAL_MILLIS)),
+            relay -> channels.computeIfAbsent(relay, RelayChannel::new));
+    this.detours = new Detours(transport.getEventLoop(), this::probePeers, this::listDetourRelays);
   }
 
   /**
@@ -50,222 +56,110 @@ final class TargetRouter {
    */
   Runnable sendTargets(
       RequestHeader header, List<Target> targets, long hedgeDelayMillis, ResultListener listener) {
-    Delivery delivery = new Delivery(header, targets, listener);
-    delivery.startCalls(hedgeDelayMillis);
+    RelayGroups routes = groupSupplier.get();
+    probeSlowRelays(routes);
+    long startNanos = System.nanoTime();
+    BitSet unusable = findUnusableRelays(routes);
+    BitSet excluded =
+        slowStart.selectAvoidedRelays(
+            routes.getRelays(), unusable, startNanos, ThreadLocalRandom.current().nextDouble());
+    excluded.or(unusable);
+    Delivery delivery =
+        new Delivery(
+            context,
+            routes,
+            detours::findRelay,
+            header,
+            targets,
+            (index, result, isCached) -> {
+              if (Results.isLinkFailure(result)) {
+                detours.recordFailure(targets.get(index).peer(), startNanos);
+              }
+              listener.handleResult(index, result, isCached);
+            });
+    delivery.startCalls(excluded, hedgeDelayMillis);
     return delivery::cancelCalls;
   }
 
   /** Returns the relay that a request for {@code peer} takes, or else {@code peer}. */
   String selectNextHop(String peer) {
-    RelayGroups routes = groupSupplier.get();
-    List<String> relays = routes.getRelays();
-    int relay = routes.selectRelay(peer, findSuspectedRelays(relays));
-    return relay == relays.size() || relays.get(relay).equals(transport.getLocalName())
-        ? peer
-        : relays.get(relay);
+    String relay = detours.findRelay(peer);
+    if (relay == null) {
+      RelayGroups routes = groupSupplier.get();
+      int index = routes.selectRelay(peer, findUnusableRelays(routes));
+      relay = index < routes.getRelays().size() ? routes.getRelays().get(index) : peer;
+    }
+    return relay.equals(transport.getLocalName()) ? peer : relay;
   }
 
-  private BitSet findSuspectedRelays(List<String> relays) {
-    BitSet suspected = new BitSet();
-    for (int relay = 0; relay < relays.size(); relay++) {
-      suspected.set(relay, transport.isSuspected(relays.get(relay)));
-    }
-    return suspected;
+  private BitSet findUnusableRelays(RelayGroups routes) {
+    return routes.findRelays(relay -> transport.isSuspected(relay) || latencies.isSlow(relay));
   }
 
-  private final class Delivery {
-    private final RequestHeader header;
-    private final List<Target> targets;
-    private final ResultListener listener;
-    private final RelayGroups routes = groupSupplier.get();
-    private final BitSet pendingTargets = new BitSet();
-    private final List<RelayCall> relayCalls = new ArrayList<>();
-    private final List<Runnable> cancellations = new ArrayList<>();
+  private List<String> listDetourRelays() {
+    return Stream.concat(
+            groupSupplier.get().getRelays().stream().filter(relay -> !transport.isSuspected(relay)),
+            Stream.of(transport.getLocalName()))
+        .distinct()
+        .toList();
+  }
 
-    /** Excludes the relays that slow start avoids, because they remain available for failover. */
-    private final BitSet downRelays = findSuspectedRelays(routes.getRelays());
-
-    Delivery(RequestHeader header, List<Target> targets, ResultListener listener) {
-      this.header = header;
-      this.targets = targets;
-      this.listener = listener;
-      pendingTargets.set(0, targets.size());
-    }
-
-    void startCalls(long hedgeDelayMillis) {
-      BitSet excludedRelays =
-          slowStart.selectAvoidedRelays(
-              routes.getRelays(),
-              downRelays,
-              System.nanoTime(),
-              ThreadLocalRandom.current().nextDouble());
-      excludedRelays.or(downRelays);
-      sendGroups(IntStream.range(0, targets.size()).toArray(), excludedRelays);
-      if (hedgeDelayMillis > 0 && !relayCalls.isEmpty()) {
-        Future<?> timer =
-            transport
-                .getEventLoop()
-                .schedule(this::hedgeCalls, hedgeDelayMillis, TimeUnit.MILLISECONDS);
-        cancellations.add(() -> timer.cancel(false));
-      }
-    }
-
-    void cancelCalls() {
-      pendingTargets.clear();
-      cancellations.forEach(Runnable::run);
-      cancellations.clear();
-    }
-
-    /**
-     * Failure detection can take longer than the round, and a relay's peers must not time out with
-     * it. If many relays are silent, the network is slow, and a second route would add to its load.
-     */
-    private void hedgeCalls() {
-      List<RelayCall> silentCalls =
-          relayCalls.stream().filter(call -> !call.hasFailedOver && !call.hasReply).toList();
-      if (silentCalls.size() <= Math.max(1, relayCalls.size() / 4)) {
-        silentCalls.forEach(RelayCall::failOver);
-      }
-    }
-
-    private void sendGroups(int[] indexes, BitSet excludedRelays) {
-      List<String> relays = routes.getRelays();
-      IntStream.Builder[] groups = new IntStream.Builder[relays.size() + 1];
-      Arrays.setAll(groups, _ -> IntStream.builder());
-      for (int index : indexes) {
-        groups[routes.selectRelay(targets.get(index).peer(), excludedRelays)].accept(index);
-      }
-      for (int relay = 0; relay < groups.length; relay++) {
-        int[] group = groups[relay].build().toArray();
-        if (group.length == 0) {
-          continue;
-        }
-        if (relay == relays.size() || relays.get(relay).equals(transport.getLocalName())) {
-          sendLocally(relay, group);
-        } else {
-          sendToRelay(relay, group);
-        }
-      }
-    }
-
-    private void sendToRelay(int relay, int[] group) {
-      RelayChannel channel =
-          channels.computeIfAbsent(
-              routes.getRelays().get(relay), name -> new RelayChannel(transport, name));
-      RelayCall call = new RelayCall(relay, group);
-      relayCalls.add(call);
-      channel.submitCall(call, scheduler);
-      addCancellation(
-          () -> {
-            if (call.pendingCount > 0) {
-              channel.cancelCall(call, scheduler);
-            }
-          });
-    }
-
-    /** While any relay is up, the last group holds only the excluded relays, and is not batched. */
-    private void sendLocally(int relay, int[] group) {
-      int relayCount = routes.getRelays().size();
-      boolean isBatched =
-          relay < relayCount || (relayCount > 0 && downRelays.cardinality() == relayCount);
-      addCancellation(
-          localRelay.startCalls(
-              isBatched ? header : header.withPriority(Priority.IMMEDIATE),
-              Arrays.stream(group).mapToObj(targets::get).toList(),
-              (index, result, isCached) -> deliverResult(group[index], result, isCached)));
-    }
-
-    private void addCancellation(Runnable cancellation) {
-      if (pendingTargets.isEmpty()) {
-        cancellation.run();
-      } else {
-        cancellations.add(cancellation);
-      }
-    }
-
-    private void deliverResult(int index, byte[] result, boolean isCached) {
-      if (pendingTargets.get(index)) {
-        pendingTargets.clear(index);
-        listener.handleResult(index, result, isCached);
-      }
-    }
-
-    private final class RelayCall extends CallChannel.Call implements ResultListener {
-      private final int relay;
-      private final int[] group;
-      private int pendingCount;
-      private boolean hasReply;
-      private boolean hasFailedOver;
-
-      RelayCall(int relay, int[] group) {
-        this.relay = relay;
-        this.group = group;
-        this.pendingCount = group.length;
-      }
-
-      @Override
-      boolean isExpired() {
-        return header.deadline().isExpired();
-      }
-
-      @Override
-      void writeRequest(DispatchProto.Call.Builder request, StreamDictionary dictionary) {
-        header.writeTo(request);
-        pendingCount = group.length;
-        for (int index : group) {
-          request.addTargets(dictionary.encodeTarget(targets.get(index)));
-        }
-      }
-
-      @Override
-      boolean readReply(DispatchProto.Reply reply) {
-        hasReply = true;
-        GroupReply.readFrom(reply.getGroup(), group.length, this);
-        return pendingCount == 0;
-      }
-
-      @Override
-      public void handleResult(int targetIndex, byte[] result, boolean isCached) {
-        pendingCount--;
-        deliverResult(group[targetIndex], result, isCached);
-      }
-
-      @Override
-      void handleFailure(UnreachedReason reason) {
-        if (hasFailedOver) {
-          return;
-        }
-        if (reason == UnreachedReason.OVERLOADED || header.deadline().isExpired()) {
-          // Failing over would only pass the overload on.
-          byte[] failure = Results.encodeFailure(reason);
-          for (int index : group) {
-            deliverResult(index, failure, /* isCached= */ false);
-          }
-        } else {
-          failOver();
-        }
-      }
-
-      private void failOver() {
-        if (!hasFailedOver) {
-          hasFailedOver = true;
-          downRelays.set(relay);
-          downRelays.or(findSuspectedRelays(routes.getRelays()));
-          sendGroups(Arrays.stream(group).filter(pendingTargets::get).toArray(), downRelays);
+  /** A relay that gets no calls has no round trips that could show its recovery. */
+  private void probeSlowRelays(RelayGroups routes) {
+    if (System.nanoTime() - slowProbeNanos > SLOW_PROBE_INTERVAL_NANOS) {
+      slowProbeNanos = System.nanoTime();
+      for (String relay : routes.getRelays()) {
+        if (latencies.isSlow(relay)) {
+          sendProbes(List.of(relay), relay, new BitSet(), (_, _) -> {});
         }
       }
     }
   }
 
-  private static final class RelayChannel extends CallChannel {
-    RelayChannel(NettyTransport transport, String relay) {
+  private void probePeers(
+      List<String> peers, @Nullable String relay, BiConsumer<String, Boolean> listener) {
+    if (!peers.isEmpty()) {
+      sendProbes(peers, relay, findUnusableRelays(groupSupplier.get()), listener);
+    }
+  }
+
+  private void sendProbes(
+      List<String> peers,
+      @Nullable String relay,
+      BitSet excludedRelays,
+      BiConsumer<String, Boolean> listener) {
+    Delivery delivery =
+        new Delivery(
+            context,
+            groupSupplier.get(),
+            _ -> relay,
+            RequestHeader.createCheckHeader(Deadline.afterMillis(PROBE_TIMEOUT_MILLIS)),
+            peers.stream().map(Target::ofCheck).toList(),
+            (index, result, _) -> listener.accept(peers.get(index), Results.isEmpty(result)));
+    delivery.startCalls(excludedRelays, 0);
+    var _ =
+        transport
+            .getEventLoop()
+            .schedule(delivery::cancelCalls, PROBE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private final class RelayChannel extends CallChannel {
+    private final String relay;
+
+    RelayChannel(String relay) {
       // A relay holds every message for its own interval, so unanswered ones are normal.
       super(transport, relay, Dispatchers.RELAY, Integer.MAX_VALUE);
+      this.relay = relay;
     }
 
     @Override
     StreamDictionary createDictionary() {
       return StreamDictionary.createForRelay();
+    }
+
+    @Override
+    void recordRoundTrip(long roundTripNanos, long nowNanos) {
+      latencies.recordRoundTrip(relay, roundTripNanos, nowNanos);
     }
   }
 }

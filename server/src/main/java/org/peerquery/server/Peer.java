@@ -143,6 +143,7 @@ public final class Peer implements AutoCloseable {
               metrics -> {
                 metrics.addHttpMetrics(httpCounters);
                 metrics.addCounters(router.getCounters());
+                metrics.addCounters(dispatcher.getCounters());
                 for (EvaluatorCounters.Counter counter : EvaluatorCounters.Counter.values()) {
                   metrics.addCounter(
                       counter.name().toLowerCase(Locale.ROOT), evaluatorCounters.getTotal(counter));

@@ -11,6 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -22,8 +26,10 @@ import org.peerquery.logic.Selection;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.proto.DispatchProto;
 import org.peerquery.security.Identity;
 import org.peerquery.storage.scheduler.SubqueryEvaluator;
+import org.peerquery.transport.MessageStream;
 import org.peerquery.transport.NettyTransport;
 import org.peerquery.transport.StaticAddressBook;
 import org.peerquery.transport.TestPeer;
@@ -156,6 +162,60 @@ class DispatcherTest {
   }
 
   @Test
+  void peersThatTheirRelayCannotReachTakeADetour() {
+    try (TestNetwork network = new TestNetwork(DispatchMode.AUTO, 2)) {
+      network.replaceRelaying(1, (_, stream) -> new PartitionedRelay(stream));
+      assertThat(dispatchEcho(network).values()).containsOnly(UnreachedReason.UNREACHABLE);
+      waitUntil("all peers are covered", () -> dispatchEcho(network).isEmpty());
+      assertThat(dispatchEcho(network)).isEmpty();
+    }
+  }
+
+  @Test
+  void slowRelayIsAvoidedUntilItRecovers() {
+    try (TestNetwork network = new TestNetwork(DispatchMode.AUTO, 2)) {
+      AtomicLong delayMillis = new AtomicLong(400);
+      AtomicInteger subqueryMessageCount = new AtomicInteger();
+      network.replaceRelaying(
+          1,
+          (transport, stream) -> {
+            RelaySession session =
+                new RelaySession(stream, transport.getEventLoop(), new Relay(transport));
+            return new MessageStream.Listener() {
+              @Override
+              public void handleData(byte[] payload) {
+                if (new String(payload, StandardCharsets.UTF_8).contains(TestNetwork.ASKER)) {
+                  subqueryMessageCount.incrementAndGet();
+                }
+                var _ =
+                    transport
+                        .getEventLoop()
+                        .schedule(
+                            () -> session.handleData(payload),
+                            delayMillis.get(),
+                            TimeUnit.MILLISECONDS);
+              }
+
+              @Override
+              public void handleClose(MessageStream.CloseReason reason) {
+                session.handleClose(reason);
+              }
+            };
+          });
+      BooleanSupplier usesRelay =
+          () -> {
+            subqueryMessageCount.set(0);
+            assertThat(dispatchEcho(network)).isEmpty();
+            return subqueryMessageCount.get() > 0;
+          };
+      assertThat(usesRelay.getAsBoolean()).isTrue();
+      waitUntil("the slow relay gets no subquery", () -> !usesRelay.getAsBoolean());
+      delayMillis.set(0);
+      waitUntil("the relay gets subqueries again", usesRelay::getAsBoolean);
+    }
+  }
+
+  @Test
   void peerWithoutASummaryIsSeldomAskedForOne() {
     try (TestNetwork network = new TestNetwork(DispatchMode.AUTO, 2)) {
       for (int query = 0; query < 100; query++) {
@@ -248,6 +308,24 @@ class DispatcherTest {
         var _ = network.dispatchCommands(peer -> peer == 5 ? "hold" : "empty", 1, createDeadline());
       }
       assertThat(dispatchEcho(network)).containsEntry(5, UnreachedReason.OVERLOADED);
+    }
+  }
+
+  /** Reaches no peer. */
+  private static final class PartitionedRelay extends CallSession {
+    PartitionedRelay(MessageStream stream) {
+      super(stream);
+    }
+
+    @Override
+    void readCall(DispatchProto.Call call) {
+      GroupReply reply = new GroupReply();
+      for (int index = 0; index < call.getTargetsCount(); index++) {
+        reply.addResult(
+            index, Results.encodeFailure(UnreachedReason.UNREACHABLE), /* isCached= */ false);
+      }
+      addReply(call.getId(), DispatchProto.Reply.newBuilder().setGroup(reply.toProto()));
+      flushReplies();
     }
   }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.PeerSubquery;
@@ -16,6 +17,7 @@ import org.peerquery.model.Deadline;
 import org.peerquery.model.MappingPath;
 import org.peerquery.security.Identity;
 import org.peerquery.storage.scheduler.SubqueryEvaluator;
+import org.peerquery.transport.MessageStream;
 import org.peerquery.transport.NettyTransport;
 import org.peerquery.transport.Role;
 import org.peerquery.transport.StaticAddressBook;
@@ -84,11 +86,26 @@ final class TestNetwork implements AutoCloseable {
                 stream, transport.getEventLoop(), evaluators[index], SnapshotSource.NONE));
   }
 
+  /**
+   * Restarts a relay whose calls from coordinators go to the listeners of {@code sessionFactory}.
+   */
+  void replaceRelaying(
+      int index, BiFunction<NettyTransport, MessageStream, MessageStream.Listener> sessionFactory) {
+    restartWithoutRelaying(index);
+    NettyTransport transport = peers[index].getTransport();
+    transport.registerStreamHandler(
+        Dispatchers.RELAY, stream -> sessionFactory.apply(transport, stream));
+  }
+
   static Dispatcher createDirectDispatcher(
       NettyTransport transport, Relay relay, MemoryPool summaryBudget) {
     TargetRouter router = new TargetRouter(transport, relay, () -> RelayGroups.NONE);
+    DispatchCounters counters = new DispatchCounters();
     return new ScreeningDispatcher(
-        transport.getEventLoop(), router, new SummaryStore(transport, router, summaryBudget));
+        transport.getEventLoop(),
+        router,
+        new SummaryStore(transport, router, summaryBudget, counters),
+        counters);
   }
 
   Dispatcher getDispatcher() {
