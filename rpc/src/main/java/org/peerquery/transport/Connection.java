@@ -18,8 +18,7 @@ import org.slf4j.LoggerFactory;
  * The framing and authentication that both ends of a connection share. The end that connected sends
  * requests, and the end that accepted answers them. Confined to the event loop.
  */
-abstract class Connection extends TlsChannelHandler {
-
+abstract class Connection extends TlsChannelHandler implements FrameReader.Listener {
   static final long HANDSHAKE_TIMEOUT_MILLIS = 10_000;
 
   /** How long a revoked connection stays open, so that the response to a leave request arrives. */
@@ -28,35 +27,19 @@ abstract class Connection extends TlsChannelHandler {
   private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
 
   final TransportContext context;
-  private final byte[] headerBytes = new byte[Frame.HEADER_BYTES];
-  private Frame.@Nullable Header header;
-  private byte @Nullable [] payload;
-
-  /** The bytes read of the header, or of the payload once the header is complete. */
-  private int readLength;
-
-  /** The bytes that arrived after a header that was not admitted. */
-  private @Nullable ByteArrayOutputStream deferredBytes;
-
+  final FrameReader reader;
   private boolean isAuthenticated;
 
   Connection(TransportContext context) {
-    super(context.buffers());
+    super(context);
     this.context = context;
+    reader = new FrameReader(this, context.codec());
   }
 
   /** Called once, when the other end has proved that it holds the key {@code fingerprint}. */
   abstract void handleAuthentication(String name, String fingerprint);
 
-  /**
-   * Returns whether to read the payload. If not, it closes the channel or later resumes reading.
-   */
-  abstract boolean admitFrame(Frame.Header frameHeader);
-
-  /** Called when the bytes received so far end within a payload. */
-  abstract void handlePartialFrame();
-
-  abstract void handleFrame(Frame frame);
+  abstract void routeFrame(Frame frame);
 
   abstract void handleDisconnect();
 
@@ -64,19 +47,10 @@ abstract class Connection extends TlsChannelHandler {
     attachEngine(channel, tlsContext.newEngine(channel.alloc()));
   }
 
-  final void writeFrame(Frame frame) {
-    if (isOpen()) {
-      context.meter().recordSent(frame);
-      writePlaintext(frame.encodeHeader(), frame.payload());
-    }
-  }
-
   /** Offers the header that was not admitted again, and reads the bytes that followed it. */
   final void resumeReading() {
-    byte[] bytes = Objects.requireNonNull(deferredBytes).toByteArray();
-    deferredBytes = null;
     try {
-      handlePlaintext(bytes, bytes.length);
+      reader.resumeReading();
     } catch (RuntimeException e) {
       reportFailure(e);
     }
@@ -92,44 +66,14 @@ abstract class Connection extends TlsChannelHandler {
 
   @Override
   final void handlePlaintext(byte[] bytes, int length) {
-    int position = 0;
-    while (isOpen() && deferredBytes == null && (header != null || position < length)) {
-      if (header == null) {
-        position += fillBytes(headerBytes, bytes, position, length);
-        if (readLength < headerBytes.length) {
-          return;
-        }
-        readLength = 0;
-        header = Frame.decodeHeader(headerBytes);
-      }
-      if (payload == null) {
-        if (!admitFrame(header)) {
-          deferredBytes = new ByteArrayOutputStream();
-          break;
-        }
-        payload = new byte[header.payloadLength()];
-      }
-      position += fillBytes(payload, bytes, position, length);
-      if (readLength < payload.length) {
-        handlePartialFrame();
-        return;
-      }
-      Frame frame =
-          new Frame(
-              header.kind(),
-              header.typeCode(),
-              header.requestId(),
-              header.timeoutMillis(),
-              payload);
-      readLength = 0;
-      header = null;
-      payload = null;
-      context.meter().recordReceived(frame);
-      handleFrame(frame);
-    }
-    if (deferredBytes != null) {
-      deferredBytes.write(bytes, position, length - position);
-    }
+    context.meter().addReceivedBytes(length);
+    reader.readBytes(bytes, length);
+  }
+
+  @Override
+  public final void handleFrame(Frame frame) {
+    context.meter().recordReceivedFrame();
+    routeFrame(frame);
   }
 
   @Override
@@ -173,13 +117,5 @@ abstract class Connection extends TlsChannelHandler {
       LOGGER.warn("closing the connection with {}", getChannel().remoteAddress(), error);
     }
     closeChannel();
-  }
-
-  /** Continues to fill {@code destination}, and returns the number of bytes copied. */
-  private int fillBytes(byte[] destination, byte[] source, int position, int limit) {
-    int length = Math.min(limit - position, destination.length - readLength);
-    System.arraycopy(source, position, destination, readLength, length);
-    readLength += length;
-    return length;
   }
 }

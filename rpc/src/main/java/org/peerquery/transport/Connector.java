@@ -1,5 +1,10 @@
 package org.peerquery.transport;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -58,14 +63,29 @@ final class Connector {
     return connection;
   }
 
+  void probeRoundTrip(Member member, CompletableFuture<Long> roundTripNanos) {
+    resolveAddress(
+        member,
+        address -> {
+          ChannelFuture attempt =
+              openChannel(address, _ -> {}, roundTripNanos::complete, roundTripNanos::completeExceptionally);
+          attempt.addListener(ChannelFutureListener.CLOSE);
+        });
+  }
+
   private void resolveDestination(OutboundConnection connection, @Nullable Member member) {
     if (member == null) {
       connection.closeConnection(CloseReason.REFUSED, "it is not a member");
       return;
     }
     connection.setDestination(member);
+    resolveAddress(member, address -> connectChannel(connection, address));
+  }
+
+  /** Calls {@code listener} on the event loop. The address is unresolved if the lookup failed. */
+  private void resolveAddress(Member member, Consumer<InetSocketAddress> listener) {
     if (NetUtil.isValidIpV4Address(member.host()) || NetUtil.isValidIpV6Address(member.host())) {
-      connectChannel(connection, new InetSocketAddress(member.host(), member.port()));
+      listener.accept(new InetSocketAddress(member.host(), member.port()));
     } else {
       // A DNS lookup blocks, and a blocked event loop would look silent to other peers.
       Thread.ofPlatform()
@@ -74,7 +94,7 @@ final class Connector {
           .start(
               () -> {
                 InetSocketAddress address = new InetSocketAddress(member.host(), member.port());
-                context.eventLoop().execute(() -> connectChannel(connection, address));
+                context.eventLoop().execute(() -> listener.accept(address));
               });
     }
   }
@@ -87,8 +107,23 @@ final class Connector {
     if (connection.isClosed()) {
       return;
     }
+    var _ =
+        openChannel(
+            address,
+            channel -> connection.attachChannel(channel, tlsContext),
+            nanos -> connection.getWatch().recordRoundTrip(TimeUnit.NANOSECONDS.toMillis(nanos)),
+            error ->
+                connection.closeConnection(
+                    error instanceof ConnectTimeoutException ? CloseReason.SILENT : CloseReason.REFUSED,
+                    String.valueOf(error.getMessage())));
+  }
 
-    Bootstrap bootstrap =
+  private ChannelFuture openChannel(
+      InetSocketAddress address,
+      Consumer<Channel> initializer,
+      LongConsumer roundTripListener,
+      Consumer<Throwable> failureListener) {
+    ChannelFuture attempt =
         new Bootstrap()
             .group(context.eventLoop())
             .disableResolver()
@@ -99,22 +134,20 @@ final class Connector {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    connection.attachChannel(channel, tlsContext);
+                    initializer.accept(channel);
                   }
-                });
-    ChannelFuture attempt = bootstrap.connect(address);
+                })
+            .connect(address);
     long startNanos = System.nanoTime();
-    attempt.addListener(
+    return attempt.addListener(
         result -> {
-          Throwable error = result.cause();
-          if (error == null) {
-            connection
-                .getWatch()
-                .recordRoundTrip(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+          if (!result.isSuccess()) {
+            failureListener.accept(result.cause());
+          } else if (attempt.channel() instanceof EpollSocketChannel channel && channel.isOpen()) {
+            // The kernel's value excludes repeated SYNs and the delay of this event loop.
+            roundTripListener.accept(TimeUnit.MICROSECONDS.toNanos(channel.tcpInfo().rtt()));
           } else {
-            connection.closeConnection(
-                error instanceof ConnectTimeoutException ? CloseReason.SILENT : CloseReason.REFUSED,
-                String.valueOf(error.getMessage()));
+            roundTripListener.accept(System.nanoTime() - startNanos);
           }
         });
   }

@@ -9,11 +9,17 @@ import org.peerquery.proto.TransportProto;
 /**
  * The unit of the wire protocol. The header holds, big-endian: protocol version (1 byte), kind (1),
  * message type (1), request id (4), timeout in milliseconds (4) and payload length (4).
+ *
+ * <p>If the kind's top bit is set, the payload follows in fragments, which are frames themselves.
+ * Each continues the latest unfinished frame.
  */
 @SuppressWarnings("ArrayRecordComponent") // The payload is handed over, never compared.
 record Frame(Kind kind, int typeCode, int requestId, int timeoutMillis, byte[] payload) {
   static final int PROTOCOL_VERSION = 2;
   static final int HEADER_BYTES = 15;
+
+  /** The most bytes of a payload in one fragment. They take 26 ms at 10 Mbit/s. */
+  static final int FRAGMENT_BYTES = 32 << 10;
 
   /** The request id of an {@code ERROR} frame that states why the connection closes. */
   static final int CONNECTION_ERROR_ID = 0;
@@ -23,6 +29,7 @@ record Frame(Kind kind, int typeCode, int requestId, int timeoutMillis, byte[] p
   static final Frame PONG = new Frame(Kind.PONG, 0, 0, 0, NO_PAYLOAD);
 
   private static final Kind[] KINDS = Kind.values();
+  private static final int FRAGMENTED_BIT = 0x80;
 
   /** The ordinals are the wire values. */
   enum Kind {
@@ -33,11 +40,37 @@ record Frame(Kind kind, int typeCode, int requestId, int timeoutMillis, byte[] p
     ERROR,
     CANCEL,
     MESSAGE,
-    STREAM_DATA
+    STREAM_DATA,
+    FRAGMENT,
+    DEFLATED_FRAGMENT;
+
+    boolean isFragment() {
+      return this == FRAGMENT || this == DEFLATED_FRAGMENT;
+    }
   }
 
   /** The fields that decide whether a frame is accepted, known before its payload arrives. */
-  record Header(Kind kind, int typeCode, int requestId, int timeoutMillis, int payloadLength) {}
+  record Header(Kind kind, int typeCode, int requestId, int timeoutMillis, int payloadLength, boolean isFragmented) {
+    @SuppressWarnings("EnumOrdinal") // The protocol version covers the order of the kinds.
+    byte[] encodeHeader() {
+      byte[] bytes = new byte[HEADER_BYTES];
+      bytes[0] = PROTOCOL_VERSION;
+      bytes[1] = (byte) (kind.ordinal() | (isFragmented ? FRAGMENTED_BIT : 0));
+      bytes[2] = (byte) typeCode;
+      writeInt(bytes, 3, requestId);
+      writeInt(bytes, 7, timeoutMillis);
+      writeInt(bytes, 11, payloadLength);
+      return bytes;
+    }
+  }
+
+  /**
+   * Returns whether a payload of {@code length} may be sent within one of {@code startedLength}. All
+   * unfinished payloads of a connection then take at most 4/3 of the first, plus one fragment.
+   */
+  static boolean mayInterrupt(int length, int startedLength) {
+    return startedLength > FRAGMENT_BYTES && length <= Math.max(FRAGMENT_BYTES, startedLength / 4);
+  }
 
   static Frame ofStreamData(int typeCode, byte[] payload) {
     return new Frame(Kind.STREAM_DATA, typeCode, 0, 0, payload);
@@ -51,7 +84,7 @@ record Frame(Kind kind, int typeCode, int requestId, int timeoutMillis, byte[] p
 
   static Header decodeHeader(byte[] bytes) {
     int version = bytes[0] & 0xFF;
-    int kind = bytes[1] & 0xFF;
+    int kind = bytes[1] & 0xFF & ~FRAGMENTED_BIT;
     int typeCode = bytes[2] & 0xFF;
     int length = readInt(bytes, 11);
     if (version != PROTOCOL_VERSION) {
@@ -69,7 +102,7 @@ record Frame(Kind kind, int typeCode, int requestId, int timeoutMillis, byte[] p
       throw createError(
           "invalid header with kind " + kind + ", type " + typeCode + " and length " + length);
     }
-    return new Header(KINDS[kind], typeCode, readInt(bytes, 3), readInt(bytes, 7), length);
+    return new Header(KINDS[kind], typeCode, readInt(bytes, 3), readInt(bytes, 7), length, (bytes[1] & FRAGMENTED_BIT) != 0);
   }
 
   static PeerQueryException createError(String problem) {
@@ -80,16 +113,15 @@ record Frame(Kind kind, int typeCode, int requestId, int timeoutMillis, byte[] p
     return HEADER_BYTES + payload.length;
   }
 
-  @SuppressWarnings("EnumOrdinal") // The protocol version covers the order of the kinds.
-  byte[] encodeHeader() {
-    byte[] bytes = new byte[HEADER_BYTES];
-    bytes[0] = PROTOCOL_VERSION;
-    bytes[1] = (byte) kind.ordinal();
-    bytes[2] = (byte) typeCode;
-    writeInt(bytes, 3, requestId);
-    writeInt(bytes, 7, timeoutMillis);
-    writeInt(bytes, 11, payload.length);
-    return bytes;
+  Header createHeader(boolean isFragmented) {
+    return new Header(kind, typeCode, requestId, timeoutMillis, payload.length, isFragmented);
+  }
+
+  /** Frames of one lane keep their order: those of one request, one stream or one message type. */
+  long getLane() {
+    return kind == Kind.STREAM_DATA || kind == Kind.MESSAGE
+        ? -1L - typeCode
+        : Integer.toUnsignedLong(requestId);
   }
 
   /** Returns the exception that an {@code ERROR} frame carries. */

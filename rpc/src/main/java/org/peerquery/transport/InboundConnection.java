@@ -75,16 +75,16 @@ final class InboundConnection extends Connection {
   }
 
   @Override
-  boolean admitFrame(Frame.Header header) {
+  public boolean admitFrame(Frame.Header header) {
     if (checkedChangeCount != acceptor.getChangeCount()) {
       checkMembership();
     }
     return isMember || admitNonMemberFrame(header);
   }
 
-  /** The sender's pings wait behind a large frame, so they are answered in advance. */
+  /** On a slow link the sender's pings wait behind a fragment, so they are answered in advance. */
   @Override
-  void handlePartialFrame() {
+  public void handlePartialFrame() {
     if (System.nanoTime() - lastHeartbeatNanos > HEARTBEAT_INTERVAL_NANOS) {
       lastHeartbeatNanos = System.nanoTime();
       writeFrame(Frame.PONG);
@@ -92,7 +92,7 @@ final class InboundConnection extends Connection {
   }
 
   @Override
-  void handleFrame(Frame frame) {
+  void routeFrame(Frame frame) {
     // A relay's connection carries little else, and the lookups would run on cold caches.
     if (isMember
         && frame.kind() == Frame.Kind.STREAM_DATA
@@ -100,12 +100,14 @@ final class InboundConnection extends Connection {
         && lastStreamListener != null) {
       lastStreamListener.handleData(frame.payload());
     } else {
-      routeFrame(frame);
+      dispatchFrame(frame);
     }
-    refresh = Refresh.NOT_STARTED;
+    if (refresh != Refresh.NOT_STARTED && reader.countPartialBytes() == 0) {
+      refresh = Refresh.NOT_STARTED;
+    }
   }
 
-  private void routeFrame(Frame frame) {
+  private void dispatchFrame(Frame frame) {
     Acceptor.Handler handler = acceptor.findHandler(frame.typeCode());
     switch (frame.kind()) {
       case PING -> writeFrame(Frame.PONG);
@@ -131,10 +133,10 @@ final class InboundConnection extends Connection {
           closeChannel();
         }
       }
-      case PONG, RESPONSE, ERROR -> throw Frame.createError("unexpected " + frame.kind());
+      case PONG, RESPONSE, ERROR, FRAGMENT, DEFLATED_FRAGMENT -> throw Frame.createError("unexpected " + frame.kind());
     }
     if (!isMember) {
-      acceptor.reserveNonMemberBytes(this, 0);
+      acceptor.reserveNonMemberBytes(this, reader.countPartialBytes());
     }
   }
 
@@ -179,7 +181,7 @@ final class InboundConnection extends Connection {
           case REQUEST ->
               acceptor.findHandler(header.typeCode()) instanceof Acceptor.ForRequests requests
                   && requests.allowsNonMembers();
-          case MESSAGE, STREAM_DATA -> false;
+          case MESSAGE, STREAM_DATA, FRAGMENT, DEFLATED_FRAGMENT -> false;
           case PING, PONG, RESPONSE, ERROR, CANCEL -> true;
         };
     if (refresh == Refresh.NOT_STARTED && (isTooLarge || !isOpenToNonMembers)) {
@@ -191,7 +193,7 @@ final class InboundConnection extends Connection {
 
       return false;
     }
-    if (isTooLarge || !acceptor.reserveNonMemberBytes(this, header.payloadLength())) {
+    if (isTooLarge || !acceptor.reserveNonMemberBytes(this, reader.countPartialBytes() + header.payloadLength())) {
       closeChannel();
       return false;
     }

@@ -43,6 +43,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
             eventLoops.next(),
             new TrafficMeter(),
             new TlsBuffers(),
+ new FragmentCodec(),
             new ReplyBudget(REPLY_BUDGET_BYTES),
             new MismatchLog());
     server = new TransportServer(context, acceptor);
@@ -156,6 +157,17 @@ public final class NettyTransport implements Transport, AutoCloseable {
   @Override
   public void connectPeer(String peer) {
     executeTask(() -> getLink(peer).ensureConnection());
+  }
+
+  @Override
+  public CompletableFuture<Long> measureRoundTripNanos(String peer) {
+    CompletableFuture<Long> roundTrip = new CompletableFuture<>();
+    Member member = context.addressBook().findMember(peer);
+    if (member == null || !executeTask(() -> connector.probeRoundTrip(member, roundTrip))) {
+      roundTrip.completeExceptionally(
+          new PeerQueryException(ErrorCode.UNAVAILABLE, "peer " + peer + " cannot be probed"));
+    }
+    return roundTrip;
   }
 
   /** Replaces the set of peers that are reconnected whenever their connection closes. */

@@ -39,7 +39,7 @@ final class OutboundConnection extends Connection {
   OutboundConnection(TransportContext context, PeerLink link, SilenceDetector detector) {
     super(context);
     this.link = link;
-    this.watch = detector.createWatch(this);
+    this.watch = detector.createWatch(this, link.getOutages());
   }
 
   void setDestination(Member member) {
@@ -199,7 +199,7 @@ final class OutboundConnection extends Connection {
   }
 
   @Override
-  void handlePartialFrame() {
+  public void handlePartialFrame() {
     // A peer that stalls within a large reply would hold its share of the budget forever.
     if (context.replyBudget().isAdmitted(this)) {
       watch.startWatching();
@@ -209,7 +209,7 @@ final class OutboundConnection extends Connection {
   }
 
   @Override
-  boolean admitFrame(Frame.Header header) {
+  public boolean admitFrame(Frame.Header header) {
     if (!isTrusted) {
       throw Frame.createError("data from an unexpected key");
     }
@@ -217,8 +217,10 @@ final class OutboundConnection extends Connection {
   }
 
   @Override
-  void handleFrame(Frame frame) {
-    context.replyBudget().releasePayload(this);
+  void routeFrame(Frame frame) {
+    if (reader.countPartialBytes() == 0) {
+      context.replyBudget().releasePayload(this);
+    }
     watch.recordActivity();
     switch (frame.kind()) {
       case PONG -> establishConnection();
@@ -226,7 +228,7 @@ final class OutboundConnection extends Connection {
       case STREAM_DATA ->
           Objects.requireNonNull(streamListeners.get(frame.typeCode()), "stream listener")
               .handleData(frame.payload());
-      case PING, REQUEST, CANCEL, MESSAGE -> throw Frame.createError("unexpected " + frame.kind());
+      case PING, REQUEST, CANCEL, MESSAGE, FRAGMENT, DEFLATED_FRAGMENT -> throw Frame.createError("unexpected " + frame.kind());
     }
   }
 

@@ -30,6 +30,7 @@ final class PeerLink {
   private final Supplier<@Nullable Member> destinationLookup;
   private final TransportContext context;
   private final Connector connector;
+  private final OutageHistory outages = new OutageHistory();
   private @Nullable OutboundConnection connection;
   private boolean isKeptConnected;
   private boolean isProbeScheduled;
@@ -49,6 +50,10 @@ final class PeerLink {
 
   String getPeer() {
     return peer;
+  }
+
+  OutageHistory getOutages() {
+    return outages;
   }
 
   @Nullable Member findDestination() {

@@ -44,16 +44,17 @@ final class SilenceDetector {
     this.context = context;
   }
 
-  Watch createWatch(OutboundConnection connection) {
-    return new Watch(connection);
+  Watch createWatch(OutboundConnection connection, OutageHistory outages) {
+    return new Watch(connection, outages);
   }
 
   /**
    * A late pong raises the limit of its own connection. Late pongs on two connections show that
-   * this machine or its link is overloaded, and raise all limits.
+   * this machine or its link is overloaded, and raise all limits. An outage shows neither, and
+   * waiting longer for a flapping peer would delay every query.
    */
   private void recordPingDelay(Watch watch, long delayMillis) {
-    if (delayMillis > 0) {
+    if (delayMillis > 0 && watch.silentMillis < OutageHistory.MIN_OUTAGE_MILLIS && !watch.outages.isFlapping()) {
       watch.allowance.raiseTo(Math.min(4 * delayMillis, MAX_LOAD_ALLOWANCE_MILLIS));
       if (lastLateWatch != null && lastLateWatch != watch) {
         sharedAllowance.raiseTo(
@@ -104,6 +105,7 @@ final class SilenceDetector {
   /** The silence of one connection. */
   final class Watch {
     private final OutboundConnection connection;
+    private final OutageHistory outages;
     private final LoadAllowance allowance = new LoadAllowance();
     private long startNanos = System.nanoTime();
     private long silentMillis;
@@ -115,8 +117,9 @@ final class SilenceDetector {
     private boolean isSuspected;
     private long suspectedMillis;
 
-    private Watch(OutboundConnection connection) {
+    private Watch(OutboundConnection connection, OutageHistory outages) {
       this.connection = connection;
+      this.outages = outages;
     }
 
     /** Watches until bytes have arrived and no reply is owed, even if the caller gives up first. */
@@ -132,13 +135,14 @@ final class SilenceDetector {
 
     void recordActivity() {
       hasActivity = true;
+      outages.endSilence();
       if (isSuspected) {
         isSuspected = false;
         connection.handleRecovery();
       }
     }
 
-    /** Records the duration of the TCP handshake, which the other kernel answers without delay. */
+    /** Records the round trip of the TCP handshake, which the other kernel answers without delay. */
     void recordRoundTrip(long millis) {
       roundTripMillis = millis;
     }
@@ -171,6 +175,9 @@ final class SilenceDetector {
       if (silentMillis == PING_AFTER_MILLIS) {
         connection.sendPing();
       }
+      if (isEstablished && silentMillis >= SILENCE_LIMIT_MILLIS) {
+        outages.beginSilence(silentMillis);
+      }
       if (isSuspected) {
         // A handshake has its own timeout.
         suspectedMillis += CHECK_INTERVAL_MILLIS;
@@ -182,7 +189,7 @@ final class SilenceDetector {
       long limitMillis =
           SILENCE_LIMIT_MILLIS
               + Math.max(allowance.getMillis(), sharedAllowance.getMillis())
-              + (isCold ? COLD_ALLOWANCE_MILLIS + 3 * roundTripMillis : roundTripMillis);
+              + (isCold && !(isEstablished && outages.isFlapping()) ? COLD_ALLOWANCE_MILLIS + 3 * roundTripMillis : roundTripMillis);
       if (silentMillis >= limitMillis) {
         isSuspected = true;
         suspectedMillis = 0;

@@ -1,5 +1,6 @@
 package org.peerquery.transport;
 
+import java.net.InetSocketAddress;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -27,25 +28,31 @@ import org.jspecify.annotations.Nullable;
 abstract class TlsChannelHandler extends ChannelInboundHandlerAdapter {
   static final int MAX_QUEUED_BYTES = 32 << 20;
 
-  private static final int MAX_WRITES_PER_TURN = 20;
+  /**
+   * Off, because on loopback compression costs CPU and saves no time. Set it where a tunnel or a
+   * proxy on this host carries the connections. See journal/large-messages.md.
+   */
+  private static final boolean COMPRESSES_ON_LOOPBACK = Boolean.getBoolean("peerquery.compressOnLoopback");
+
+  private static final int MAX_WRITES_PER_TURN = 8;
 
   private final TlsBuffers buffers;
-  private final ArrayDeque<byte[]> queuedArrays = new ArrayDeque<>();
+  private final TrafficMeter meter;
+  private final SendQueue queue;
   private @Nullable Channel channel;
   private @Nullable EngineTlsSocket engineSocket;
   private @Nullable DirectTlsSocket directSocket;
-  private long queuedBytes;
-
-  /** The bytes of the first queued array that are already encrypted. */
-  private int queueOffset;
+  private boolean compresses;
 
   /** The writes that wait for space in the socket, and the handover. Plaintext waits for them. */
   private int pendingOperationCount;
 
   private boolean isOpen;
 
-  TlsChannelHandler(TlsBuffers buffers) {
-    this.buffers = buffers;
+  TlsChannelHandler(TransportContext context) {
+    buffers = context.buffers();
+    meter = context.meter();
+    queue = new SendQueue(buffers, context.codec());
   }
 
   /** Called once, before any plaintext, when the other end has proved that it holds the key. */
@@ -67,7 +74,7 @@ abstract class TlsChannelHandler extends ChannelInboundHandlerAdapter {
     return Objects.requireNonNull(channel);
   }
 
-  final boolean isOpen() {
+  public final boolean isOpen() {
     return isOpen;
   }
 
@@ -110,32 +117,33 @@ abstract class TlsChannelHandler extends ChannelInboundHandlerAdapter {
   final void handleWriteCompletion() {
     pendingOperationCount--;
     // The write may have completed inside sendRecords, while the shared buffers are in use.
-    if (!queuedArrays.isEmpty()) {
+    if (queue.getQueuedBytes() > 0) {
       getChannel().eventLoop().execute(this::sendQueuedBytes);
     }
   }
 
   /** Returns whether the plaintext that waits for the socket is within its bound. */
   final boolean hasQueueSpace() {
-    return queuedBytes < MAX_QUEUED_BYTES;
+    return queue.getQueuedBytes() < MAX_QUEUED_BYTES;
   }
 
-  /** Sends {@code header}, then {@code payload}, and owns both. A failure closes the channel. */
-  final void writePlaintext(byte[] header, byte[] payload) {
+  /** Sends {@code frame}, and owns its payload. A failure closes the channel. */
+  final void writeFrame(Frame frame) {
     if (!isOpen) {
       return;
     }
-    boolean wasIdle = queuedBytes == 0;
-    int length = header.length + payload.length;
-    if (wasIdle && pendingOperationCount == 0 && length <= TlsBuffers.TRANSFER_BYTES) {
-      buffers.writePlaintext(0, header, 0, header.length);
-      buffers.writePlaintext(header.length, payload, 0, payload.length);
-      sendPlaintext(length);
+    meter.recordSentFrame();
+    boolean wasIdle = queue.getQueuedBytes() == 0;
+    byte[] payload = frame.payload();
+    if (wasIdle && pendingOperationCount == 0 && payload.length < SendQueue.MIN_COMPRESSED_BYTES) {
+      buffers.writePlaintext(0, frame.createHeader(false).encodeHeader(), 0, Frame.HEADER_BYTES);
+      buffers.writePlaintext(Frame.HEADER_BYTES, payload, 0, payload.length);
+      sendPlaintext(frame.getSize());
       return;
     }
-    queuedArrays.add(header);
-    queuedArrays.add(payload);
-    addQueuedBytes(length);
+    boolean hadSpace = hasQueueSpace();
+    queue.addFrame(frame, compresses);
+    reportWritability(hadSpace);
     if (wasIdle) {
       sendQueuedBytes();
     }
@@ -144,6 +152,11 @@ abstract class TlsChannelHandler extends ChannelInboundHandlerAdapter {
   @Override
   public void channelActive(ChannelHandlerContext handlerContext) throws IOException {
     isOpen = true;
+    compresses = COMPRESSES_ON_LOOPBACK || !(getChannel().remoteAddress() instanceof InetSocketAddress remote && remote.getAddress().isLoopbackAddress());
+    if (channel instanceof EpollSocketChannel epollChannel) {
+      // No frame can overtake what the kernel holds, which is megabytes by default.
+      epollChannel.config().setTcpNotSentLowAt(Frame.FRAGMENT_BYTES);
+    }
     // A deregistered channel fires no channelInactive.
     getChannel()
         .closeFuture()
@@ -169,7 +182,7 @@ abstract class TlsChannelHandler extends ChannelInboundHandlerAdapter {
 
   private void finishClose() {
     isOpen = false;
-    queuedArrays.clear();
+    queue.clear();
     if (getChannel().pipeline().context(this) != null) {
       getChannel().pipeline().remove(this);
     }
@@ -203,9 +216,7 @@ abstract class TlsChannelHandler extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private void addQueuedBytes(int byteCount) {
-    boolean hadSpace = hasQueueSpace();
-    queuedBytes += byteCount;
+  private void reportWritability(boolean hadSpace) {
     if (hadSpace != hasQueueSpace()) {
       getChannel().pipeline().fireChannelWritabilityChanged();
     }
@@ -214,37 +225,21 @@ abstract class TlsChannelHandler extends ChannelInboundHandlerAdapter {
   /** Encrypts only what the socket takes, in turns, so that a large message blocks nothing else. */
   private void sendQueuedBytes() {
     for (int writeCount = 0;
-        isOpen && pendingOperationCount == 0 && queuedBytes > 0;
+        isOpen && pendingOperationCount == 0 && queue.getQueuedBytes() > 0;
         writeCount++) {
       if (writeCount == MAX_WRITES_PER_TURN) {
         getChannel().eventLoop().execute(this::sendQueuedBytes);
         break;
       }
-      int length = takeQueuedBytes();
-      sendPlaintext(length);
-      addQueuedBytes(-length);
+      boolean hadSpace = hasQueueSpace();
+      sendPlaintext(queue.fillBuffer());
+      reportWritability(hadSpace);
     }
-  }
-
-  /** Moves the start of the queue to the native plaintext buffer, and returns its length. */
-  private int takeQueuedBytes() {
-    int position = 0;
-    for (byte[] bytes = queuedArrays.peek(); bytes != null; bytes = queuedArrays.peek()) {
-      int length = Math.min(TlsBuffers.TRANSFER_BYTES - position, bytes.length - queueOffset);
-      buffers.writePlaintext(position, bytes, queueOffset, length);
-      position += length;
-      queueOffset += length;
-      if (queueOffset < bytes.length) {
-        break;
-      }
-      queuedArrays.remove();
-      queueOffset = 0;
-    }
-    return position;
   }
 
   /** Sends the first {@code length} bytes of the native plaintext buffer. */
   private void sendPlaintext(int length) {
+    meter.addSentBytes(length);
     try {
       if (directSocket == null) {
         getEngineSocket().sendPlaintext(length);

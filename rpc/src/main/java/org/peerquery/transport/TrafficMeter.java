@@ -11,14 +11,20 @@ final class TrafficMeter {
   private volatile long handshakes;
   private volatile long suspicions;
 
-  void recordSent(Frame frame) {
+  void recordSentFrame() {
     framesSent++;
-    bytesSent += frame.getSize();
   }
 
-  void recordReceived(Frame frame) {
+  void addSentBytes(int byteCount) {
+    bytesSent += byteCount;
+  }
+
+  void recordReceivedFrame() {
     framesReceived++;
-    bytesReceived += frame.getSize();
+  }
+
+  void addReceivedBytes(int byteCount) {
+    bytesReceived += byteCount;
   }
 
   void recordHandshake() {

@@ -62,5 +62,8 @@ public interface Transport {
   /** Connects to {@code peer} ahead of need, unless a connection exists. */
   void connectPeer(String peer);
 
+  /** Times a TCP handshake with {@code peer}, which costs neither end a TLS handshake. */
+  CompletableFuture<Long> measureRoundTripNanos(String peer);
+
   TransportCounters getCounters();
 }

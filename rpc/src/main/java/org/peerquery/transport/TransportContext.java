@@ -13,6 +13,7 @@ record TransportContext(
     EventLoop eventLoop,
     TrafficMeter meter,
     TlsBuffers buffers,
+    FragmentCodec codec,
     ReplyBudget replyBudget,
     MismatchLog mismatchLog) {
   Future<?> scheduleTask(Runnable task, long delayMillis) {

@@ -13,13 +13,13 @@ class FrameTest {
 
   @Test
   void headerSurvivesEncoding() {
-    assertThat(Frame.decodeHeader(FRAME.encodeHeader()))
-        .isEqualTo(new Frame.Header(Frame.Kind.REQUEST, 17, -2, 5_000, 300));
+    assertThat(Frame.decodeHeader(FRAME.createHeader(true).encodeHeader()))
+        .isEqualTo(new Frame.Header(Frame.Kind.REQUEST, 17, -2, 5_000, 300, true));
   }
 
   @Test
   void otherProtocolVersionIsNamed() {
-    byte[] bytes = FRAME.encodeHeader();
+    byte[] bytes = FRAME.createHeader(true).encodeHeader();
     bytes[0] = 9;
     assertThatThrownBy(() -> Frame.decodeHeader(bytes)).hasMessageContaining("protocol version 9");
   }
@@ -28,7 +28,7 @@ class FrameTest {
   void mutatedHeaderIsRefusedOrWithinTheLimits() {
     Random random = new Random(1);
     for (int round = 0; round < 10_000; round++) {
-      byte[] bytes = FRAME.encodeHeader();
+      byte[] bytes = FRAME.createHeader(true).encodeHeader();
       bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
       try {
         Frame.Header header = Frame.decodeHeader(bytes);

@@ -94,6 +94,38 @@ class NettyTransportTest {
   }
 
   @Test
+  void smallRequestOvertakesALargeOne() throws Exception {
+    sendRequest(bonn, "jena", ECHO).join();
+    jena.pauseEventLoop();
+    var _ = bonn.getTransport().sendRequest("jena", HOLD, new byte[20 << 20], createDeadline());
+    var _ = sendRequest(bonn, "jena", HOLD);
+    bonn.getTransport().getEventLoop().submit(jena::resumeEventLoop).sync();
+    assertThat(received.take().payload().length).isEqualTo(PAYLOAD.length);
+    assertThat(received.take().payload().length).isEqualTo(20 << 20);
+  }
+
+  @Test
+  void flappingPeerIsNotWaitedForLonger() throws Exception {
+    for (int round = 0; round < 3; round++) {
+      sendRequest(bonn, "jena", ECHO).join();
+      jena.pauseEventLoop();
+      var response = sendRequest(bonn, "jena", ECHO);
+      // The first pause exceeds the limit of a new connection, and the last is within it.
+      Thread.sleep(round < 2 ? 2_000 : 1_400);
+      jena.resumeEventLoop();
+      assertThat(getErrorCode(response)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+      waitUntil("jena is trusted", () -> !bonn.getTransport().isSuspected("jena"));
+    }
+  }
+
+  @Test
+  void measuresTheRoundTripWithoutATlsHandshake() {
+    assertThat(bonn.getTransport().measureRoundTripNanos("jena").join()).isNotNegative();
+    assertThat(bonn.getTransport().getCounters().handshakes()).isZero();
+    assertThat(bonn.getTransport().measureRoundTripNanos("ulm")).isCompletedExceptionally();
+  }
+
+  @Test
   void senderOfAnUnknownStreamTypeLearnsTheCause() {
     CompletableFuture<byte[]> response = sendRequest(bonn, "jena", HOLD);
     MessageStream.Listener listener =
@@ -254,7 +286,7 @@ class NettyTransportTest {
                 1,
                 60_000,
                 new byte[Transport.MAX_JOIN_PAYLOAD_BYTES])
-            .encodeHeader();
+            .createHeader(false).encodeHeader();
     CountDownLatch firstClose = new CountDownLatch(1);
     // Sixteen fill the buffer, so the first close shows that it is full.
     for (int index = 0; index < 17; index++) {

@@ -65,6 +65,11 @@ record PartitionedTransport(Transport delegate, Set<List<String>> cutLinks) impl
   }
 
   @Override
+  public CompletableFuture<Long> measureRoundTripNanos(String peer) {
+    return delegate.measureRoundTripNanos(peer);
+  }
+
+  @Override
   public void connectPeer(String peer) {
     delegate.connectPeer(peer);
   }
