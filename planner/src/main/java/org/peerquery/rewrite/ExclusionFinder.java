@@ -1,5 +1,6 @@
 package org.peerquery.rewrite;
 
+import java.util.stream.IntStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -45,7 +46,9 @@ final class ExclusionFinder {
       return List.of();
     }
     finder.blameStops(stops);
-    finder.blameConditions(askerIndex);
+    if (finder.hasUnexplainedPeer()) {
+      finder.blameConditions(askerIndex);
+    }
     return finder.groupPeers();
   }
 
@@ -54,6 +57,7 @@ final class ExclusionFinder {
     Workspace workspace = new Workspace();
     List<Visit> visits =
         stops.stream()
+            .filter(stop -> hidesUninvolvedPeer(stop.edge().source().getPeerIndex()))
             .map(
                 stop ->
                     new Visit(
@@ -79,6 +83,16 @@ final class ExclusionFinder {
     }
   }
 
+  /** Most stops lead only to peers that other paths reach, and explaining one is costly. */
+  private boolean hidesUninvolvedPeer(int peerIndex) {
+    for (CompiledGraph.Edge edge : graph.listIncomingEdges(peerIndex)) {
+      if (!involvedPeers.get(edge.source().getPeerIndex())) {
+        return true;
+      }
+    }
+    return !involvedPeers.get(peerIndex);
+  }
+
   /** The other peers with a path got a goal that no stored row satisfies, or the query has none. */
   private void blameConditions(int askerIndex) {
     BitSet seen = new BitSet();
@@ -98,6 +112,10 @@ final class ExclusionFinder {
         }
       }
     }
+  }
+
+  private boolean hasUnexplainedPeer() {
+    return IntStream.range(0, causes.length).anyMatch(index -> causes[index] == null && !involvedPeers.get(index));
   }
 
   private List<Exclusion> groupPeers() {

@@ -86,6 +86,10 @@ final class Coordinator implements AutoCloseable {
       if (!mayDecline) {
         neededUntil = Deadline.afterMillis(NEEDED_MILLIS);
       } else if (neededUntil.isExpired()) {
+        WarmUp started = warmUp;
+        if (started != null) {
+          started.offerDeclinedQuery(call);
+        }
         return createFailure(ErrorCode.UNAVAILABLE, "is starting");
       }
     }
@@ -99,6 +103,10 @@ final class Coordinator implements AutoCloseable {
             : runOnCurrentVersion(call, mayDecline, deadline);
     activeCount.incrementAndGet();
     return response.whenComplete((_, _) -> activeCount.decrementAndGet());
+  }
+
+  long getMeanWaitNanos() {
+    return admission.getMeanWaitNanos();
   }
 
   void recordLateRead() {

@@ -61,28 +61,17 @@ final class CoordinatorHost implements AutoCloseable {
     return reply;
   }
 
-  private CompletableFuture<QueryReply> coordinateQuery(ForwardedQuery query, Deadline deadline) {
-    return getCoordinator()
-        .submitQuery(
-            query.call(), query.mayDecline(), QueryBudget.createCoordinatorDeadline(deadline));
-  }
-
-  /**
-   * Does for a local query what the transport does for a forwarded one. A worker checks the
-   * deadline only between steps, and a step on a busy or cold JVM can overrun it.
-   */
-  CompletableFuture<QueryReply> coordinateLocalQuery(ForwardedQuery query, Deadline deadline) {
-    return coordinateQuery(query, deadline)
-        .copy()
-        .orTimeout(deadline.getRemainingMillis(), TimeUnit.MILLISECONDS)
-        .exceptionallyCompose(
-            failure ->
-                CompletableFuture.failedFuture(
-                    failure instanceof TimeoutException
-                        ? new PeerQueryException(
-                            ErrorCode.DEADLINE_EXCEEDED,
-                            "the query did not finish within timeout_ms; retry, or raise timeout_ms")
-                        : failure));
+  CompletableFuture<QueryReply> coordinateQuery(ForwardedQuery query, Deadline deadline) {
+    long startNanos = System.nanoTime();
+    Coordinator running = getCoordinator();
+    return running
+        .submitQuery(query.call(), query.mayDecline(), QueryBudget.createCoordinatorDeadline(deadline))
+        .thenApply(
+            reply ->
+                reply.toBuilder()
+                    .setServiceNanos(System.nanoTime() - startNanos)
+                    .setWaitNanos(running.getMeanWaitNanos())
+                    .build());
   }
 
   @Override

@@ -1,10 +1,14 @@
 package org.peerquery.coordinate;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.transport.AddressBook;
@@ -12,10 +16,12 @@ import org.peerquery.transport.Member;
 import org.peerquery.transport.Role;
 
 /**
- * The coordinators in the order in which one asking peer prefers them. Thread-safe.
+ * Chooses the coordinator for each query of one asking peer. Thread-safe.
  *
- * <p>The order is by rendezvous hash, so the asker's plans stay cached at its first choice, and the
- * askers of a failed coordinator spread evenly over the others.
+ * <p>It leaves out those that are much farther or slower than the best. The others are in the order
+ * of a rendezvous hash, so the asker's plans stay cached at its first choice, and the askers of a
+ * failed coordinator spread evenly. A busy asker divides its SQL texts among its first few choices.
+ * See journal/coordinator-choice.md.
  */
 final class CoordinatorRanking {
   private static final int MIN_SPILL_THRESHOLD = 2;
@@ -24,19 +30,56 @@ final class CoordinatorRanking {
   /** Within those bounds, an asker with this many active queries uses every coordinator. */
   private static final int FULL_SPREAD_COUNT = 64;
 
-  private final String asker;
-  private final Map<String, Integer> activeCounts = new ConcurrentHashMap<>();
-  private volatile List<String> coordinators = List.of();
+  /** An asker uses one more coordinator for each such rate of its queries. */
+  private static final double QUERIES_PER_SECOND_STEP = 2;
 
-  CoordinatorRanking(String asker) {
+  private static final double RATE_WINDOW_SECONDS = 10;
+
+  /** A cost is as good as the lowest up to half as much again, plus this. */
+  private static final double COST_TOLERANCE_MILLIS = 10;
+
+  /** Healthy coordinators differ by this much, which is not worth a cold plan cache. */
+  private static final double IGNORED_DELAY_MILLIS = 25;
+
+  private static final double DELAY_WEIGHT = 0.2;
+
+  /** An avoided coordinator gets no query that would measure it, so its delay must fade. */
+  private static final double DELAY_FADE_SECONDS = 90;
+
+  /** What this asker knows about one coordinator. */
+  private static final class Candidate {
+    int activeCount;
+
+    /** 0 until a probe succeeds. One that fails is repeated soon. */
+    double roundTripMillis;
+
+    boolean isMeasured;
+    double delayMillis;
+    long delayNanos;
+
+    double getDelayMillis(long nowNanos) {
+      return isMeasured ? delayMillis * computeDecay(nowNanos - delayNanos, DELAY_FADE_SECONDS) : 0;
+    }
+  }
+
+  private final String asker;
+  private final LongSupplier nanoClock;
+  private final Map<String, Candidate> candidates = new HashMap<>();
+  private volatile List<String> coordinators = List.of();
+  private double queriesPerSecond;
+  private long lastQueryNanos;
+
+  CoordinatorRanking(String asker, LongSupplier nanoClock) {
     this.asker = asker;
+    this.nanoClock = nanoClock;
+    lastQueryNanos = nanoClock.getAsLong();
   }
 
   List<String> getCoordinators() {
     return coordinators;
   }
 
-  /** Ranks the coordinators that {@code addressBook} lists now, and returns them. */
+  /** Orders the coordinators that {@code addressBook} lists now, and returns them. */
   synchronized List<String> updateMembers(AddressBook addressBook) {
     coordinators =
         addressBook.listMembers().stream()
@@ -44,44 +87,114 @@ final class CoordinatorRanking {
             .map(Member::name)
             .sorted(
                 Comparator.comparing((String name) -> !name.equals(asker))
-                    .thenComparingLong(this::computeScore))
+                    .thenComparingLong(name -> computeScore(asker, name)))
             .toList();
     return coordinators;
   }
 
+  synchronized void recordQuery() {
+    long nowNanos = nanoClock.getAsLong();
+    queriesPerSecond =
+        queriesPerSecond * computeDecay(nowNanos - lastQueryNanos, RATE_WINDOW_SECONDS) + 1 / RATE_WINDOW_SECONDS;
+    lastQueryNanos = nowNanos;
+  }
+
+  synchronized void recordRoundTrip(String coordinator, long nanos) {
+    getCandidate(coordinator).roundTripMillis = convertToMillis(nanos);
+  }
+
   /**
-   * Returns the preferred coordinator among those that are {@code eligible}, or null. It skips one
-   * at which this asker's active queries have reached the spill threshold. A network has many
+   * Records how long a query waited at {@code coordinator}, and how long it was in transit there and
+   * back. The first transit is ignored, because it includes the TLS handshake.
+   */
+  synchronized void recordDelay(String coordinator, long waitNanos, long transitNanos) {
+    Candidate candidate = getCandidate(coordinator);
+    double sampleMillis = convertToMillis(waitNanos);
+    if (candidate.isMeasured) {
+      sampleMillis += Math.max(0, convertToMillis(transitNanos) - candidate.roundTripMillis);
+    }
+    long nowNanos = nanoClock.getAsLong();
+    double delayMillis = candidate.getDelayMillis(nowNanos);
+    candidate.delayMillis = delayMillis + DELAY_WEIGHT * (sampleMillis - delayMillis);
+    candidate.delayNanos = nowNanos;
+    candidate.isMeasured = true;
+  }
+
+  synchronized void addActiveCount(String coordinator, int change) {
+    getCandidate(coordinator).activeCount += change;
+  }
+
+  /**
+   * Returns the coordinator for {@code sql} among those that are {@code eligible}, or null. It skips
+   * one at which this asker's active queries have reached the spill threshold. A network has many
    * coordinators when each has few cores, so the threshold falls with their number.
    */
-  @Nullable String chooseCoordinator(Predicate<String> eligible) {
+  synchronized @Nullable String chooseCoordinator(String sql, Predicate<String> eligible) {
+    List<String> choices = selectCheapest(coordinators.stream().filter(eligible).toList());
+    if (choices.isEmpty()) {
+      return null;
+    }
+    int spreadCount = Math.min(choices.size(), 1 + (int) (queriesPerSecond / QUERIES_PER_SECOND_STEP));
+    choices.subList(0, spreadCount).sort(Comparator.comparingLong(name -> computeScore(sql, name)));
     int spillThreshold =
-        Math.clamp(
-            FULL_SPREAD_COUNT / Math.max(1, coordinators.size()),
-            MIN_SPILL_THRESHOLD,
-            MAX_SPILL_THRESHOLD);
-    String leastLoaded = null;
-    int leastCount = Integer.MAX_VALUE;
-    for (String name : coordinators) {
-      int count = activeCounts.getOrDefault(name, 0);
-      if (count < leastCount && eligible.test(name)) {
-        if (count < spillThreshold) {
-          return name;
-        }
-        leastLoaded = name;
-        leastCount = count;
+        Math.clamp(FULL_SPREAD_COUNT / coordinators.size(), MIN_SPILL_THRESHOLD, MAX_SPILL_THRESHOLD);
+    for (String name : choices) {
+      if (getCandidate(name).activeCount < spillThreshold) {
+        return name;
       }
     }
-    return leastLoaded;
+    return Collections.min(choices, Comparator.comparingInt(name -> getCandidate(name).activeCount));
   }
 
-  void addActiveCount(String coordinator, int change) {
-    activeCounts.merge(
-        coordinator, change, (count, added) -> count + added == 0 ? null : count + added);
+  /**
+   * Once two coordinators are measured, an untried one counts as no faster. Otherwise each asker of an
+   * overloaded network would open connections to all of them.
+   */
+  private List<String> selectCheapest(List<String> names) {
+    long nowNanos = nanoClock.getAsLong();
+    double minDelayMillis = Double.MAX_VALUE;
+    int measuredCount = 0;
+    for (String name : names) {
+      Candidate candidate = getCandidate(name);
+      if (candidate.isMeasured) {
+        minDelayMillis = Math.min(minDelayMillis, candidate.getDelayMillis(nowNanos));
+        measuredCount++;
+      }
+    }
+    double[] costs = new double[names.size()];
+    double minCost = Double.MAX_VALUE;
+    for (int index = 0; index < costs.length; index++) {
+      Candidate candidate = getCandidate(names.get(index));
+      double delayMillis =
+          !candidate.isMeasured && measuredCount > 1 ? minDelayMillis : candidate.getDelayMillis(nowNanos);
+      costs[index] =
+          candidate.roundTripMillis
+              + Math.max(0, delayMillis - IGNORED_DELAY_MILLIS);
+      minCost = Math.min(minCost, costs[index]);
+    }
+    List<String> cheapest = new ArrayList<>();
+    for (int index = 0; index < costs.length; index++) {
+      if (costs[index] <= 1.5 * minCost + COST_TOLERANCE_MILLIS) {
+        cheapest.add(names.get(index));
+      }
+    }
+    return cheapest;
   }
 
-  private long computeScore(String coordinator) {
-    return new SplittableRandom(((long) asker.hashCode() << Integer.SIZE) + coordinator.hashCode())
+  private Candidate getCandidate(String name) {
+    return candidates.computeIfAbsent(name, _ -> new Candidate());
+  }
+
+  private static double convertToMillis(long nanos) {
+    return (double) nanos / TimeUnit.MILLISECONDS.toNanos(1);
+  }
+
+  private static double computeDecay(long elapsedNanos, double windowSeconds) {
+    return Math.exp(-convertToMillis(elapsedNanos) / 1_000 / windowSeconds);
+  }
+
+  private static long computeScore(String key, String coordinator) {
+    return new SplittableRandom(((long) key.hashCode() << Integer.SIZE) + coordinator.hashCode())
         .nextLong();
   }
 }

@@ -1,5 +1,6 @@
 package org.peerquery.coordinate;
 
+import java.util.concurrent.TimeoutException;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +31,13 @@ final class QueryForwarder implements AutoCloseable {
   private static final int MAX_SMALL_NETWORK_SIZE = 64;
 
   private static final long OVERLOAD_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private static final int MAX_TIMED_REPLY_BYTES = 64 << 10;
+
+  /** These failures carry no wait, and count as one of {@link #FAILURE_DELAY_NANOS}. */
+  private static final Set<ErrorCode> SLOW_CODES = Set.of(ErrorCode.OVERLOADED, ErrorCode.DEADLINE_EXCEEDED);
+
+  private static final long FAILURE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
   private static final Set<ErrorCode> UNREACHABLE_CODES =
       Set.of(ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.MALFORMED_MESSAGE);
@@ -97,11 +105,11 @@ final class QueryForwarder implements AutoCloseable {
 
     void sendAttempt() {
       String untried =
-          ranking.chooseCoordinator(name -> !triedNames.contains(name) && isAlive(name));
+          ranking.chooseCoordinator(call.body().sql(), name -> !triedNames.contains(name) && isAlive(name));
       String chosen =
           untried != null
               ? untried
-              : ranking.chooseCoordinator(name -> !failedNames.contains(name) && isAlive(name));
+              : ranking.chooseCoordinator(call.body().sql(), name -> !failedNames.contains(name) && isAlive(name));
       if (chosen == null && wasRefusedRecently()) {
         response.completeExceptionally(
             new PeerQueryException(
@@ -124,19 +132,25 @@ final class QueryForwarder implements AutoCloseable {
               untried != null && !wasDeclined && ranking.getCoordinators().size() > 1,
               names.getId());
       triedNames.add(target);
+      long startNanos = System.nanoTime();
       CompletableFuture<QueryReply> reply =
           target.equals(transport.getLocalName())
-              ? host.coordinateLocalQuery(query, deadline)
+              ? enforceDeadline(host.coordinateQuery(query, deadline))
               : transport
                   .sendRequest(target, ForwardedQuery.TYPE, query.encodePayload(), deadline)
                   .thenApply(payload -> Messages.parseMessage(QueryReply.parser(), payload));
       ranking.addActiveCount(target, 1);
       var _ =
           reply
-              .thenCompose(received -> responseWriter.writeResponse(call, received, names))
+              .thenCompose(received -> {
+ recordDelay(target, received, System.nanoTime() - startNanos);
+ return enforceDeadline(responseWriter.writeResponse(call, received, names));})
               .whenComplete(
                   (written, failure) -> {
                     ranking.addActiveCount(target, -1);
+                    if (failure != null && SLOW_CODES.contains(QueryRouter.getErrorCode(failure)) && !deadline.isCancelled()) {
+                      ranking.recordDelay(target, FAILURE_DELAY_NANOS, 0);
+                    }
                     if (failure == null) {
                       response.complete(written);
                     } else if (chosen != null
@@ -148,6 +162,31 @@ final class QueryForwarder implements AutoCloseable {
                       response.completeExceptionally(failure);
                     }
                   });
+    }
+
+    /** A large reply's time in transit says nothing about the next one's. */
+    private void recordDelay(String target, QueryReply reply, long elapsedNanos) {
+      ranking.recordDelay(
+          target,
+          reply.getWaitNanos(),
+          reply.getSerializedSize() > MAX_TIMED_REPLY_BYTES ? 0 : elapsedNanos - reply.getServiceNanos());
+    }
+
+    /**
+     * Does for local work what the transport does for a request. A worker checks the deadline only
+     * between steps, and a step on a busy or cold JVM can overrun it.
+     */
+    private <T> CompletableFuture<T> enforceDeadline(CompletableFuture<T> work) {
+      return work.isDone() ? work : work.copy()
+          .orTimeout(deadline.getRemainingMillis(), TimeUnit.MILLISECONDS)
+          .exceptionallyCompose(
+              failure ->
+                  CompletableFuture.failedFuture(
+                      failure instanceof TimeoutException
+                          ? new PeerQueryException(
+                              ErrorCode.DEADLINE_EXCEEDED,
+                              "the query did not finish within timeout_ms; retry, or raise timeout_ms")
+                          : failure));
     }
 
     /** Returns whether another attempt could succeed. */

@@ -29,24 +29,26 @@ final class QueryPipeline {
   private final QueryExecutor executor;
   private final QueryCounters counters;
   private final QueryLog log = new QueryLog();
+  private final boolean logsAnswers;
   private volatile boolean hasAnswered;
   private final AnswerWriter answerWriter = new AnswerWriter();
 
   QueryPipeline(Dispatcher dispatcher, QueryCounters counters) {
-    this(new QueryParser(), new Planner(), dispatcher, counters);
+    this(new QueryParser(), new Planner(), dispatcher, counters, true);
   }
 
   private QueryPipeline(
-      QueryParser parser, Planner planner, Dispatcher dispatcher, QueryCounters counters) {
+      QueryParser parser, Planner planner, Dispatcher dispatcher, QueryCounters counters, boolean logsAnswers) {
+    this.logsAnswers = logsAnswers;
     this.parser = parser;
     this.planner = planner;
     this.executor = new QueryExecutor(dispatcher);
     this.counters = counters;
   }
 
-  /** Returns a pipeline that shares this one's planner, and none of its counters. */
+  /** Returns a pipeline that shares this one's planner, but neither counts nor logs its answers. */
   QueryPipeline withDispatcher(Dispatcher dispatcher) {
-    return new QueryPipeline(parser, planner, dispatcher, new QueryCounters());
+    return new QueryPipeline(parser, planner, dispatcher, new QueryCounters(), false);
   }
 
   void prepareGraph(MappingGraph graph) {
@@ -115,7 +117,9 @@ final class QueryPipeline {
   private void recordAnswer(QueryCall call, MappingGraph graph, Answer answer) {
     counters.addCount(answer.isComplete() ? Counter.ANSWERS_COMPLETE : Counter.ANSWERS_PARTIAL, 1);
     counters.addCount(Counter.ANSWER_ROWS, answer.rows().size());
-    log.logAnswer(call, graph.version(), answer.rows().size(), answer.unreached());
+    if (logsAnswers) {
+ log.logAnswer(call, graph.version(), answer.rows().size(), answer.unreached());
+}
   }
 
   private static void checkNotCancelled(Deadline deadline) {

@@ -30,6 +30,7 @@ public final class QueryRouter implements QueryService, AutoCloseable {
   private final CoordinatorHost host;
   private final QueryForwarder forwarder;
   private final CoordinatorRanking ranking;
+  private final DistanceProber prober;
   private final QueryCounters counters = new QueryCounters();
   private final QueryLog log = new QueryLog();
   private final AskerBackoff backoff = new AskerBackoff(System::nanoTime);
@@ -38,7 +39,8 @@ public final class QueryRouter implements QueryService, AutoCloseable {
       Transport transport, AddressBook addressBook, GraphSource graphs, Dispatcher dispatcher) {
     this.transport = transport;
     this.addressBook = addressBook;
-    this.ranking = new CoordinatorRanking(transport.getLocalName());
+    this.ranking = new CoordinatorRanking(transport.getLocalName(), System::nanoTime);
+    this.prober = new DistanceProber(transport, ranking);
     this.host =
         new CoordinatorHost(
             transport,
@@ -125,7 +127,9 @@ public final class QueryRouter implements QueryService, AutoCloseable {
                   }
                 }
               });
+      ranking.recordQuery();
       forwarder.forwardQuery(call, deadline, response);
+      prober.refreshDistances();
     } catch (RuntimeException e) {
       response.completeExceptionally(e);
     }
@@ -157,10 +161,8 @@ public final class QueryRouter implements QueryService, AutoCloseable {
     List<String> coordinators = ranking.updateMembers(addressBook);
     if (coordinators.contains(transport.getLocalName())) {
       var _ = getCoordinator().startWarmUp();
-    } else if (!coordinators.isEmpty()) {
-      // A peer that is seldom asked must not pay for a TLS handshake when it is.
-      transport.connectPeer(coordinators.getFirst());
     }
+    prober.refreshDistances();
   }
 
   private void recordEnd(@Nullable Throwable failure) {

@@ -1,5 +1,6 @@
 package org.peerquery.coordinate;
 
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -31,8 +32,9 @@ import org.peerquery.rewrite.SearchScheduler;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs queries that it derives from the mappings, without sending a message, so that the JIT has
- * compiled the planner, and its memos are filled, before users wait for them. It runs on the first
+ * Runs queries without sending a message, so that the JIT has compiled the planner, and its memos
+ * are filled, before users wait for them. It prefers the queries that this coordinator has just
+ * declined, and otherwise derives some from the mappings. It runs on the first
  * graph, and again whenever the mappings have doubled, as they do while a network is set up.
  */
 final class WarmUp {
@@ -65,6 +67,7 @@ final class WarmUp {
   private boolean running;
   private final CompletableFuture<@Nullable Void> firstRun = new CompletableFuture<>();
   private final CompletableFuture<@Nullable Void> readiness = new CompletableFuture<>();
+  private final AtomicReference<@Nullable QueryCall> declinedQuery = new AtomicReference<>();
   private volatile Deadline rampUpEnd = Deadline.afterMillis(0);
 
   private WarmUp(GraphSource graphs, Supplier<QueryPipeline> pipeline, Executor workers) {
@@ -89,6 +92,13 @@ final class WarmUp {
   /** Completes when the first run has ended, or has lasted {@link #BLOCKING_MILLIS}. */
   CompletableFuture<?> getReadiness() {
     return readiness;
+  }
+
+  /** Replaces any declined query that the warm-up has not yet taken. */
+  void offerDeclinedQuery(QueryCall call) {
+    if (!firstRun.isDone()) {
+      declinedQuery.set(call);
+    }
   }
 
   boolean isRampingUp() {
@@ -159,6 +169,7 @@ final class WarmUp {
 
   private void runQueries(MappingGraph graph) {
     try {
+      QueryPipeline offline = pipeline.get().withDispatcher(EMPTY_DISPATCHER);
       Random random = new Random(graph.version());
       List<Mapping> mappings = new ArrayList<>(graph.mappings().values());
       Collections.shuffle(mappings, random);
@@ -176,7 +187,7 @@ final class WarmUp {
             && !(blockingEnd.isExpired() && pipeline.get().hasAnsweredQueries())
             && !Thread.currentThread().isInterrupted()
             && !mapping.rules().isEmpty()) {
-          runTargetQueries(graph, mapping, random);
+          runTargetQueries(offline, graph, mapping, random);
         }
       }
     } finally {
@@ -196,8 +207,7 @@ final class WarmUp {
     firstRun.complete(null);
   }
 
-  private void runTargetQueries(MappingGraph graph, Mapping mapping, Random random) {
-    QueryPipeline offline = pipeline.get().withDispatcher(EMPTY_DISPATCHER);
+  private void runTargetQueries(QueryPipeline offline, MappingGraph graph, Mapping mapping, Random random) {
     Layout layout = graph.getLayout(mapping.target());
     List<Table> filled =
         mapping.rules().stream()
@@ -205,28 +215,35 @@ final class WarmUp {
             .distinct()
             .toList();
     for (int index = 0; index < QUERIES_PER_MAPPING; index++) {
-      String sql = deriveQuery(layout, filled, random);
-      if (sql != null) {
-        runQuery(offline, graph, mapping.target(), sql);
+      QueryCall call = declinedQuery.getAndSet(null);
+      if (call == null) {
+        String sql = deriveQuery(layout, filled, random);
+        call = sql == null ? null : createCall(mapping.target(), sql);
+      }
+      if (call != null) {
+        runQuery(offline, graph, call);
       }
     }
   }
 
-  private static void runQuery(
-      QueryPipeline offline, MappingGraph graph, String asker, String sql) {
+  private static QueryCall createCall(String asker, String sql) {
     QueryRequest request =
         new QueryRequest(QueryRequest.Kind.QUERY, asker, new byte[0], System.nanoTime(), false);
     QueryBody body =
         new QueryBody(sql, List.of("warm-up"), BLOCKING_MILLIS, OptionalLong.empty(), false);
+    return new QueryCall(0, request, body);
+  }
+
+  private static void runQuery(QueryPipeline offline, MappingGraph graph, QueryCall call) {
     try {
       offline.runQuery(
-          new QueryCall(0, request, body),
+          call,
           NetworkView.createView(graph, Manifests.EMPTY),
           Deadline.afterMillis(BLOCKING_MILLIS),
           SearchScheduler.IMMEDIATE,
           () -> {});
     } catch (PeerQueryException e) {
-      LoggerFactory.getLogger(WarmUp.class).debug("The warm-up query {} was refused", sql, e);
+      LoggerFactory.getLogger(WarmUp.class).debug("A warm-up query was refused with {}", e.getCode());
     }
   }
 

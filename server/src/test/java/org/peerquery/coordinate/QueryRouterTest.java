@@ -337,7 +337,7 @@ final class QueryRouterTest {
       node.publishAsCoordinator();
       node.waitUntilWarm();
     }
-    return new CoordinatorRanking("bonn")
+    return new CoordinatorRanking("bonn", System::nanoTime)
         .updateMembers(addressBook).stream()
             .map(name -> Objects.requireNonNull(nodes.get(name)))
             .toList();

@@ -42,6 +42,7 @@ public final class AdmissionController {
   private volatile double queriesPerSecond;
 
   private volatile double startDelayNanos;
+  private volatile double meanWaitNanos;
   private long lastFinishNanos = System.nanoTime();
   private volatile long lateReadEndNanos = System.nanoTime();
 
@@ -54,9 +55,15 @@ public final class AdmissionController {
 
   /** Returns a permit that must be closed, or fails with {@code OVERLOADED}. */
   public CompletableFuture<Permit> admitQuery(String asker, Deadline deadline) {
+    long arrivalNanos = System.nanoTime();
     return queries
         .acquirePermit(asker, QueryBudget.computeQueueMillis(deadline))
-        .thenApply(_ -> new Permit(asker, deadline));
+        .thenApply(_ -> new Permit(asker, deadline, arrivalNanos));
+  }
+
+  /** Returns how long the queries of about the last 2 s have waited for a permit or a core. */
+  public long getMeanWaitNanos() {
+    return (long) meanWaitNanos;
   }
 
   /** Returns whether no search and few queries run. */
@@ -87,7 +94,7 @@ public final class AdmissionController {
     startDelayNanos = startDelayNanos + START_DELAY_WEIGHT * (delayNanos - startDelayNanos);
   }
 
-  private synchronized void recordFinish() {
+  private synchronized void recordFinish(long waitNanos) {
     long nowNanos = System.nanoTime();
     double decay =
         Math.exp(
@@ -95,6 +102,7 @@ public final class AdmissionController {
                 / TimeUnit.SECONDS.toNanos(THROUGHPUT_WINDOW_SECONDS));
     lastFinishNanos = nowNanos;
     queriesPerSecond = decay * queriesPerSecond + 1.0 / THROUGHPUT_WINDOW_SECONDS;
+    meanWaitNanos = meanWaitNanos + (waitNanos - meanWaitNanos) / (queriesPerSecond * THROUGHPUT_WINDOW_SECONDS);
   }
 
   private int computeLimit(double targetLatencySeconds, int minLimit) {
@@ -110,18 +118,22 @@ public final class AdmissionController {
     private final String asker;
     private final Deadline deadline;
     private final long grantNanos = System.nanoTime();
+    private long waitNanos;
     private boolean isSuspended;
     private boolean hasSearched;
     private boolean isLarge;
 
-    private Permit(String asker, Deadline deadline) {
+    private Permit(String asker, Deadline deadline, long arrivalNanos) {
+      waitNanos = grantNanos - arrivalNanos;
       this.asker = asker;
       this.deadline = deadline;
     }
 
     /** Records that the query's thread has got a core. */
     public void recordStart() {
-      recordStartDelay(System.nanoTime() - grantNanos);
+      long delayNanos = System.nanoTime() - grantNanos;
+      waitNanos += delayNanos;
+      recordStartDelay(delayNanos);
     }
 
     /** A query resumes without waiting, because its work so far would be lost by a refusal. */
@@ -148,8 +160,13 @@ public final class AdmissionController {
       if (hasSearched) {
         searches.forcePermit(asker);
       } else {
-        awaitPermit(
-            searches, "more queries of new shapes are arriving than can be planned; retry later");
+        long startNanos = System.nanoTime();
+        try {
+          awaitPermit(
+              searches, "more queries of new shapes are arriving than can be planned; retry later");
+        } finally {
+          waitNanos += System.nanoTime() - startNanos;
+        }
         hasSearched = true;
       }
       try {
@@ -171,7 +188,7 @@ public final class AdmissionController {
 
     @Override
     public void close() {
-      recordFinish();
+      recordFinish(waitNanos);
       setSuspended(true);
       if (isLarge) {
         largeQueries.releasePermit(asker);
