@@ -89,7 +89,11 @@ public final class Conversion {
   @Nullable Domain[] findPreimages(Domain domain) {
     int slot = (termHash + System.identityHashCode(domain)) & (RECENT_PREIMAGES.length - 1);
     Preimages known = RECENT_PREIMAGES[slot];
-    if (known == null || known.domain() != domain || !known.term().equals(output.term())) {
+    // Guards add arguments, so conversions with one term can differ in their arity.
+    if (known == null
+        || known.domain() != domain
+        || known.byArgument().length != arity
+        || !known.term().equals(output.term())) {
       @Nullable Domain[] byArgument = new Domain[arity];
       if (isReversible) {
         DomainPushdown.pushDomain(output.term(), domain, byArgument);
