@@ -1,6 +1,5 @@
 package org.peerquery.rewrite;
 
-import java.util.stream.IntStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -9,6 +8,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.rewrite.graph.CompiledGraph;
 import org.peerquery.rewrite.unfold.Workspace;
@@ -55,29 +56,34 @@ final class ExclusionFinder {
   /** A filter comes first, because the rows behind it would arrive without it. */
   private void blameStops(List<Stop> stops) {
     Workspace workspace = new Workspace();
-    List<Visit> visits =
+    List<Stop> hidingStops =
         stops.stream()
             .filter(stop -> hidesUninvolvedPeer(stop.edge().source().getPeerIndex()))
-            .map(
-                stop ->
-                    new Visit(
-                        stop.edge().source().getPeerIndex(),
-                        stop.explainStop(graph.getGraph(), workspace)))
             .toList();
-    BitSet expanded = new BitSet();
-    for (Exclusion.Reason reason : List.of(Exclusion.Reason.FILTERED, Exclusion.Reason.UNMAPPED)) {
-      ArrayDeque<Visit> pending =
-          new ArrayDeque<>(
-              visits.stream().filter(visit -> visit.cause().reason() == reason).toList());
-      for (Visit visit = pending.poll(); visit != null; visit = pending.poll()) {
-        if (!expanded.get(visit.peerIndex())) {
-          expanded.set(visit.peerIndex());
-          causes[visit.peerIndex()] = visit.cause();
-          for (CompiledGraph.Edge edge : graph.listIncomingEdges(visit.peerIndex())) {
-            if (!involvedPeers.get(edge.source().getPeerIndex())) {
-              pending.add(new Visit(edge.source().getPeerIndex(), visit.cause()));
-            }
-          }
+    spreadCauses(hidingStops, stop -> stop.findFilter(workspace));
+    spreadCauses(hidingStops, stop -> stop.explainUnmapped(graph.getGraph()));
+  }
+
+  /**
+   * Gives each peer without a cause that of the nearest stop. It calls {@code explainer} only for a
+   * stop that a peer's cause may come from.
+   */
+  private void spreadCauses(List<Stop> stops, Function<Stop, @Nullable Exclusion> explainer) {
+    ArrayDeque<Visit> pending = new ArrayDeque<>();
+    for (Stop stop : stops) {
+      int source = stop.edge().source().getPeerIndex();
+      Exclusion cause = causes[source] == null ? explainer.apply(stop) : null;
+      if (cause != null) {
+        causes[source] = cause;
+        pending.add(new Visit(source, cause));
+      }
+    }
+    for (Visit visit = pending.poll(); visit != null; visit = pending.poll()) {
+      for (CompiledGraph.Edge edge : graph.listIncomingEdges(visit.peerIndex())) {
+        int source = edge.source().getPeerIndex();
+        if (!involvedPeers.get(source) && causes[source] == null) {
+          causes[source] = visit.cause();
+          pending.add(new Visit(source, visit.cause()));
         }
       }
     }
@@ -115,7 +121,8 @@ final class ExclusionFinder {
   }
 
   private boolean hasUnexplainedPeer() {
-    return IntStream.range(0, causes.length).anyMatch(index -> causes[index] == null && !involvedPeers.get(index));
+    return IntStream.range(0, causes.length)
+        .anyMatch(index -> causes[index] == null && !involvedPeers.get(index));
   }
 
   private List<Exclusion> groupPeers() {

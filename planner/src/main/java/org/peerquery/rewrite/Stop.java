@@ -54,8 +54,8 @@ record Stop(
         reachesStoredRows);
   }
 
-  /** Returns the cause as an exclusion without peers. */
-  Exclusion explainStop(MappingGraph graph, Workspace workspace) {
+  /** Returns the cause as an exclusion without peers if it is a filter, or else null. */
+  @Nullable Exclusion findFilter(Workspace workspace) {
     if (reachesStoredRows) {
       return createExclusion(
           Exclusion.Reason.FILTERED,
@@ -73,7 +73,13 @@ record Stop(
                 + (rule.getLine() == 0 ? "" : ", in or beside the rule on line " + rule.getLine()));
       }
     }
-    for (Factor factor : factors) {
+    return null;
+  }
+
+  /** Returns the cause of a stop that is no filter, as an exclusion without peers. */
+  Exclusion explainUnmapped(MappingGraph graph) {
+    Transition transition = Objects.requireNonNull(edge.transition());
+    for (Factor factor : goal.getFactors()) {
       String missing = describeUnfilledPart(factor.getGoal().required(), transition, graph);
       if (missing != null) {
         return createExclusion(Exclusion.Reason.UNMAPPED, missing);

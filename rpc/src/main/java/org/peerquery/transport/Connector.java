@@ -1,20 +1,20 @@
 package org.peerquery.transport;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.function.LongConsumer;
-import io.netty.channel.ChannelFutureListener;
-import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ConnectTimeoutException;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.security.TlsContexts;
 import org.peerquery.transport.MessageStream.CloseReason;
@@ -68,7 +68,11 @@ final class Connector {
         member,
         address -> {
           ChannelFuture attempt =
-              openChannel(address, _ -> {}, roundTripNanos::complete, roundTripNanos::completeExceptionally);
+              openChannel(
+                  address,
+                  _ -> {},
+                  roundTripNanos::complete,
+                  roundTripNanos::completeExceptionally);
           attempt.addListener(ChannelFutureListener.CLOSE);
         });
   }
@@ -114,7 +118,9 @@ final class Connector {
             nanos -> connection.getWatch().recordRoundTrip(TimeUnit.NANOSECONDS.toMillis(nanos)),
             error ->
                 connection.closeConnection(
-                    error instanceof ConnectTimeoutException ? CloseReason.SILENT : CloseReason.REFUSED,
+                    error instanceof ConnectTimeoutException
+                        ? CloseReason.SILENT
+                        : CloseReason.REFUSED,
                     String.valueOf(error.getMessage())));
   }
 

@@ -46,7 +46,8 @@ final class FragmentCodec {
     inflater.setInput(fragment);
     try {
       int length =
-          inflater.inflate(payload, offset, Math.min(Frame.FRAGMENT_BYTES, payload.length - offset));
+          inflater.inflate(
+              payload, offset, Math.min(Frame.FRAGMENT_BYTES, payload.length - offset));
       if (!inflater.finished()) {
         throw Frame.createError("a compressed fragment is incomplete or too long");
       }

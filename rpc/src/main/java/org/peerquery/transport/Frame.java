@@ -50,7 +50,13 @@ record Frame(Kind kind, int typeCode, int requestId, int timeoutMillis, byte[] p
   }
 
   /** The fields that decide whether a frame is accepted, known before its payload arrives. */
-  record Header(Kind kind, int typeCode, int requestId, int timeoutMillis, int payloadLength, boolean isFragmented) {
+  record Header(
+      Kind kind,
+      int typeCode,
+      int requestId,
+      int timeoutMillis,
+      int payloadLength,
+      boolean isFragmented) {
     @SuppressWarnings("EnumOrdinal") // The protocol version covers the order of the kinds.
     byte[] encodeHeader() {
       byte[] bytes = new byte[HEADER_BYTES];
@@ -65,8 +71,8 @@ record Frame(Kind kind, int typeCode, int requestId, int timeoutMillis, byte[] p
   }
 
   /**
-   * Returns whether a payload of {@code length} may be sent within one of {@code startedLength}. All
-   * unfinished payloads of a connection then take at most 4/3 of the first, plus one fragment.
+   * Returns whether a payload of {@code length} may be sent within one of {@code startedLength}.
+   * All unfinished payloads of a connection then take at most 4/3 of the first, plus one fragment.
    */
   static boolean mayInterrupt(int length, int startedLength) {
     return startedLength > FRAGMENT_BYTES && length <= Math.max(FRAGMENT_BYTES, startedLength / 4);
@@ -102,7 +108,13 @@ record Frame(Kind kind, int typeCode, int requestId, int timeoutMillis, byte[] p
       throw createError(
           "invalid header with kind " + kind + ", type " + typeCode + " and length " + length);
     }
-    return new Header(KINDS[kind], typeCode, readInt(bytes, 3), readInt(bytes, 7), length, (bytes[1] & FRAGMENTED_BIT) != 0);
+    return new Header(
+        KINDS[kind],
+        typeCode,
+        readInt(bytes, 3),
+        readInt(bytes, 7),
+        length,
+        (bytes[1] & FRAGMENTED_BIT) != 0);
   }
 
   static PeerQueryException createError(String problem) {

@@ -10,7 +10,9 @@ final class FrameReader {
   interface Listener {
     boolean isOpen();
 
-    /** Returns whether to read the payload. If not, it closes or later calls {@link #resumeReading}. */
+    /**
+     * Returns whether to read the payload. If not, it closes or later calls {@link #resumeReading}.
+     */
     boolean admitFrame(Frame.Header header);
 
     /** Called when the bytes received so far end within a frame. */
@@ -90,7 +92,12 @@ final class FrameReader {
         }
       }
       Frame frame =
-          new Frame(header.kind(), header.typeCode(), header.requestId(), header.timeoutMillis(), payload);
+          new Frame(
+              header.kind(),
+              header.typeCode(),
+              header.requestId(),
+              header.timeoutMillis(),
+              payload);
       boolean isFragmented = header.isFragmented();
       readLength = 0;
       header = null;
@@ -117,7 +124,8 @@ final class FrameReader {
       }
       return true;
     }
-    if (partial != null && !Frame.mayInterrupt(next.payloadLength(), partial.frame.payload().length)) {
+    if (partial != null
+        && !Frame.mayInterrupt(next.payloadLength(), partial.frame.payload().length)) {
       throw Frame.createError("a frame is too long to interrupt the one before it");
     }
     return listener.admitFrame(next);

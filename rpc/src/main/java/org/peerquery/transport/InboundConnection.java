@@ -133,7 +133,8 @@ final class InboundConnection extends Connection {
           closeChannel();
         }
       }
-      case PONG, RESPONSE, ERROR, FRAGMENT, DEFLATED_FRAGMENT -> throw Frame.createError("unexpected " + frame.kind());
+      case PONG, RESPONSE, ERROR, FRAGMENT, DEFLATED_FRAGMENT ->
+          throw Frame.createError("unexpected " + frame.kind());
     }
     if (!isMember) {
       acceptor.reserveNonMemberBytes(this, reader.countPartialBytes());
@@ -193,7 +194,9 @@ final class InboundConnection extends Connection {
 
       return false;
     }
-    if (isTooLarge || !acceptor.reserveNonMemberBytes(this, reader.countPartialBytes() + header.payloadLength())) {
+    if (isTooLarge
+        || !acceptor.reserveNonMemberBytes(
+            this, reader.countPartialBytes() + header.payloadLength())) {
       closeChannel();
       return false;
     }

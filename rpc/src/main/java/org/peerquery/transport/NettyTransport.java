@@ -43,7 +43,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
             eventLoops.next(),
             new TrafficMeter(),
             new TlsBuffers(),
- new FragmentCodec(),
+            new FragmentCodec(),
             new ReplyBudget(REPLY_BUDGET_BYTES),
             new MismatchLog());
     server = new TransportServer(context, acceptor);

@@ -228,7 +228,8 @@ final class OutboundConnection extends Connection {
       case STREAM_DATA ->
           Objects.requireNonNull(streamListeners.get(frame.typeCode()), "stream listener")
               .handleData(frame.payload());
-      case PING, REQUEST, CANCEL, MESSAGE, FRAGMENT, DEFLATED_FRAGMENT -> throw Frame.createError("unexpected " + frame.kind());
+      case PING, REQUEST, CANCEL, MESSAGE, FRAGMENT, DEFLATED_FRAGMENT ->
+          throw Frame.createError("unexpected " + frame.kind());
     }
   }
 

@@ -60,7 +60,9 @@ final class SendQueue {
   void addFrame(Frame frame, boolean mayCompress) {
     Entry entry =
         new Entry(
-            frame, nextSequenceNumber++, mayCompress && frame.payload().length >= MIN_COMPRESSED_BYTES);
+            frame,
+            nextSequenceNumber++,
+            mayCompress && frame.payload().length >= MIN_COMPRESSED_BYTES);
     Entry previous = lastEntriesByLane.put(frame.getLane(), entry);
     if (previous == null) {
       readyEntries.put(entry.sequenceNumber, entry);
@@ -84,7 +86,8 @@ final class SendQueue {
         && position + 2 * Frame.HEADER_BYTES + Frame.FRAGMENT_BYTES <= TlsBuffers.TRANSFER_BYTES) {
       Entry next = pollReadyEntry();
       if (next != null) {
-        boolean isFragmented = next.compresses || next.frame.payload().length > Frame.FRAGMENT_BYTES;
+        boolean isFragmented =
+            next.compresses || next.frame.payload().length > Frame.FRAGMENT_BYTES;
         writeHeader(next.frame.createHeader(isFragmented));
         if (!isFragmented) {
           writeBytes(next.frame.payload(), 0, next.frame.payload().length);
@@ -118,7 +121,8 @@ final class SendQueue {
   private int writeFragment(Entry entry) {
     byte[] payload = entry.frame.payload();
     int length = Math.min(Frame.FRAGMENT_BYTES, payload.length - entry.sentLength);
-    int deflatedLength = entry.compresses ? codec.deflateFragment(payload, entry.sentLength, length) : 0;
+    int deflatedLength =
+        entry.compresses ? codec.deflateFragment(payload, entry.sentLength, length) : 0;
     // After one incompressible fragment, as of a Bloom filter, the rest is not tried.
     entry.compresses = deflatedLength > 0;
     if (entry.compresses) {

@@ -54,7 +54,9 @@ final class SilenceDetector {
    * waiting longer for a flapping peer would delay every query.
    */
   private void recordPingDelay(Watch watch, long delayMillis) {
-    if (delayMillis > 0 && watch.silentMillis < OutageHistory.MIN_OUTAGE_MILLIS && !watch.outages.isFlapping()) {
+    if (delayMillis > 0
+        && watch.silentMillis < OutageHistory.MIN_OUTAGE_MILLIS
+        && !watch.outages.isFlapping()) {
       watch.allowance.raiseTo(Math.min(4 * delayMillis, MAX_LOAD_ALLOWANCE_MILLIS));
       if (lastLateWatch != null && lastLateWatch != watch) {
         sharedAllowance.raiseTo(
@@ -142,7 +144,9 @@ final class SilenceDetector {
       }
     }
 
-    /** Records the round trip of the TCP handshake, which the other kernel answers without delay. */
+    /**
+     * Records the round trip of the TCP handshake, which the other kernel answers without delay.
+     */
     void recordRoundTrip(long millis) {
       roundTripMillis = millis;
     }
@@ -189,7 +193,9 @@ final class SilenceDetector {
       long limitMillis =
           SILENCE_LIMIT_MILLIS
               + Math.max(allowance.getMillis(), sharedAllowance.getMillis())
-              + (isCold && !(isEstablished && outages.isFlapping()) ? COLD_ALLOWANCE_MILLIS + 3 * roundTripMillis : roundTripMillis);
+              + (isCold && !(isEstablished && outages.isFlapping())
+                  ? COLD_ALLOWANCE_MILLIS + 3 * roundTripMillis
+                  : roundTripMillis);
       if (silentMillis >= limitMillis) {
         isSuspected = true;
         suspectedMillis = 0;

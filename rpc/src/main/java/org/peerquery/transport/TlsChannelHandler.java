@@ -1,6 +1,5 @@
 package org.peerquery.transport;
 
-import java.net.InetSocketAddress;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -8,8 +7,8 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.security.cert.X509Certificate;
-import java.util.ArrayDeque;
 import java.util.Objects;
 import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +31,8 @@ abstract class TlsChannelHandler extends ChannelInboundHandlerAdapter {
    * Off, because on loopback compression costs CPU and saves no time. Set it where a tunnel or a
    * proxy on this host carries the connections. See journal/large-messages.md.
    */
-  private static final boolean COMPRESSES_ON_LOOPBACK = Boolean.getBoolean("peerquery.compressOnLoopback");
+  private static final boolean COMPRESSES_ON_LOOPBACK =
+      Boolean.getBoolean("peerquery.compressOnLoopback");
 
   private static final int MAX_WRITES_PER_TURN = 8;
 
@@ -152,7 +152,10 @@ abstract class TlsChannelHandler extends ChannelInboundHandlerAdapter {
   @Override
   public void channelActive(ChannelHandlerContext handlerContext) throws IOException {
     isOpen = true;
-    compresses = COMPRESSES_ON_LOOPBACK || !(getChannel().remoteAddress() instanceof InetSocketAddress remote && remote.getAddress().isLoopbackAddress());
+    compresses =
+        COMPRESSES_ON_LOOPBACK
+            || !(getChannel().remoteAddress() instanceof InetSocketAddress remote
+                && remote.getAddress().isLoopbackAddress());
     if (channel instanceof EpollSocketChannel epollChannel) {
       // No frame can overtake what the kernel holds, which is megabytes by default.
       epollChannel.config().setTcpNotSentLowAt(Frame.FRAGMENT_BYTES);

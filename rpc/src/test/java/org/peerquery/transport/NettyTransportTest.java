@@ -286,7 +286,8 @@ class NettyTransportTest {
                 1,
                 60_000,
                 new byte[Transport.MAX_JOIN_PAYLOAD_BYTES])
-            .createHeader(false).encodeHeader();
+            .createHeader(false)
+            .encodeHeader();
     CountDownLatch firstClose = new CountDownLatch(1);
     // Sixteen fill the buffer, so the first close shows that it is full.
     for (int index = 0; index < 17; index++) {

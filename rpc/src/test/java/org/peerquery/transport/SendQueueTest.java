@@ -73,7 +73,8 @@ class SendQueueTest implements FrameReader.Listener {
       byte[] header = createFrame(0, length, true).createHeader(true).encodeHeader();
       FrameReader reader = new FrameReader(this, codec);
       reader.readBytes(header, header.length);
-      assertThatThrownBy(() -> reader.readBytes(header, header.length)).hasMessageContaining("interrupt");
+      assertThatThrownBy(() -> reader.readBytes(header, header.length))
+          .hasMessageContaining("interrupt");
     }
   }
 
@@ -151,6 +152,7 @@ class SendQueueTest implements FrameReader.Listener {
         .collect(
             Collectors.groupingBy(
                 Frame::getLane,
-                Collectors.mapping(frame -> Arrays.hashCode(frame.payload()), Collectors.toList())));
+                Collectors.mapping(
+                    frame -> Arrays.hashCode(frame.payload()), Collectors.toList())));
   }
 }

@@ -1,8 +1,6 @@
 package org.peerquery.coordinate;
 
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.coordinate.admission.RequestMemory;
@@ -65,7 +63,8 @@ final class CoordinatorHost implements AutoCloseable {
     long startNanos = System.nanoTime();
     Coordinator running = getCoordinator();
     return running
-        .submitQuery(query.call(), query.mayDecline(), QueryBudget.createCoordinatorDeadline(deadline))
+        .submitQuery(
+            query.call(), query.mayDecline(), QueryBudget.createCoordinatorDeadline(deadline))
         .thenApply(
             reply ->
                 reply.toBuilder()

@@ -95,7 +95,8 @@ final class CoordinatorRanking {
   synchronized void recordQuery() {
     long nowNanos = nanoClock.getAsLong();
     queriesPerSecond =
-        queriesPerSecond * computeDecay(nowNanos - lastQueryNanos, RATE_WINDOW_SECONDS) + 1 / RATE_WINDOW_SECONDS;
+        queriesPerSecond * computeDecay(nowNanos - lastQueryNanos, RATE_WINDOW_SECONDS)
+            + 1 / RATE_WINDOW_SECONDS;
     lastQueryNanos = nowNanos;
   }
 
@@ -104,8 +105,8 @@ final class CoordinatorRanking {
   }
 
   /**
-   * Records how long a query waited at {@code coordinator}, and how long it was in transit there and
-   * back. The first transit is ignored, because it includes the TLS handshake.
+   * Records how long a query waited at {@code coordinator}, and how long it was in transit there
+   * and back. The first transit is ignored, because it includes the TLS handshake.
    */
   synchronized void recordDelay(String coordinator, long waitNanos, long transitNanos) {
     Candidate candidate = getCandidate(coordinator);
@@ -125,30 +126,33 @@ final class CoordinatorRanking {
   }
 
   /**
-   * Returns the coordinator for {@code sql} among those that are {@code eligible}, or null. It skips
-   * one at which this asker's active queries have reached the spill threshold. A network has many
-   * coordinators when each has few cores, so the threshold falls with their number.
+   * Returns the coordinator for {@code sql} among those that are {@code eligible}, or null. It
+   * skips one at which this asker's active queries have reached the spill threshold. A network has
+   * many coordinators when each has few cores, so the threshold falls with their number.
    */
   synchronized @Nullable String chooseCoordinator(String sql, Predicate<String> eligible) {
     List<String> choices = selectCheapest(coordinators.stream().filter(eligible).toList());
     if (choices.isEmpty()) {
       return null;
     }
-    int spreadCount = Math.min(choices.size(), 1 + (int) (queriesPerSecond / QUERIES_PER_SECOND_STEP));
+    int spreadCount =
+        Math.min(choices.size(), 1 + (int) (queriesPerSecond / QUERIES_PER_SECOND_STEP));
     choices.subList(0, spreadCount).sort(Comparator.comparingLong(name -> computeScore(sql, name)));
     int spillThreshold =
-        Math.clamp(FULL_SPREAD_COUNT / coordinators.size(), MIN_SPILL_THRESHOLD, MAX_SPILL_THRESHOLD);
+        Math.clamp(
+            FULL_SPREAD_COUNT / coordinators.size(), MIN_SPILL_THRESHOLD, MAX_SPILL_THRESHOLD);
     for (String name : choices) {
       if (getCandidate(name).activeCount < spillThreshold) {
         return name;
       }
     }
-    return Collections.min(choices, Comparator.comparingInt(name -> getCandidate(name).activeCount));
+    return Collections.min(
+        choices, Comparator.comparingInt(name -> getCandidate(name).activeCount));
   }
 
   /**
-   * Once two coordinators are measured, an untried one counts as no faster. Otherwise each asker of an
-   * overloaded network would open connections to all of them.
+   * Once two coordinators are measured, an untried one counts as no faster. Otherwise each asker of
+   * an overloaded network would open connections to all of them.
    */
   private List<String> selectCheapest(List<String> names) {
     long nowNanos = nanoClock.getAsLong();
@@ -166,10 +170,10 @@ final class CoordinatorRanking {
     for (int index = 0; index < costs.length; index++) {
       Candidate candidate = getCandidate(names.get(index));
       double delayMillis =
-          !candidate.isMeasured && measuredCount > 1 ? minDelayMillis : candidate.getDelayMillis(nowNanos);
-      costs[index] =
-          candidate.roundTripMillis
-              + Math.max(0, delayMillis - IGNORED_DELAY_MILLIS);
+          !candidate.isMeasured && measuredCount > 1
+              ? minDelayMillis
+              : candidate.getDelayMillis(nowNanos);
+      costs[index] = candidate.roundTripMillis + Math.max(0, delayMillis - IGNORED_DELAY_MILLIS);
       minCost = Math.min(minCost, costs[index]);
     }
     List<String> cheapest = new ArrayList<>();

@@ -23,7 +23,9 @@ final class DistanceProber {
     this.ranking = ranking;
   }
 
-  /** Starts the probes if the coordinators have changed, or the last results are old or incomplete. */
+  /**
+   * Starts the probes if the coordinators have changed, or the last results are old or incomplete.
+   */
   synchronized void refreshDistances() {
     List<String> coordinators = ranking.getCoordinators();
     if (coordinators.equals(probedCoordinators) && !nextProbe.isExpired()) {
@@ -32,7 +34,10 @@ final class DistanceProber {
     probedCoordinators = coordinators;
     nextProbe = Deadline.afterMillis(RETRY_MILLIS);
     var _ =
-        CompletableFuture.allOf(coordinators.stream().map(this::probeCoordinator).toArray(CompletableFuture<?>[]::new))
+        CompletableFuture.allOf(
+                coordinators.stream()
+                    .map(this::probeCoordinator)
+                    .toArray(CompletableFuture<?>[]::new))
             .whenComplete(
                 (_, failure) -> {
                   if (failure == null) {

@@ -1,10 +1,10 @@
 package org.peerquery.coordinate;
 
-import java.util.concurrent.TimeoutException;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.peerquery.coordinate.QueryCounters.Counter;
 import org.peerquery.coordinate.coverage.NameTable;
 import org.peerquery.model.Deadline;
@@ -35,7 +35,8 @@ final class QueryForwarder implements AutoCloseable {
   private static final int MAX_TIMED_REPLY_BYTES = 64 << 10;
 
   /** These failures carry no wait, and count as one of {@link #FAILURE_DELAY_NANOS}. */
-  private static final Set<ErrorCode> SLOW_CODES = Set.of(ErrorCode.OVERLOADED, ErrorCode.DEADLINE_EXCEEDED);
+  private static final Set<ErrorCode> SLOW_CODES =
+      Set.of(ErrorCode.OVERLOADED, ErrorCode.DEADLINE_EXCEEDED);
 
   private static final long FAILURE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
@@ -105,11 +106,13 @@ final class QueryForwarder implements AutoCloseable {
 
     void sendAttempt() {
       String untried =
-          ranking.chooseCoordinator(call.body().sql(), name -> !triedNames.contains(name) && isAlive(name));
+          ranking.chooseCoordinator(
+              call.body().sql(), name -> !triedNames.contains(name) && isAlive(name));
       String chosen =
           untried != null
               ? untried
-              : ranking.chooseCoordinator(call.body().sql(), name -> !failedNames.contains(name) && isAlive(name));
+              : ranking.chooseCoordinator(
+                  call.body().sql(), name -> !failedNames.contains(name) && isAlive(name));
       if (chosen == null && wasRefusedRecently()) {
         response.completeExceptionally(
             new PeerQueryException(
@@ -142,13 +145,17 @@ final class QueryForwarder implements AutoCloseable {
       ranking.addActiveCount(target, 1);
       var _ =
           reply
-              .thenCompose(received -> {
- recordDelay(target, received, System.nanoTime() - startNanos);
- return enforceDeadline(responseWriter.writeResponse(call, received, names));})
+              .thenCompose(
+                  received -> {
+                    recordDelay(target, received, System.nanoTime() - startNanos);
+                    return enforceDeadline(responseWriter.writeResponse(call, received, names));
+                  })
               .whenComplete(
                   (written, failure) -> {
                     ranking.addActiveCount(target, -1);
-                    if (failure != null && SLOW_CODES.contains(QueryRouter.getErrorCode(failure)) && !deadline.isCancelled()) {
+                    if (failure != null
+                        && SLOW_CODES.contains(QueryRouter.getErrorCode(failure))
+                        && !deadline.isCancelled()) {
                       ranking.recordDelay(target, FAILURE_DELAY_NANOS, 0);
                     }
                     if (failure == null) {
@@ -169,7 +176,9 @@ final class QueryForwarder implements AutoCloseable {
       ranking.recordDelay(
           target,
           reply.getWaitNanos(),
-          reply.getSerializedSize() > MAX_TIMED_REPLY_BYTES ? 0 : elapsedNanos - reply.getServiceNanos());
+          reply.getSerializedSize() > MAX_TIMED_REPLY_BYTES
+              ? 0
+              : elapsedNanos - reply.getServiceNanos());
     }
 
     /**
@@ -177,16 +186,18 @@ final class QueryForwarder implements AutoCloseable {
      * between steps, and a step on a busy or cold JVM can overrun it.
      */
     private <T> CompletableFuture<T> enforceDeadline(CompletableFuture<T> work) {
-      return work.isDone() ? work : work.copy()
-          .orTimeout(deadline.getRemainingMillis(), TimeUnit.MILLISECONDS)
-          .exceptionallyCompose(
-              failure ->
-                  CompletableFuture.failedFuture(
-                      failure instanceof TimeoutException
-                          ? new PeerQueryException(
-                              ErrorCode.DEADLINE_EXCEEDED,
-                              "the query did not finish within timeout_ms; retry, or raise timeout_ms")
-                          : failure));
+      return work.isDone()
+          ? work
+          : work.copy()
+              .orTimeout(deadline.getRemainingMillis(), TimeUnit.MILLISECONDS)
+              .exceptionallyCompose(
+                  failure ->
+                      CompletableFuture.failedFuture(
+                          failure instanceof TimeoutException
+                              ? new PeerQueryException(
+                                  ErrorCode.DEADLINE_EXCEEDED,
+                                  "the query did not finish within timeout_ms; retry, or raise timeout_ms")
+                              : failure));
     }
 
     /** Returns whether another attempt could succeed. */

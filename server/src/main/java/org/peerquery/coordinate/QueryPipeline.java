@@ -38,7 +38,11 @@ final class QueryPipeline {
   }
 
   private QueryPipeline(
-      QueryParser parser, Planner planner, Dispatcher dispatcher, QueryCounters counters, boolean logsAnswers) {
+      QueryParser parser,
+      Planner planner,
+      Dispatcher dispatcher,
+      QueryCounters counters,
+      boolean logsAnswers) {
     this.logsAnswers = logsAnswers;
     this.parser = parser;
     this.planner = planner;
@@ -118,8 +122,8 @@ final class QueryPipeline {
     counters.addCount(answer.isComplete() ? Counter.ANSWERS_COMPLETE : Counter.ANSWERS_PARTIAL, 1);
     counters.addCount(Counter.ANSWER_ROWS, answer.rows().size());
     if (logsAnswers) {
- log.logAnswer(call, graph.version(), answer.rows().size(), answer.unreached());
-}
+      log.logAnswer(call, graph.version(), answer.rows().size(), answer.unreached());
+    }
   }
 
   private static void checkNotCancelled(Deadline deadline) {

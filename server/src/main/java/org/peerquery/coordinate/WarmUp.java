@@ -1,6 +1,5 @@
 package org.peerquery.coordinate;
 
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -11,6 +10,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -34,8 +34,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Runs queries without sending a message, so that the JIT has compiled the planner, and its memos
  * are filled, before users wait for them. It prefers the queries that this coordinator has just
- * declined, and otherwise derives some from the mappings. It runs on the first
- * graph, and again whenever the mappings have doubled, as they do while a network is set up.
+ * declined, and otherwise derives some from the mappings. It runs on the first graph, and again
+ * whenever the mappings have doubled, as they do while a network is set up.
  */
 final class WarmUp {
   /** How long the warm-up runs although users' queries need this coordinator. */
@@ -207,7 +207,8 @@ final class WarmUp {
     firstRun.complete(null);
   }
 
-  private void runTargetQueries(QueryPipeline offline, MappingGraph graph, Mapping mapping, Random random) {
+  private void runTargetQueries(
+      QueryPipeline offline, MappingGraph graph, Mapping mapping, Random random) {
     Layout layout = graph.getLayout(mapping.target());
     List<Table> filled =
         mapping.rules().stream()
@@ -243,7 +244,8 @@ final class WarmUp {
           SearchScheduler.IMMEDIATE,
           () -> {});
     } catch (PeerQueryException e) {
-      LoggerFactory.getLogger(WarmUp.class).debug("A warm-up query was refused with {}", e.getCode());
+      LoggerFactory.getLogger(WarmUp.class)
+          .debug("A warm-up query was refused with {}", e.getCode());
     }
   }
 

@@ -40,7 +40,8 @@ class CoordinatorRankingTest {
     ranking.recordRoundTrip(ranked.get(1), 5 * MILLISECOND);
     ranking.recordRoundTrip(ranked.get(2), MILLISECOND);
     assertThat(listChoices()).containsExactly(ranked.get(1));
-    assertThat(ranking.chooseCoordinator("", ranked.getFirst()::equals)).isEqualTo(ranked.getFirst());
+    assertThat(ranking.chooseCoordinator("", ranked.getFirst()::equals))
+        .isEqualTo(ranked.getFirst());
   }
 
   @Test
@@ -79,7 +80,8 @@ class CoordinatorRankingTest {
         asker.recordQuery();
       }
       for (int text = 0; text < 100; text++) {
-        ratesByCoordinator.merge(asker.chooseCoordinator(rank + " " + text, _ -> true), rate / 100, Double::sum);
+        ratesByCoordinator.merge(
+            asker.chooseCoordinator(rank + " " + text, _ -> true), rate / 100, Double::sum);
       }
     }
     assertThat(Collections.max(ratesByCoordinator.values())).isLessThan(1.2 * 400 / 7);

@@ -102,7 +102,9 @@ public final class AdmissionController {
                 / TimeUnit.SECONDS.toNanos(THROUGHPUT_WINDOW_SECONDS));
     lastFinishNanos = nowNanos;
     queriesPerSecond = decay * queriesPerSecond + 1.0 / THROUGHPUT_WINDOW_SECONDS;
-    meanWaitNanos = meanWaitNanos + (waitNanos - meanWaitNanos) / (queriesPerSecond * THROUGHPUT_WINDOW_SECONDS);
+    meanWaitNanos =
+        meanWaitNanos
+            + (waitNanos - meanWaitNanos) / (queriesPerSecond * THROUGHPUT_WINDOW_SECONDS);
   }
 
   private int computeLimit(double targetLatencySeconds, int minLimit) {
