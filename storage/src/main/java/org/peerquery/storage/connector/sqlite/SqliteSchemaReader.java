@@ -1,5 +1,8 @@
 package org.peerquery.storage.connector.sqlite;
 
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -30,6 +33,10 @@ final class SqliteSchemaReader implements SchemaReader {
 
   private static final String BINARY = "BINARY";
   private static final String NOCASE = "NOCASE";
+
+  /** A step of a query plan whose only condition is one inequality. Group 1 names the index, if any. */
+  private static final Pattern OPEN_RANGE_SEARCH =
+      Pattern.compile("SEARCH .* USING (?:(?:COVERING )?INDEX (.*)|.*PRIMARY KEY) \\([^=<>]*[<>]\\?\\).*");
 
   private final Connection connection;
   private final boolean utf8;
@@ -100,11 +107,14 @@ final class SqliteSchemaReader implements SchemaReader {
     for (String[] row : columnRows) {
       String quoted = Jdbc.quoteIdentifier(row[0]);
       boolean soleKey = primaryKey.equals(List.of(row[0]));
-      String collation = view ? findIndexCollation(fromSql, quoted) : indexCollations.get(row[0]);
+      String viewCollation = view ? findIndexCollation(fromSql, quoted) : null;
+ boolean isSlow = viewCollation != null && searchesOpenRange(fromSql, quoted, viewCollation);
+ String collation = isSlow ? null : view ? viewCollation : indexCollations.get(row[0]);
       boolean indexed = collation != null || (soleKey && row[1].equals("INTEGER"));
       // The explicit collation selects the index, and replaces a collation that only the member's
       // application defines.
-      String probeSql = quoted + " COLLATE " + (collation == null ? BINARY : collation);
+      // A scalar subquery keeps the column's affinity, and makes SQLite scan the view once.
+ String probeSql = (isSlow ? "(SELECT " + quoted + ")" : quoted) + " COLLATE " + (collation == null ? BINARY : collation);
       columns.add(
           new StoredColumn(
               row[0],
@@ -180,20 +190,33 @@ final class SqliteSchemaReader implements SchemaReader {
   /** Returns the collation under which an equality on a view's column needs no scan, if any. */
   private @Nullable String findIndexCollation(String fromSql, String column) throws SQLException {
     for (String collation : List.of(BINARY, NOCASE)) {
-      String sql =
-          "EXPLAIN QUERY PLAN SELECT * FROM "
-              + fromSql
-              + " WHERE "
-              + column
-              + " COLLATE "
-              + collation
-              + " = ?";
-      if (Jdbc.queryRows(connection, sql, "").stream()
-          .noneMatch(step -> step[3].startsWith("SCAN") || step[3].contains("AUTOMATIC"))) {
+      if (explainLookup(fromSql, column, collation).stream()
+          .noneMatch(step -> step.startsWith("SCAN") || step.contains("AUTOMATIC"))) {
         return collation;
       }
     }
     return null;
+  }
+
+  /**
+   * Returns whether a lookup reads a full index from one end, as the search for an ancestor in a
+   * nested set does. That costs half a scan for each key.
+   */
+  private boolean searchesOpenRange(String fromSql, String column, String collation) throws SQLException {
+    for (String step : explainLookup(fromSql, column, collation)) {
+      Matcher search = OPEN_RANGE_SEARCH.matcher(step);
+      if (search.matches() && (search.group(1) == null || Jdbc.queryRows(connection,
+          "SELECT 1 FROM sqlite_schema s, pragma_index_list(s.tbl_name) i WHERE s.name = ? AND i.name = s.name AND i.partial",
+          search.group(1)).isEmpty())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private List<String> explainLookup(String fromSql, String column, String collation) throws SQLException {
+    String sql = "EXPLAIN QUERY PLAN SELECT * FROM %s WHERE %s COLLATE %s = ?".formatted(fromSql, column, collation);
+    return Jdbc.queryRows(connection, sql, "").stream().map(step -> step[3]).toList();
   }
 
   private static @Nullable ValueType findType(String declared) {
