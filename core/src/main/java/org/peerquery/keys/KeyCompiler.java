@@ -1,8 +1,13 @@
 package org.peerquery.keys;
 
+import java.util.ArrayList;
 import java.util.List;
+import org.peerquery.model.Conditions;
+import org.peerquery.model.Expression;
+import org.peerquery.model.Expressions;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Mapping;
+import org.peerquery.model.Query;
 import org.peerquery.model.Select;
 
 /**
@@ -73,5 +78,27 @@ public final class KeyCompiler {
    */
   public static Select compileQuery(Select select, Layout layout) {
     return new BodyCompiler(select, KeyedLayout.of(layout), KeyLinks.NONE, true).compileSelect();
+  }
+
+  /**
+   * Returns whether {@code query} reads a record column, and so needs mappings that track records.
+   */
+  public static boolean readsRecords(Query query, Layout layout) {
+    for (Select select : query.branches()) {
+      List<Expression> expressions = new ArrayList<>(select.outputs());
+      Conditions.listConjuncts(select)
+          .forEach(conjunct -> expressions.addAll(Conditions.listOperands(conjunct)));
+      for (Expression.ColumnRef column : Expressions.listColumns(expressions)) {
+        if (column.columnIndex()
+            == layout
+                .tables()
+                .get(select.from().get(column.fromIndex()).tableIndex())
+                .columns()
+                .size()) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 }

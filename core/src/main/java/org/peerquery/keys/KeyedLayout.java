@@ -29,7 +29,7 @@ public final class KeyedLayout {
     PATH_VALUE,
     /** What comparisons with literals read: the listed value, or the default if it is unlisted. */
     COMPARED_VALUE,
-    /** The text that names the row's record. Shared. */
+    /** The row's {@link Records record cell}. Shared. */
     RECORD
   }
 
@@ -58,7 +58,7 @@ public final class KeyedLayout {
         .forEach(id -> scopedTypes.add(getComparisonType(layout.getColumn(id))));
     List<Table> tables = new ArrayList<>();
     for (Table table : layout.tables()) {
-      List<HiddenColumn> hidden = new ArrayList<>();
+      List<HiddenColumn> hidden = new ArrayList<>(List.of(RECORD_COLUMN));
       for (int index = 0; index < table.columns().size(); index++) {
         Column column = table.columns().get(index);
         if (!column.local() && !table.isCodeTable() && !declaredLinks.equals(KeyLinks.NONE)) {
@@ -71,7 +71,6 @@ public final class KeyedLayout {
           hidden.add(new HiddenColumn(Kind.COMPARED_VALUE, index));
         }
       }
-      hidden.add(RECORD_COLUMN);
       hiddenColumns.add(List.copyOf(hidden));
       tables.add(extendTable(table, hidden));
     }
@@ -136,9 +135,11 @@ public final class KeyedLayout {
     return offset < 0 ? -1 : countPublishedColumns(tableIndex) + offset;
   }
 
-  /** Returns the index of the record column, which is the last one. */
+  /**
+   * Returns the index of the record column, which peers know as the one after the published ones.
+   */
   public int getRecordColumn(int tableIndex) {
-    return extendedLayout.tables().get(tableIndex).columns().size() - 1;
+    return countPublishedColumns(tableIndex);
   }
 
   /**

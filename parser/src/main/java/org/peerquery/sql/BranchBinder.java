@@ -20,8 +20,12 @@ final class BranchBinder {
   private final boolean storedOnly;
 
   BranchBinder(
-      SelectSyntax.Branch branch, String peer, Layout layout, List<@Nullable Object> parameters) {
-    expressions = new ExpressionBinder(scope, parameters);
+      SelectSyntax.Branch branch,
+      String peer,
+      Layout layout,
+      List<@Nullable Object> parameters,
+      boolean isQuery) {
+    expressions = new ExpressionBinder(scope, parameters, isQuery);
     ConditionBinder conditions = new ConditionBinder(expressions);
     for (SelectSyntax.Source source : branch.from()) {
       SelectSyntax.TableName name = source.table();

@@ -21,9 +21,11 @@ import org.peerquery.model.Values;
 final class ExpressionBinder {
   private final Scope scope;
   private final List<@Nullable Object> parameters;
+  private final boolean isQuery;
 
   /** {@code parameters} holds a canonical value or null for each {@code ?}. */
-  ExpressionBinder(Scope scope, List<@Nullable Object> parameters) {
+  ExpressionBinder(Scope scope, List<@Nullable Object> parameters, boolean isQuery) {
+    this.isQuery = isQuery;
     this.scope = scope;
     this.parameters = parameters;
   }
@@ -90,6 +92,15 @@ final class ExpressionBinder {
       case "REPLACE" ->
           textFunctions.bindOneWay(
               call, OneWay.REPLACE, List.of(text, text, text), "(text, search, replacement)");
+      case "RECORD_ID", "RECORD_PEER", "RECORD_URL" -> {
+        if (!isQuery) {
+          throw createUnsupported(
+              call.line(),
+              call.name()
+                  + " is allowed only in queries; a rule passes each row's record on by itself");
+        }
+        yield RecordFunctionBinder.bindCall(call, scope);
+      }
       case "MAKE_KEY" ->
           throw createUnsupported(
               call.line(),

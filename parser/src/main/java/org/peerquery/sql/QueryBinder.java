@@ -28,7 +28,9 @@ final class QueryBinder {
 
   Query bindQuery(SelectSyntax syntax, String peer, Layout layout) {
     for (SelectSyntax.Branch branch : syntax.branches()) {
-      BoundBranch bound = bindBranch(branch, new BranchBinder(branch, peer, layout, parameters));
+      BoundBranch bound =
+          bindBranch(
+              branch, new BranchBinder(branch, peer, layout, parameters, /* isQuery= */ true));
       branches.add(bound);
       int expectedCount = branches.getFirst().outputs().size();
       if (bound.outputs().size() != expectedCount) {
@@ -158,7 +160,7 @@ final class QueryBinder {
   private long bindRowCount(Syntax syntax, String clause) {
     long rowCount =
         (Long)
-            new ExpressionBinder(new Scope(), parameters)
+            new ExpressionBinder(new Scope(), parameters, /* isQuery= */ true)
                 .bindValue(syntax)
                 .requireConstant(ValueType.INTEGER, clause);
     if (rowCount < 0) {

@@ -45,7 +45,8 @@ final class RuleBinder {
     int tableIndex = Scope.findTableIndex(targetName, endpoints.target(), targetLayout);
     Table table = targetLayout.tables().get(tableIndex);
     List<Integer> columnIndexes = resolveTargetColumns(table, columnNames);
-    BranchBinder binder = new BranchBinder(branch, endpoints.source(), sourceLayout, List.of());
+    BranchBinder binder =
+        new BranchBinder(branch, endpoints.source(), sourceLayout, List.of(), /* isQuery= */ false);
     int valueCount =
         branch.items().stream()
             .mapToInt(

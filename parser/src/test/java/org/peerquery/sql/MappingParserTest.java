@@ -112,6 +112,7 @@ class MappingParserTest {
       INSERT INTO b.document (id, key) SELECT MAKE_KEY('k', id), MAKE_KEY('k', year) FROM w.letter ~ takes (shared integer) here, but (local integer) on line 1
       INSERT INTO b.document (id, key) SELECT MAKE_KEY('k', l.*), MAKE_KEY('k', p.*) FROM w.letter l, w.person p ~ (row of person) here, but (row of letter)
       INSERT INTO b.document (id) SELECT MAKE_KEY(title, id) FROM w.letter         ~ needs a text literal as its label
+      INSERT INTO b.document (title) SELECT RECORD_ID(l) FROM w.letter l ~ RECORD_ID is allowed only in queries
       INSERT INTO b.document (id) SELECT MAKE_KEY('a', MAKE_KEY('b', id)) FROM w.letter ~ only as a whole output
       INSERT INTO b.document (title, title) SELECT title, title FROM w.letter      ~ repeated
       INSERT INTO b.document (title) SELECT title, year FROM w.letter              ~ has 1 columns, but SELECT has 2

@@ -135,6 +135,7 @@ class QueryParserTest {
       SELECT title FROM letter WHERE NOT (year IS NOT NULL)               ~ NOT around IS NOT NULL
       SELECT title FROM letter WHERE NOT (year = price OR year = 1)       ~ NOT around letter.year = letter.price
       SELECT COALESCE(title, 'x') FROM letter                             ~ COALESCE has no certain answer
+      SELECT RECORD_ID(l.title) FROM letter l ~ write RECORD_ID(alias)
       SELECT COUNT(*) FROM letter                                         ~ COUNT has no certain answer
       SELECT title FROM letter GROUP BY title                             ~ GROUP BY has no certain answer
       SELECT title FROM letter WHERE NOT EXISTS (SELECT 1 FROM person)    ~ NOT EXISTS has no certain answer

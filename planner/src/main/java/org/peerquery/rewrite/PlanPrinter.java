@@ -94,7 +94,10 @@ public final class PlanPrinter {
       String alias = "t" + ++aliasCount;
       tables.add(table.name() + " " + alias);
       for (int column = 0; column < atom.getWidth(); column++) {
-        String name = alias + "." + table.columns().get(column).name();
+        String name =
+            column < table.columns().size()
+                ? alias + "." + table.columns().get(column).name()
+                : "RECORD(" + alias + ")";
         String joined =
             atom.getVariable(column) == Atom.UNUSED
                 ? null

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import org.peerquery.keys.KeyCompiler;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.model.MappingPath;
@@ -30,10 +31,20 @@ public final class Planner {
   private final CompiledGraphCache graphs;
   private final PlanCache planCache;
 
+  // Tracking records doubles the variants of each lookup row, so only the queries that read them
+  // pay.
+  private final CompiledGraphCache recordGraphs;
+  private final PlanCache recordPlanCache;
+
   public Planner() {
     long heapBytes = Runtime.getRuntime().maxMemory();
     planCache = new PlanCache(heapBytes / 10);
-    graphs = new CompiledGraphCache(heapBytes / 3, planCache::retainPlans);
+    graphs =
+        new CompiledGraphCache(heapBytes / 3, /* tracksRecords= */ false, planCache::retainPlans);
+    recordPlanCache = new PlanCache(heapBytes / 40);
+    recordGraphs =
+        new CompiledGraphCache(
+            heapBytes / 8, /* tracksRecords= */ true, recordPlanCache::retainPlans);
   }
 
   /**
@@ -47,8 +58,9 @@ public final class Planner {
   /** Runs each search that the plan cache does not spare through {@code searches}. */
   public QueryPlan planQuery(
       MappingGraph graph, String peer, Query query, Deadline deadline, SearchScheduler searches) {
-    graph.getLayout(peer); // Rejects a peer that is no member.
-    CompiledGraph compiled = graphs.compileGraph(graph);
+    CompiledGraph compiled =
+        (KeyCompiler.readsRecords(query, graph.getLayout(peer)) ? recordGraphs : graphs)
+            .compileGraph(graph);
     int askerIndex = compiled.getPeerIndex(peer);
     List<JoinPlan> joins = GoalSplitter.splitQuery(query, compiled, compiled.getPeer(askerIndex));
     Map<RootGoal, GoalPlanner.Result> results =
@@ -101,14 +113,15 @@ public final class Planner {
                         || deadline.isExpired()
                         || root.goal().required().getAtomArray().length > MAX_DERIVED_ATOM_COUNT)
                 ? abandonGoal(root, graph)
-                : planCache.getPlan(
-                    root, graph, () -> searchGoal(root, graph, deadline), deadline, searches),
+                : (graph.tracksRecords() ? recordPlanCache : planCache)
+                    .getPlan(
+                        root, graph, () -> searchGoal(root, graph, deadline), deadline, searches),
         GoalPlanner.Result::plan);
   }
 
   private GoalPlanner.Result searchGoal(RootGoal root, CompiledGraph graph, Deadline deadline) {
     GoalPlanner.Result result = new GoalPlanner(graph, root, deadline).planGoal();
-    graphs.limitMemos(graph);
+    (graph.tracksRecords() ? recordGraphs : graphs).limitMemos(graph);
     return result;
   }
 

@@ -45,7 +45,8 @@ public final class RecursionFinder {
       int stepCount,
       IntFunction<@Nullable Goal> goalFinder) {}
 
-  private final CompiledGraphCache graphs = new CompiledGraphCache(Long.MAX_VALUE, _ -> {});
+  private final CompiledGraphCache graphs =
+      new CompiledGraphCache(Long.MAX_VALUE, /* tracksRecords= */ false, _ -> {});
   private final Workspace workspace = new Workspace();
 
   /** Reads {@code query} as a rule does, with all its tables on one path. */

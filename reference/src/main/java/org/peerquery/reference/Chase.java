@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -40,6 +41,9 @@ final class Chase {
   static final class LimitException extends RuntimeException {
     private static final long serialVersionUID = 1L;
   }
+
+  /** Bounds a join that tries many combinations and yields few rows. */
+  private static final long STEPS_PER_ROW = 100;
 
   private final MappingGraph graph;
   private final CompiledGraph compiledGraph;
@@ -185,13 +189,14 @@ final class Chase {
     List<List<Row>> tables = compiledGraph.createCodeTables(mapping.target());
     Map<Object, Key> keys = new HashMap<>();
     AtomicInteger rowCount = new AtomicInteger();
+    Runnable checkpoint = createCheckpoint();
     try {
       for (KeyedRule rule : compiled.rules()) {
         RuleEvaluator.evaluateRule(
             rule,
             rule.select().storedOnly() ? storedRows : input,
             keys,
-            budget,
+            checkpoint,
             row -> {
               if (rowCount.incrementAndGet() > limits.rowCount() || hasOversizedText(row, rule)) {
                 throw new LimitException();
@@ -205,7 +210,20 @@ final class Chase {
     }
     // Dropping subsumed rows is a homomorphism too. Without it each LEFT JOIN on a path doubles the
     // rows.
-    return new Instance(tables.stream().map(Rows::removeSubsumed).toList(), compiled.targetLinks());
+    return new Instance(
+        tables.stream().map(rows -> Rows.removeSubsumed(rows, budget::checkDeadline)).toList(),
+        compiled.targetLinks());
+  }
+
+  /** Returns what the joins of one mapping or query run for each row that they try. */
+  Runnable createCheckpoint() {
+    AtomicLong stepCount = new AtomicLong();
+    return () -> {
+      budget.checkDeadline();
+      if (stepCount.incrementAndGet() > STEPS_PER_ROW * limits.rowCount()) {
+        throw new LimitException();
+      }
+    };
   }
 
   /** A concatenation on a cycle can double a text with each round trip. */

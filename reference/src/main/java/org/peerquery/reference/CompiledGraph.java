@@ -11,6 +11,7 @@ import org.peerquery.keys.KeyedLayout;
 import org.peerquery.keys.KeyedRule;
 import org.peerquery.model.Mapping;
 import org.peerquery.model.MappingGraph;
+import org.peerquery.model.Query;
 import org.peerquery.model.Row;
 import org.peerquery.model.Select;
 
@@ -22,10 +23,12 @@ final class CompiledGraph {
   private record MappingInput(String mappingName, KeyLinks sourceLinks) {}
 
   private final MappingGraph graph;
+  private final boolean tracksRecords;
   private final Map<String, KeyedLayout> layouts = new ConcurrentHashMap<>();
   private final Map<MappingInput, CompiledMapping> mappings = new ConcurrentHashMap<>();
 
-  CompiledGraph(MappingGraph graph) {
+  CompiledGraph(MappingGraph graph, boolean tracksRecords) {
+    this.tracksRecords = tracksRecords;
     this.graph = graph;
   }
 
@@ -39,8 +42,12 @@ final class CompiledGraph {
                     graph.getLayout(mapping.source()),
                     sourceLinks,
                     graph.getLayout(mapping.target()),
-                    false),
+                    tracksRecords),
                 KeyLinks.of(mapping, graph.getLayout(mapping.target()))));
+  }
+
+  boolean readsRecords(String peer, Query query) {
+    return KeyCompiler.readsRecords(query, graph.getLayout(peer));
   }
 
   Select compileQuery(String peer, Select select) {
@@ -49,14 +56,24 @@ final class CompiledGraph {
 
   /** Adds the hidden cells to the stored rows {@code tables} of {@code peer}. */
   Instance extendStoredRows(String peer, List<List<Row>> tables) {
+    return extendRecordRows(
+        peer,
+        tracksRecords ? StoredRecords.appendRecords(peer, graph.getLayout(peer), tables) : tables);
+  }
+
+  /** The same for rows that end with their record cell, if records are tracked. */
+  Instance extendRecordRows(String peer, List<List<Row>> tables) {
     KeyedLayout layout = layouts.computeIfAbsent(peer, _ -> KeyedLayout.of(graph.getLayout(peer)));
     List<List<Row>> extendedTables = new ArrayList<>();
     for (int tableIndex = 0; tableIndex < tables.size(); tableIndex++) {
       List<Row> rows = new ArrayList<>();
       for (Row row : tables.get(tableIndex)) {
-        @Nullable Object[] cells = new Object[layout.getRecordColumn(tableIndex) + 1];
-        for (int column = 0; column < cells.length - 1; column++) {
-          cells[column] = row.get(layout.getStoredColumn(tableIndex, column));
+        @Nullable Object[] cells =
+            new Object[layout.getExtendedLayout().tables().get(tableIndex).columns().size()];
+        for (int column = 0; column < cells.length; column++) {
+          int storedColumn = layout.getStoredColumn(tableIndex, column);
+          cells[column] =
+              storedColumn >= 0 ? row.get(storedColumn) : tracksRecords ? row.get(column) : null;
         }
         rows.add(new Row(cells));
       }

@@ -22,22 +22,25 @@ public final class OriginChase {
    * Chases {@code tables} through the mappings of {@code graph} that have no network scope. Returns
    * null unless that reaches a fixpoint before {@code deadline}, with at most {@code maxRowCount}
    * rows.
+   *
+   * @param tracksRecords whether each of the rows ends with its record cell
    */
   public static @Nullable OriginChase chaseRows(
       MappingGraph graph,
       String origin,
       List<List<Row>> tables,
+      boolean tracksRecords,
       int maxRowCount,
       Deadline deadline) {
     ChaseLimits defaults = ChaseLimits.DEFAULT;
     ChaseLimits limits =
         new ChaseLimits(
             defaults.instanceCount(), maxRowCount, defaults.roundCount(), defaults.textLength());
-    CompiledGraph compiledGraph = new CompiledGraph(graph);
+    CompiledGraph compiledGraph = new CompiledGraph(graph, tracksRecords);
     try {
       Chase.Closure closure =
           new Chase(graph, compiledGraph, limits, new ChaseBudget(deadline, maxRowCount))
-              .followPaths(origin, compiledGraph.extendStoredRows(origin, tables), true);
+              .followPaths(origin, compiledGraph.extendRecordRows(origin, tables), true);
       return closure.unfinishedPeers().isEmpty() ? new OriginChase(closure) : null;
     } catch (Chase.LimitException e) {
       return null;
@@ -46,7 +49,7 @@ public final class OriginChase {
 
   /** Returns the tables of {@code peer} with only the code rows of its layout. */
   public static List<List<Row>> createCodeTables(MappingGraph graph, String peer) {
-    return new CompiledGraph(graph).createCodeTables(peer);
+    return new CompiledGraph(graph, /* tracksRecords= */ true).createCodeTables(peer);
   }
 
   /**

@@ -52,7 +52,7 @@ public final class PathChase {
             compiledGraph.compileQuery(peer, select),
             instance,
             new HashMap<>(),
-            ChaseBudget.UNLIMITED,
+            () -> {},
             row -> {
               if (rowCount.incrementAndGet() > limits.rowCount()) {
                 throw new Chase.LimitException();
@@ -74,7 +74,7 @@ public final class PathChase {
   public PathChase(MappingGraph graph, ChaseLimits limits) {
     this.graph = graph;
     this.limits = limits;
-    compiledGraph = new CompiledGraph(graph);
+    compiledGraph = new CompiledGraph(graph, /* tracksRecords= */ false);
     chase = new Chase(graph, compiledGraph, limits);
   }
 

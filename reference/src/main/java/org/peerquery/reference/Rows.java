@@ -23,6 +23,11 @@ public final class Rows {
 
   /** Drops duplicates, and each row whose non-NULL cells another row has too, with more besides. */
   public static List<Row> removeSubsumed(Collection<Row> rows) {
+    return removeSubsumed(rows, () -> {});
+  }
+
+  /** Runs {@code checkpoint}, which may throw, before each pass over rows. */
+  public static List<Row> removeSubsumed(Collection<Row> rows, Runnable checkpoint) {
     Map<BitSet, Set<Row>> rowsByKnownColumns = new LinkedHashMap<>();
     for (Row row : rows) {
       rowsByKnownColumns
@@ -36,6 +41,7 @@ public final class Rows {
           rowsByKnownColumns.forEach(
               (otherColumns, others) -> {
                 if (!otherColumns.equals(columns) && columns.stream().allMatch(otherColumns::get)) {
+                  checkpoint.run();
                   others.forEach(other -> group.remove(projectRow(other, columns)));
                 }
               });

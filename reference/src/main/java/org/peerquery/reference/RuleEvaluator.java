@@ -28,7 +28,7 @@ final class RuleEvaluator {
       KeyedRule rule,
       Instance instance,
       Map<Object, Key> keys,
-      ChaseBudget budget,
+      Runnable checkpoint,
       Consumer<Row> consumer) {
     Select select = rule.select();
     List<Expression> outputs = new ArrayList<>(select.outputs());
@@ -38,7 +38,7 @@ final class RuleEvaluator {
         new Select(select.from(), select.where(), outputs, select.storedOnly()),
         instance,
         keys,
-        budget,
+        checkpoint,
         rule.choices().isEmpty()
             ? consumer
             : row -> evaluator.expandChoices(row.toList().toArray(), 0, select.outputs().size()));

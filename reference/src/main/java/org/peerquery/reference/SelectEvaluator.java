@@ -34,15 +34,15 @@ final class SelectEvaluator {
 
   private final Select select;
   private final Binding binding;
-  private final ChaseBudget budget;
+  private final Runnable checkpoint;
   private final Consumer<Row> consumer;
   private final List<Loop> loops = new ArrayList<>();
 
   private SelectEvaluator(
-      Select select, Map<Object, Key> keys, ChaseBudget budget, Consumer<Row> consumer) {
+      Select select, Map<Object, Key> keys, Runnable checkpoint, Consumer<Row> consumer) {
     this.select = select;
     this.binding = new Binding(select.from().size(), keys);
-    this.budget = budget;
+    this.checkpoint = checkpoint;
     this.consumer = consumer;
   }
 
@@ -50,14 +50,15 @@ final class SelectEvaluator {
    * Passes each row of {@code select} on {@code instance} to {@code consumer}, duplicates included.
    *
    * @param keys the keys made so far by the same application of a mapping
+   * @param checkpoint runs for each row that a loop tries, and may throw
    */
   static void evaluateSelect(
       Select select,
       Instance instance,
       Map<Object, Key> keys,
-      ChaseBudget budget,
+      Runnable checkpoint,
       Consumer<Row> consumer) {
-    SelectEvaluator evaluator = new SelectEvaluator(select, keys, budget, consumer);
+    SelectEvaluator evaluator = new SelectEvaluator(select, keys, checkpoint, consumer);
     for (int fromIndex = 0; fromIndex < select.from().size(); fromIndex++) {
       evaluator.loops.add(evaluator.prepareLoop(fromIndex, instance));
     }
@@ -65,7 +66,7 @@ final class SelectEvaluator {
   }
 
   private void runLoop(int fromIndex) {
-    budget.checkDeadline();
+
     if (fromIndex == loops.size()) {
       consumer.accept(binding.evaluateOutputs(select.outputs()));
       return;
@@ -74,6 +75,7 @@ final class SelectEvaluator {
     List<Object> probeValues = binding.evaluateAll(loop.probe());
     for (Row row :
         probeValues == null ? List.<Row>of() : loop.index().getOrDefault(probeValues, List.of())) {
+      checkpoint.run();
       binding.bindEntry(fromIndex, row);
       if (binding.testCondition(loop.entry().on()) && binding.testCondition(loop.filter())) {
         runLoop(fromIndex + 1);

@@ -10,7 +10,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
-import org.peerquery.model.MappingGraph;
 import org.peerquery.model.Row;
 import org.peerquery.reference.OriginChase;
 
@@ -21,8 +20,10 @@ import org.peerquery.reference.OriginChase;
 public final class ChaseCache {
 
   /** The most rows of one chase, and of all cached ones: about a tenth of the heap for each. */
-  private static final int MAX_ROW_COUNT =
-      (int) Math.min(2_000_000, Runtime.getRuntime().maxMemory() / 2_000);
+  private static final int MAX_ROW_COUNT = (int) (Runtime.getRuntime().maxMemory() / 2_000);
+
+  /** The rows of one chase, for each that a table of an origin may have. */
+  private static final int GROWTH_FACTOR = 100;
 
   private static final Duration EXPIRY = Duration.ofMinutes(10);
   private static final int MAX_FAILURE_COUNT = 1_000;
@@ -30,7 +31,7 @@ public final class ChaseCache {
   /** An origin that timed out is chased again by a query with this many times as much time. */
   private static final int RETRY_TIME_FACTOR = 2;
 
-  private record Origin(MappingGraph graph, String peer) {}
+  private record Origin(ChaseRegion region, String peer) {}
 
   private record Input(Origin origin, List<Set<Row>> tables) {}
 
@@ -53,25 +54,30 @@ public final class ChaseCache {
   /** One chase at a time bounds the memory, and spares concurrent queries the same work. */
   private final ReentrantLock lock = new ReentrantLock(true);
 
+  private final int maxChaseRowCount;
+
+  public ChaseCache(int maxTableRowCount) {
+    maxChaseRowCount = Math.min(MAX_ROW_COUNT, GROWTH_FACTOR * maxTableRowCount);
+  }
+
   /**
    * Returns false if a recent chase of {@code peer} shows that it would fail by {@code deadline}.
    */
   public boolean canFinish(ChaseRegion region, String peer, Deadline deadline) {
-    Long millis = failedMillis.getIfPresent(new Origin(region.graph(), peer));
+    Long millis = failedMillis.getIfPresent(new Origin(region, peer));
     return millis == null || deadline.getRemainingMillis() / RETRY_TIME_FACTOR > millis;
   }
 
   /** Records that {@code peer} has too many rows for any timeout. */
   public void recordOverflow(ChaseRegion region, String peer) {
-    failedMillis.put(new Origin(region.graph(), peer), Long.MAX_VALUE);
+    failedMillis.put(new Origin(region, peer), Long.MAX_VALUE);
   }
 
   /** Returns the chase of the stored rows {@code tables} of {@code peer}, or null past a limit. */
   public @Nullable OriginChase getChase(
       ChaseRegion region, String peer, List<List<Row>> tables, Deadline deadline) {
     Input input =
-        new Input(
-            new Origin(region.graph(), peer), tables.stream().<Set<Row>>map(HashSet::new).toList());
+        new Input(new Origin(region, peer), tables.stream().<Set<Row>>map(HashSet::new).toList());
     OriginChase cached = chases.getIfPresent(input);
     if (cached != null) {
       return cached;
@@ -99,7 +105,8 @@ public final class ChaseCache {
     String peer = input.origin().peer();
     long availableMillis = deadline.getRemainingMillis();
     OriginChase chase =
-        OriginChase.chaseRows(region.graph(), peer, tables, MAX_ROW_COUNT, deadline);
+        OriginChase.chaseRows(
+            region.graph(), peer, tables, region.tracksRecords(), maxChaseRowCount, deadline);
     if (chase != null) {
       chases.put(input, chase);
       failedMillis.invalidate(input.origin());

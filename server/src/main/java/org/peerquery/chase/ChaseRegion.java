@@ -6,11 +6,15 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.Atom;
+import org.peerquery.logic.Goal;
 import org.peerquery.model.BrokenMapping;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Mapping;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.model.Rule;
+import org.peerquery.rewrite.RootGoal;
+import org.peerquery.rewrite.term.Goals;
 
 /**
  * The peers with a path to one peer, and the mappings between them.
@@ -18,14 +22,15 @@ import org.peerquery.model.Rule;
  * @param graph has no version, so that an edit elsewhere leaves an equal region
  * @param origins the peers whose rows no network-scoped or broken mapping of the region can read,
  *     so that a chase of their own rows yields all that they contribute
+ * @param tracksRecords whether the rows need their record cells
  */
-public record ChaseRegion(MappingGraph graph, Set<String> origins) {
+public record ChaseRegion(MappingGraph graph, Set<String> origins, boolean tracksRecords) {
   /** A chase visits each mapping for each origin, so its cost grows with the square of this. */
   public static final int MAX_PEER_COUNT = 16;
 
-  /** Returns null if more than {@link #MAX_PEER_COUNT} peers have a path to {@code peer}. */
-  public static @Nullable ChaseRegion findRegion(MappingGraph graph, String peer) {
-    Set<String> peers = new HashSet<>(Set.of(peer));
+  /** Returns null if more than {@link #MAX_PEER_COUNT} peers have a path to {@code root}. */
+  public static @Nullable ChaseRegion findRegion(MappingGraph graph, RootGoal root) {
+    Set<String> peers = new HashSet<>(Set.of(root.peer()));
     addUpstreamPeers(graph, peers);
     if (peers.size() > MAX_PEER_COUNT) {
       return null;
@@ -47,7 +52,18 @@ public record ChaseRegion(MappingGraph graph, Set<String> origins) {
     addUpstreamPeers(graph, excluded);
     peers.removeAll(excluded);
     return new ChaseRegion(
-        new MappingGraph(0, layouts, mappings, new TreeMap<>()), Set.copyOf(peers));
+        new MappingGraph(0, layouts, mappings, new TreeMap<>()),
+        Set.copyOf(peers),
+        readsRecords(root.goal(), graph.getLayout(root.peer())));
+  }
+
+  private static boolean readsRecords(Goal goal, Layout layout) {
+    return Goals.listParts(goal).stream()
+        .flatMap(part -> part.atoms().stream())
+        .anyMatch(
+            atom ->
+                atom.getVariable(layout.tables().get(atom.getTableIndex()).columns().size())
+                    != Atom.UNUSED);
   }
 
   /** Stops early once {@code peers} has more than {@link #MAX_PEER_COUNT}. */

@@ -88,7 +88,7 @@ public final class GoalMatcher {
     } catch (LimitException e) {
       return null;
     }
-    return Rows.removeSubsumed(rows);
+    return List.copyOf(rows);
   }
 
   private void addRows() {
@@ -107,7 +107,7 @@ public final class GoalMatcher {
             () -> matches.add(evaluateOutputs(alternative)));
       }
       if (!matches.isEmpty()) {
-        List<Row> extensions = Rows.removeSubsumed(matches);
+        List<Row> extensions = Rows.removeSubsumed(matches, () -> checkLimits(0));
         checkLimits((long) product.size() * extensions.size());
         product =
             product.stream()

@@ -30,9 +30,11 @@ import org.peerquery.model.Deadline;
 import org.peerquery.model.Layout;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.model.QueryBudget;
+import org.peerquery.model.Records;
 import org.peerquery.model.Row;
 import org.peerquery.model.Table;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.model.ValueFunction;
 import org.peerquery.reference.OriginChase;
 import org.peerquery.rewrite.GoalPlan;
 import org.peerquery.rewrite.QueryPlan;
@@ -52,7 +54,11 @@ final class ChaseFallback {
   /** A limited peer of one root goal. */
   private record Origin(RootGoal root, ChaseRegion region, String peer) {}
 
-  private record PeerTable(String peer, int tableIndex) {}
+  private record PeerTable(String peer, int tableIndex, boolean hasRecords) {
+    PeerTable(Origin origin, int tableIndex) {
+      this(origin.peer(), tableIndex, origin.region().tracksRecords());
+    }
+  }
 
   private final QueryPlan plan;
   private final ChaseCache cache;
@@ -70,7 +76,7 @@ final class ChaseFallback {
               ChaseRegion region =
                   graph == null || goalPlan.unplanned().isEmpty()
                       ? null
-                      : ChaseRegion.findRegion(graph, root.peer());
+                      : ChaseRegion.findRegion(graph, root);
               for (GoalPlan.UnplannedPeer limited : goalPlan.unplanned()) {
                 if (region != null
                     && region.origins().contains(limited.peer())
@@ -179,7 +185,7 @@ final class ChaseFallback {
       Layout layout = origin.region().graph().getLayout(origin.peer());
       for (int tableIndex : findNeededTables(origin).stream().toArray()) {
         requests.computeIfAbsent(
-            new PeerTable(origin.peer(), tableIndex),
+            new PeerTable(origin, tableIndex),
             table ->
                 execution
                     .dispatchSubqueries(List.of(createScan(table, layout)), selection)
@@ -200,17 +206,30 @@ final class ChaseFallback {
     return tables;
   }
 
-  /** Selects all columns, and then a constant, without which a peer omits a row of NULLs. */
+  /**
+   * Selects all columns, and then the record or a constant, without which a peer omits a row of
+   * NULLs.
+   */
   private static PeerSubquery createScan(PeerTable table, Layout layout) {
     int width = layout.tables().get(table.tableIndex()).columns().size();
     List<Output> outputs = new ArrayList<>();
     for (int column = 0; column < width; column++) {
       outputs.add(new Output(column, new Term.Variable(column)));
     }
-    outputs.add(new Output(width, new Term.Constant(true), List.of()));
-    Atom atom = new Atom(table.tableIndex(), IntStream.range(0, width).toArray(), false);
+    Term record =
+        new Term.Call(
+            new ValueFunction.FormatText(List.of(Records.formatPrefix(table.peer()), "")),
+            List.of(new Term.Variable(width)));
+    outputs.add(
+        new Output(width, table.hasRecords() ? record : new Term.Constant(true), List.of()));
+    int variableCount = table.hasRecords() ? width + 1 : width;
+    Atom atom = new Atom(table.tableIndex(), IntStream.range(0, variableCount).toArray(), false);
     Goal goal =
-        new Goal(width, width + 1, new Conjunction(List.of(atom), List.of(), outputs), List.of());
+        new Goal(
+            variableCount,
+            width + 1,
+            new Conjunction(List.of(atom), List.of(), outputs),
+            List.of());
     return new PeerSubquery(
         table.peer(),
         GoalCodec.encodeSubquery(new Subquery(layout.computeFingerprint(), List.of(goal))),
@@ -228,7 +247,7 @@ final class ChaseFallback {
     for (int tableIndex = 0; tableIndex < tableCount; tableIndex++) {
       SubqueryResult result =
           needed.get(tableIndex)
-              ? Objects.requireNonNull(results.get(new PeerTable(origin.peer(), tableIndex)))
+              ? Objects.requireNonNull(results.get(new PeerTable(origin, tableIndex)))
               : SubqueryResult.EMPTY;
       UnreachedReason failure = result.failure();
       if (failure == UnreachedReason.ROW_LIMIT) {

@@ -19,7 +19,7 @@ public final class QueryExecutor {
   private final Dispatcher dispatcher;
   private final ExecutionLimits limits;
   private final FilterStatistics statistics = new FilterStatistics();
-  private final ChaseCache chases = new ChaseCache();
+  private final ChaseCache chases;
 
   public QueryExecutor(Dispatcher dispatcher) {
     this(dispatcher, ExecutionLimits.DEFAULT);
@@ -28,6 +28,7 @@ public final class QueryExecutor {
   public QueryExecutor(Dispatcher dispatcher, ExecutionLimits limits) {
     this.dispatcher = dispatcher;
     this.limits = limits;
+    chases = new ChaseCache(limits.maxChasedRowCount());
   }
 
   /**

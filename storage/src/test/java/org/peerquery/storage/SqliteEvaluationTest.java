@@ -57,6 +57,33 @@ class SqliteEvaluationTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void viewOfANestedSetIsLookedUpOnlyWithAPartialIndex(boolean isPartial) throws Exception {
+    SqliteFixture.executeSql(
+        directory,
+        """
+        CREATE TABLE node (id INTEGER PRIMARY KEY, lft INTEGER, rgt INTEGER, holder TEXT);
+        INSERT INTO node VALUES (1, 1, 6, 'Jena'), (2, 2, 3, NULL), (3, 4, 5, NULL), (4, 7, 8, 'Bonn');
+        CREATE INDEX node_lft ON node (lft)
+        """
+            + (isPartial ? " WHERE holder IS NOT NULL;" : ";"));
+    Catalog catalog =
+        SqliteFixture.openCatalog(
+            directory,
+            """
+        tables: []
+        views:
+          held: SELECT n.id, f.holder FROM node n JOIN node f ON f.lft <= n.lft AND f.rgt >= n.rgt AND f.holder IS NOT NULL
+        """);
+
+    assertThat(catalog.getSchema().tables().getFirst().columns().getFirst().supportsLookups())
+        .isEqualTo(isPartial);
+    try (DatabaseEvaluator evaluator = new DatabaseEvaluator(catalog)) {
+      new RandomGoals(catalog, 1).checkSubqueries(evaluator, 30);
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"UTF-8", "UTF-16le"})
   void probesFindEveryRowOfAScan(String encoding) throws Exception {
     Random random = new Random(1);

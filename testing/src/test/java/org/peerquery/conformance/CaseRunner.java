@@ -66,6 +66,10 @@ final class CaseRunner {
   private static final ExecutionLimits SMALL_BATCHES =
       new ExecutionLimits(ExecutionLimits.DEFAULT.maxRowCount(), 1, 2, 1, 3);
 
+  /** The defaults, with a chase that is no larger than the reference's. */
+  private static final ExecutionLimits LARGE_BATCHES =
+      new ExecutionLimits(ExecutionLimits.DEFAULT.maxRowCount(), 16, 2_000, 256, 50);
+
   /**
    * Some random cycles use any time that they get. A plan that is cut short must still be sound.
    */
@@ -209,7 +213,7 @@ final class CaseRunner {
 
   /** Depends on the select list only, so that most shrinking steps keep the choice. */
   private static ExecutionLimits selectLimits(Query query) {
-    return query.columnNames().size() % 2 == 0 ? ExecutionLimits.DEFAULT : SMALL_BATCHES;
+    return query.columnNames().size() % 2 == 0 ? LARGE_BATCHES : SMALL_BATCHES;
   }
 
   private void countIf(Counter counter, boolean condition) {

@@ -12,6 +12,8 @@ import org.peerquery.model.Values;
 
 /** A random query and its parameters. */
 record RandomQuery(String sql, List<Object> params) {
+  private static final int RECORD_PERCENT = Integer.getInteger("recordPercent", 10);
+
   static RandomQuery generateQuery(Choices choices, List<RandomTable> tables) {
     RandomBody body = generateBody(choices, tables);
     List<SharedColumn> selected =
@@ -42,6 +44,8 @@ record RandomQuery(String sql, List<Object> params) {
               .toList();
       sql.append("\nUNION ")
           .append(formatSelect(choices, otherOutputs, other, params).replace('\n', ' '));
+    } else {
+      selectRecord(sql, body);
     }
     if (choices.drawChance(25)) {
       StringJoiner sortKeys = new StringJoiner(", ", "\nORDER BY ", "");
@@ -56,6 +60,19 @@ record RandomQuery(String sql, List<Object> params) {
       }
     }
     return new RandomQuery(sql.toString(), params);
+  }
+
+  /** Draws from the text instead of the network's choices, so that a seed keeps its network. */
+  private static void selectRecord(StringBuilder sql, RandomBody body) {
+    Choices choices = new Choices(sql.toString().hashCode());
+    if (choices.drawChance(RECORD_PERCENT)) {
+      sql.insert(
+          sql.indexOf("\nFROM "),
+          "\n, %s(%s) AS origin"
+              .formatted(
+                  choices.drawOne("RECORD_ID", "RECORD_ID", "RECORD_PEER"),
+                  choices.drawOne(body.getEntries()).alias()));
+    }
   }
 
   private static RandomBody generateBody(Choices choices, List<RandomTable> tables) {

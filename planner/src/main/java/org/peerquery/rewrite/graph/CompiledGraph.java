@@ -72,6 +72,7 @@ public final class CompiledGraph {
   }
 
   private final MappingGraph graph;
+  private final boolean tracksRecords;
   private final ConversionTable conversions;
   private final List<CompiledPeer> peers = new ArrayList<>();
   private final Map<String, Integer> peerIndexes = new HashMap<>();
@@ -85,8 +86,9 @@ public final class CompiledGraph {
   private int nodeCount;
 
   /** Compiles {@code graph}, and takes from {@code previous} all that did not change. */
-  CompiledGraph(MappingGraph graph, @Nullable CompiledGraph previous) {
+  CompiledGraph(MappingGraph graph, @Nullable CompiledGraph previous, boolean tracksRecords) {
     this.graph = graph;
+    this.tracksRecords = tracksRecords;
     conversions = previous == null ? new ConversionTable() : previous.conversions;
     graph.layouts().forEach((name, layout) -> addPeer(name, layout, previous));
     // A first load compiles thousands of mappings, and an edit stays on the calling thread.
@@ -127,7 +129,7 @@ public final class CompiledGraph {
                 && (known.getPublishedLayout() == layout
                     || known.getPublishedLayout().equals(layout))
             ? known
-            : new CompiledPeer(name, layout, conversions));
+            : new CompiledPeer(name, layout, conversions, tracksRecords));
     relayNodes.add(new LinkedHashMap<>(2));
     nodesByPeer.add(new ArrayList<>(2));
     incidentMappings.add(new ArrayList<>());
@@ -220,6 +222,11 @@ public final class CompiledGraph {
 
   public MappingGraph getGraph() {
     return graph;
+  }
+
+  /** Returns whether the rules fill each table's record column, which is otherwise NULL. */
+  public boolean tracksRecords() {
+    return tracksRecords;
   }
 
   public int getPeerCount() {

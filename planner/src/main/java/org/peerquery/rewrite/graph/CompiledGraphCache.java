@@ -11,12 +11,15 @@ public final class CompiledGraphCache {
   private static final int SEARCHES_PER_MEASUREMENT = 32;
 
   private final long maxMemoBytes;
+  private final boolean tracksRecords;
   private final Consumer<CompiledGraph> newestGraphListener;
   private final AtomicInteger searchCount = new AtomicInteger();
   private volatile @Nullable CompiledGraph newestGraph;
   private volatile @Nullable CompiledGraph earlierGraph;
 
-  public CompiledGraphCache(long maxMemoBytes, Consumer<CompiledGraph> newestGraphListener) {
+  public CompiledGraphCache(
+      long maxMemoBytes, boolean tracksRecords, Consumer<CompiledGraph> newestGraphListener) {
+    this.tracksRecords = tracksRecords;
     this.maxMemoBytes = maxMemoBytes;
     this.newestGraphListener = newestGraphListener;
   }
@@ -30,7 +33,7 @@ public final class CompiledGraphCache {
       compiled = findCompiledGraph(graph);
       if (compiled == null) {
         CompiledGraph newest = newestGraph;
-        compiled = new CompiledGraph(graph, newest);
+        compiled = new CompiledGraph(graph, newest, tracksRecords);
         boolean isNewest = newest == null || newest.getGraph().version() <= graph.version();
         earlierGraph = isNewest ? newest : compiled;
         if (isNewest) {

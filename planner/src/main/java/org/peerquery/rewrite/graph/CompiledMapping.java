@@ -173,7 +173,7 @@ final class CompiledMapping {
         source.getPublishedLayout(),
         sourceLinks,
         target.getPublishedLayout(),
-        /* tracksRecords= */ false);
+        source.tracksRecords());
   }
 
   private Transition createTransition(Set<Integer> constantTables, List<KeyedRule> rules) {

@@ -13,8 +13,10 @@ import org.peerquery.model.ColumnId;
 import org.peerquery.model.Condition;
 import org.peerquery.model.Expression;
 import org.peerquery.model.Layout;
+import org.peerquery.model.Records;
 import org.peerquery.model.Select;
 import org.peerquery.model.Table;
+import org.peerquery.model.ValueFunction;
 import org.peerquery.rewrite.factor.ConversionTable;
 import org.peerquery.rewrite.factor.FactorTable;
 import org.peerquery.rewrite.unfold.CodeTable;
@@ -28,6 +30,7 @@ import org.peerquery.rewrite.unfold.RuleSet;
  */
 public final class CompiledPeer {
   private final String name;
+  private final boolean tracksRecords;
   private final KeyedLayout layout;
   private final long layoutFingerprint;
   private final BitSet[] pathColumns;
@@ -39,8 +42,10 @@ public final class CompiledPeer {
   private final Map<Set<Integer>, RuleSet> codeRules = new ConcurrentHashMap<>(1);
   private final Transition storedTransition;
 
-  CompiledPeer(String name, Layout publishedLayout, ConversionTable conversions) {
+  CompiledPeer(
+      String name, Layout publishedLayout, ConversionTable conversions, boolean tracksRecords) {
     this.name = name;
+    this.tracksRecords = tracksRecords;
     layout = KeyedLayout.of(publishedLayout);
     layoutFingerprint = publishedLayout.computeFingerprint();
     Layout extended = layout.getExtendedLayout();
@@ -49,7 +54,7 @@ public final class CompiledPeer {
     for (int tableIndex = 0; tableIndex < tableCount; tableIndex++) {
       pathColumns[tableIndex] = findPathColumns(extended, tableIndex);
       if (extended.tables().get(tableIndex).isCodeTable()) {
-        codeTables.put(tableIndex, new CodeTable(layout, tableIndex));
+        codeTables.put(tableIndex, new CodeTable(name, layout, tableIndex));
       }
     }
 
@@ -61,6 +66,10 @@ public final class CompiledPeer {
 
   public String getName() {
     return name;
+  }
+
+  boolean tracksRecords() {
+    return tracksRecords;
   }
 
   public Layout getPublishedLayout() {
@@ -124,12 +133,14 @@ public final class CompiledPeer {
         _ -> compileCopy(tableIndex, column -> layout.getStoredColumn(tableIndex, column)));
   }
 
-  /** Returns the rule that copies each row, with {@code sourceColumns} negative for NULL. */
+  /**
+   * Returns the rule that copies each row, with {@code sourceColumns} negative for a stored record.
+   */
   private CompiledRule[] compileCopy(int tableIndex, IntUnaryOperator sourceColumns) {
     List<Expression> cells = new ArrayList<>();
     for (int column = 0; column < getLayout().tables().get(tableIndex).columns().size(); column++) {
       int source = sourceColumns.applyAsInt(column);
-      cells.add(source < 0 ? new Expression.Literal(null) : new Expression.ColumnRef(0, source));
+      cells.add(source < 0 ? createStoredRecord(tableIndex) : new Expression.ColumnRef(0, source));
     }
     Select.From table = new Select.From(tableIndex, false, Condition.TRUE);
     CompiledRule rule =
@@ -137,6 +148,14 @@ public final class CompiledPeer {
                 new Select(List.of(table), Condition.TRUE, cells, false), getLayout())
             .getFirst();
     return new CompiledRule[] {rule.appendHead(rule.createRowHead(0))};
+  }
+
+  private Expression createStoredRecord(int tableIndex) {
+    return tracksRecords
+        ? new Expression.Call(
+            new ValueFunction.FormatText(List.of(Records.formatPrefix(name), "")),
+            List.of(new Expression.ColumnRef(0, layout.getRecordColumn(tableIndex))))
+        : Expression.NULL;
   }
 
   /** The key of a code table is an ordinary value on every path, as is a reference to it. */

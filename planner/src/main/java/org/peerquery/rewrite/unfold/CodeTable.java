@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.keys.KeyedLayout;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Term;
+import org.peerquery.model.Records;
 import org.peerquery.model.Row;
 import org.peerquery.model.Table;
 import org.peerquery.model.ValueFunction;
@@ -22,13 +23,19 @@ public final class CodeTable {
   private final List<@Nullable Domain> uniqueDomains = new ArrayList<>();
   private final CompiledRule[] rowRules;
 
-  public CodeTable(KeyedLayout layout, int tableIndex) {
+  public CodeTable(String peer, KeyedLayout layout, int tableIndex) {
     Table table = layout.getExtendedLayout().tables().get(tableIndex);
+    Table published = layout.getPublishedLayout().tables().get(tableIndex);
     List<Row> rows = List.copyOf(new LinkedHashSet<>(Objects.requireNonNull(table.codeRows())));
     for (int column = 0; column < table.columns().size(); column++) {
       int storedColumn = layout.getStoredColumn(tableIndex, column);
       List<@Nullable Object> cells = new ArrayList<>();
-      rows.forEach(row -> cells.add(storedColumn < 0 ? null : row.get(storedColumn)));
+      rows.forEach(
+          row ->
+              cells.add(
+                  storedColumn < 0
+                      ? Records.formatPrefix(peer) + Records.formatOwnRecord(published, row)
+                      : row.get(storedColumn)));
       columns.add(cells);
       List<Object> values = cells.stream().filter(Objects::nonNull).toList();
       uniqueDomains.add(

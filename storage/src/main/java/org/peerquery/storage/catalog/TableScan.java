@@ -95,7 +95,7 @@ public final class TableScan {
     }
   }
 
-  static BitSet selectAllColumns(PublishedTable table) {
+  public static BitSet selectAllColumns(PublishedTable table) {
     BitSet columns = new BitSet();
     columns.set(0, table.columns().size());
     return columns;
@@ -111,7 +111,7 @@ public final class TableScan {
     }
   }
 
-  private static @Nullable Object[] readCells(Cursor cursor, PublishedTable table, BitSet columns)
+  public static @Nullable Object[] readCells(Cursor cursor, PublishedTable table, BitSet columns)
       throws SQLException {
     @Nullable Object[] cells = new Object[table.columns().size()];
     for (int index = columns.nextSetBit(0); index >= 0; index = columns.nextSetBit(index + 1)) {

@@ -1,5 +1,7 @@
 package org.peerquery.storage.operator;
 
+import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -11,6 +13,10 @@ import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.Schema;
+import org.peerquery.storage.connector.Cursor;
+import org.peerquery.storage.connector.Probe;
+import org.peerquery.storage.connector.Session;
+import org.peerquery.storage.scheduler.WorkBudget;
 
 /** A subquery that was checked against a schema. Used by one thread. */
 public final class CompiledSubquery {
@@ -18,7 +24,11 @@ public final class CompiledSubquery {
   private static final int MAX_SLOTS = 8192;
 
   private final MergedSubquery merged;
+  private final Schema publishedSchema;
+
+  /** With the record columns, if an atom reads one. */
   private final Schema schema;
+
   private final int[] partCounts;
   private final @Nullable CompiledGoal[] goals;
   private final @Nullable BitSet[] columnsByTable;
@@ -26,7 +36,8 @@ public final class CompiledSubquery {
   /** Throws {@code MALFORMED_MESSAGE} if {@code merged} reads anything that is not published. */
   public CompiledSubquery(MergedSubquery merged, Schema schema) {
     this.merged = merged;
-    this.schema = schema;
+    this.publishedSchema = schema;
+    this.schema = readsRecords(merged, schema) ? RecordCursor.appendRecordColumns(schema) : schema;
     this.partCounts = new int[merged.goals().length];
     this.goals = new CompiledGoal[partCounts.length];
     this.columnsByTable = new BitSet[schema.tables().size()];
@@ -36,6 +47,16 @@ public final class CompiledSubquery {
     for (int index = 0; index < partCounts.length; index++) {
       partCounts[index] = countParts(merged.goals()[index]);
     }
+  }
+
+  private static boolean readsRecords(MergedSubquery merged, Schema schema) {
+    for (Atom atom : merged.atoms()) {
+      if (atom.getTableIndex() < schema.tables().size()
+          && atom.getWidth() > schema.tables().get(atom.getTableIndex()).columns().size()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   static void checkSubquery(boolean condition, String problem) {
@@ -48,9 +69,32 @@ public final class CompiledSubquery {
     return schema;
   }
 
-  /** Returns the tables that any atom reads. */
+  /** Returns the tables that any atom reads, and those that its records come from. */
   public List<PublishedTable> listTables() {
-    return schema.tables().stream().filter(table -> columnsByTable[table.index()] != null).toList();
+    List<PublishedTable> tables = new ArrayList<>();
+    for (PublishedTable table : publishedSchema.tables()) {
+      if (columnsByTable[table.index()] != null) {
+        tables.addAll(
+            readsRecord(table.index())
+                ? RecordCursor.listSourceTables(publishedSchema, table)
+                : List.of(table));
+      }
+    }
+    return tables;
+  }
+
+  /** Opens the rows of {@code probe}, with the {@link #getUsedColumns used columns}. */
+  Cursor openCursor(Session session, int tableIndex, Probe probe, WorkBudget budget)
+      throws SQLException {
+    return readsRecord(tableIndex)
+        ? new RecordCursor(session, publishedSchema, tableIndex, probe, budget)
+        : session.openCursor(
+            publishedSchema.tables().get(tableIndex), getUsedColumns(tableIndex), probe);
+  }
+
+  private boolean readsRecord(int tableIndex) {
+    return getUsedColumns(tableIndex)
+        .get(publishedSchema.tables().get(tableIndex).columns().size());
   }
 
   MergedSubquery getMergedGoals() {

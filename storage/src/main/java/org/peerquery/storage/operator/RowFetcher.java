@@ -190,7 +190,7 @@ final class RowFetcher {
   Cursor openCursor(PublishedTable table, Probe probe) throws SQLException {
     budget.chargeRows(4 + probe.parameters().size());
     executionCount++;
-    return session.openCursor(table, subquery.getUsedColumns(table.index()), probe);
+    return subquery.openCursor(session, table.index(), probe, budget);
   }
 
   /**

@@ -490,7 +490,7 @@ class DatabaseEvaluatorTest {
     for (Goal goal :
         List.of(
             createGoal(List.of(createAtom(3, 0)), 0),
-            createGoal(List.of(createAtom(PERSON, 0, 1, 2)), 2),
+            createGoal(List.of(createAtom(PERSON, 0, 1, 2, 3)), 3),
             createGoal(List.of(createAtom(PERSON, 0)), 5))) {
       assertThat(runGoals(selectAll(), goal))
           .isEqualTo(SubqueryResult.ofFailure(UnreachedReason.DATABASE_ERROR));

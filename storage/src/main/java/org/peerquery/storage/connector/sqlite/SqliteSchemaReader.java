@@ -1,8 +1,5 @@
 package org.peerquery.storage.connector.sqlite;
 
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -12,6 +9,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ValueType;
@@ -34,9 +33,12 @@ final class SqliteSchemaReader implements SchemaReader {
   private static final String BINARY = "BINARY";
   private static final String NOCASE = "NOCASE";
 
-  /** A step of a query plan whose only condition is one inequality. Group 1 names the index, if any. */
+  /**
+   * A step of a query plan whose only condition is one inequality. Group 1 names the index, if any.
+   */
   private static final Pattern OPEN_RANGE_SEARCH =
-      Pattern.compile("SEARCH .* USING (?:(?:COVERING )?INDEX (.*)|.*PRIMARY KEY) \\([^=<>]*[<>]\\?\\).*");
+      Pattern.compile(
+          "SEARCH .* USING (?:(?:COVERING )?INDEX (.*)|.*PRIMARY KEY) \\([^=<>]*[<>]\\?\\).*");
 
   private final Connection connection;
   private final boolean utf8;
@@ -108,13 +110,16 @@ final class SqliteSchemaReader implements SchemaReader {
       String quoted = Jdbc.quoteIdentifier(row[0]);
       boolean soleKey = primaryKey.equals(List.of(row[0]));
       String viewCollation = view ? findIndexCollation(fromSql, quoted) : null;
- boolean isSlow = viewCollation != null && searchesOpenRange(fromSql, quoted, viewCollation);
- String collation = isSlow ? null : view ? viewCollation : indexCollations.get(row[0]);
+      boolean isSlow = viewCollation != null && searchesOpenRange(fromSql, quoted, viewCollation);
+      String collation = isSlow ? null : view ? viewCollation : indexCollations.get(row[0]);
       boolean indexed = collation != null || (soleKey && row[1].equals("INTEGER"));
       // The explicit collation selects the index, and replaces a collation that only the member's
       // application defines.
       // A scalar subquery keeps the column's affinity, and makes SQLite scan the view once.
- String probeSql = (isSlow ? "(SELECT " + quoted + ")" : quoted) + " COLLATE " + (collation == null ? BINARY : collation);
+      String probeSql =
+          (isSlow ? "(SELECT " + quoted + ")" : quoted)
+              + " COLLATE "
+              + (collation == null ? BINARY : collation);
       columns.add(
           new StoredColumn(
               row[0],
@@ -202,20 +207,28 @@ final class SqliteSchemaReader implements SchemaReader {
    * Returns whether a lookup reads a full index from one end, as the search for an ancestor in a
    * nested set does. That costs half a scan for each key.
    */
-  private boolean searchesOpenRange(String fromSql, String column, String collation) throws SQLException {
+  private boolean searchesOpenRange(String fromSql, String column, String collation)
+      throws SQLException {
     for (String step : explainLookup(fromSql, column, collation)) {
       Matcher search = OPEN_RANGE_SEARCH.matcher(step);
-      if (search.matches() && (search.group(1) == null || Jdbc.queryRows(connection,
-          "SELECT 1 FROM sqlite_schema s, pragma_index_list(s.tbl_name) i WHERE s.name = ? AND i.name = s.name AND i.partial",
-          search.group(1)).isEmpty())) {
+      if (search.matches()
+          && (search.group(1) == null
+              || Jdbc.queryRows(
+                      connection,
+                      "SELECT 1 FROM sqlite_schema s, pragma_index_list(s.tbl_name) i WHERE s.name = ? AND i.name = s.name AND i.partial",
+                      search.group(1))
+                  .isEmpty())) {
         return true;
       }
     }
     return false;
   }
 
-  private List<String> explainLookup(String fromSql, String column, String collation) throws SQLException {
-    String sql = "EXPLAIN QUERY PLAN SELECT * FROM %s WHERE %s COLLATE %s = ?".formatted(fromSql, column, collation);
+  private List<String> explainLookup(String fromSql, String column, String collation)
+      throws SQLException {
+    String sql =
+        "EXPLAIN QUERY PLAN SELECT * FROM %s WHERE %s COLLATE %s = ?"
+            .formatted(fromSql, column, collation);
     return Jdbc.queryRows(connection, sql, "").stream().map(step -> step[3]).toList();
   }
 

@@ -1,0 +1,136 @@
+package org.peerquery.model;
+
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Names the records of stored rows.
+ *
+ * <p>Each table has a <i>record column</i> after its published ones. Its cell is the record's id,
+ * {@link #SEPARATOR}, and its URL or nothing. A peer computes it without its own name, which {@link
+ * #formatPrefix} supplies.
+ */
+public final class Records {
+  /** Occurs neither in an id nor in a URL. */
+  public static final String SEPARATOR = "\n";
+
+  private static final int DIGEST_BYTES = 16;
+
+  /** Finds a stored row by its primary key. */
+  public interface RowFinder<E extends Exception> {
+    @Nullable Row findRow(ColumnId primaryKey, Object value) throws E;
+  }
+
+  private Records() {}
+
+  public static String formatPrefix(String peer) {
+    return peer + "/";
+  }
+
+  /**
+   * Returns the primary key of another table that the {@code records} entry of a table references,
+   * or null. The rows of a code table are known without other tables, and so have their own
+   * records.
+   */
+  public static @Nullable ColumnId findParentKey(Layout layout, int tableIndex) {
+    Table table = layout.tables().get(tableIndex);
+    ColumnId parent =
+        table.recordColumns().size() == 1 && !table.isCodeTable()
+            ? layout.findReference(new ColumnId(tableIndex, table.recordColumns().getFirst()))
+            : null;
+    return parent != null
+            && parent.tableIndex() != tableIndex
+            && layout
+                .tables()
+                .get(parent.tableIndex())
+                .primaryKey()
+                .equals(List.of(parent.columnIndex()))
+        ? parent
+        : null;
+  }
+
+  /** Returns the record cell of the stored {@code row}, without the peer's prefix. */
+  public static <E extends Exception> String formatRecord(
+      Layout layout, int tableIndex, Row row, RowFinder<E> finder) throws E {
+    int ownerIndex = tableIndex;
+    Row owner = row;
+    // The bound ends a cycle of references.
+    for (int depth = 0; depth < layout.tables().size(); depth++) {
+      ColumnId parentKey = findParentKey(layout, ownerIndex);
+      Object value =
+          parentKey == null
+              ? null
+              : owner.get(layout.tables().get(ownerIndex).recordColumns().getFirst());
+      Row parent = parentKey == null || value == null ? null : finder.findRow(parentKey, value);
+      if (parentKey == null || parent == null) {
+        break;
+      }
+      ownerIndex = parentKey.tableIndex();
+      owner = parent;
+    }
+    return formatOwnRecord(layout.tables().get(ownerIndex), owner);
+  }
+
+  /** Returns the record cell of a row that has no parent, without the peer's prefix. */
+  public static String formatOwnRecord(Table table, Row row) {
+    StringBuilder id = new StringBuilder(table.name());
+    List<Integer> key = table.getRecordKey();
+    if (key.isEmpty() || key.stream().anyMatch(column -> row.get(column) == null)) {
+      id.append('/').append(computeDigest(table, row));
+    } else {
+      key.forEach(
+          column -> id.append('/').append(encodeValue(Objects.requireNonNull(row.get(column)))));
+    }
+    return id.toString().replace(SEPARATOR, " ")
+        + SEPARATOR
+        + formatLink(table, row).replace(SEPARATOR, "");
+  }
+
+  /** Returns the empty text without a template, or if one of its cells is NULL. */
+  private static String formatLink(Table table, Row row) {
+    StringBuilder link = new StringBuilder();
+    List<String> names = table.columns().stream().map(Column::name).toList();
+    Matcher placeholders =
+        Table.LINK_PLACEHOLDER.matcher(Objects.requireNonNullElse(table.linkTemplate(), ""));
+    while (placeholders.find()) {
+      int column = names.indexOf(placeholders.group(1));
+      Object cell = column < 0 ? null : row.get(column);
+      if (cell == null) {
+        return "";
+      }
+      placeholders.appendReplacement(link, encodeValue(cell));
+    }
+    return placeholders.appendTail(link).toString();
+  }
+
+  /** Percent-encodes all but the unreserved characters of RFC 3986. */
+  private static String encodeValue(Object value) {
+    return URLEncoder.encode(Values.formatValue(value), StandardCharsets.UTF_8)
+        .replace("+", "%20")
+        .replace("*", "%2A")
+        .replace("%7E", "~");
+  }
+
+  private static String computeDigest(Table table, Row row) {
+    StringBuilder cells = new StringBuilder();
+    for (int column = 0; column < table.columns().size(); column++) {
+      Object cell = row.get(column);
+      cells.append(cell == null ? "!" : encodeValue(cell)).append('/');
+    }
+    try {
+      byte[] digest =
+          MessageDigest.getInstance("SHA-256")
+              .digest(cells.toString().getBytes(StandardCharsets.UTF_8));
+      return HexFormat.of().formatHex(digest, 0, DIGEST_BYTES);
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("this JVM lacks SHA-256", e);
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package org.peerquery.storage.operator;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.model.ColumnId;
+import org.peerquery.model.Records;
+import org.peerquery.model.Row;
+import org.peerquery.model.ValueType;
+import org.peerquery.storage.catalog.PublishedColumn;
+import org.peerquery.storage.catalog.PublishedTable;
+import org.peerquery.storage.catalog.Schema;
+import org.peerquery.storage.catalog.Storage;
+import org.peerquery.storage.catalog.StoredColumn;
+import org.peerquery.storage.catalog.TableScan;
+import org.peerquery.storage.connector.Cursor;
+import org.peerquery.storage.connector.Probe;
+import org.peerquery.storage.connector.ProbeMethod;
+import org.peerquery.storage.connector.ProbePlanner;
+import org.peerquery.storage.connector.Session;
+import org.peerquery.storage.scheduler.WorkBudget;
+
+/** Reads all columns of a table, and computes its {@link Records record column} from them. */
+final class RecordCursor implements Cursor {
+  /** No engine can test it, so it is never probed. */
+  private static final PublishedColumn RECORD_COLUMN =
+      new PublishedColumn(
+          new StoredColumn(
+              "#record", ValueType.TEXT, Storage.OTHER, "NULL", "NULL", "?", false, false),
+          ValueType.TEXT,
+          Set.of(),
+          ProbeMethod.NONE);
+
+  private final Session session;
+  private final Schema schema;
+  private final PublishedTable table;
+  private final WorkBudget budget;
+  private final Cursor cursor;
+  private @Nullable Object[] cells = new Object[0];
+
+  /** {@code schema} is the one without record columns. */
+  RecordCursor(Session session, Schema schema, int tableIndex, Probe probe, WorkBudget budget)
+      throws SQLException {
+    this.session = session;
+    this.schema = schema;
+    this.table = schema.tables().get(tableIndex);
+    this.budget = budget;
+    cursor = session.openCursor(table, TableScan.selectAllColumns(table), probe);
+  }
+
+  /** Returns {@code schema} with a record column in each table. */
+  static Schema appendRecordColumns(Schema schema) {
+    List<PublishedTable> tables = new ArrayList<>();
+    for (PublishedTable table : schema.tables()) {
+      tables.add(
+          new PublishedTable(
+              table.index(),
+              listSourceTables(schema, table).stream().anyMatch(PublishedTable::isVolatile),
+              table.fromSql(),
+              Stream.concat(table.columns().stream(), Stream.of(RECORD_COLUMN)).toList(),
+              table.signature()));
+    }
+    return new Schema(
+        schema.digest(),
+        schema.layout(),
+        schema.fingerprint(),
+        tables,
+        schema.codeTables(),
+        schema.omissions());
+  }
+
+  /** Returns {@code table}, and the tables from which its rows can take their records. */
+  static List<PublishedTable> listSourceTables(Schema schema, PublishedTable table) {
+    List<PublishedTable> tables = new ArrayList<>(List.of(table));
+    for (ColumnId parent = Records.findParentKey(schema.layout(), table.index());
+        parent != null && !tables.contains(schema.tables().get(parent.tableIndex()));
+        parent = Records.findParentKey(schema.layout(), parent.tableIndex())) {
+      tables.add(schema.tables().get(parent.tableIndex()));
+    }
+    return tables;
+  }
+
+  @Override
+  public boolean advanceRow() throws SQLException {
+    if (!cursor.advanceRow()) {
+      return false;
+    }
+    cells = TableScan.readCells(cursor, table, TableScan.selectAllColumns(table));
+    return true;
+  }
+
+  @Override
+  public @Nullable Object readValue(int column) throws SQLException {
+    return column < cells.length
+        ? cells[column]
+        : Records.formatRecord(
+            schema.layout(), table.index(), table.convertRow(cells.clone()), this::findRow);
+  }
+
+  @Override
+  public void close() throws SQLException {
+    cursor.close();
+  }
+
+  private @Nullable Row findRow(ColumnId key, Object value) throws SQLException {
+    PublishedTable parent = schema.tables().get(key.tableIndex());
+    BitSet columns = TableScan.selectAllColumns(parent);
+    for (Probe probe :
+        ProbePlanner.planLookup(
+            parent.columns().get(key.columnIndex()), key.columnIndex(), value)) {
+      try (Cursor candidates = session.openCursor(parent, columns, probe)) {
+        while (candidates.advanceRow()) {
+          budget.chargeRows(1);
+          Row row = parent.convertRow(TableScan.readCells(candidates, parent, columns));
+          if (value.equals(row.get(key.columnIndex()))) {
+            return row;
+          }
+        }
+      }
+    }
+    return null;
+  }
+}
