@@ -1,5 +1,8 @@
 package org.peerquery.rewrite;
 
+import org.peerquery.rewrite.feature.FeatureGoal;
+import org.peerquery.rewrite.feature.GoalScreen;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -12,9 +15,7 @@ import org.peerquery.logic.OutputSources;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.Subquery;
-import org.peerquery.rewrite.factor.FactoredGoal;
 import org.peerquery.rewrite.factor.GoalAssembler;
-import org.peerquery.rewrite.factor.GoalScreen;
 import org.peerquery.rewrite.unfold.Workspace;
 
 /**
@@ -26,11 +27,11 @@ final class LazySubquery implements PeerSubquery.Body {
   private static final int MAX_COMPARED_GOAL_COUNT = 16;
 
   private final long layoutFingerprint;
-  private final FactoredGoal[] goals;
+  private final FeatureGoal[] goals;
   private final BitSet strictColumns;
   private volatile @Nullable EncodedSubquery encoding;
 
-  LazySubquery(long layoutFingerprint, FactoredGoal[] goals, BitSet strictColumns) {
+  LazySubquery(long layoutFingerprint, FeatureGoal[] goals, BitSet strictColumns) {
     this.layoutFingerprint = layoutFingerprint;
     this.goals = goals;
     this.strictColumns = strictColumns;
@@ -53,8 +54,8 @@ final class LazySubquery implements PeerSubquery.Body {
   private List<Goal> assembleGoals() {
     Workspace workspace = new Workspace();
     List<Goal> assembled = new ArrayList<>(goals.length);
-    for (FactoredGoal factored : goals) {
-      Goal goal = GoalAssembler.assembleGoal(factored, strictColumns, workspace);
+    for (FeatureGoal factored : goals) {
+      Goal goal = GoalAssembler.assembleGoal(factored.toFactoredGoal(), strictColumns, workspace);
       if (goal != null) {
         assembled.add(countAnchorAtoms(goal) > 1 ? workspace.minimizeGoal(goal) : goal);
       }
@@ -88,7 +89,7 @@ final class LazySubquery implements PeerSubquery.Body {
       return false;
     }
     GoalScreen screen = new GoalScreen(test);
-    for (FactoredGoal goal : goals) {
+    for (FeatureGoal goal : goals) {
       if (!screen.excludesGoal(goal, filters)) {
         return false;
       }

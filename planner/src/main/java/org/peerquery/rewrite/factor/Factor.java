@@ -27,7 +27,7 @@ import org.peerquery.rewrite.unfold.Workspace;
  * about it. A {@link FactorTable} interns it. Thread-safe.
  */
 public final class Factor {
-  static final long NO_SOURCE = -1;
+  public static final long NO_SOURCE = -1;
 
   private static final Transfer[] NO_TRANSFERS = new Transfer[0];
   private static final int TRANSFER_BYTES = 60;
@@ -122,12 +122,12 @@ public final class Factor {
    * Returns the column that the required part copies {@code slot} from, with its table's index in
    * the high half, or {@link #NO_SOURCE}.
    */
-  long getSlotSource(int slot) {
+  public long getSlotSource(int slot) {
     return slotSources[slot];
   }
 
   /** Counts the parts beside the required conjunction and its anchor, which factors share. */
-  int getPartCount() {
+  public int getPartCount() {
     return partCount;
   }
 
@@ -175,6 +175,11 @@ public final class Factor {
     return transfer;
   }
 
+  /** Returns a bound on the indexes of the rules that have a memo. */
+  public int getRuleCapacity() {
+    return transfers.length;
+  }
+
   int findVerdict(long key) {
     return Verdicts.findVerdict(verdicts, key);
   }
@@ -216,7 +221,7 @@ public final class Factor {
   }
 
   /** Returns whether some anchor rows have no match. */
-  boolean hasRequirement() {
+  public boolean hasRequirement() {
     return guarantees != 0;
   }
 
@@ -226,27 +231,27 @@ public final class Factor {
   }
 
   /** See {@link Signatures#signGuarantees}. */
-  long getGuarantees() {
+  public long getGuarantees() {
     return guarantees;
   }
 
   /** See {@link Signatures#signConditions}. */
-  long getConditions() {
+  public long getConditions() {
     return conditions;
   }
 
   /** Counts the ranges, value lists and constraints on calls in the required part. */
-  int getFilterCount() {
+  public int getFilterCount() {
     return filterCount;
   }
 
   /** Returns the atoms and the nesting of functions in the largest match. */
-  int getSize() {
+  public int getSize() {
     return size;
   }
 
   /** Returns whether both factors restrict one column of the anchor to disjoint values. */
-  boolean contradicts(Factor other) {
+  public boolean contradicts(Factor other) {
     return (filterSignature & other.filterSignature) != 0
         && Arrays.stream(anchorColumns)
             .anyMatch(
@@ -274,8 +279,16 @@ public final class Factor {
         key, table.internFactor(Anchors.joinGoals(List.of(goal, other.goal)), strict));
   }
 
+  /** Returns the factor that has this one's anchor and nothing else. */
+  public Factor retainAnchor() {
+    Factor known = derivedFactors.get(0);
+    return known != null
+        ? known
+        : derivedFactors.put(0, table.internFactor(Anchors.retainAnchor(goal), new BitSet(0)));
+  }
+
   /** Returns this factor with NULL in each slot that has no bit in {@code slots}. */
-  Factor retainSlots(long slots, Workspace workspace) {
+  public Factor retainSlots(long slots, Workspace workspace) {
     if ((knownSlots & ~slots) == 0 || getSlotCount() >= Long.SIZE) {
       return this;
     }

@@ -9,7 +9,7 @@ import org.peerquery.rewrite.unfold.Workspace;
  * The factors of one goal that a containment test assumes, and the test itself. They are joined
  * only when the container's memo misses. Reused by one thread.
  */
-final class FactorPremises {
+public final class FactorPremises {
   /** The bits for one factor and for one slot in a memo key. A longer key is interned. */
   private static final int ID_BITS = 13;
 
@@ -23,11 +23,11 @@ final class FactorPremises {
   private long guarantees;
   private long requiredTables;
 
-  FactorPremises(Workspace workspace) {
+  public FactorPremises(Workspace workspace) {
     this.workspace = workspace;
   }
 
-  void clearFactors() {
+  public void clearFactors() {
     count = 0;
     slotCount = 0;
     guarantees = 0;
@@ -35,7 +35,7 @@ final class FactorPremises {
   }
 
   /** Returns the first slot of {@code factor} in the join. */
-  int addFactor(Factor factor) {
+  public int addFactor(Factor factor) {
     if (count == factors.length) {
       factors = Arrays.copyOf(factors, 2 * count);
     }
@@ -46,21 +46,22 @@ final class FactorPremises {
     return slotCount - factor.getSlotCount();
   }
 
-  int getFactorCount() {
+  public int getFactorCount() {
     return count;
   }
 
   /** Returns the union of the factors' {@link Signatures#signGuarantees guarantees}. */
-  long getGuarantees() {
+  public long getGuarantees() {
     return guarantees;
   }
 
   /**
    * Returns whether each result of these factors is subsumed by one of {@code container} for the
-   * same anchor row. Its slot i stands for the slot {@code images[firstImage + i]} of the join, or
+   * same anchor row. Its slot i stands for the slot {@code images[i]} of the join, or
    * for NULL if that is negative.
    */
-  boolean implyFactor(Factor container, int[] images, int firstImage) {
+  @SuppressWarnings("ReferenceEquality") // Factors are interned.
+ public boolean implyFactor(Factor container, int[] images) {
     if ((container.getRequiredTables() & ~requiredTables) != 0) {
       return false;
     }
@@ -73,20 +74,25 @@ final class FactorPremises {
       fits &= factors[index].getId() < 1 << ID_BITS;
       key = key << ID_BITS | factors[index].getId();
     }
+    boolean isSame = count == 1 && factors[0] == container;
     for (int slot = 0; slot < imageCount; slot++) {
-      key = key << IMAGE_BITS | (images[firstImage + slot] + 1);
+      key = key << IMAGE_BITS | (images[slot] + 1);
+      isSame &= images[slot] < 0 || images[slot] == slot;
+    }
+    if (isSame) {
+      return true;
     }
     int verdict = fits ? container.findVerdict(key) : Verdicts.UNKNOWN;
     return verdict == Verdicts.UNKNOWN
         ? decideContainment(
             new Factor[] {container},
-            Arrays.copyOfRange(images, firstImage, firstImage + imageCount),
+            Arrays.copyOf(images, imageCount),
             fits ? key : 0)
         : verdict == Verdicts.TRUE;
   }
 
   /** As {@link #implyFactor}, for a join with its anchor in another table, and any row of that. */
-  boolean implyFactors(Factor[] containers, int[] images, int imageCount) {
+  public boolean implyFactors(Factor[] containers, int[] images, int imageCount) {
     for (Factor container : containers) {
       if ((container.getRequiredTables() & ~requiredTables) != 0) {
         return false;

@@ -1,5 +1,8 @@
 package org.peerquery.rewrite.search;
 
+import org.peerquery.rewrite.feature.FeatureContainment;
+import org.peerquery.rewrite.feature.FeatureGoal;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -10,10 +13,8 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
-import org.peerquery.rewrite.factor.FactorContainment;
-import org.peerquery.rewrite.factor.FactoredGoal;
 import org.peerquery.rewrite.graph.CompiledGraph;
-import org.peerquery.rewrite.graph.FactorUnfolder;
+import org.peerquery.rewrite.graph.FeatureUnfolder;
 
 /**
  * Tells whether a goal that came back to a node with more rows will stop doing so. It follows that
@@ -37,12 +38,12 @@ final class CycleProbe {
 
   private record Probe(List<String> mappings, int size) {}
 
-  private final FactorUnfolder unfolder;
-  private final FactorContainment containment;
+  private final FeatureUnfolder unfolder;
+  private final FeatureContainment containment;
   private final KeptRewritings kept;
   private final Set<Probe> closedProbes = new HashSet<>();
 
-  CycleProbe(FactorUnfolder unfolder, FactorContainment containment, KeptRewritings kept) {
+  CycleProbe(FeatureUnfolder unfolder, FeatureContainment containment, KeptRewritings kept) {
     this.unfolder = unfolder;
     this.containment = containment;
     this.kept = kept;
@@ -69,8 +70,8 @@ final class CycleProbe {
     if (!closedProbes.add(new Probe(mappings, size))) {
       return null;
     }
-    Map<CompiledGraph.Node, List<FactoredGoal>> seen = new HashMap<>();
-    List<FactoredGoal> frontier = List.of(rewriting.getGoal());
+    Map<CompiledGraph.Node, List<FeatureGoal>> seen = new HashMap<>();
+    List<FeatureGoal> frontier = List.of(rewriting.getGoal());
     for (int roundCount = 0, growingCount = 0;
         growingCount < (size > MAX_SMALL_SIZE ? MAX_LARGE_ROUND_COUNT : MAX_GROWING_ROUND_COUNT)
             && roundCount < MAX_ROUND_COUNT;
@@ -97,27 +98,27 @@ final class CycleProbe {
   }
 
   /** Returns the largest new goals, the largest first, or null if an unfolding was cut short. */
-  private @Nullable List<FactoredGoal> followEdge(
-      List<FactoredGoal> goals,
+  private @Nullable List<FeatureGoal> followEdge(
+      List<FeatureGoal> goals,
       CompiledGraph.Edge edge,
-      List<FactoredGoal> seen,
+      List<FeatureGoal> seen,
       Deadline deadline) {
-    List<FactoredGoal> added = new ArrayList<>();
-    List<FactoredGoal> results = new ArrayList<>();
+    List<FeatureGoal> added = new ArrayList<>();
+    List<FeatureGoal> results = new ArrayList<>();
     for (int index = 0;
         index < goals.size() && added.size() < MAX_FRONTIER_SIZE && !deadline.isExpired();
         index++) {
       results.clear();
       if (!unfolder.unfoldGoal(
-          goals.get(index), Objects.requireNonNull(edge.transition()), results)) {
+          goals.get(index), Objects.requireNonNull(edge.transition()), kept.getFeatures(edge.source().getPeerIndex()), results)) {
         return null;
       }
-      for (FactoredGoal raw : results) {
+      for (FeatureGoal raw : results) {
         boolean isNew =
             !deadline.isExpired()
                 && !kept.containsGoal(edge.source(), raw)
                 && seen.stream().noneMatch(other -> containment.containsGoal(other, raw));
-        FactoredGoal goal = isNew ? containment.minimizeGoal(raw) : null;
+        FeatureGoal goal = isNew ? containment.minimizeGoal(raw) : null;
         if (goal != null) {
           added.removeIf(other -> containment.containsGoal(goal, other));
           added.add(goal);
@@ -125,7 +126,7 @@ final class CycleProbe {
         }
       }
     }
-    added.sort(Comparator.comparingInt(FactoredGoal::measureSize).reversed());
+    added.sort(Comparator.comparingInt(FeatureGoal::measureSize).reversed());
     return added.subList(0, Math.min(added.size(), MAX_FRONTIER_SIZE));
   }
 }
