@@ -1,7 +1,5 @@
 package org.peerquery.rewrite;
 
-import org.peerquery.rewrite.feature.FeatureContainment;
-
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -19,12 +17,13 @@ import org.peerquery.model.Deadline;
 import org.peerquery.model.MappingPath;
 import org.peerquery.model.QueryBudget;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.rewrite.factor.FactorContainment;
 import org.peerquery.rewrite.factor.FactoredGoal;
 import org.peerquery.rewrite.factor.GoalAssembler;
 import org.peerquery.rewrite.factor.GoalFactorizer;
 import org.peerquery.rewrite.graph.CompiledGraph;
 import org.peerquery.rewrite.graph.CompiledPeer;
-import org.peerquery.rewrite.graph.FeatureUnfolder;
+import org.peerquery.rewrite.graph.FactorUnfolder;
 import org.peerquery.rewrite.search.Recursion;
 import org.peerquery.rewrite.search.Rewriting;
 import org.peerquery.rewrite.search.RewritingSearch;
@@ -56,8 +55,8 @@ final class GoalPlanner {
     this.root = root;
     abortDeadline = QueryBudget.createAbortDeadline(deadline);
     strictColumns = GoalFactorizer.findStrictColumns(root.goal());
-    FeatureUnfolder unfolder = new FeatureUnfolder(workspace, strictColumns);
-    FeatureContainment containment = new FeatureContainment(workspace);
+    FactorUnfolder unfolder = new FactorUnfolder(workspace, strictColumns);
+    FactorContainment containment = new FactorContainment(workspace);
     search = new RewritingSearch(graph, unfolder, containment, deadline);
     subqueryBuilder = new SubqueryBuilder(unfolder, containment, strictColumns);
   }
@@ -246,7 +245,7 @@ final class GoalPlanner {
     long workLimit = workspace.getSpentWork() + Workspace.WORK_LIMIT;
     for (int index = 0; index < steps.size(); index++) {
       RewritingSearch.Gap step = steps.get(index);
-      Goal goal = GoalAssembler.assembleGoal(step.parent().getGoal().toFactoredGoal(), strictColumns, workspace);
+      Goal goal = GoalAssembler.assembleGoal(step.parent().getGoal(), strictColumns, workspace);
       if (workspace.getSpentWork() > workLimit) {
         gaps.add(step);
       } else if (goal != null) {

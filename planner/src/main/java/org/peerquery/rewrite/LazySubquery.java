@@ -1,8 +1,5 @@
 package org.peerquery.rewrite;
 
-import org.peerquery.rewrite.feature.FeatureGoal;
-import org.peerquery.rewrite.feature.GoalScreen;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -15,7 +12,9 @@ import org.peerquery.logic.OutputSources;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.Subquery;
+import org.peerquery.rewrite.factor.FactoredGoal;
 import org.peerquery.rewrite.factor.GoalAssembler;
+import org.peerquery.rewrite.factor.GoalScreen;
 import org.peerquery.rewrite.unfold.Workspace;
 
 /**
@@ -27,11 +26,11 @@ final class LazySubquery implements PeerSubquery.Body {
   private static final int MAX_COMPARED_GOAL_COUNT = 16;
 
   private final long layoutFingerprint;
-  private final FeatureGoal[] goals;
+  private final FactoredGoal[] goals;
   private final BitSet strictColumns;
   private volatile @Nullable EncodedSubquery encoding;
 
-  LazySubquery(long layoutFingerprint, FeatureGoal[] goals, BitSet strictColumns) {
+  LazySubquery(long layoutFingerprint, FactoredGoal[] goals, BitSet strictColumns) {
     this.layoutFingerprint = layoutFingerprint;
     this.goals = goals;
     this.strictColumns = strictColumns;
@@ -54,8 +53,8 @@ final class LazySubquery implements PeerSubquery.Body {
   private List<Goal> assembleGoals() {
     Workspace workspace = new Workspace();
     List<Goal> assembled = new ArrayList<>(goals.length);
-    for (FeatureGoal factored : goals) {
-      Goal goal = GoalAssembler.assembleGoal(factored.toFactoredGoal(), strictColumns, workspace);
+    for (FactoredGoal factored : goals) {
+      Goal goal = GoalAssembler.assembleGoal(factored, strictColumns, workspace);
       if (goal != null) {
         assembled.add(countAnchorAtoms(goal) > 1 ? workspace.minimizeGoal(goal) : goal);
       }
@@ -89,7 +88,7 @@ final class LazySubquery implements PeerSubquery.Body {
       return false;
     }
     GoalScreen screen = new GoalScreen(test);
-    for (FeatureGoal goal : goals) {
+    for (FactoredGoal goal : goals) {
       if (!screen.excludesGoal(goal, filters)) {
         return false;
       }

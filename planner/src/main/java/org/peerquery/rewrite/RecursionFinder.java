@@ -97,7 +97,7 @@ public final class RecursionFinder {
         graph.getPeer(step.edge().source().getPeerIndex()).getStoredTransition().getRules();
     return step.goals().stream()
         .flatMap(
-            goal -> Stream.ofNullable(GoalAssembler.assembleGoal(goal.toFactoredGoal(), strictColumns, workspace)))
+            goal -> Stream.ofNullable(GoalAssembler.assembleGoal(goal, strictColumns, workspace)))
         .map(RecursionFinder::requireLargestAlternatives)
         .flatMap(goal -> workspace.unfoldGoal(goal, storedRules).goals().stream().limit(1))
         .map(workspace::minimizeGoal)

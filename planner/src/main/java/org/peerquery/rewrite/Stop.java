@@ -49,8 +49,8 @@ record Stop(
     CompiledGraph.Edge lastEdge = rewriting.getEdge();
     return new Stop(
         edge,
-        rewriting.getGoal().toFactoredGoal(),
-        parent == null || lastEdge == null ? null : new Step(lastEdge.mapping(), parent.getGoal().toFactoredGoal()),
+        rewriting.getGoal(),
+        parent == null || lastEdge == null ? null : new Step(lastEdge.mapping(), parent.getGoal()),
         reachesStoredRows);
   }
 

@@ -86,7 +86,7 @@ public final class Conversion {
    * null. A column of codes has nearly every value that a filter asks for, so it gets null too.
    */
   @SuppressWarnings("ReferenceEquality") // The peers of one request share its domain.
-  public @Nullable Domain[] findPreimages(Domain domain) {
+  @Nullable Domain[] findPreimages(Domain domain) {
     int slot = (termHash + System.identityHashCode(domain)) & (RECENT_PREIMAGES.length - 1);
     Preimages known = RECENT_PREIMAGES[slot];
     // Guards add arguments, so conversions with one term can differ in their arity.
@@ -104,7 +104,7 @@ public final class Conversion {
     return known.byArgument();
   }
 
-  public int getId() {
+  int getId() {
     return id;
   }
 
@@ -116,7 +116,7 @@ public final class Conversion {
     return depth;
   }
 
-  public int getGuardCount() {
+  int getGuardCount() {
     return guardCount;
   }
 
@@ -168,7 +168,7 @@ public final class Conversion {
    * value that {@code covered} shows, or null.
    */
   @SuppressWarnings("ReferenceEquality") // Conversions are interned, and NO_COVER is a marker.
-  public int @Nullable [] findCover(Conversion covered, Workspace workspace) {
+  int @Nullable [] findCover(Conversion covered, Workspace workspace) {
     if (covered == this) {
       return ownArguments;
     }

@@ -18,12 +18,12 @@ import org.peerquery.rewrite.term.Variables;
 /** Interns {@link Conversion}s, which do not depend on any layout. Thread-safe. */
 public final class ConversionTable {
   private static final int CONVERSION_BYTES = 600;
-  private static final int SHAPE_BYTES = 300;
+  private static final int COLUMN_MAP_BYTES = 140;
   private static final Conversion.Application ALWAYS_NULL =
       new Conversion.Application(null, new int[0]);
 
   private final Map<Output, Conversion> conversions = new ConcurrentHashMap<>();
-  private final Map<GoalShape, GoalShape> shapes = new ConcurrentHashMap<>();
+  private final Map<ColumnMap, ColumnMap> columnMaps = new ConcurrentHashMap<>();
   private final AtomicInteger nextId = new AtomicInteger();
   private final AtomicLong byteCount = new AtomicLong();
   private final Conversion identity = internCanonical(new Output(0, Variables.getVariable(0)), 1);
@@ -66,20 +66,12 @@ public final class ConversionTable {
         variables.stream().mapToInt(Integer::intValue).toArray());
   }
 
-  GoalShape internShape(FactoredGoal goal) {
-    List<GoalShape.FactorShape> factors = new ArrayList<>(goal.getFactors().length);
-    for (Factor factor : goal.getFactors()) {
-      factors.add(
-          new GoalShape.FactorShape(
-              factor.getSlotCount(),
-              factor.isFunctional(),
-              factor.getAnchorTable() != Anchors.NO_TABLE));
-    }
-    return shapes.computeIfAbsent(
-        new GoalShape(0, goal.getColumns(), factors),
+  ColumnMap internColumns(ColumnMap columns) {
+    return columnMaps.computeIfAbsent(
+        columns,
         _ -> {
-          addBytes(SHAPE_BYTES);
-          return new GoalShape(nextId.getAndIncrement(), goal.getColumns(), factors);
+          addBytes(COLUMN_MAP_BYTES);
+          return columns;
         });
   }
 

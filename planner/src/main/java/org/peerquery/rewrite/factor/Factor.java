@@ -27,7 +27,7 @@ import org.peerquery.rewrite.unfold.Workspace;
  * about it. A {@link FactorTable} interns it. Thread-safe.
  */
 public final class Factor {
-  public static final long NO_SOURCE = -1;
+  static final long NO_SOURCE = -1;
 
   private static final Transfer[] NO_TRANSFERS = new Transfer[0];
   private static final int TRANSFER_BYTES = 60;
@@ -122,12 +122,12 @@ public final class Factor {
    * Returns the column that the required part copies {@code slot} from, with its table's index in
    * the high half, or {@link #NO_SOURCE}.
    */
-  public long getSlotSource(int slot) {
+  long getSlotSource(int slot) {
     return slotSources[slot];
   }
 
   /** Counts the parts beside the required conjunction and its anchor, which factors share. */
-  public int getPartCount() {
+  int getPartCount() {
     return partCount;
   }
 
@@ -175,11 +175,6 @@ public final class Factor {
     return transfer;
   }
 
-  /** Returns a bound on the indexes of the rules that have a memo. */
-  public int getRuleCapacity() {
-    return transfers.length;
-  }
-
   int findVerdict(long key) {
     return Verdicts.findVerdict(verdicts, key);
   }
@@ -221,7 +216,7 @@ public final class Factor {
   }
 
   /** Returns whether some anchor rows have no match. */
-  public boolean hasRequirement() {
+  boolean hasRequirement() {
     return guarantees != 0;
   }
 
@@ -231,27 +226,27 @@ public final class Factor {
   }
 
   /** See {@link Signatures#signGuarantees}. */
-  public long getGuarantees() {
+  long getGuarantees() {
     return guarantees;
   }
 
   /** See {@link Signatures#signConditions}. */
-  public long getConditions() {
+  long getConditions() {
     return conditions;
   }
 
   /** Counts the ranges, value lists and constraints on calls in the required part. */
-  public int getFilterCount() {
+  int getFilterCount() {
     return filterCount;
   }
 
   /** Returns the atoms and the nesting of functions in the largest match. */
-  public int getSize() {
+  int getSize() {
     return size;
   }
 
   /** Returns whether both factors restrict one column of the anchor to disjoint values. */
-  public boolean contradicts(Factor other) {
+  boolean contradicts(Factor other) {
     return (filterSignature & other.filterSignature) != 0
         && Arrays.stream(anchorColumns)
             .anyMatch(
@@ -279,16 +274,8 @@ public final class Factor {
         key, table.internFactor(Anchors.joinGoals(List.of(goal, other.goal)), strict));
   }
 
-  /** Returns the factor that has this one's anchor and nothing else. */
-  public Factor retainAnchor() {
-    Factor known = derivedFactors.get(0);
-    return known != null
-        ? known
-        : derivedFactors.put(0, table.internFactor(Anchors.retainAnchor(goal), new BitSet(0)));
-  }
-
   /** Returns this factor with NULL in each slot that has no bit in {@code slots}. */
-  public Factor retainSlots(long slots, Workspace workspace) {
+  Factor retainSlots(long slots, Workspace workspace) {
     if ((knownSlots & ~slots) == 0 || getSlotCount() >= Long.SIZE) {
       return this;
     }

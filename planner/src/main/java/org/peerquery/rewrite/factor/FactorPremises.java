@@ -9,7 +9,7 @@ import org.peerquery.rewrite.unfold.Workspace;
  * The factors of one goal that a containment test assumes, and the test itself. They are joined
  * only when the container's memo misses. Reused by one thread.
  */
-public final class FactorPremises {
+final class FactorPremises {
   /** The bits for one factor and for one slot in a memo key. A longer key is interned. */
   private static final int ID_BITS = 13;
 
@@ -23,11 +23,11 @@ public final class FactorPremises {
   private long guarantees;
   private long requiredTables;
 
-  public FactorPremises(Workspace workspace) {
+  FactorPremises(Workspace workspace) {
     this.workspace = workspace;
   }
 
-  public void clearFactors() {
+  void clearFactors() {
     count = 0;
     slotCount = 0;
     guarantees = 0;
@@ -35,7 +35,7 @@ public final class FactorPremises {
   }
 
   /** Returns the first slot of {@code factor} in the join. */
-  public int addFactor(Factor factor) {
+  int addFactor(Factor factor) {
     if (count == factors.length) {
       factors = Arrays.copyOf(factors, 2 * count);
     }
@@ -46,22 +46,21 @@ public final class FactorPremises {
     return slotCount - factor.getSlotCount();
   }
 
-  public int getFactorCount() {
+  int getFactorCount() {
     return count;
   }
 
   /** Returns the union of the factors' {@link Signatures#signGuarantees guarantees}. */
-  public long getGuarantees() {
+  long getGuarantees() {
     return guarantees;
   }
 
   /**
    * Returns whether each result of these factors is subsumed by one of {@code container} for the
-   * same anchor row. Its slot i stands for the slot {@code images[i]} of the join, or
+   * same anchor row. Its slot i stands for the slot {@code images[firstImage + i]} of the join, or
    * for NULL if that is negative.
    */
-  @SuppressWarnings("ReferenceEquality") // Factors are interned.
- public boolean implyFactor(Factor container, int[] images) {
+  boolean implyFactor(Factor container, int[] images, int firstImage) {
     if ((container.getRequiredTables() & ~requiredTables) != 0) {
       return false;
     }
@@ -74,25 +73,20 @@ public final class FactorPremises {
       fits &= factors[index].getId() < 1 << ID_BITS;
       key = key << ID_BITS | factors[index].getId();
     }
-    boolean isSame = count == 1 && factors[0] == container;
     for (int slot = 0; slot < imageCount; slot++) {
-      key = key << IMAGE_BITS | (images[slot] + 1);
-      isSame &= images[slot] < 0 || images[slot] == slot;
-    }
-    if (isSame) {
-      return true;
+      key = key << IMAGE_BITS | (images[firstImage + slot] + 1);
     }
     int verdict = fits ? container.findVerdict(key) : Verdicts.UNKNOWN;
     return verdict == Verdicts.UNKNOWN
         ? decideContainment(
             new Factor[] {container},
-            Arrays.copyOf(images, imageCount),
+            Arrays.copyOfRange(images, firstImage, firstImage + imageCount),
             fits ? key : 0)
         : verdict == Verdicts.TRUE;
   }
 
   /** As {@link #implyFactor}, for a join with its anchor in another table, and any row of that. */
-  public boolean implyFactors(Factor[] containers, int[] images, int imageCount) {
+  boolean implyFactors(Factor[] containers, int[] images, int imageCount) {
     for (Factor container : containers) {
       if ((container.getRequiredTables() & ~requiredTables) != 0) {
         return false;

@@ -33,8 +33,40 @@ public final class FactoredGoal {
     return columns;
   }
 
-  public GoalShape internShape() {
-    return factors[0].getTable().getConversions().internShape(this);
+  /** Returns the size of the largest factor plus the depth of the deepest conversion. */
+  public int measureSize() {
+    int size = 0;
+    for (Factor factor : factors) {
+      size = Math.max(size, factor.getSize());
+    }
+    int depth = 0;
+    for (int column = 0; column < columns.getColumnCount(); column++) {
+      Conversion conversion = columns.getConversion(column);
+      depth = Math.max(depth, conversion == null ? 0 : conversion.getDepth());
+    }
+    return size + depth;
+  }
+
+  /** Returns about the {@link Goals#countParts parts} of the assembled goal. */
+  public int countParts() {
+    int count = 0;
+    for (Factor factor : factors) {
+      count += factor.getPartCount();
+    }
+    return count;
+  }
+
+  /** Counts the filters and guards, each of which can cost rows or cells. */
+  public int countRestrictions() {
+    int count = 0;
+    for (Factor factor : factors) {
+      count += factor.getFilterCount();
+    }
+    for (int column = 0; column < columns.getColumnCount(); column++) {
+      Conversion conversion = columns.getConversion(column);
+      count += conversion == null ? 0 : conversion.getGuardCount();
+    }
+    return count;
   }
 
   @Override

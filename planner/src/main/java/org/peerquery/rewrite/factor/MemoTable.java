@@ -56,7 +56,7 @@ public final class MemoTable<V> {
     table[index & (table.length - 1)] = entry;
   }
 
-  public static int hashKey(long key) {
+  static int hashKey(long key) {
     return (int) ((key * 0x9E3779B97F4A7C15L) >>> 33);
   }
 }

@@ -19,7 +19,7 @@ import org.peerquery.rewrite.term.Goals;
  * <p>A bit stands for a table, for a literal in one column of a table, for a filter on a column of
  * the anchor, or for a column of the anchor that is not NULL.
  */
-public final class Signatures {
+final class Signatures {
   private static final int TABLE_BIT_COUNT = 12;
   private static final int LITERAL_BIT_COUNT = 20;
   private static final int COLUMN_BIT_COUNT = 16;
@@ -27,7 +27,7 @@ public final class Signatures {
   private static final int FIRST_NOT_NULL_BIT = FIRST_FILTER_BIT + COLUMN_BIT_COUNT;
 
   /** One premise suffices for each of these bits. */
-  public static final long NOT_NULL_BITS = -1L << FIRST_NOT_NULL_BIT;
+  static final long NOT_NULL_BITS = -1L << FIRST_NOT_NULL_BIT;
 
   private Signatures() {}
 

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * whether it is independent of them, and its unfoldings. Thread-safe.
  *
  * <p>A search mostly waits for memory. So the first unfolding, usually the only one, is in this
- * object, and the rule's own factors and the shape are instances that other transfers share.
+ * object, and the rule's own factors and the column map are instances that other transfers share.
  * Further unfoldings are transfers in a linked list.
  */
 public final class Transfer {
@@ -25,7 +25,7 @@ public final class Transfer {
   private boolean isComplete;
   private @Nullable Factor firstFactor;
   private Factor[] otherFactors = NO_FACTORS;
-  private @Nullable GoalShape shape;
+  private @Nullable ColumnMap columns;
   private @Nullable Transfer next;
 
   public Transfer(long branches) {
@@ -76,7 +76,7 @@ public final class Transfer {
     firstFactor = factors.getFirst();
     otherFactors =
         factors.size() == 1 ? NO_FACTORS : table.internFactors(factors.subList(1, factors.size()));
-    shape = goal.internShape();
+    columns = table.getConversions().internColumns(goal.getColumns());
   }
 
   public boolean isComplete() {
@@ -97,7 +97,8 @@ public final class Transfer {
     return otherFactors;
   }
 
-  public GoalShape getShape() { return Objects.requireNonNull(shape);
+  public ColumnMap getColumns() {
+    return Objects.requireNonNull(columns);
   }
 
   /** Returns the next unfolding, or null. */

@@ -1,8 +1,5 @@
 package org.peerquery.rewrite.search;
 
-import org.peerquery.rewrite.feature.FeatureContainment;
-import org.peerquery.rewrite.feature.FeatureGoal;
-
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -13,8 +10,10 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
+import org.peerquery.rewrite.factor.FactorContainment;
+import org.peerquery.rewrite.factor.FactoredGoal;
 import org.peerquery.rewrite.graph.CompiledGraph;
-import org.peerquery.rewrite.graph.FeatureUnfolder;
+import org.peerquery.rewrite.graph.FactorUnfolder;
 
 /**
  * Tells whether a goal that came back to a node with more rows will stop doing so. It follows that
@@ -38,12 +37,12 @@ final class CycleProbe {
 
   private record Probe(List<String> mappings, int size) {}
 
-  private final FeatureUnfolder unfolder;
-  private final FeatureContainment containment;
+  private final FactorUnfolder unfolder;
+  private final FactorContainment containment;
   private final KeptRewritings kept;
   private final Set<Probe> closedProbes = new HashSet<>();
 
-  CycleProbe(FeatureUnfolder unfolder, FeatureContainment containment, KeptRewritings kept) {
+  CycleProbe(FactorUnfolder unfolder, FactorContainment containment, KeptRewritings kept) {
     this.unfolder = unfolder;
     this.containment = containment;
     this.kept = kept;
@@ -70,8 +69,8 @@ final class CycleProbe {
     if (!closedProbes.add(new Probe(mappings, size))) {
       return null;
     }
-    Map<CompiledGraph.Node, List<FeatureGoal>> seen = new HashMap<>();
-    List<FeatureGoal> frontier = List.of(rewriting.getGoal());
+    Map<CompiledGraph.Node, List<FactoredGoal>> seen = new HashMap<>();
+    List<FactoredGoal> frontier = List.of(rewriting.getGoal());
     for (int roundCount = 0, growingCount = 0;
         growingCount < (size > MAX_SMALL_SIZE ? MAX_LARGE_ROUND_COUNT : MAX_GROWING_ROUND_COUNT)
             && roundCount < MAX_ROUND_COUNT;
@@ -98,27 +97,27 @@ final class CycleProbe {
   }
 
   /** Returns the largest new goals, the largest first, or null if an unfolding was cut short. */
-  private @Nullable List<FeatureGoal> followEdge(
-      List<FeatureGoal> goals,
+  private @Nullable List<FactoredGoal> followEdge(
+      List<FactoredGoal> goals,
       CompiledGraph.Edge edge,
-      List<FeatureGoal> seen,
+      List<FactoredGoal> seen,
       Deadline deadline) {
-    List<FeatureGoal> added = new ArrayList<>();
-    List<FeatureGoal> results = new ArrayList<>();
+    List<FactoredGoal> added = new ArrayList<>();
+    List<FactoredGoal> results = new ArrayList<>();
     for (int index = 0;
         index < goals.size() && added.size() < MAX_FRONTIER_SIZE && !deadline.isExpired();
         index++) {
       results.clear();
       if (!unfolder.unfoldGoal(
-          goals.get(index), Objects.requireNonNull(edge.transition()), kept.getFeatures(edge.source().getPeerIndex()), results)) {
+          goals.get(index), Objects.requireNonNull(edge.transition()), results)) {
         return null;
       }
-      for (FeatureGoal raw : results) {
+      for (FactoredGoal raw : results) {
         boolean isNew =
             !deadline.isExpired()
                 && !kept.containsGoal(edge.source(), raw)
                 && seen.stream().noneMatch(other -> containment.containsGoal(other, raw));
-        FeatureGoal goal = isNew ? containment.minimizeGoal(raw) : null;
+        FactoredGoal goal = isNew ? containment.minimizeGoal(raw) : null;
         if (goal != null) {
           added.removeIf(other -> containment.containsGoal(goal, other));
           added.add(goal);
@@ -126,7 +125,7 @@ final class CycleProbe {
         }
       }
     }
-    added.sort(Comparator.comparingInt(FeatureGoal::measureSize).reversed());
+    added.sort(Comparator.comparingInt(FactoredGoal::measureSize).reversed());
     return added.subList(0, Math.min(added.size(), MAX_FRONTIER_SIZE));
   }
 }

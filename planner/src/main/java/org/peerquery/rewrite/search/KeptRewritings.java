@@ -1,35 +1,23 @@
 package org.peerquery.rewrite.search;
 
-import java.util.Objects;
-import org.peerquery.rewrite.feature.FeatureContainment;
-import org.peerquery.rewrite.feature.FeatureGoal;
-import org.peerquery.rewrite.feature.FeatureTable;
-import org.peerquery.rewrite.feature.GoalIndex;
-
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.rewrite.factor.FactorContainment;
+import org.peerquery.rewrite.factor.FactoredGoal;
+import org.peerquery.rewrite.factor.GoalIndex;
 import org.peerquery.rewrite.graph.CompiledGraph;
 
 /** The rewritings of one search that no other at their node contains. Used by one thread. */
 final class KeptRewritings {
-  private final FeatureContainment containment; private final @Nullable FeatureTable[] featuresByPeer;
+  private final FactorContainment containment;
   private final List<@Nullable GoalIndex<Rewriting>> indexesByNode;
 
-  KeptRewritings(CompiledGraph graph, FeatureContainment containment) { featuresByPeer = new FeatureTable[graph.getPeerCount()];
+  KeptRewritings(int nodeCount, FactorContainment containment) {
     this.containment = containment;
     indexesByNode =
-        new ArrayList<>(Collections.<@Nullable GoalIndex<Rewriting>>nCopies(graph.getNodeCount(), null));
-  }
-
-  FeatureTable getFeatures(int peerIndex) {
-    FeatureTable table = featuresByPeer[peerIndex];
-    if (table == null) {
-      table = new FeatureTable();
-      featuresByPeer[peerIndex] = table;
-    }
-    return table;
+        new ArrayList<>(Collections.<@Nullable GoalIndex<Rewriting>>nCopies(nodeCount, null));
   }
 
   /** Returns a view of the rewritings at {@code node}. */
@@ -38,20 +26,20 @@ final class KeptRewritings {
     return index == null ? List.of() : index;
   }
 
-  boolean containsGoal(CompiledGraph.Node node, FeatureGoal goal) {
+  boolean containsGoal(CompiledGraph.Node node, FactoredGoal goal) {
     GoalIndex<Rewriting> index = indexesByNode.get(node.getIndex());
-    if (index == null) {
-      index = new GoalIndex<>(containment);
-      indexesByNode.set(node.getIndex(), index);
-    }
-    return index.containsGoal(goal);
+    return index != null && index.containsGoal(goal);
   }
 
   /**
    * Adds a goal that {@link #containsGoal} has just not found, and supersedes those it contains.
    */
   void addRewriting(Rewriting added) {
-    Objects.requireNonNull(indexesByNode.get(added.getNode().getIndex()))
-        .addGoal(added.getGoal(), added, Rewriting::markSuperseded);
+    GoalIndex<Rewriting> index = indexesByNode.get(added.getNode().getIndex());
+    if (index == null) {
+      index = new GoalIndex<>(containment);
+      indexesByNode.set(added.getNode().getIndex(), index);
+    }
+    index.addGoal(added.getGoal(), added, Rewriting::markSuperseded);
   }
 }

@@ -1,8 +1,7 @@
 package org.peerquery.rewrite.search;
 
-import org.peerquery.rewrite.feature.FeatureGoal;
-
 import java.util.List;
+import org.peerquery.rewrite.factor.FactoredGoal;
 import org.peerquery.rewrite.graph.CompiledGraph;
 
 /**
@@ -14,5 +13,5 @@ import org.peerquery.rewrite.graph.CompiledGraph;
  */
 public record Recursion(Rewriting rewriting, List<String> mappings, List<Step> steps) {
   /** An edge, and the goals at its source that no shorter path has, the largest first. */
-  public record Step(CompiledGraph.Edge edge, List<FeatureGoal> goals) {}
+  public record Step(CompiledGraph.Edge edge, List<FactoredGoal> goals) {}
 }

@@ -1,16 +1,15 @@
 package org.peerquery.rewrite.search;
 
-import org.peerquery.rewrite.feature.FeatureGoal;
-
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.MappingPath;
+import org.peerquery.rewrite.factor.FactoredGoal;
 import org.peerquery.rewrite.graph.CompiledGraph;
 
 /** A goal that one search reached at a node, and the path that led there. Used by one thread. */
 public final class Rewriting implements Comparable<Rewriting> {
   private static final int PRIORITY_FIELD_BITS = 12;
 
-  private final FeatureGoal goal;
+  private final FactoredGoal goal;
   private final CompiledGraph.Node node;
   private final @Nullable Rewriting parent;
   private final CompiledGraph.@Nullable Edge edge;
@@ -18,13 +17,11 @@ public final class Rewriting implements Comparable<Rewriting> {
   private final int depth;
   private final long priority;
   private @Nullable MappingPath path;
-  private boolean superseded; private boolean expanded;
-
-/** A bit for each node of the path. The bits repeat after 64 nodes. */ private final long pathNodes;
+  private boolean superseded;
 
   /** {@code sequenceNumber} breaks ties, which makes the search deterministic. */
   Rewriting(
-      FeatureGoal goal,
+      FactoredGoal goal,
       CompiledGraph.Node node,
       @Nullable Rewriting parent,
       CompiledGraph.@Nullable Edge edge,
@@ -33,13 +30,13 @@ public final class Rewriting implements Comparable<Rewriting> {
     this.node = node;
     this.parent = parent;
     this.edge = edge;
-    long nodeBit = 1L << node.getIndex(); long earlierNodes = parent == null ? 0 : parent.pathNodes; pathNodes = earlierNodes | nodeBit; Rewriting ancestor = (earlierNodes & nodeBit) == 0 ? null : parent;
+    Rewriting ancestor = parent;
     while (ancestor != null && !ancestor.node.equals(node)) {
       ancestor = ancestor.parent;
     }
     previousVisit = ancestor;
     depth = parent == null ? 0 : parent.depth + 1;
-    long order = Long.bitCount(~goal.getKnownColumns());
+    long order = Long.bitCount(~goal.getColumns().getKnownColumns());
     order = appendField(appendField(order, goal.countRestrictions()), depth);
     priority = order << Integer.SIZE | sequenceNumber;
   }
@@ -48,7 +45,7 @@ public final class Rewriting implements Comparable<Rewriting> {
     return order << PRIORITY_FIELD_BITS | Math.min(value, (1 << PRIORITY_FIELD_BITS) - 1);
   }
 
-  public FeatureGoal getGoal() {
+  public FactoredGoal getGoal() {
     return goal;
   }
 
@@ -85,14 +82,7 @@ public final class Rewriting implements Comparable<Rewriting> {
     return superseded;
   }
 
-  boolean isExpanded() { return expanded; }
-
-void markExpanded() { expanded = true; }
-
-/** Returns the count of the lost columns, plus a constant. */
-int countLostColumns() { return (int) (priority >>> (Integer.SIZE + 2 * PRIORITY_FIELD_BITS)); }
-
-void markSuperseded() {
+  void markSuperseded() {
     superseded = true;
   }
 

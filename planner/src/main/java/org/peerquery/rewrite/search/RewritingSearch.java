@@ -1,9 +1,5 @@
 package org.peerquery.rewrite.search;
 
-import org.peerquery.rewrite.factor.FactoredGoal;
-import org.peerquery.rewrite.feature.FeatureContainment;
-import org.peerquery.rewrite.feature.FeatureGoal;
-
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -15,8 +11,10 @@ import org.peerquery.model.Deadline;
 import org.peerquery.model.QueryBudget;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.rewrite.GoalPlan;
+import org.peerquery.rewrite.factor.FactorContainment;
+import org.peerquery.rewrite.factor.FactoredGoal;
 import org.peerquery.rewrite.graph.CompiledGraph;
-import org.peerquery.rewrite.graph.FeatureUnfolder;
+import org.peerquery.rewrite.graph.FactorUnfolder;
 import org.peerquery.rewrite.graph.Transition;
 
 /**
@@ -41,12 +39,12 @@ public final class RewritingSearch {
   private final CompiledGraph graph;
   private final Deadline deadline;
   private final Deadline cutoff;
-  private final FeatureUnfolder unfolder;
-  private final FeatureContainment containment;
+  private final FactorUnfolder unfolder;
+  private final FactorContainment containment;
   private final KeptRewritings kept;
   private final CycleProbe cycleProbe;
   private final PriorityQueue<Rewriting> queue = new PriorityQueue<>();
-  private final List<Rewriting> batch = new ArrayList<>(); private final List<FeatureGoal> results = new ArrayList<>();
+  private final List<FactoredGoal> results = new ArrayList<>();
   private final @Nullable Rewriting[] shortestRewritings;
 
   /** By node, the kept goals that are larger than when their path was there before. */
@@ -68,15 +66,15 @@ public final class RewritingSearch {
 
   public RewritingSearch(
       CompiledGraph graph,
-      FeatureUnfolder unfolder,
-      FeatureContainment containment,
+      FactorUnfolder unfolder,
+      FactorContainment containment,
       Deadline deadline) {
     this.graph = graph;
     this.unfolder = unfolder;
     this.containment = containment;
     this.deadline = deadline;
     cutoff = QueryBudget.createCutoffDeadline(deadline);
-    kept = new KeptRewritings(graph, containment);
+    kept = new KeptRewritings(graph.getNodeCount(), containment);
     cycleProbe = new CycleProbe(unfolder, containment, kept);
     shortestRewritings = new Rewriting[graph.getPeerCount()];
     returnCounts = new int[graph.getNodeCount()];
@@ -91,39 +89,20 @@ public final class RewritingSearch {
     for (CompiledGraph.Node node : graph.getRelayNodes(peerIndex)) {
       for (FactoredGoal root : roots) {
         Rewriting rewriting = createRoot(root, node);
-        if (!kept.containsGoal(node, rewriting.getGoal())) {
+        if (!kept.containsGoal(node, root)) {
           keepRewriting(rewriting);
         }
       }
     }
     for (Rewriting next = queue.poll(); next != null; next = queue.poll()) {
-      if (!next.isExpanded() && !next.isSuperseded()) {
-        expandNode(next);
-      }
-    }
-  }
-  static final int SLACK = Integer.getInteger("slack", 0);
-
-  /** Expands the goals at a node that are about as general as {@code first}, edge by edge. */
-  private void expandNode(Rewriting first) {
-    batch.clear();
-    for (Rewriting each : kept.getRewritings(first.getNode())) {
-      if (!each.isExpanded() && (SLACK < 0 ? each == first : each.countLostColumns() <= first.countLostColumns() + SLACK)) {
-        each.markExpanded();
-        batch.add(each);
-      }
-    }
-    batch.sort(null);
-    for (CompiledGraph.Edge edge : first.getNode().getEdges()) {
-      for (int index = 0; index < batch.size(); index++) {
-        if (!batch.get(index).isSuperseded()) {
-          followEdge(batch.get(index), edge);
-        }
+      List<CompiledGraph.Edge> edges = next.getNode().getEdges();
+      for (int index = 0; index < edges.size() && !next.isSuperseded(); index++) {
+        followEdge(next, edges.get(index));
       }
     }
   }
 
-/** Returns the goals at {@code node} that no other contains. */
+  /** Returns the goals at {@code node} that no other contains. */
   public List<Rewriting> getRewritings(CompiledGraph.Node node) {
     return kept.getRewritings(node);
   }
@@ -134,7 +113,8 @@ public final class RewritingSearch {
   }
 
   /** Returns {@code goal} with the empty path. */
-  public Rewriting createRoot(FactoredGoal goal, CompiledGraph.Node node) { return new Rewriting(unfolder.splitGoal(goal, kept.getFeatures(node.getPeerIndex())), node, null, null, ++rewritingCount);
+  public Rewriting createRoot(FactoredGoal goal, CompiledGraph.Node node) {
+    return new Rewriting(goal, node, null, null, ++rewritingCount);
   }
 
   /**
@@ -144,7 +124,7 @@ public final class RewritingSearch {
   public List<Rewriting> unfoldWithCodeTables(Rewriting parent, CompiledGraph.Edge edge) {
     results.clear();
     if (!unfolder.unfoldGoal(
-        parent.getGoal(), graph.getUnreplacedTransition(edge.mapping()), kept.getFeatures(edge.source().getPeerIndex()), results)) {
+        parent.getGoal(), graph.getUnreplacedTransition(edge.mapping()), results)) {
       gaps.add(new Gap(parent, edge, UnreachedReason.REWRITING_LIMIT));
     }
 
@@ -190,7 +170,7 @@ public final class RewritingSearch {
     } else if (edge.kind() != CompiledGraph.Kind.NETWORK_SCOPE) {
       results.clear();
       boolean complete =
-          !isClosed(edge.source()) && unfolder.unfoldGoal(parent.getGoal(), transition, kept.getFeatures(edge.source().getPeerIndex()), results);
+          !isClosed(edge.source()) && unfolder.unfoldGoal(parent.getGoal(), transition, results);
       for (int index = 0; index < results.size(); index++) {
         timedOut |= index > 0 && deadline.isExpired();
         if (isClosed(edge.source())) {
@@ -212,10 +192,10 @@ public final class RewritingSearch {
   }
 
   /** Tests containment before it minimizes, because most goals are pruned. */
-  private void offerGoal(FeatureGoal raw, Rewriting parent, CompiledGraph.Edge edge) {
+  private void offerGoal(FactoredGoal raw, Rewriting parent, CompiledGraph.Edge edge) {
     rewritingCount++;
     CompiledGraph.Node node = edge.source();
-    FeatureGoal goal = kept.containsGoal(node, raw) ? null : containment.minimizeGoal(raw);
+    FactoredGoal goal = kept.containsGoal(node, raw) ? null : containment.minimizeGoal(raw);
     if (goal == null) {
       return;
     }

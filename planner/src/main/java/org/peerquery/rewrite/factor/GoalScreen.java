@@ -1,12 +1,10 @@
-package org.peerquery.rewrite.feature;
-
-import org.peerquery.logic.Domain;
-import org.peerquery.logic.OutputSources;
-import org.peerquery.logic.Selection;
-import org.peerquery.rewrite.factor.Factor;
+package org.peerquery.rewrite.factor;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.Domain;
+import org.peerquery.logic.OutputSources;
+import org.peerquery.logic.Selection;
 
 /**
  * Tests whether goals over stored rows can show a value of a filter, from the stored columns that
@@ -24,7 +22,7 @@ public final class GoalScreen {
   }
 
   /** Returns true only if no row of {@code goal} passes all {@code filters}. */
-  public boolean excludesGoal(FeatureGoal goal, List<Selection.Filter> filters) {
+  public boolean excludesGoal(FactoredGoal goal, List<Selection.Filter> filters) {
     for (int index = 0; index < filters.size(); index++) {
       if (excludesFilter(goal, filters.get(index))) {
         return true;
@@ -33,25 +31,20 @@ public final class GoalScreen {
     return false;
   }
 
-  private boolean excludesFilter(FeatureGoal goal, Selection.Filter filter) {
-    for (Feature feature : goal.getFeatures()) {
-      Binding.Column column =
-          (feature.getKnownColumns() & 1L << filter.column()) == 0
-              ? null
-              : feature.getBinding().findColumn(filter.column());
-      if (column != null) {
-        return filter.domain().isEmpty()
-            || excludesColumn(feature.getFactor(), column, filter.domain());
-      }
+  private boolean excludesFilter(FactoredGoal goal, Selection.Filter filter) {
+    Conversion conversion = goal.getColumns().getConversion(filter.column());
+    if (conversion == null || filter.domain().isEmpty()) {
+      return true;
     }
-    return true;
-  }
-
-  private boolean excludesColumn(Factor factor, Binding.Column column, Domain domain) {
-    @Nullable Domain[] preimages = column.conversion().findPreimages(domain);
+    @Nullable Domain[] preimages = conversion.findPreimages(filter.domain());
     for (int index = 0; index < preimages.length; index++) {
       Domain preimage = preimages[index];
-      if (preimage != null && excludesSlot(factor, column.arguments()[index], preimage)) {
+      int cell = goal.getColumns().getCell(filter.column(), index);
+      if (preimage != null
+          && excludesSlot(
+              goal.getFactors()[ColumnMap.getFactorIndex(cell)],
+              ColumnMap.getSlot(cell),
+              preimage)) {
         return true;
       }
     }
