@@ -17,8 +17,10 @@ import org.peerquery.rewrite.graph.CompiledGraph;
  * replays memos that outlive versions, so a new version needs no repair. Thread-safe.
  */
 final class PlanCache {
-  /** The estimated heap use of one subquery's entry and paths. */
-  private static final int BYTES_PER_SUBQUERY = 300;
+  /**
+   * The estimated heap use of one goal of a subquery, with its path and its share of the encoding.
+   */
+  private static final int BYTES_PER_GOAL = 450;
 
   /** One root goal's entry. Its lock makes concurrent queries wait for one search. */
   private static final class Entry {
@@ -40,10 +42,13 @@ final class PlanCache {
             .weigher(
                 (_, entry) -> {
                   VersionedPlan plan = entry.plan;
-                  return BYTES_PER_SUBQUERY
-                      * (plan == null ? 1 : 1 + plan.result().plan().subqueries().size());
+                  return BYTES_PER_GOAL * (plan == null ? 1 : 1 + countGoals(plan.result().plan()));
                 })
             .build();
+  }
+
+  private static int countGoals(GoalPlan plan) {
+    return plan.subqueries().stream().mapToInt(subquery -> subquery.paths().size()).sum();
   }
 
   /** Throws {@code OVERLOADED} if the plan needs a search that cannot start in time. */
