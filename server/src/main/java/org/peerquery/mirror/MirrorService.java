@@ -130,7 +130,11 @@ public final class MirrorService implements AutoCloseable {
    * @param base the manifest that the publish replaces, if there is one
    */
   public MirrorSet stageSnapshot(@Nullable Manifest base, Snapshot snapshot) {
-    return stager.stageSnapshot(base, snapshot);
+    // A mirror may have been replaced during the export.
+    Manifest latest = registry.getLocalManifests().findSnapshotManifest(localName);
+    return stager.stageSnapshot(
+        base != null && latest != null && latest.version() == base.version() ? latest : base,
+        snapshot);
   }
 
   /**

@@ -66,7 +66,9 @@ final class MirrorSupervisor {
         if (manifest.mirrors().targetCount() > 0) {
           delayMillis = settings.lossMillis() / PROBES_PER_LOSS;
           superviseChosenMirrors(manifest, earlierDeadlines);
-        } else if (manifest.member().equals(localName) && holdsSnapshot.test(manifest)) {
+        } else if (manifest.member().equals(localName)
+            && holdsSnapshot.test(manifest)
+            && stager.getTargetCount() == 0) {
           // A named mirror may have joined since the publish, or be named no longer.
           assignMirrors(manifest, stager.listNamedMirrors());
         }

@@ -70,8 +70,12 @@ final class SnapshotStager {
                                 Tasks.convertFailure(failure).getMessage());
                           }
                         }));
-    return new MirrorSet(
-        assigned, List.copyOf(replies.keySet()), allowed.names().isEmpty() ? allowed.count() : 0);
+    return new MirrorSet(assigned, List.copyOf(replies.keySet()), getTargetCount());
+  }
+
+  /** Returns how many mirrors peer.yaml lets the network choose. */
+  int getTargetCount() {
+    return allowed.names().isEmpty() ? allowed.count() : 0;
   }
 
   /**

@@ -184,6 +184,23 @@ final class MirrorServiceTest {
   }
 
   @Test
+  void namedMirrorKeepsItsCopyWhenTheOwnerLetsTheNetworkChoose() throws Exception {
+    startMirrors("gotha");
+    network.startNode("jena", GOTHA, 0);
+    Manifest first = publishSnapshot();
+    network.stopNode("jena");
+    network
+        .startNode("jena", new Publishing.Mirrors(List.of(), 1), 0)
+        .getRegistry()
+        .readLocalManifests(createDeadline())
+        .join();
+    Thread.sleep(3 * MirrorNetwork.IDLE_MILLIS);
+    assertThat(readManifests().dataVersion()).isEqualTo(first.version());
+    assertThat(publishSnapshot().mirrors())
+        .isEqualTo(new MirrorSet(List.of("gotha"), List.of("gotha"), 1));
+  }
+
+  @Test
   void lostMirrorIsReplacedByTheOwnerOrWithoutIt() throws Exception {
     startMirrors("gotha", "halle");
     network.startNode("jena", new Publishing.Mirrors(List.of(), 2), 0);
