@@ -11,7 +11,7 @@ import org.peerquery.proto.SubqueryProto;
 import org.peerquery.wire.PackedValues;
 
 /** Converts a {@link Domain} to and from subquery.proto. */
-final class DomainCodec {
+public final class DomainCodec {
   private static final SubqueryProto.Domain KEYS =
       SubqueryProto.Domain.newBuilder().setAllowsKeys(true).build();
   private static final SubqueryProto.Domain VALUES =
@@ -21,7 +21,7 @@ final class DomainCodec {
 
   private DomainCodec() {}
 
-  static SubqueryProto.Domain encodeDomain(Domain domain) {
+  public static SubqueryProto.Domain encodeDomain(Domain domain) {
     List<Interval> intervals = domain.intervals();
     if (domain.allowsKeys()) {
       return intervals.isEmpty() ? KEYS : NOT_NULL;

@@ -16,7 +16,7 @@ import org.peerquery.transport.MessageStream;
  */
 abstract class CallSession implements MessageStream.Listener {
   /** Such results pass a full queue, so that one heavy query does not fail the light ones. */
-  static final int SMALL_RESULT_BYTES = 16 << 10;
+  private static final int SMALL_RESULT_BYTES = 16 << 10;
 
   private final MessageStream stream;
   private final Map<Long, Deadline> runningCalls = new HashMap<>();
@@ -79,9 +79,13 @@ abstract class CallSession implements MessageStream.Listener {
     replyByteCount += reply.getSerializedSize();
   }
 
+  final boolean isWritable() {
+    return stream.isWritable();
+  }
+
   /** Returns {@code result}, or a failure if the caller does not read fast enough to take it. */
   final byte[] limitResult(byte[] result) {
-    return result.length <= SMALL_RESULT_BYTES || stream.isWritable()
+    return result.length <= SMALL_RESULT_BYTES || isWritable()
         ? result
         : Results.encodeFailure(UnreachedReason.OVERLOADED);
   }

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.proto.DispatchProto;
+import org.peerquery.proto.SubqueryProto;
 import org.peerquery.storage.scheduler.SubqueryEvaluator;
 import org.peerquery.storage.summary.DataSummary;
 import org.peerquery.transport.MessageStream;
@@ -60,7 +61,8 @@ final class EvaluationSession extends CallSession {
       throw Messages.createError("a call must have exactly one subquery");
     }
     List<SubqueryEvaluator.Task> tasks =
-        List.of(beginCall(call).createTask(call.getId(), target.subquery()));
+        List.of(
+            beginCall(call).createTask(call.getId(), target.subquery(), call.getReportsLookups()));
     SubqueryEvaluator source =
         target.snapshotOwner().isEmpty()
             ? evaluator
@@ -104,14 +106,13 @@ final class EvaluationSession extends CallSession {
     for (int index = 0; index < results.length; index++) {
       SubqueryEvaluator.Completion completion = completions.get(index);
       if (finishCall(completion.taskId())) {
-        // A result this small is never refused.
-        boolean isCacheable =
-            completion.result().failure() == null && results[index].length <= SMALL_RESULT_BYTES;
+        DispatchProto.Reply.Builder reply =
+            DispatchProto.Reply.newBuilder()
+                .setResult(Messages.wrapBytes(limitResult(results[index])));
+        SubqueryProto.Lookups lookups = completion.lookups();
         addReply(
             completion.taskId(),
-            DispatchProto.Reply.newBuilder()
-                .setResult(Messages.wrapBytes(limitResult(results[index])))
-                .setIsCacheable(isCacheable));
+            lookups != null && isWritable() ? reply.setLookups(lookups) : reply);
       }
     }
     flushReplies();

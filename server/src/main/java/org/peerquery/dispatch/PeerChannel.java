@@ -14,7 +14,8 @@ final class PeerChannel extends CallChannel {
   /** Beyond this many, more messages would only queue, so the calls wait for a larger batch. */
   private static final int MAX_UNANSWERED_MESSAGES = 2;
 
-  private final ResultCache cache;
+  private final String peer;
+  private final LookupCache cache;
   private final Consumer<PeerChannel> evictor;
 
   /** The check that is queued and not yet sent. */
@@ -22,8 +23,9 @@ final class PeerChannel extends CallChannel {
 
   /** {@code evictor} receives the channel when its peer is no longer connected. */
   PeerChannel(
-      NettyTransport transport, String peer, ResultCache cache, Consumer<PeerChannel> evictor) {
+      NettyTransport transport, String peer, LookupCache cache, Consumer<PeerChannel> evictor) {
     super(transport, peer, Dispatchers.EVALUATE, MAX_UNANSWERED_MESSAGES);
+    this.peer = peer;
     this.cache = cache;
     this.evictor = evictor;
   }
@@ -90,6 +92,7 @@ final class PeerChannel extends CallChannel {
 
     @Override
     boolean readReply(DispatchProto.Reply reply) {
+      cache.recordSummary(peer, reply.getSummaryId());
       deliverResult(Results.encodeEmpty(reply.getSummaryId()));
       return true;
     }
@@ -131,6 +134,7 @@ final class PeerChannel extends CallChannel {
     @Override
     void writeRequest(DispatchProto.Call.Builder request, StreamDictionary dictionary) {
       header.writeTo(request);
+      request.setReportsLookups(target.summaryId() != 0);
       request.addTargets(dictionary.encodeTarget(target.reduceForPeer()));
     }
 
@@ -140,8 +144,8 @@ final class PeerChannel extends CallChannel {
         throw Messages.createUnknownError("reply to a subquery");
       }
       byte[] result = reply.getResult().toByteArray();
-      if (reply.getIsCacheable()) {
-        cache.offerResult(target, header.selection(), result);
+      if (reply.hasLookups()) {
+        cache.addLookups(target, reply.getLookups());
       }
       isFinished = true;
       waiter.deliverResult(result);

@@ -13,8 +13,8 @@ import org.peerquery.transport.NettyTransport;
  * Sends subqueries to the peers that evaluate them, for relayed queries and for this peer's own.
  *
  * <p>Waking a peer costs far more than a subquery does, so under load each peer gets one message an
- * interval for all queries. It holds one summary check, and the subqueries whose results are not in
- * the {@link ResultCache}. Confined to the event loop.
+ * interval for all queries. It holds one summary check, and the subqueries that the {@link
+ * LookupCache} cannot answer. Confined to the event loop.
  */
 final class Relay {
   private static final long MIN_INTERVAL_MILLIS =
@@ -30,9 +30,14 @@ final class Relay {
   /** How long results wait for a slow peer, beyond the time that a batch normally takes. */
   private static final long HOLD_MILLIS = 15;
 
+  private static final long CACHE_BYTES = Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 5);
+
+  /** Unused lookups are dropped after one or two such intervals. */
+  private static final long CACHE_SWEEP_MINUTES = 5;
+
   private final NettyTransport transport;
   private final Map<String, PeerChannel> channels = new HashMap<>();
-  private final ResultCache cache = new ResultCache();
+  private final LookupCache cache = new LookupCache(CACHE_BYTES);
   private final BatchInterval interval =
       new BatchInterval(MIN_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS, INTERVAL_GAIN);
   private final FlushScheduler batchingScheduler;
@@ -45,6 +50,9 @@ final class Relay {
     this.batchingScheduler = new FlushScheduler(eventLoop, interval);
     this.urgentScheduler = new FlushScheduler(eventLoop, interval, URGENT_FLUSHES_PER_INTERVAL);
     this.immediateScheduler = new FlushScheduler(eventLoop, BatchInterval.ofFixedMillis(0));
+    var _ =
+        eventLoop.scheduleWithFixedDelay(
+            cache::removeUnusedEntries, CACHE_SWEEP_MINUTES, CACHE_SWEEP_MINUTES, TimeUnit.MINUTES);
   }
 
   int getChannelCount() {
@@ -73,7 +81,7 @@ final class Relay {
         continue;
       }
       RequestHeader targetHeader = header.specializeFor(target);
-      byte[] cached = cache.findResult(target, targetHeader.selection());
+      byte[] cached = cache.findResult(target, targetHeader);
       if (cached != null) {
         listener.handleResult(index, cached, /* isCached= */ true);
       } else {

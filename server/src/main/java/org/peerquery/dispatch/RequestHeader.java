@@ -60,12 +60,13 @@ record RequestHeader(ByteString asker, byte[] selection, Deadline deadline, Prio
         .setTimeoutMillis(Math.clamp(deadline.getRemainingMillis(), 0, MAX_TIMEOUT_MILLIS));
   }
 
-  SubqueryEvaluator.Task createTask(long taskId, EncodedSubquery subquery) {
+  SubqueryEvaluator.Task createTask(long taskId, EncodedSubquery subquery, boolean reportsLookups) {
     return new SubqueryEvaluator.Task(
         taskId,
         asker.toStringUtf8(),
         subquery,
         SelectionCodec.decodeSelection(selection),
-        deadline);
+        deadline,
+        reportsLookups);
   }
 }

@@ -9,8 +9,8 @@ import org.peerquery.logic.EncodedSubquery;
  * @param subquery null in a summary check, whose result is empty and has the id of the peer's
  *     current summary, or 0, as its state id
  * @param selection replaces that of the call
- * @param summaryId unless it is 0, a relay may reply with the result of an equal target, which the
- *     caller must confirm
+ * @param summaryId unless it is 0, a relay may reply from the lookups of earlier such targets, and
+ *     the caller must confirm that result
  * @param snapshotOwner unless it is empty, {@code peer} evaluates the snapshot of this member whose
  *     id is {@code summaryId}
  */
@@ -23,6 +23,11 @@ record Target(
     String snapshotOwner) {
   static Target ofCheck(String peer) {
     return new Target(peer, null, null, 0, "");
+  }
+
+  /** Returns the member whose rows this reads. */
+  String getOwner() {
+    return snapshotOwner.isEmpty() ? peer : snapshotOwner;
   }
 
   /** Returns the target that asks {@code replica} for a snapshot of this target's peer. */

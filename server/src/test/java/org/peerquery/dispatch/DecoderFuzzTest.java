@@ -39,7 +39,7 @@ class DecoderFuzzTest {
           for (DispatchProto.Target encoded : call.getTargetsList()) {
             Target target = read.decodeTarget(encoded);
             if (target.subquery() != null) {
-              header.specializeFor(target).createTask(1, target.subquery());
+              header.specializeFor(target).createTask(1, target.subquery(), false);
             }
           }
         });

@@ -3,12 +3,14 @@ package org.peerquery.dispatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerquery.Polling.waitUntil;
 
+import com.google.protobuf.ByteString;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -28,7 +30,11 @@ import org.peerquery.model.Manifests;
 import org.peerquery.model.MirrorSet;
 import org.peerquery.model.Row;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.proto.SubqueryProto;
 import org.peerquery.storage.Subqueries;
+import org.peerquery.storage.lookup.Lookup;
+import org.peerquery.storage.lookup.LookupReport;
+import org.peerquery.storage.lookup.StoredLookups;
 import org.peerquery.storage.scheduler.SubqueryEvaluator;
 import org.peerquery.storage.summary.DataSummary;
 import org.peerquery.storage.summary.SummaryBuilder;
@@ -52,13 +58,12 @@ class SnapshotReadsTest {
   }
 
   @Test
-  void ownerThatIsDownIsCoveredByItsSummaryAndByCachedResults() throws SQLException {
+  void ownerThatIsDownIsCoveredByItsSummaryAndByCachedLookups() throws SQLException {
     NameSnapshot snapshot = addSnapshot(OWNER_INDEX, 1, "Kant");
     Dispatcher dispatcher = pinSnapshot(1);
     waitForScreening(dispatcher, snapshot);
-    for (int count = 0; count < 2; count++) {
-      assertThat(findName(dispatcher, "Kant")).isEqualTo(createResult(1, "Kant"));
-    }
+    snapshot.reportsLookups = true;
+    assertThat(findName(dispatcher, "Kant")).isEqualTo(createResult(1, "Kant"));
     network.getPeer(OWNER_INDEX).close();
     assertThat(findName(dispatcher, "Herder")).isEqualTo(createResult(1));
     assertThat(findName(dispatcher, "Kant")).isEqualTo(createResult(1, "Kant"));
@@ -69,6 +74,8 @@ class SnapshotReadsTest {
   void eachQueryReadsTheSnapshotThatItsManifestNames() throws SQLException {
     NameSnapshot first = addSnapshot(OWNER_INDEX, 1, "Kant");
     NameSnapshot second = addSnapshot(OWNER_INDEX, 2, "Herder");
+    first.reportsLookups = true;
+    second.reportsLookups = true;
     waitForScreening(pinSnapshot(1), first);
     assertThat(findName(pinSnapshot(2), "Herder")).isEqualTo(createResult(2, "Herder"));
     waitForScreening(pinSnapshot(2), second);
@@ -210,6 +217,7 @@ class SnapshotReadsTest {
     private final String name;
     private final DataSummary summary;
     private final AtomicInteger taskCount = new AtomicInteger();
+    private volatile boolean reportsLookups;
 
     NameSnapshot(long snapshotId, String name) throws SQLException {
       this.name = name;
@@ -226,8 +234,29 @@ class SnapshotReadsTest {
             task.selection().filters().getFirst().domain().contains(name)
                 ? createResult(summary.getStateId(), name)
                 : summary.getEmptyResult();
-        listener.accept(List.of(new Completion(task.id(), result)));
+        listener.accept(
+            List.of(
+                new Completion(
+                    task.id(),
+                    result,
+                    result.stateId(),
+                    reportsLookups && task.reportsLookups() ? reportLookup() : null)));
       }
+    }
+
+    private SubqueryProto.Lookups reportLookup() {
+      var empty =
+          SubqueryProto.Lookups.newBuilder()
+              .setLayoutFingerprint(1)
+              .addColumnAccess(ByteString.copyFrom(new byte[1]))
+              .build();
+      return LookupReport.encodeLookups(
+              new StoredLookups(empty).getLayout(),
+              Map.of(new Lookup(0, 0, name), createResult(0, name).rows()),
+              _ -> BitSet.valueOf(new long[] {1}))
+          .toBuilder()
+          .setStateId(summary.getStateId())
+          .build();
     }
 
     @Override

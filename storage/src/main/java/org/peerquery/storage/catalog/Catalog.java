@@ -19,7 +19,6 @@ import org.peerquery.storage.config.PeerConfig;
 import org.peerquery.storage.connector.Session;
 import org.peerquery.storage.connector.server.ServerSession;
 import org.peerquery.storage.connector.sqlite.OptimisticSession;
-import org.peerquery.storage.summary.LookupCache;
 import org.slf4j.LoggerFactory;
 
 /** The published part of a member's database. Thread-safe. It holds no connection between calls. */
@@ -40,8 +39,8 @@ public final class Catalog {
    */
   public record Acceptance(@Nullable AcceptedLayout accepted, Consumer<AcceptedLayout> store) {}
 
-  /** The code rows of {@code schema} are those of the data that {@code dataVersion} caches. */
-  private record CodeRowCheck(Schema schema, LookupCache dataVersion) {}
+  /** The code rows of {@code schema} are those of the state with {@code stateId}. */
+  private record CodeRowCheck(Schema schema, long stateId) {}
 
   private final PeerConfig config;
   private final List<Consumer<Layout>> listeners = new CopyOnWriteArrayList<>();
@@ -222,17 +221,16 @@ public final class Catalog {
     if (candidate.digest() != digest || candidate.codeTables().isEmpty()) {
       return candidate.digest() == digest;
     }
-    LookupCache dataVersion = session.findLookupCache();
+    long stateId = session.hasStableStateId() ? session.getStateId() : 0;
     CodeRowCheck last = lastCheck;
-    if (last != null && last.schema() == candidate && last.dataVersion() == dataVersion) {
+    if (last != null && last.schema() == candidate && last.stateId() == stateId) {
       return true;
     }
     if (!CodeRows.matchSchema(session, candidate)) {
       return false;
     }
-    if (dataVersion != null
-        && candidate.codeTables().stream().noneMatch(PublishedTable::isVolatile)) {
-      lastCheck = new CodeRowCheck(candidate, dataVersion);
+    if (stateId != 0 && candidate.codeTables().stream().noneMatch(PublishedTable::isVolatile)) {
+      lastCheck = new CodeRowCheck(candidate, stateId);
     }
     return true;
   }

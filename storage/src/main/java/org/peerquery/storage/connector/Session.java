@@ -9,7 +9,6 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.SchemaReader;
-import org.peerquery.storage.summary.LookupCache;
 
 /**
  * A read-only connection that opens on demand and again after {@link #close}. Used by one thread at
@@ -79,9 +78,9 @@ public interface Session extends AutoCloseable {
     return false;
   }
 
-  /** Returns the cache for the data of the open snapshot, or null if commits cannot be detected. */
-  default @Nullable LookupCache findLookupCache() {
-    return null;
+  /** Returns whether later snapshots keep the {@link #getStateId state id} until a commit. */
+  default boolean hasStableStateId() {
+    return false;
   }
 
   /** Returns the version that a summary of the open snapshot belongs to, or null if unknown. */

@@ -6,9 +6,7 @@ import org.peerquery.logic.Domain;
 import org.peerquery.logic.Interval;
 import org.peerquery.logic.LikePattern;
 import org.peerquery.logic.Prefixes;
-import org.peerquery.model.IndexUse;
-import org.peerquery.storage.catalog.PublishedColumn;
-import org.peerquery.storage.connector.ProbeMethod;
+import org.peerquery.storage.lookup.ColumnAccess;
 
 /**
  * A way to find the rows of an atom: probe {@code column} for {@code domain}.
@@ -31,7 +29,7 @@ record AccessPath(int atomIndex, int column, Domain domain, int cost) {
   private static final int CONSTANT_COST = 100_000;
 
   static AccessPath estimatePath(
-      int atomIndex, int columnIndex, PublishedColumn column, Domain domain, boolean fromRequest) {
+      int atomIndex, int columnIndex, ColumnAccess column, Domain domain, boolean fromRequest) {
     int cost = 0;
     boolean probed = true;
     boolean uniqueKeys = column.isUnique();
@@ -45,19 +43,15 @@ record AccessPath(int atomIndex, int column, Domain domain, int cost) {
     for (int index = 0; index < intervals.size() && cost < OPEN_RANGE_COST; index++) {
       Interval interval = intervals.get(index);
       if (interval.isPoint()) {
-        probed &= column.probeMethod() != ProbeMethod.NONE;
+        probed &= column.supportsKeys();
         cost += column.isUnique() ? 1 : ROWS_PER_KEY;
       } else if (hasPrefix || Prefixes.findPrefix(interval) != null) {
-        probed &=
-            column.probeMethod().supportsPrefixes()
-                && column.getIndexUse().includes(IndexUse.PREFIX);
+        probed &= column.supportsPrefixes();
         cost += PREFIX_COST;
-      } else if (hasPattern && column.probeMethod().supportsPatterns()) {
+      } else if (hasPattern && column.supportsPatterns()) {
         cost += INFIX_COST;
       } else {
-        probed &=
-            column.getIndexUse() == IndexUse.ORDER
-                && (interval.low() != null || interval.high() != null);
+        probed &= column.supportsRanges() && (interval.low() != null || interval.high() != null);
         cost += interval.low() == null || interval.high() == null ? OPEN_RANGE_COST : RANGE_COST;
         uniqueKeys = false;
       }
@@ -67,7 +61,7 @@ record AccessPath(int atomIndex, int column, Domain domain, int cost) {
         columnIndex,
         domain,
         Math.min(cost, OPEN_RANGE_COST)
-            + (probed && column.stored().indexed() ? 0 : UNINDEXED_COST)
+            + (probed && column.isIndexed() ? 0 : UNINDEXED_COST)
             + (fromRequest || uniqueKeys ? 0 : CONSTANT_COST));
   }
 

@@ -12,7 +12,7 @@ import org.peerquery.logic.Domain;
 import org.peerquery.logic.DomainPushdown;
 import org.peerquery.logic.Goal;
 import org.peerquery.logic.Output;
-import org.peerquery.storage.catalog.Schema;
+import org.peerquery.storage.lookup.IndexLayout;
 
 /**
  * A goal with what is known before a request arrives. Block joins are planned on first use, because
@@ -25,7 +25,7 @@ final class CompiledGoal {
   private static final int MAX_CACHED_PROMOTIONS = 16;
 
   private final Goal goal;
-  private final Schema schema;
+  private final IndexLayout layout;
   private final int partCount;
   private final @Nullable Output[] requiredOutputs;
   private final @Nullable JoinSequence[] sequencesByStart;
@@ -33,9 +33,9 @@ final class CompiledGoal {
   private @Nullable List<List<JoinSequence>> groupSequences;
   private @Nullable Map<Integer, List<CompiledGoal>> promotions;
 
-  CompiledGoal(Goal goal, Schema schema, int partCount) {
+  CompiledGoal(Goal goal, IndexLayout layout, int partCount) {
     this.goal = goal;
-    this.schema = schema;
+    this.layout = layout;
     this.partCount = partCount;
     this.requiredOutputs = new Output[goal.columnCount()];
     for (Output output : goal.required().getOutputArray()) {
@@ -78,7 +78,7 @@ final class CompiledGoal {
           new JoinPlanner(
                   goal.required(),
                   goal.variableCount(),
-                  schema,
+                  layout,
                   new BitSet(),
                   findGroupVariables(0))
               .planSequence(startAtomIndex);
@@ -105,7 +105,7 @@ final class CompiledGoal {
                         new JoinPlanner(
                                 alternative,
                                 goal.variableCount(),
-                                schema,
+                                layout,
                                 requiredVariables,
                                 laterVariables)
                             .planSequence(JoinPlanner.ANY_ATOM))
@@ -152,7 +152,7 @@ final class CompiledGoal {
             concatenateLists(required.constraints(), alternative.constraints()),
             concatenateLists(required.outputs(), alternative.outputs()));
     return new CompiledGoal(
-        new Goal(goal.variableCount(), goal.columnCount(), merged, otherGroups), schema, partCount);
+        new Goal(goal.variableCount(), goal.columnCount(), merged, otherGroups), layout, partCount);
   }
 
   private BitSet findGroupVariables(int firstGroupIndex) {

@@ -1,9 +1,6 @@
 package org.peerquery.storage.operator;
 
-import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Atom;
@@ -11,36 +8,26 @@ import org.peerquery.logic.Goal;
 import org.peerquery.logic.MergedSubquery;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
-import org.peerquery.storage.catalog.PublishedTable;
-import org.peerquery.storage.catalog.Schema;
-import org.peerquery.storage.connector.Cursor;
-import org.peerquery.storage.connector.Probe;
-import org.peerquery.storage.connector.Session;
-import org.peerquery.storage.scheduler.WorkBudget;
+import org.peerquery.storage.lookup.IndexLayout;
 
-/** A subquery that was checked against a schema. Used by one thread. */
+/** A subquery that was checked against a layout. Used by one thread. */
 public final class CompiledSubquery {
   private static final int MAX_PARTS = 512;
   private static final int MAX_SLOTS = 8192;
 
   private final MergedSubquery merged;
-  private final Schema publishedSchema;
-
-  /** With the record columns, if an atom reads one. */
-  private final Schema schema;
-
+  private final IndexLayout layout;
   private final int[] partCounts;
   private final @Nullable CompiledGoal[] goals;
   private final @Nullable BitSet[] columnsByTable;
 
   /** Throws {@code MALFORMED_MESSAGE} if {@code merged} reads anything that is not published. */
-  public CompiledSubquery(MergedSubquery merged, Schema schema) {
+  public CompiledSubquery(MergedSubquery merged, IndexLayout layout) {
     this.merged = merged;
-    this.publishedSchema = schema;
-    this.schema = readsRecords(merged, schema) ? RecordCursor.appendRecordColumns(schema) : schema;
+    this.layout = layout;
     this.partCounts = new int[merged.goals().length];
     this.goals = new CompiledGoal[partCounts.length];
-    this.columnsByTable = new BitSet[schema.tables().size()];
+    this.columnsByTable = new BitSet[layout.getTableCount()];
     for (Atom atom : merged.atoms()) {
       addAtom(atom);
     }
@@ -49,52 +36,18 @@ public final class CompiledSubquery {
     }
   }
 
-  private static boolean readsRecords(MergedSubquery merged, Schema schema) {
-    for (Atom atom : merged.atoms()) {
-      if (atom.getTableIndex() < schema.tables().size()
-          && atom.getWidth() > schema.tables().get(atom.getTableIndex()).columns().size()) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   static void checkSubquery(boolean condition, String problem) {
     if (!condition) {
       throw new PeerQueryException(ErrorCode.MALFORMED_MESSAGE, "invalid subquery: " + problem);
     }
   }
 
-  Schema getSchema() {
-    return schema;
+  IndexLayout getLayout() {
+    return layout;
   }
 
-  /** Returns the tables that any atom reads, and those that its records come from. */
-  public List<PublishedTable> listTables() {
-    List<PublishedTable> tables = new ArrayList<>();
-    for (PublishedTable table : publishedSchema.tables()) {
-      if (columnsByTable[table.index()] != null) {
-        tables.addAll(
-            readsRecord(table.index())
-                ? RecordCursor.listSourceTables(publishedSchema, table)
-                : List.of(table));
-      }
-    }
-    return tables;
-  }
-
-  /** Opens the rows of {@code probe}, with the {@link #getUsedColumns used columns}. */
-  Cursor openCursor(Session session, int tableIndex, Probe probe, WorkBudget budget)
-      throws SQLException {
-    return readsRecord(tableIndex)
-        ? new RecordCursor(session, publishedSchema, tableIndex, probe, budget)
-        : session.openCursor(
-            publishedSchema.tables().get(tableIndex), getUsedColumns(tableIndex), probe);
-  }
-
-  private boolean readsRecord(int tableIndex) {
-    return getUsedColumns(tableIndex)
-        .get(publishedSchema.tables().get(tableIndex).columns().size());
+  boolean readsTable(int tableIndex) {
+    return columnsByTable[tableIndex] != null;
   }
 
   MergedSubquery getMergedGoals() {
@@ -108,7 +61,7 @@ public final class CompiledSubquery {
       Goal goal = merged.extractGoal(index);
       checkSubquery(
           goal.variableCount() + goal.columnCount() <= MAX_SLOTS, "a goal exceeds the size limit");
-      compiled = new CompiledGoal(goal, schema, partCounts[index]);
+      compiled = new CompiledGoal(goal, layout, partCounts[index]);
       goals[index] = compiled;
     }
     return compiled;
@@ -117,15 +70,14 @@ public final class CompiledSubquery {
   /**
    * Returns the columns that any atom reads from the table, so that all goals can share its rows.
    */
-  BitSet getUsedColumns(int tableIndex) {
+  public BitSet getUsedColumns(int tableIndex) {
     return Objects.requireNonNull(columnsByTable[tableIndex]);
   }
 
   private void addAtom(Atom atom) {
     int tableIndex = atom.getTableIndex();
     checkSubquery(
-        tableIndex < columnsByTable.length
-            && atom.getWidth() <= schema.tables().get(tableIndex).columns().size(),
+        tableIndex < columnsByTable.length && atom.getWidth() <= layout.getColumnCount(tableIndex),
         "an atom is outside the published layout");
     if (columnsByTable[tableIndex] == null) {
       columnsByTable[tableIndex] = new BitSet();

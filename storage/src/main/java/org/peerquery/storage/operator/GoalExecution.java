@@ -17,9 +17,7 @@ import org.peerquery.logic.Selection;
 import org.peerquery.logic.Term;
 import org.peerquery.model.Row;
 import org.peerquery.model.SortKey;
-import org.peerquery.storage.catalog.PublishedColumn;
-import org.peerquery.storage.connector.Probe;
-import org.peerquery.storage.connector.ProbePlanner;
+import org.peerquery.storage.lookup.ColumnAccess;
 
 /** Chooses the rows that one goal starts from, and passes them to a join. */
 final class GoalExecution {
@@ -70,6 +68,11 @@ final class GoalExecution {
     if (paths == null) {
       return;
     }
+    // Stored lookups have the path that the peer found small.
+    if (!request.task().fetcher().hasDatabase()
+        && joinSmallPath(paths, Integer.MAX_VALUE, SELECTIVE_READ_AHEAD_BYTES)) {
+      return;
+    }
     if (request.task().fetcher().isEmbedded()
         && paths.stream().filter(path -> path.cost() < AccessPath.RANGE_COST).count() > 1
         && joinSmallPath(paths, AccessPath.RANGE_COST, TRIAL_BYTES)) {
@@ -102,11 +105,7 @@ final class GoalExecution {
               ? request.task().fetcher().readFewRows(tableIndex, path, maxBytes)
               : null;
       if (rows != null) {
-        joinRows(
-            path.atomIndex(),
-            RowStream.ofRows(
-                request.task().fetcher(), request.task().fetcher().getTable(tableIndex), rows),
-            false);
+        joinRows(path.atomIndex(), RowStream.ofRows(rows), false);
         return true;
       }
     }
@@ -135,25 +134,22 @@ final class GoalExecution {
         atomIndex++) {
       Atom atom = atoms.get(atomIndex);
       for (int index = 0; index < atom.getWidth(); index++) {
-        PublishedColumn column =
-            request.task().fetcher().getTable(atom.getTableIndex()).columns().get(index);
+        ColumnAccess column = request.task().fetcher().getColumn(atom.getTableIndex(), index);
         if (atom.getVariable(index) == variable.index()
-            && column.stored().indexed()
-            && column.supportsRanges()) {
+            && column.isIndexed()
+            && column.supportsOrder()) {
           Interval hull =
               new Interval(
                   domain.intervals().getFirst().low(),
                   true,
                   domain.intervals().getLast().high(),
                   true);
-          List<Probe> probes =
-              List.of(ProbePlanner.planOrderedProbe(column, index, hull, key.descending()));
+          AccessPath path = new AccessPath(atomIndex, index, domain, 0);
           try (RowStream rows =
               request
                   .task()
                   .fetcher()
-                  .openProbes(
-                      atom.getTableIndex(), new AccessPath(atomIndex, index, domain, 0), probes)) {
+                  .openOrderedRows(atom.getTableIndex(), path, hull, key.descending())) {
             joinRows(atomIndex, rows, true);
           }
           return;
@@ -207,7 +203,7 @@ final class GoalExecution {
             AccessPath.estimatePath(
                 atomIndex,
                 column,
-                request.task().fetcher().getTable(atom.getTableIndex()).columns().get(column),
+                request.task().fetcher().getColumn(atom.getTableIndex(), column),
                 domain,
                 domain != request.compiled().getConstantDomains()[variable]));
         if (paths.getLast().cost() < paths.get(0).cost()) {

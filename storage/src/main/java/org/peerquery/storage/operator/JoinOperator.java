@@ -209,7 +209,7 @@ final class JoinOperator extends BlockOperator {
             AccessPath.estimatePath(
                 0,
                 column,
-                join.getFetcher().getTable(atom.getTableIndex()).columns().get(column),
+                join.getFetcher().getColumn(atom.getTableIndex(), column),
                 domain,
                 keyDomains[variable] != null);
         best = path.readsFasterThan(best) ? path : best;

@@ -13,8 +13,8 @@ import org.peerquery.logic.Domain;
 import org.peerquery.logic.Output;
 import org.peerquery.logic.Term;
 import org.peerquery.logic.Terms;
-import org.peerquery.storage.catalog.PublishedColumn;
-import org.peerquery.storage.catalog.Schema;
+import org.peerquery.storage.lookup.ColumnAccess;
+import org.peerquery.storage.lookup.IndexLayout;
 import org.peerquery.storage.operator.JoinSequence.JoinKey;
 import org.peerquery.storage.operator.JoinSequence.Projection;
 import org.peerquery.storage.operator.JoinSequence.Step;
@@ -34,7 +34,7 @@ final class JoinPlanner {
     CROSS_PRODUCT
   }
 
-  private final Schema schema;
+  private final IndexLayout layout;
   private final List<Atom> atoms;
   private final List<Constraint> constraints;
   private final List<Output> outputs;
@@ -46,10 +46,10 @@ final class JoinPlanner {
   JoinPlanner(
       Conjunction conjunction,
       int variableCount,
-      Schema schema,
+      IndexLayout layout,
       BitSet boundVariables,
       BitSet laterVariables) {
-    this.schema = schema;
+    this.layout = layout;
     this.atoms = new ArrayList<>(conjunction.atoms());
     this.constraints = new ArrayList<>(conjunction.constraints());
     this.outputs = new ArrayList<>(conjunction.outputs());
@@ -92,10 +92,10 @@ final class JoinPlanner {
     findJoinKeys(atom).forEach(key -> Terms.visitVariables(key.rowTerm(), keyVariables::set));
     JoinRank rank = keyVariables.isEmpty() ? JoinRank.CROSS_PRODUCT : JoinRank.UNINDEXED_KEY;
     for (int index = 0; index < atom.getWidth(); index++) {
-      PublishedColumn column = schema.tables().get(atom.getTableIndex()).columns().get(index);
+      ColumnAccess column = layout.getColumn(atom.getTableIndex(), index);
       if (atom.getVariable(index) != Atom.UNUSED
           && keyVariables.get(atom.getVariable(index))
-          && column.stored().indexed()) {
+          && column.isIndexed()) {
         rank =
             column.isUnique() || rank == JoinRank.UNIQUE_KEY
                 ? JoinRank.UNIQUE_KEY

@@ -11,7 +11,7 @@ import org.peerquery.logic.MergedSubquery.Expression;
 import org.peerquery.logic.MergedSubquery.Part;
 import org.peerquery.logic.Selection;
 import org.peerquery.proto.SubqueryProto.Expressions.Kind;
-import org.peerquery.storage.catalog.PublishedColumn;
+import org.peerquery.storage.lookup.ColumnAccess;
 
 /**
  * The plan of a {@link TreeJoin}: one step for each atom of a {@link GoalFamily}. The common atoms
@@ -179,11 +179,11 @@ final class JoinTree {
   }
 
   private int rankKey(Atom atom, int keyColumn) {
-    PublishedColumn column =
+    ColumnAccess column =
         keyColumn == NO_KEY ? null : fetcher.getColumn(atom.getTableIndex(), keyColumn);
-    return column == null || !column.supportsLookups()
+    return column == null || !column.isIndexed() || !column.supportsKeys()
         ? 0
-        : column.stored().unique() ? UNIQUE_RANK : 1;
+        : column.isUniqueInDatabase() ? UNIQUE_RANK : 1;
   }
 
   private void addStep(int atomIndex) {

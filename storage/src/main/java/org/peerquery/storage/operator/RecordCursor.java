@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ColumnId;
 import org.peerquery.model.Records;
@@ -27,7 +26,7 @@ import org.peerquery.storage.scheduler.WorkBudget;
 /** Reads all columns of a table, and computes its {@link Records record column} from them. */
 final class RecordCursor implements Cursor {
   /** No engine can test it, so it is never probed. */
-  private static final PublishedColumn RECORD_COLUMN =
+  static final PublishedColumn RECORD_COLUMN =
       new PublishedColumn(
           new StoredColumn(
               "#record", ValueType.TEXT, Storage.OTHER, "NULL", "NULL", "?", false, false),
@@ -42,7 +41,6 @@ final class RecordCursor implements Cursor {
   private final Cursor cursor;
   private @Nullable Object[] cells = new Object[0];
 
-  /** {@code schema} is the one without record columns. */
   RecordCursor(Session session, Schema schema, int tableIndex, Probe probe, WorkBudget budget)
       throws SQLException {
     this.session = session;
@@ -50,27 +48,6 @@ final class RecordCursor implements Cursor {
     this.table = schema.tables().get(tableIndex);
     this.budget = budget;
     cursor = session.openCursor(table, TableScan.selectAllColumns(table), probe);
-  }
-
-  /** Returns {@code schema} with a record column in each table. */
-  static Schema appendRecordColumns(Schema schema) {
-    List<PublishedTable> tables = new ArrayList<>();
-    for (PublishedTable table : schema.tables()) {
-      tables.add(
-          new PublishedTable(
-              table.index(),
-              listSourceTables(schema, table).stream().anyMatch(PublishedTable::isVolatile),
-              table.fromSql(),
-              Stream.concat(table.columns().stream(), Stream.of(RECORD_COLUMN)).toList(),
-              table.signature()));
-    }
-    return new Schema(
-        schema.digest(),
-        schema.layout(),
-        schema.fingerprint(),
-        tables,
-        schema.codeTables(),
-        schema.omissions());
   }
 
   /** Returns {@code table}, and the tables from which its rows can take their records. */

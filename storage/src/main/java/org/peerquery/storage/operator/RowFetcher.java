@@ -2,40 +2,59 @@ package org.peerquery.storage.operator;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Domain;
+import org.peerquery.logic.Interval;
 import org.peerquery.model.Row;
-import org.peerquery.storage.catalog.PublishedColumn;
-import org.peerquery.storage.catalog.PublishedTable;
+import org.peerquery.proto.SubqueryProto;
 import org.peerquery.storage.connector.Cursor;
-import org.peerquery.storage.connector.Lookup;
 import org.peerquery.storage.connector.Probe;
 import org.peerquery.storage.connector.ProbePlanner;
-import org.peerquery.storage.connector.Session;
-import org.peerquery.storage.operator.SharedRows.Read;
+import org.peerquery.storage.lookup.ColumnAccess;
+import org.peerquery.storage.lookup.Lookup;
+import org.peerquery.storage.lookup.LookupReport;
+import org.peerquery.storage.lookup.StoredLookups;
 import org.peerquery.storage.scheduler.WorkBudget;
-import org.peerquery.storage.summary.LookupCache;
 
-/** Reads the tables for one task. Small results go to its {@link SharedRows}. */
+/**
+ * Reads the tables for one task, from a database or from stored lookups. Small results go to its
+ * {@link SharedRows}.
+ */
 final class RowFetcher {
-  private final Session session;
-  private final CompiledSubquery subquery;
-  private final WorkBudget budget;
-  private final SharedRows sharedRows = new SharedRows();
-  private int executionCount;
+  /** Rows in the heap take several times their encoded size. */
+  private static final int MAX_REPORTED_HEAP_BYTES = 8 * LookupReport.MAX_BYTES;
 
-  RowFetcher(Session session, CompiledSubquery subquery, WorkBudget budget) {
-    this.session = session;
-    this.subquery = subquery;
-    this.budget = budget;
+  /** A read needs the database, and there is none. */
+  private static final class MissingLookupException extends SQLException {
+    private static final long serialVersionUID = 1L;
+
+    MissingLookupException() {
+      super("a lookup is not stored");
+    }
+
+    @Override
+    public synchronized Throwable fillInStackTrace() {
+      return this;
+    }
   }
 
-  int getExecutionCount() {
-    return executionCount;
+  private final CompiledSubquery subquery;
+  private final WorkBudget budget;
+  private final @Nullable TableReader reader;
+  private final @Nullable StoredLookups stored;
+  private final SharedRows sharedRows = new SharedRows();
+
+  RowFetcher(
+      CompiledSubquery subquery,
+      WorkBudget budget,
+      @Nullable TableReader reader,
+      @Nullable StoredLookups stored) {
+    this.subquery = subquery;
+    this.budget = budget;
+    this.reader = reader;
+    this.stored = stored;
   }
 
   /** Returns how many rows the task can use again without SQL. */
@@ -43,53 +62,57 @@ final class RowFetcher {
     return sharedRows.getRowCount();
   }
 
-  PublishedTable getTable(int tableIndex) {
-    return subquery.getSchema().tables().get(tableIndex);
+  ColumnAccess getColumn(int tableIndex, int column) {
+    return subquery.getLayout().getColumn(tableIndex, column);
   }
 
-  PublishedColumn getColumn(int tableIndex, int column) {
-    return getTable(tableIndex).columns().get(column);
+  boolean hasDatabase() {
+    return reader != null;
   }
 
+  /** Returns whether a lookup needs no round trip. */
   boolean isEmbedded() {
-    return session.isEmbedded();
+    return reader == null || reader.isEmbedded();
+  }
+
+  /** Returns the finished lookups, or null if they are too large. Requires a database. */
+  SubqueryProto.@Nullable Lookups reportLookups() {
+    return sharedRows.getByteCount() > MAX_REPORTED_HEAP_BYTES
+        ? null
+        : LookupReport.encodeLookups(
+            subquery.getLayout(),
+            sharedRows.getLookups(),
+            Objects.requireNonNull(reader)::getReadColumns);
   }
 
   /** Returns the rows that have {@code key} in {@code column}, or null beyond {@code maxBytes}. */
   @Nullable List<Row> lookUpRows(int tableIndex, int column, Object key, int maxBytes)
       throws SQLException {
-    Read read = new Read(tableIndex, column, key);
-    List<Row> known = sharedRows.findRows(read);
-    if (known != null || sharedRows.isKnownToExceed(read, maxBytes)) {
-      return known;
+    Lookup lookup = new Lookup(tableIndex, column, key);
+    List<Row> rows = findRows(lookup);
+    if (rows != null || sharedRows.isKnownToExceed(lookup, maxBytes)) {
+      return rows;
     }
-    PublishedTable table = getTable(tableIndex);
-    LookupCache cache = table.isVolatile() ? null : session.findLookupCache();
-    Lookup lookup = new Lookup(tableIndex, column, key, subquery.getUsedColumns(tableIndex));
-    Lookup cached = cache == null ? null : cache.findLookup(lookup);
-    Row[] rows = cached != null ? cached.getRows() : readKeyRows(table, column, key, maxBytes);
+    rows = readKeyRows(tableIndex, column, key, maxBytes);
     if (rows == null) {
-      sharedRows.recordExcess(read, maxBytes);
-      return null;
+      sharedRows.recordExcess(lookup, maxBytes);
+    } else {
+      sharedRows.offerRows(lookup, rows);
     }
-    if (cache != null && cached == null) {
-      lookup.setRows(rows);
-      cache.offerLookup(lookup);
-    }
-    known = Arrays.asList(rows);
-    sharedRows.offerRows(read, known);
-    return known;
+    return rows;
   }
 
-  private Row @Nullable [] readKeyRows(PublishedTable table, int column, Object key, int maxBytes)
+  private @Nullable List<Row> readKeyRows(int tableIndex, int column, Object key, int maxBytes)
       throws SQLException {
-    List<Probe> probes = ProbePlanner.planLookup(table.columns().get(column), column, key);
+    TableReader database = getReader();
+    List<Probe> probes =
+        ProbePlanner.planLookup(database.getColumn(tableIndex, column), column, key);
     List<Row> rows = new ArrayList<>(2);
     long bytes = 0;
     for (int index = 0; index < probes.size(); index++) {
-      try (Cursor cursor = openCursor(table, probes.get(index))) {
+      try (Cursor cursor = database.openCursor(tableIndex, probes.get(index))) {
         while (cursor.advanceRow()) {
-          Row row = Objects.requireNonNull(readRow(cursor, table, null));
+          Row row = Objects.requireNonNull(database.readRow(cursor, tableIndex, null));
           bytes += MemoryEstimates.estimateBytes(row);
           if (bytes > maxBytes) {
             return null;
@@ -100,7 +123,7 @@ final class RowFetcher {
         }
       }
     }
-    return rows.toArray(new Row[rows.size()]);
+    return rows;
   }
 
   /**
@@ -113,38 +136,50 @@ final class RowFetcher {
     if (path != null && keys != null) {
       return openKeyRows(tableIndex, path, keys, readAheadBytes);
     }
-    Read read = createRead(tableIndex, path);
-    List<Row> known = sharedRows.findRows(read);
+    Lookup lookup = createLookup(tableIndex, path);
+    List<Row> known = findRows(lookup);
     if (known != null) {
-      return RowStream.ofRows(this, getTable(tableIndex), known);
+      return RowStream.ofRows(known);
     }
-    RowStream rows = openProbes(tableIndex, path, planProbes(tableIndex, path));
+    RowStream rows = openProbes(tableIndex, path);
     if (readAheadBytes > 0 && rows.readAhead(readAheadBytes)) {
-      sharedRows.offerRows(read, rows.getBufferedRows());
+      sharedRows.offerRows(lookup, rows.getBufferedRows());
     }
     return rows;
   }
 
-  /** Returns the rows on {@code path}, or null if they exceed {@code maxBytes}. */
+  /** Returns the rows on {@code path}, or null if they exceed {@code maxBytes} or are missing. */
   @Nullable List<Row> readFewRows(int tableIndex, AccessPath path, int maxBytes)
       throws SQLException {
-    Read read = createRead(tableIndex, path);
-    if (sharedRows.isKnownToExceed(read, maxBytes)) {
+    Lookup lookup = createLookup(tableIndex, path);
+    if (sharedRows.isKnownToExceed(lookup, maxBytes)) {
       return null;
     }
     try (RowStream rows = openRows(tableIndex, path, maxBytes)) {
       if (rows.isFullyBuffered()) {
         return rows.getBufferedRows();
       }
+    } catch (MissingLookupException missing) {
+      return null;
     }
-    sharedRows.recordExcess(read, maxBytes);
+    sharedRows.recordExcess(lookup, maxBytes);
     return null;
   }
 
-  private static Read createRead(int tableIndex, @Nullable AccessPath path) {
+  /** Opens the rows on {@code path} that are in {@code range}, in about the column's order. */
+  RowStream openOrderedRows(int tableIndex, AccessPath path, Interval range, boolean descending)
+      throws SQLException {
+    TableReader database = getReader();
+    Probe probe =
+        ProbePlanner.planOrderedProbe(
+            database.getColumn(tableIndex, path.column()), path.column(), range, descending);
+    return RowStream.ofProbes(database, tableIndex, path, List.of(probe));
+  }
+
+  private static Lookup createLookup(int tableIndex, @Nullable AccessPath path) {
     return path == null
-        ? new Read(tableIndex, -1, Domain.NOT_NULL)
-        : new Read(tableIndex, path.column(), path.domain());
+        ? Lookup.ofScan(tableIndex)
+        : new Lookup(tableIndex, path.column(), path.domain());
   }
 
   /** Probes only for the {@code keys} that no earlier read has covered. */
@@ -153,7 +188,7 @@ final class RowFetcher {
     List<Row> knownRows = new ArrayList<>();
     List<Object> missingKeys = new ArrayList<>();
     for (Object key : keys) {
-      List<Row> known = sharedRows.findRows(new Read(tableIndex, path.column(), key));
+      List<Row> known = findRows(new Lookup(tableIndex, path.column(), key));
       if (known == null) {
         missingKeys.add(key);
       } else {
@@ -161,14 +196,14 @@ final class RowFetcher {
       }
     }
     if (missingKeys.isEmpty()) {
-      return RowStream.ofRows(this, getTable(tableIndex), knownRows);
+      return RowStream.ofRows(knownRows);
     }
     AccessPath missing =
         missingKeys.size() == keys.size()
             ? path
             : new AccessPath(
                 path.atomIndex(), path.column(), Domain.ofPoints(missingKeys), path.cost());
-    RowStream rows = openProbes(tableIndex, missing, planProbes(tableIndex, missing));
+    RowStream rows = openProbes(tableIndex, missing);
     if (readAheadBytes > 0 && rows.readAhead(readAheadBytes)) {
       sharedRows.offerRowsByKey(tableIndex, path.column(), missingKeys, rows.getBufferedRows());
     }
@@ -176,46 +211,27 @@ final class RowFetcher {
     return rows;
   }
 
-  private List<Probe> planProbes(int tableIndex, @Nullable AccessPath path) {
-    return path == null
-        ? List.of(Probe.SCAN)
-        : ProbePlanner.planProbes(
-            getColumn(tableIndex, path.column()), path.column(), path.domain());
-  }
-
-  RowStream openProbes(int tableIndex, @Nullable AccessPath path, List<Probe> probes) {
-    return new RowStream(this, getTable(tableIndex), path, probes, List.of());
-  }
-
-  Cursor openCursor(PublishedTable table, Probe probe) throws SQLException {
-    budget.chargeRows(4 + probe.parameters().size());
-    executionCount++;
-    return subquery.openCursor(session, table.index(), probe, budget);
-  }
-
-  /**
-   * Converts the cursor's row, or returns null if a probe returned it although it is not on {@code
-   * path}.
-   */
-  @Nullable Row readRow(Cursor cursor, PublishedTable table, @Nullable AccessPath path)
-      throws SQLException {
-    budget.chargeRows(1);
-    int pathColumn = path == null ? -1 : path.column();
-    Object pathValue =
-        path == null
-            ? null
-            : table.columns().get(pathColumn).convertValue(cursor.readValue(pathColumn));
-    if (path != null && !path.domain().contains(pathValue)) {
-      return null;
+  private @Nullable List<Row> findRows(Lookup lookup) {
+    List<Row> rows = sharedRows.findRows(lookup);
+    if (rows == null && stored != null) {
+      rows = stored.findRows(lookup, subquery.getUsedColumns(lookup.getTableIndex()));
+      budget.chargeRows(rows == null ? 1 : 1 + rows.size());
+      if (rows != null) {
+        sharedRows.offerRows(lookup, rows);
+      }
     }
-    BitSet columns = subquery.getUsedColumns(table.index());
-    @Nullable Object[] cells = new Object[columns.length()];
-    for (int column = columns.nextSetBit(0); column >= 0; column = columns.nextSetBit(column + 1)) {
-      cells[column] =
-          column == pathColumn
-              ? pathValue
-              : table.columns().get(column).convertValue(cursor.readValue(column));
+    return rows;
+  }
+
+  private RowStream openProbes(int tableIndex, @Nullable AccessPath path) throws SQLException {
+    TableReader database = getReader();
+    return RowStream.ofProbes(database, tableIndex, path, database.planProbes(tableIndex, path));
+  }
+
+  private TableReader getReader() throws MissingLookupException {
+    if (reader == null) {
+      throw new MissingLookupException();
     }
-    return new Row(cells);
+    return reader;
   }
 }

@@ -3,9 +3,9 @@ package org.peerquery.storage.operator;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Row;
-import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.connector.Cursor;
 import org.peerquery.storage.connector.Probe;
 
@@ -15,8 +15,10 @@ import org.peerquery.storage.connector.Probe;
 final class RowStream implements AutoCloseable {
   static final int READ_AHEAD_BYTES = 64 << 10;
 
-  private final RowFetcher fetcher;
-  private final PublishedTable table;
+  /** Null if there is no probe. */
+  private final @Nullable TableReader reader;
+
+  private final int tableIndex;
   private final @Nullable AccessPath path;
   private final List<Probe> probes;
   private List<Row> bufferedRows;
@@ -24,21 +26,26 @@ final class RowStream implements AutoCloseable {
   private int probeIndex;
   private @Nullable Cursor cursor;
 
-  RowStream(
-      RowFetcher fetcher,
-      PublishedTable table,
+  private RowStream(
+      @Nullable TableReader reader,
+      int tableIndex,
       @Nullable AccessPath path,
       List<Probe> probes,
       List<Row> bufferedRows) {
-    this.fetcher = fetcher;
-    this.table = table;
+    this.reader = reader;
+    this.tableIndex = tableIndex;
     this.path = path;
     this.probes = probes;
     this.bufferedRows = bufferedRows;
   }
 
-  static RowStream ofRows(RowFetcher fetcher, PublishedTable table, List<Row> rows) {
-    return new RowStream(fetcher, table, null, List.of(), rows);
+  static RowStream ofRows(List<Row> rows) {
+    return new RowStream(null, 0, null, List.of(), rows);
+  }
+
+  static RowStream ofProbes(
+      TableReader reader, int tableIndex, @Nullable AccessPath path, List<Probe> probes) {
+    return new RowStream(reader, tableIndex, path, probes, List.of());
   }
 
   /** Buffers the first rows, and returns whether they are all. Closes the stream if it fails. */
@@ -93,12 +100,13 @@ final class RowStream implements AutoCloseable {
 
   private @Nullable Row fetchRow() throws SQLException {
     while (!isFullyBuffered()) {
+      TableReader database = Objects.requireNonNull(reader);
       if (cursor == null) {
-        cursor = fetcher.openCursor(table, probes.get(probeIndex++));
+        cursor = database.openCursor(tableIndex, probes.get(probeIndex++));
       }
       Cursor current = cursor;
       while (current.advanceRow()) {
-        Row row = fetcher.readRow(current, table, path);
+        Row row = database.readRow(current, tableIndex, path);
         if (row != null) {
           return row;
         }

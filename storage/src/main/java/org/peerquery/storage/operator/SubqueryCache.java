@@ -6,6 +6,7 @@ import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.GoalCodec;
 import org.peerquery.logic.MergedSubquery;
 import org.peerquery.storage.catalog.Schema;
+import org.peerquery.storage.lookup.IndexLayout;
 
 /**
  * Compiled subqueries of one schema. A subquery is kept only when it is seen for the second time,
@@ -16,6 +17,8 @@ public final class SubqueryCache {
   private static final int RECENT_HASH_COUNT = 1024;
 
   private final Schema schema;
+  private final IndexLayout layout;
+  private final ReadColumns readColumns;
   private final LinkedHashMap<EncodedSubquery, CompiledSubquery> entries =
       new LinkedHashMap<>(64, 0.75f, true);
   private final int[] recentHashes = new int[RECENT_HASH_COUNT];
@@ -23,6 +26,8 @@ public final class SubqueryCache {
 
   public SubqueryCache(Schema schema) {
     this.schema = schema;
+    this.layout = IndexLayout.ofSchema(schema);
+    this.readColumns = new ReadColumns(layout.getTableCount());
   }
 
   @SuppressWarnings("ReferenceEquality") // A catalog replaces its schema only after a change.
@@ -40,7 +45,7 @@ public final class SubqueryCache {
     if (subquery.layoutFingerprint() != schema.fingerprint()) {
       return null;
     }
-    CompiledSubquery compiled = new CompiledSubquery(subquery, schema);
+    CompiledSubquery compiled = new CompiledSubquery(subquery, layout);
     int hashIndex = Math.floorMod(encoded.hashCode(), RECENT_HASH_COUNT);
     if (recentHashes[hashIndex] == encoded.hashCode()) {
       entries.put(encoded, compiled);
@@ -51,6 +56,10 @@ public final class SubqueryCache {
     }
     recentHashes[hashIndex] = encoded.hashCode();
     return compiled;
+  }
+
+  public ReadColumns getReadColumns() {
+    return readColumns;
   }
 
   public Schema getSchema() {

@@ -12,7 +12,7 @@ import org.peerquery.logic.Selection;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Row;
 import org.peerquery.model.SortKey;
-import org.peerquery.storage.connector.Session;
+import org.peerquery.proto.SubqueryProto;
 import org.peerquery.storage.scheduler.WorkBudget;
 
 /**
@@ -30,7 +30,16 @@ public final class SubqueryExecution {
   public SubqueryExecution(
       CompiledSubquery subquery,
       Selection selection,
-      Session session,
+      TableReader reader,
+      WorkBudget budget,
+      long memoryLimit) {
+    this(subquery, selection, new RowFetcher(subquery, budget, reader, null), budget, memoryLimit);
+  }
+
+  SubqueryExecution(
+      CompiledSubquery subquery,
+      Selection selection,
+      RowFetcher fetcher,
       WorkBudget budget,
       long memoryLimit) {
     this.subquery = subquery;
@@ -38,13 +47,14 @@ public final class SubqueryExecution {
     this.merged = subquery.getMergedGoals();
     this.task =
         new TaskState(
-            new RowFetcher(session, subquery, budget),
+            fetcher,
             budget,
             new ResultCollector(selection, merged.goals().length, memoryLimit, budget));
   }
 
-  public int getExecutionCount() {
-    return task.fetcher().getExecutionCount();
+  /** Returns the lookups that were read, without a state id, or null if they are too large. */
+  public SubqueryProto.@Nullable Lookups reportLookups() {
+    return task.fetcher().reportLookups();
   }
 
   public SubqueryResult buildTruncatedResult() {
@@ -74,7 +84,8 @@ public final class SubqueryExecution {
     CompiledSubquery.checkSubquery(
         after == null || after.size() == merged.columnCount(),
         "the page's row has another column count");
-    if (page.order().isEmpty()) {
+    // A sample is no complete lookup, so it is never stored.
+    if (page.order().isEmpty() || !task.fetcher().hasDatabase()) {
       return selection.filters();
     }
     SortKey key = page.order().get(0);
@@ -139,7 +150,7 @@ public final class SubqueryExecution {
       List<Selection.Filter> filters,
       GoalExecution.@Nullable Join join) {
     CompiledGoal goal =
-        new CompiledGoal(merged.extractGoal(common), subquery.getSchema(), common.atoms().length);
+        new CompiledGoal(merged.extractGoal(common), subquery.getLayout(), common.atoms().length);
     return new GoalExecution(new GoalRequest(goal, filters, task), join);
   }
 

@@ -8,6 +8,7 @@ import org.peerquery.logic.Selection;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.proto.SubqueryProto;
 import org.peerquery.storage.summary.DataSummary;
 
 /** Evaluates subqueries on the member's own database. */
@@ -30,12 +31,42 @@ public interface SubqueryEvaluator {
     listener.accept(null);
   }
 
-  /** A request for rows. Cancellation or expiry of {@code deadline} interrupts its SQL. */
+  /**
+   * A request for rows. Cancellation or expiry of {@code deadline} interrupts its SQL.
+   *
+   * @param reportsLookups whether the caller stores the lookups of the completion
+   */
   record Task(
-      long id, String asker, EncodedSubquery subquery, Selection selection, Deadline deadline) {}
+      long id,
+      String asker,
+      EncodedSubquery subquery,
+      Selection selection,
+      Deadline deadline,
+      boolean reportsLookups) {
+    public Task(
+        long id, String asker, EncodedSubquery subquery, Selection selection, Deadline deadline) {
+      this(id, asker, subquery, selection, deadline, /* reportsLookups= */ false);
+    }
+  }
 
-  /** {@code stateId} names the committed state that {@code result} was read from, if any. */
-  record Completion(long taskId, SubqueryResult result, long stateId) {
+  /**
+   * @param stateId names the committed state that {@code result} was read from, if any
+   * @param lookups those that the task read, if it asked for them and they are small
+   */
+  record Completion(
+      long taskId, SubqueryResult result, long stateId, SubqueryProto.@Nullable Lookups lookups) {
+    public Completion(long taskId, SubqueryResult result, long stateId) {
+      this(taskId, result, stateId, null);
+    }
+
+    Completion withStateId(long newStateId) {
+      return new Completion(
+          taskId,
+          result,
+          newStateId,
+          lookups == null ? null : lookups.toBuilder().setStateId(newStateId).build());
+    }
+
     public Completion(long taskId, SubqueryResult result) {
       this(taskId, result, result.stateId());
     }

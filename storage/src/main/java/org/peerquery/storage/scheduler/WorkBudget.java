@@ -38,7 +38,7 @@ public final class WorkBudget {
 
   private final Deadline deadline;
   private final long sliceNanos;
-  private final Session session;
+  private final @Nullable Session session;
   private final Thread owner = Thread.currentThread();
   private long writerCheckNanos;
   private int units;
@@ -48,7 +48,8 @@ public final class WorkBudget {
   private volatile @Nullable StopReason stopReason;
 
   /** After {@code lockHoldNanos}, the attempt stops for a writer that {@code session} blocks. */
-  public WorkBudget(Deadline deadline, long sliceNanos, long lockHoldNanos, Session session) {
+  public WorkBudget(
+      Deadline deadline, long sliceNanos, long lockHoldNanos, @Nullable Session session) {
     this.deadline = deadline;
     this.sliceNanos = sliceNanos;
     this.writerCheckNanos = lockHoldNanos;
@@ -81,7 +82,7 @@ public final class WorkBudget {
     }
     long elapsedNanos = now - startNanos;
     long usedNanos =
-        session.isEmbedded()
+        session == null || session.isEmbedded()
             ? Math.max(polledUnits * NANOS_PER_UNIT, elapsedNanos / CLOCK_TOLERANCE_FACTOR)
             : elapsedNanos;
     if (deadline.isExpired() || owner.isInterrupted()) {
@@ -90,7 +91,7 @@ public final class WorkBudget {
       stopReason = StopReason.TIME_SLICE;
     } else if (elapsedNanos >= writerCheckNanos) {
       writerCheckNanos = elapsedNanos + WRITER_CHECK_NANOS;
-      if (session.isBlockingWriter()) {
+      if (session != null && session.isBlockingWriter()) {
         stopReason = StopReason.WAITING_WRITER;
       }
     }
@@ -105,6 +106,10 @@ public final class WorkBudget {
   public StoppedException stopAtRowLimit() {
     stopReason = StopReason.ROW_LIMIT;
     return new StoppedException();
+  }
+
+  public boolean hasReachedRowLimit() {
+    return stopReason == StopReason.ROW_LIMIT;
   }
 
   @Nullable StopReason getStopReason() {

@@ -12,18 +12,20 @@ import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.proto.SubqueryProto;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.Schema;
 import org.peerquery.storage.connector.Session;
 import org.peerquery.storage.connector.StateWatch;
 import org.peerquery.storage.operator.CompiledSubquery;
+import org.peerquery.storage.operator.ReadColumns;
 import org.peerquery.storage.operator.SubqueryCache;
 import org.peerquery.storage.operator.SubqueryExecution;
+import org.peerquery.storage.operator.TableReader;
 import org.peerquery.storage.scheduler.EvaluatorCounters.Counter;
 import org.peerquery.storage.scheduler.SubqueryEvaluator.Completion;
 import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
-import org.peerquery.storage.summary.LookupCache;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -270,8 +272,7 @@ public final class Worker implements AutoCloseable {
         if (completions.isEmpty() && !session.isEmbedded()) {
           prepareTables(subqueries);
         }
-        SubqueryResult result = evaluateTask(task, subqueries.get(completions.size()), attempt);
-        completions.add(new Completion(task.id(), result));
+        completions.add(evaluateTask(task, subqueries.get(completions.size()), attempt));
       } finally {
         budget = null;
         stopReason = attempt.getStopReason();
@@ -282,7 +283,7 @@ public final class Worker implements AutoCloseable {
     }
     boolean isValid = session.validateSnapshot();
     long stateId = session.getStateId();
-    completions.replaceAll(done -> new Completion(done.taskId(), done.result(), stateId));
+    completions.replaceAll(done -> done.withStateId(stateId));
     if (!isValid || session.isValidatedByRereading()) {
       endSnapshot();
     }
@@ -299,19 +300,35 @@ public final class Worker implements AutoCloseable {
     return subqueries.compileSubquery(task.subquery());
   }
 
-  private SubqueryResult evaluateTask(Task task, CompiledSubquery subquery, WorkBudget attempt)
+  private Completion evaluateTask(Task task, CompiledSubquery subquery, WorkBudget attempt)
       throws SQLException {
+    ReadColumns recentColumns = Objects.requireNonNull(cache).getReadColumns();
+    boolean readsRecentColumns = task.reportsLookups() && session.isEmbedded();
+    TableReader reader =
+        new TableReader(
+            session,
+            getSchema(),
+            readsRecentColumns ? recentColumns.addColumns(subquery) : subquery::getUsedColumns,
+            attempt);
     SubqueryExecution execution =
-        new SubqueryExecution(subquery, task.selection(), session, attempt, memoryLimit);
+        new SubqueryExecution(subquery, task.selection(), reader, attempt, memoryLimit);
+    boolean keepsColumns = false;
     try {
-      return execution.evaluateSubquery();
+      SubqueryResult result = execution.evaluateSubquery();
+      SubqueryProto.Lookups lookups = task.reportsLookups() ? execution.reportLookups() : null;
+      keepsColumns = lookups != null;
+      return new Completion(task.id(), result, 0, lookups);
     } catch (WorkBudget.StoppedException e) {
       if (attempt.getStopReason() != WorkBudget.StopReason.ROW_LIMIT) {
         throw e;
       }
-      return execution.buildTruncatedResult();
+      keepsColumns = task.selection().isProbe();
+      return new Completion(task.id(), execution.buildTruncatedResult());
     } finally {
-      counters.addCount(Counter.SQL_EXECUTIONS, execution.getExecutionCount());
+      counters.addCount(Counter.SQL_EXECUTIONS, reader.getExecutionCount());
+      if (readsRecentColumns && !keepsColumns) {
+        recentColumns.forgetColumns();
+      }
     }
   }
 
@@ -376,10 +393,6 @@ public final class Worker implements AutoCloseable {
     Schema schema = catalog.resolveSchema(session, digest);
     if (cache == null || !cache.belongsTo(schema)) {
       cache = new SubqueryCache(schema);
-      LookupCache lookups = session.findLookupCache();
-      if (lookups != null) {
-        lookups.clearEntries();
-      }
     }
     // The scan of a code table is no cause of a stall.
     var _ = session.takeSlowAccess();
@@ -392,7 +405,7 @@ public final class Worker implements AutoCloseable {
   private void prepareTables(List<CompiledSubquery> subqueries) throws SQLException {
     Schema schema = getSchema();
     List<PublishedTable> tables = new ArrayList<>(schema.codeTables());
-    subqueries.forEach(subquery -> tables.addAll(subquery.listTables()));
+    subqueries.forEach(subquery -> tables.addAll(TableReader.listTables(subquery, schema)));
     long stateId = session.getStateId();
     session.prepareTables(tables.stream().distinct().toList());
     if (session.getStateId() != stateId

@@ -50,11 +50,14 @@ import org.peerquery.model.ValueFunction;
 import org.peerquery.storage.SqliteFixture;
 import org.peerquery.storage.Subqueries;
 import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.catalog.Schema;
 import org.peerquery.storage.connector.Cursor;
 import org.peerquery.storage.connector.Jdbc;
 import org.peerquery.storage.connector.Session;
+import org.peerquery.storage.lookup.IndexLayout;
 import org.peerquery.storage.operator.CompiledSubquery;
 import org.peerquery.storage.operator.SubqueryExecution;
+import org.peerquery.storage.operator.TableReader;
 import org.peerquery.storage.scheduler.EvaluatorCounters.Counter;
 import org.peerquery.storage.scheduler.SubqueryEvaluator.Completion;
 import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
@@ -150,11 +153,12 @@ class DatabaseEvaluatorTest {
                               }
                             };
                       });
+          Schema schema = catalog.resolveSchema(session, digest);
           CompiledSubquery subquery =
               new CompiledSubquery(
                   GoalCodec.decodeMergedSubquery(
                       GoalCodec.encodeSubquery(new Subquery(0, List.of(goals)))),
-                  catalog.resolveSchema(session, digest));
+                  IndexLayout.ofSchema(schema));
           WorkBudget budget =
               new WorkBudget(
                   Deadline.afterMillis(Subqueries.TIMEOUT_MILLIS),
@@ -162,7 +166,12 @@ class DatabaseEvaluatorTest {
                   WorkBudget.UNLIMITED,
                   session);
           SubqueryExecution execution =
-              new SubqueryExecution(subquery, selection, counting, budget, memoryLimit);
+              new SubqueryExecution(
+                  subquery,
+                  selection,
+                  new TableReader(counting, schema, subquery::getUsedColumns, budget),
+                  budget,
+                  memoryLimit);
           try {
             return Map.entry(execution.evaluateSubquery(), rowCount.get());
           } catch (WorkBudget.StoppedException e) {

@@ -4,13 +4,11 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.BitSet;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.SchemaReader;
 import org.peerquery.storage.connector.Cursor;
 import org.peerquery.storage.connector.Probe;
 import org.peerquery.storage.connector.Session;
-import org.peerquery.storage.summary.LookupCache;
 
 /**
  * Reads an SQLite file that never changes, so it takes no lock and checks no version. The state id
@@ -19,7 +17,6 @@ import org.peerquery.storage.summary.LookupCache;
 public final class ImmutableSession implements Session {
   private final SqliteSession session;
   private final long stateId;
-  private @Nullable LookupCache lookupCache;
   private BooleanSupplier interruption = () -> false;
 
   public ImmutableSession(Path file, long stateId) {
@@ -52,11 +49,8 @@ public final class ImmutableSession implements Session {
   }
 
   @Override
-  public LookupCache findLookupCache() {
-    if (lookupCache == null) {
-      lookupCache = new LookupCache();
-    }
-    return lookupCache;
+  public boolean hasStableStateId() {
+    return true;
   }
 
   @Override

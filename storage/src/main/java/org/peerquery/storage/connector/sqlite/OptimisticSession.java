@@ -14,7 +14,6 @@ import org.peerquery.storage.connector.Session;
 import org.peerquery.storage.connector.SlowAccess;
 import org.peerquery.storage.connector.sqlite.SqliteFileWatch.Observation;
 import org.peerquery.storage.connector.sqlite.SqliteFileWatch.Version;
-import org.peerquery.storage.summary.LookupCache;
 import org.slf4j.LoggerFactory;
 import org.sqlite.SQLiteErrorCode;
 
@@ -41,7 +40,6 @@ public final class OptimisticSession implements Session {
   /** The version of the latest snapshot, or null if it is unknown. */
   private @Nullable Version version;
 
-  private @Nullable LookupCache lookupCache;
   private BooleanSupplier interruption = () -> false;
   private @Nullable SlowAccess firstScan;
   private boolean requiresLock;
@@ -123,11 +121,8 @@ public final class OptimisticSession implements Session {
   }
 
   @Override
-  public @Nullable LookupCache findLookupCache() {
-    if (lookupCache == null && version != null) {
-      lookupCache = new LookupCache();
-    }
-    return lookupCache;
+  public boolean hasStableStateId() {
+    return version != null;
   }
 
   @Override
@@ -251,7 +246,6 @@ public final class OptimisticSession implements Session {
   private void adoptVersion(@Nullable Version newVersion) {
     if (newVersion == null || !newVersion.equals(version)) {
       immutable.close();
-      lookupCache = null;
       version = newVersion;
       stateId = newVersion == null ? Session.createStateId() : newVersion.stateId();
     }

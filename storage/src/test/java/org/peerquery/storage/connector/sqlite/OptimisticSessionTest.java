@@ -19,13 +19,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.UnreachedReason;
-import org.peerquery.storage.RandomGoals;
 import org.peerquery.storage.SqliteFixture;
 import org.peerquery.storage.Subqueries;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.connector.Jdbc;
 import org.peerquery.storage.scheduler.EvaluatorCounters;
-import org.peerquery.storage.scheduler.EvaluatorCounters.Counter;
 import org.peerquery.storage.scheduler.SubqueryEvaluator.Completion;
 import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
 import org.peerquery.storage.scheduler.Worker;
@@ -57,7 +55,7 @@ class OptimisticSessionTest {
         () -> {
           boolean hasBegun = worker.tryBeginBatch();
           worker.endBatch();
-          return hasBegun && session.findLookupCache() != null;
+          return hasBegun && session.hasStableStateId();
         });
   }
 
@@ -81,18 +79,15 @@ class OptimisticSessionTest {
             createGoal(List.of(createAtom(0, 0, 1)), 0, 1)));
   }
 
-  private void cachePerson() {
-    for (int count = 0; count < 4; count++) {
-      assertThat(formatRows(findPerson())).containsExactly("[1, old]");
-    }
-    assertThat(counters.getTotal(Counter.SQL_EXECUTIONS)).isEqualTo(2);
+  private void readPerson() {
+    assertThat(formatRows(findPerson())).containsExactly("[1, old]");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"DELETE", "WAL"})
-  void cachedLookupMissesNoCommit(String journalMode) throws Exception {
+  void nextReadMissesNoCommit(String journalMode) throws Exception {
     adoptDatabase(PERSONS);
-    cachePerson();
+    readPerson();
     try (Connection writer = SqliteFixture.openWriter(directory)) {
       Jdbc.executeSql(writer, "PRAGMA journal_mode = " + journalMode);
       Jdbc.executeSql(writer, "UPDATE person SET name = 'new' WHERE id = 1");
@@ -101,14 +96,14 @@ class OptimisticSessionTest {
   }
 
   @Test
-  void cachedLookupInWalModeSeesACommitAndNoUncommittedRow() throws Exception {
+  void readInWalModeSeesACommitAndNoUncommittedRow() throws Exception {
     SqliteFixture.executeSql(directory, "PRAGMA journal_mode = WAL");
     adoptDatabase(PERSONS);
-    cachePerson();
+    readPerson();
     try (Connection writer = SqliteFixture.openWriter(directory)) {
       Jdbc.executeSql(writer, "BEGIN");
       Jdbc.executeSql(writer, "UPDATE person SET name = 'new' WHERE id = 1");
-      cachePerson();
+      readPerson();
       Jdbc.executeSql(writer, "COMMIT");
       assertThat(formatRows(findPerson())).containsExactly("[1, new]");
     }
@@ -132,7 +127,7 @@ class OptimisticSessionTest {
   @Test
   void reportsALockAndReleasesNoneOfTheProcess() throws Exception {
     adoptDatabase(PERSONS);
-    cachePerson();
+    readPerson();
     try (Connection writer = SqliteFixture.openWriter(directory)) {
       Jdbc.executeSql(writer, "BEGIN EXCLUSIVE");
       assertThat(findPerson().failure()).isEqualTo(UnreachedReason.DATABASE_ERROR);
@@ -143,31 +138,11 @@ class OptimisticSessionTest {
   @Test
   void reportsCorruptionThatKeepsTheHeaderSizeAndModificationTime() throws Exception {
     adoptDatabase(PERSONS);
-    cachePerson();
+    readPerson();
     FileTime time = Files.getLastModifiedTime(file);
     byte[] corrupted = new byte[(int) Files.size(file)];
     System.arraycopy(Files.readAllBytes(file), 0, corrupted, 0, 100);
     Files.setLastModifiedTime(Files.write(file, corrupted), time);
     assertThat(findPerson().failure()).isEqualTo(UnreachedReason.DATABASE_ERROR);
-  }
-
-  /** Every column has an index, so most goals run as lookup joins. */
-  @Test
-  void cachedLookupJoinsEqualNestedLoopsOnRandomGoals() throws Exception {
-    SqliteFixture.executeSql(
-        directory,
-        "CREATE TABLE keyed (a TEXT, b TEXT COLLATE NOCASE, c INTEGER, d BIGINT, e REAL, f DATE)");
-    try (Connection connection = SqliteFixture.openWriter(directory)) {
-      connection.setAutoCommit(false);
-      RandomGoals.insertRows(connection, "keyed", 30, 1);
-      connection.commit();
-    }
-    adoptDatabase("abcdef".replaceAll("[a-f]", "CREATE INDEX keyed_$0 ON keyed ($0);"));
-    new RandomGoals(catalog, 1)
-        .checkSubqueries(
-            (tasks, listener) ->
-                listener.accept(
-                    tasks.stream().map(task -> new Completion(task.id(), runTask(task))).toList()),
-            Integer.getInteger("goalCount", 300));
   }
 }

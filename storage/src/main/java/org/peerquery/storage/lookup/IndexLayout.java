@@ -1,0 +1,56 @@
+package org.peerquery.storage.lookup;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.peerquery.storage.catalog.PublishedColumn;
+import org.peerquery.storage.catalog.Schema;
+import org.peerquery.wire.Messages;
+
+/**
+ * All that planning a subquery needs to know about a database. A relay gets it from the peer, and
+ * so chooses the same lookups.
+ */
+public final class IndexLayout {
+  private final long fingerprint;
+
+  /** For each table, the flags of each published column, and none for the record column. */
+  private final byte[][] flags;
+
+  IndexLayout(long fingerprint, byte[][] flags) {
+    this.fingerprint = fingerprint;
+    this.flags = flags;
+  }
+
+  public static IndexLayout ofSchema(Schema schema) {
+    byte[][] flags = new byte[schema.tables().size()][];
+    for (int table = 0; table < flags.length; table++) {
+      List<PublishedColumn> columns = schema.tables().get(table).columns();
+      flags[table] = new byte[columns.size() + 1];
+      for (int column = 0; column < columns.size(); column++) {
+        flags[table][column] = (byte) ColumnAccess.ofColumn(columns.get(column)).flags();
+      }
+    }
+    return new IndexLayout(schema.fingerprint(), flags);
+  }
+
+  public long getFingerprint() {
+    return fingerprint;
+  }
+
+  public int getTableCount() {
+    return flags.length;
+  }
+
+  /** The last column is the record column. */
+  public int getColumnCount(int tableIndex) {
+    return flags[tableIndex].length;
+  }
+
+  public ColumnAccess getColumn(int tableIndex, int column) {
+    return new ColumnAccess(flags[tableIndex][column]);
+  }
+
+  ByteString encodeTable(int tableIndex) {
+    return Messages.wrapBytes(flags[tableIndex]);
+  }
+}

@@ -1,0 +1,110 @@
+package org.peerquery.storage.operator;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Row;
+import org.peerquery.storage.catalog.PublishedColumn;
+import org.peerquery.storage.catalog.PublishedTable;
+import org.peerquery.storage.catalog.Schema;
+import org.peerquery.storage.connector.Cursor;
+import org.peerquery.storage.connector.Probe;
+import org.peerquery.storage.connector.ProbePlanner;
+import org.peerquery.storage.connector.Session;
+import org.peerquery.storage.scheduler.WorkBudget;
+
+/** Runs the SQL of one task on an open snapshot, and converts its rows. */
+public final class TableReader {
+  private final Session session;
+  private final Schema schema;
+  private final IntFunction<BitSet> columnsByTable;
+  private final WorkBudget budget;
+  private int executionCount;
+
+  /** {@code columnsByTable} must include those that the subquery uses, and must not change. */
+  public TableReader(
+      Session session, Schema schema, IntFunction<BitSet> columnsByTable, WorkBudget budget) {
+    this.session = session;
+    this.schema = schema;
+    this.columnsByTable = columnsByTable;
+    this.budget = budget;
+  }
+
+  /** Returns the tables that {@code subquery} reads, and those that its records come from. */
+  public static List<PublishedTable> listTables(CompiledSubquery subquery, Schema schema) {
+    List<PublishedTable> tables = new ArrayList<>();
+    for (PublishedTable table : schema.tables()) {
+      if (subquery.readsTable(table.index())) {
+        tables.addAll(
+            subquery.getUsedColumns(table.index()).get(table.columns().size())
+                ? RecordCursor.listSourceTables(schema, table)
+                : List.of(table));
+      }
+    }
+    return tables;
+  }
+
+  public int getExecutionCount() {
+    return executionCount;
+  }
+
+  boolean isEmbedded() {
+    return session.isEmbedded();
+  }
+
+  BitSet getReadColumns(int tableIndex) {
+    return columnsByTable.apply(tableIndex);
+  }
+
+  PublishedColumn getColumn(int tableIndex, int column) {
+    List<PublishedColumn> columns = schema.tables().get(tableIndex).columns();
+    return column < columns.size() ? columns.get(column) : RecordCursor.RECORD_COLUMN;
+  }
+
+  /** Plans a scan if {@code path} is null. */
+  List<Probe> planProbes(int tableIndex, @Nullable AccessPath path) {
+    return path == null
+        ? List.of(Probe.SCAN)
+        : ProbePlanner.planProbes(
+            getColumn(tableIndex, path.column()), path.column(), path.domain());
+  }
+
+  Cursor openCursor(int tableIndex, Probe probe) throws SQLException {
+    budget.chargeRows(4 + probe.parameters().size());
+    executionCount++;
+    PublishedTable table = schema.tables().get(tableIndex);
+    BitSet columns = getReadColumns(tableIndex);
+    return columns.get(table.columns().size())
+        ? new RecordCursor(session, schema, tableIndex, probe, budget)
+        : session.openCursor(table, columns, probe);
+  }
+
+  /**
+   * Converts the cursor's row, or returns null if a probe returned it although it is not on {@code
+   * path}.
+   */
+  @Nullable Row readRow(Cursor cursor, int tableIndex, @Nullable AccessPath path)
+      throws SQLException {
+    budget.chargeRows(1);
+    int pathColumn = path == null ? -1 : path.column();
+    Object pathValue =
+        path == null
+            ? null
+            : getColumn(tableIndex, pathColumn).convertValue(cursor.readValue(pathColumn));
+    if (path != null && !path.domain().contains(pathValue)) {
+      return null;
+    }
+    BitSet columns = getReadColumns(tableIndex);
+    @Nullable Object[] cells = new Object[columns.length()];
+    for (int column = columns.nextSetBit(0); column >= 0; column = columns.nextSetBit(column + 1)) {
+      cells[column] =
+          column == pathColumn
+              ? pathValue
+              : getColumn(tableIndex, column).convertValue(cursor.readValue(column));
+    }
+    return new Row(cells);
+  }
+}
