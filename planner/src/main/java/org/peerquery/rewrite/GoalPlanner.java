@@ -3,13 +3,11 @@ package org.peerquery.rewrite;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.peerquery.logic.Goal;
 import org.peerquery.logic.PeerSubquery;
@@ -17,16 +15,16 @@ import org.peerquery.model.Deadline;
 import org.peerquery.model.MappingPath;
 import org.peerquery.model.QueryBudget;
 import org.peerquery.model.UnreachedReason;
-import org.peerquery.rewrite.factor.FactorContainment;
 import org.peerquery.rewrite.factor.FactoredGoal;
 import org.peerquery.rewrite.factor.GoalAssembler;
 import org.peerquery.rewrite.factor.GoalFactorizer;
 import org.peerquery.rewrite.graph.CompiledGraph;
 import org.peerquery.rewrite.graph.CompiledPeer;
-import org.peerquery.rewrite.graph.FactorUnfolder;
 import org.peerquery.rewrite.search.Recursion;
 import org.peerquery.rewrite.search.Rewriting;
 import org.peerquery.rewrite.search.RewritingSearch;
+import org.peerquery.rewrite.search.SearchContext;
+import org.peerquery.rewrite.search.WorkQueue;
 import org.peerquery.rewrite.term.Goals;
 import org.peerquery.rewrite.term.WorkMeter;
 import org.peerquery.rewrite.unfold.GoalUnion;
@@ -42,11 +40,12 @@ final class GoalPlanner {
 
   private final CompiledGraph graph;
   private final RootGoal root;
-  private final Workspace workspace = new Workspace();
+  private final SearchContext context;
+  private final Workspace workspace;
   private final Deadline abortDeadline;
   private final BitSet strictColumns;
   private final RewritingSearch search;
-  private final SubqueryBuilder subqueryBuilder;
+
   private final List<RewritingSearch.Gap> gaps = new ArrayList<>();
 
   GoalPlanner(CompiledGraph graph, RootGoal root, Deadline deadline) {
@@ -55,24 +54,21 @@ final class GoalPlanner {
     this.root = root;
     abortDeadline = QueryBudget.createAbortDeadline(deadline);
     strictColumns = GoalFactorizer.findStrictColumns(root.goal());
-    FactorUnfolder unfolder = new FactorUnfolder(workspace, strictColumns);
-    FactorContainment containment = new FactorContainment(workspace);
-    search = new RewritingSearch(graph, unfolder, containment, deadline);
-    subqueryBuilder = new SubqueryBuilder(unfolder, containment, strictColumns);
+    context = new SearchContext(strictColumns, abortDeadline);
+    workspace = context.getWorkspace();
+    search = new RewritingSearch(graph, context, deadline);
   }
 
   Result planGoal() {
     return runUntilAborted(this::assemblePlan, this::createAbortedPlan);
   }
 
-  private <T> T runUntilAborted(Supplier<T> work, Supplier<T> abortedResult) {
-    workspace.setDeadline(abortDeadline);
+  private static <T> T runUntilAborted(Supplier<T> work, Supplier<T> abortedResult) {
+
     try {
       return work.get();
     } catch (WorkMeter.DeadlineException e) {
       return abortedResult.get();
-    } finally {
-      workspace.setDeadline(null);
     }
   }
 
@@ -94,7 +90,7 @@ final class GoalPlanner {
 
   private Result assemblePlan() {
     runSearch();
-    List<PeerSubquery> subqueries = buildSubqueries();
+    List<SubqueryBuilder> builders = collectStoredGoals();
     gaps.addAll(search.listGaps());
     List<GoalPlan.Derivation> derivations = listDerivations();
     PlanGaps planGaps = new PlanGaps(graph);
@@ -102,12 +98,19 @@ final class GoalPlanner {
       planGaps.addGap(
           gap.edge().source().getPeerIndex(), gap.parent().extendPath(gap.edge()), gap.reason());
     }
-    for (Rewriting rewriting : subqueryBuilder.getIncompleteRewritings()) {
-      planGaps.addPeer(rewriting.getNode().getPeerIndex(), rewriting.getPath());
+    List<PeerSubquery> subqueries = new ArrayList<>(builders.size());
+    for (SubqueryBuilder builder : builders) {
+      Rewriting incomplete = builder.getIncompleteRewriting();
+      if (incomplete != null) {
+        planGaps.addPeer(incomplete.getNode().getPeerIndex(), incomplete.getPath());
+      }
+      if (!builder.isEmpty()) {
+        subqueries.add(builder.buildSubquery(strictColumns));
+      }
     }
     GoalPlan plan =
         new GoalPlan(
-            subqueries,
+            List.copyOf(subqueries),
             derivations,
             planGaps.listUnplannedPeers(),
             planGaps.listWarnings(search.getRecursions(), search.isTimedOut()),
@@ -150,35 +153,41 @@ final class GoalPlanner {
         workspace.minimizeGoal(goal), strictColumns, peer.getFactors(), workspace);
   }
 
-  private List<PeerSubquery> buildSubqueries() {
-    List<PeerSubquery> subqueries = new ArrayList<>(graph.getPeerCount());
-    List<Rewriting> rewritings = new ArrayList<>();
-    Map<Integer, List<Rewriting>> codePeers = new TreeMap<>();
+  /** Returns a builder for each peer, in the order of their names. */
+  private List<SubqueryBuilder> collectStoredGoals() {
+    List<SubqueryBuilder> builders = new ArrayList<>(graph.getPeerCount());
+    WorkQueue<Integer> peers =
+        new WorkQueue<>(
+            (peerIndex, threadContext) ->
+                addKeptGoals(peerIndex, builders.get(peerIndex), threadContext));
     for (int peerIndex = 0; peerIndex < graph.getPeerCount(); peerIndex++) {
-      rewritings.clear();
-      // A superseded goal adds no row, but can spare an equivalent one its longer path.
-      Rewriting shortest = search.getShortestRewriting(peerIndex);
-      if (shortest != null && shortest.isSuperseded()) {
-        rewritings.add(shortest);
+      builders.add(new SubqueryBuilder(graph.getPeer(peerIndex)));
+      peers.addTask(peerIndex);
+    }
+    peers.runTasks(context);
+    for (int peerIndex = 0; peerIndex < graph.getPeerCount(); peerIndex++) {
+      if (builders.get(peerIndex).isEmpty()
+          && builders.get(peerIndex).getIncompleteRewriting() == null
+          && !graph.getConstantTables(peerIndex).isEmpty()) {
+        builders.get(peerIndex).addRewritings(listCodeTableGoals(peerIndex), context);
       }
+    }
+    return builders;
+  }
+
+  private void addKeptGoals(int peerIndex, SubqueryBuilder builder, SearchContext threadContext) {
+    Rewriting shortest = search.findShortestRewriting(peerIndex);
+    if (shortest != null && search.isCutOff()) {
+      builder.skipRewriting(shortest);
+    } else if (shortest != null) {
+      // A superseded goal adds no row, but can spare an equivalent one its longer path.
+      List<Rewriting> rewritings =
+          new ArrayList<>(shortest.isSuperseded() ? List.of(shortest) : List.of());
       for (CompiledGraph.Node node : graph.getNodes(peerIndex)) {
         rewritings.addAll(search.getRewritings(node));
       }
-      if (shortest != null && search.isCutOff()) {
-        subqueryBuilder.skipPeer(shortest);
-        continue;
-      }
-      PeerSubquery subquery = subqueryBuilder.buildSubquery(graph.getPeer(peerIndex), rewritings);
-      if (subquery != null) {
-        subqueries.add(subquery);
-      } else if (!graph.getConstantTables(peerIndex).isEmpty()) {
-        codePeers.put(peerIndex, new ArrayList<>());
-      }
+      builder.addRewritings(rewritings, threadContext);
     }
-    if (!codePeers.isEmpty()) {
-      addCodeTableSubqueries(codePeers, subqueries);
-    }
-    return List.copyOf(subqueries);
   }
 
   /**
@@ -186,34 +195,20 @@ final class GoalPlanner {
    * subquery reports that as a changed layout. One that only its code rows left without a subquery
    * gets the goals that still read its code tables.
    */
-  private void addCodeTableSubqueries(
-      Map<Integer, List<Rewriting>> rewritingsByPeer, List<PeerSubquery> subqueries) {
-    int rootIndex = graph.getPeerIndex(root.peer());
-    List<Rewriting> roots = rewritingsByPeer.get(rootIndex);
-    if (roots != null) {
-      roots.add(
-          search.createRoot(factorizeRoot(root.goal()), graph.getNodes(rootIndex).getFirst()));
+  private List<Rewriting> listCodeTableGoals(int peerIndex) {
+    List<Rewriting> rewritings = new ArrayList<>();
+    if (graph.getPeer(peerIndex).getName().equals(root.peer())) {
+      rewritings.add(
+          search.createRoot(factorizeRoot(root.goal()), graph.getNodes(peerIndex).getFirst()));
     }
-    visitEdges(
-        (node, edge) -> {
-          List<Rewriting> rewritings = rewritingsByPeer.get(edge.source().getPeerIndex());
-          if (rewritings != null
-              && edge.transition() != null
-              && edge.kind() != CompiledGraph.Kind.NETWORK_SCOPE) {
-            for (Rewriting parent : search.getRewritings(node)) {
-              rewritings.addAll(search.unfoldWithCodeTables(parent, edge));
-            }
-          }
-        });
-    rewritingsByPeer.forEach(
-        (peerIndex, rewritings) -> {
-          PeerSubquery subquery =
-              subqueryBuilder.buildSubquery(graph.getPeer(peerIndex), rewritings);
-          if (subquery != null) {
-            subqueries.add(subquery);
-          }
-        });
-    subqueries.sort(Comparator.comparing(PeerSubquery::peer));
+    for (CompiledGraph.Edge edge : graph.getOutgoingEdges(peerIndex)) {
+      if (edge.transition() != null && edge.kind() != CompiledGraph.Kind.NETWORK_SCOPE) {
+        for (Rewriting parent : search.getRewritings(edge.target())) {
+          rewritings.addAll(search.unfoldWithCodeTables(parent, edge));
+        }
+      }
+    }
+    return rewritings;
   }
 
   /**
@@ -222,17 +217,13 @@ final class GoalPlanner {
   private List<GoalPlan.Derivation> listDerivations() {
     List<GoalPlan.Derivation> derivations = new ArrayList<>();
     Map<Integer, List<RewritingSearch.Gap>> stepsBySource = new TreeMap<>();
-    visitEdges(
-        (node, edge) -> {
-          for (Rewriting parent :
-              edge.kind() == CompiledGraph.Kind.NETWORK_SCOPE
-                  ? search.getRewritings(node)
-                  : List.<Rewriting>of()) {
-            stepsBySource
-                .computeIfAbsent(edge.source().getPeerIndex(), _ -> new ArrayList<>())
-                .add(new RewritingSearch.Gap(parent, edge, UnreachedReason.REWRITING_LIMIT));
-          }
-        });
+    for (CompiledGraph.Edge edge : graph.getNetworkScopedEdges()) {
+      for (Rewriting parent : search.getRewritings(edge.target())) {
+        stepsBySource
+            .computeIfAbsent(edge.source().getPeerIndex(), _ -> new ArrayList<>())
+            .add(new RewritingSearch.Gap(parent, edge, UnreachedReason.REWRITING_LIMIT));
+      }
+    }
     stepsBySource.forEach(
         (peerIndex, steps) -> addDerivations(graph.getPeer(peerIndex), steps, derivations));
     return List.copyOf(derivations);
@@ -277,20 +268,22 @@ final class GoalPlanner {
 
   private List<Stop> listStops() {
     Map<String, Stop> stops = new LinkedHashMap<>();
-    visitEdges(
-        (node, edge) -> {
-          int sourceIndex = edge.source().getPeerIndex();
-          if (edge.transition() != null && !isRelayedThrough(sourceIndex)) {
-            // The edge with the ONLY rules comes last, and replaces the others of its mapping.
-            boolean reachesStoredRows =
-                search.getRewritings(edge.source()).stream()
-                    .anyMatch(each -> edge.equals(each.getEdge()));
-            stops.put(
-                edge.mapping(),
-                Stop.ofRewriting(
-                    edge, Collections.min(search.getRewritings(node)), reachesStoredRows));
-          }
-        });
+    for (int peerIndex = 0; peerIndex < graph.getPeerCount(); peerIndex++) {
+      for (CompiledGraph.Edge edge :
+          isRelayedThrough(peerIndex)
+              ? List.<CompiledGraph.Edge>of()
+              : graph.getOutgoingEdges(peerIndex)) {
+        List<Rewriting> parents = search.getRewritings(edge.target());
+        if (edge.transition() != null && !parents.isEmpty()) {
+          // The edge with the ONLY rules comes last, and replaces the others of its mapping.
+          boolean reachesStoredRows =
+              search.getRewritings(edge.source()).stream()
+                  .anyMatch(each -> edge.equals(each.getEdge()));
+          stops.put(
+              edge.mapping(), Stop.ofRewriting(edge, Collections.min(parents), reachesStoredRows));
+        }
+      }
+    }
     return List.copyOf(stops.values());
   }
 
@@ -301,18 +294,5 @@ final class GoalPlanner {
       }
     }
     return false;
-  }
-
-  /** Visits each edge of each node that has a goal. */
-  private void visitEdges(BiConsumer<CompiledGraph.Node, CompiledGraph.Edge> visitor) {
-    for (int peerIndex = 0; peerIndex < graph.getPeerCount(); peerIndex++) {
-      for (CompiledGraph.Node node : graph.getNodes(peerIndex)) {
-        for (int index = 0;
-            !search.getRewritings(node).isEmpty() && index < node.getEdges().size();
-            index++) {
-          visitor.accept(node, node.getEdges().get(index));
-        }
-      }
-    }
   }
 }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Goals of which none contains another, indexed for the search of one that contains a new goal. As
- * a list, it is a view of their values. Used by one thread.
+ * a list, it is a view of their values. Used by one thread at a time.
  *
  * <p>The goals at one peer are different combinations of few <i>features</i>: a column's
  * conversion, or a factor with the columns that read it. Whether a feature covers a given goal does
@@ -28,7 +28,6 @@ public final class GoalIndex<T> extends AbstractList<T> {
   private static final int PASSED = FAILED + FEATURE_WORD_COUNT;
   private static final int RECORD_LENGTH = PASSED + FEATURE_WORD_COUNT;
 
-  private final FactorContainment containment;
   private FactoredGoal[] goals = new FactoredGoal[2];
   private Object[] values = new Object[2];
   private int size;
@@ -37,10 +36,6 @@ public final class GoalIndex<T> extends AbstractList<T> {
   private @Nullable FeatureNumbers numbering;
   private long[] records = {};
   private int[][] featureNumbers = {};
-
-  public GoalIndex(FactorContainment containment) {
-    this.containment = containment;
-  }
 
   @Override
   public int size() {
@@ -58,14 +53,14 @@ public final class GoalIndex<T> extends AbstractList<T> {
     return Arrays.copyOf(goals, size);
   }
 
-  public boolean containsGoal(FactoredGoal goal) {
+  public boolean containsGoal(FactoredGoal goal, FactorContainment containment) {
     if (numbering != null) {
       Arrays.fill(records, size * RECORD_LENGTH, (size + 1) * RECORD_LENGTH, 0);
       records[size * RECORD_LENGTH] = goal.getColumns().getKnownColumns();
     }
     goals[size] = goal;
     for (int index = 0; index < size; index++) {
-      if (containsEntry(index, size)) {
+      if (containsEntry(index, size, containment)) {
         return true;
       }
     }
@@ -76,7 +71,8 @@ public final class GoalIndex<T> extends AbstractList<T> {
    * Adds the minimal form of the goal that {@link #containsGoal} has just not found. Removes each
    * goal that it contains, and passes its value to {@code removalListener}.
    */
-  public void addGoal(FactoredGoal goal, T value, Consumer<T> removalListener) {
+  public void addGoal(
+      FactoredGoal goal, T value, Consumer<T> removalListener, FactorContainment containment) {
     int added = size;
     goals[added] = goal;
     values[added] = value;
@@ -85,7 +81,7 @@ public final class GoalIndex<T> extends AbstractList<T> {
     }
     int keptCount = 0;
     for (int index = 0; index <= added; index++) {
-      if (index < added && containsEntry(added, index)) {
+      if (index < added && containsEntry(added, index, containment)) {
         removalListener.accept(get(index));
       } else {
         moveEntry(index, keptCount++);
@@ -123,7 +119,7 @@ public final class GoalIndex<T> extends AbstractList<T> {
     }
   }
 
-  private boolean containsEntry(int containerIndex, int index) {
+  private boolean containsEntry(int containerIndex, int index, FactorContainment containment) {
     if (numbering == null) {
       return containment.containsGoal(goals[containerIndex], goals[index]);
     }
@@ -133,10 +129,10 @@ public final class GoalIndex<T> extends AbstractList<T> {
     for (int word = 0; word < FEATURE_WORD_COUNT; word++) {
       conflicts |= records[container + FEATURES + word] & records[record + FAILED + word];
     }
-    return conflicts == 0 && testFeatures(containerIndex, index);
+    return conflicts == 0 && testFeatures(containerIndex, index, containment);
   }
 
-  private boolean testFeatures(int containerIndex, int index) {
+  private boolean testFeatures(int containerIndex, int index, FactorContainment containment) {
     int[] numbers = featureNumbers[containerIndex];
     int columnCount = goals[index].getColumns().getColumnCount();
     int record = index * RECORD_LENGTH;

@@ -58,11 +58,12 @@ public final class CompiledGraph {
   }
 
   /**
-   * A mapping against its direction, to one node of its source.
+   * A mapping against its direction, from one node of its target to one node of its source.
    *
    * @param transition null for a mapping that no longer fits a layout
    */
-  public record Edge(String mapping, Node source, Kind kind, @Nullable Transition transition) {}
+  public record Edge(
+      String mapping, Node target, Node source, Kind kind, @Nullable Transition transition) {}
 
   public enum Kind {
     RELAY,
@@ -79,6 +80,8 @@ public final class CompiledGraph {
   private final Map<String, CompiledMapping> mappings = new LinkedHashMap<>();
   private final List<Map<KeyLinks, Node>> relayNodes = new ArrayList<>();
   private final List<List<Node>> nodesByPeer = new ArrayList<>();
+  private final List<List<Edge>> outgoingEdges = new ArrayList<>();
+  private final List<Edge> networkScopedEdges = new ArrayList<>();
   private final List<List<Mapping>> incidentMappings = new ArrayList<>();
   private final List<Set<Integer>> constantTables = new ArrayList<>();
   private final Map<String, Set<Object>> codesByPeer = new ConcurrentHashMap<>();
@@ -107,7 +110,7 @@ public final class CompiledGraph {
     for (BrokenMapping mapping : graph.brokenMappings().values()) {
       Node source = getNodes(getPeerIndex(mapping.source())).getFirst();
       for (Node target : getRelayNodes(getPeerIndex(mapping.target()))) {
-        target.edges.add(new Edge(mapping.name(), source, Kind.BROKEN, null));
+        addEdge(new Edge(mapping.name(), target, source, Kind.BROKEN, null));
       }
     }
     keyColumns = new KeyColumns(mappings.values());
@@ -133,6 +136,7 @@ public final class CompiledGraph {
     relayNodes.add(new LinkedHashMap<>(2));
     nodesByPeer.add(new ArrayList<>(2));
     incidentMappings.add(new ArrayList<>());
+    outgoingEdges.add(new ArrayList<>(4));
     constantTables.add(new HashSet<>(peers.getLast().getCodeTables().keySet()));
   }
 
@@ -178,16 +182,16 @@ public final class CompiledGraph {
   private void addEdges(CompiledMapping compiled) {
     Mapping mapping = compiled.getMapping();
     int sourceIndex = getPeerIndex(mapping.source());
-    List<Edge> edges =
+    Node target =
         Objects.requireNonNull(
-                relayNodes.get(getPeerIndex(mapping.target())).get(compiled.getTargetLinks()))
-            .edges;
+            relayNodes.get(getPeerIndex(mapping.target())).get(compiled.getTargetLinks()));
     List<Node> sourceNodes = getNodes(sourceIndex);
     Set<Integer> constants = getConstantTables(sourceIndex);
     if (mapping.networkScope()) {
-      edges.add(
+      addEdge(
           new Edge(
               mapping.name(),
+              target,
               sourceNodes.getFirst(),
               Kind.NETWORK_SCOPE,
               compiled.getFirstTransition(constants)));
@@ -197,9 +201,10 @@ public final class CompiledGraph {
         .get(sourceIndex)
         .forEach(
             (links, node) ->
-                edges.add(
+                addEdge(
                     new Edge(
                         mapping.name(),
+                        target,
                         node,
                         Kind.RELAY,
                         compiled.getRelayTransition(links, constants))));
@@ -208,9 +213,21 @@ public final class CompiledGraph {
           sourceNodes.size() > relayNodes.get(sourceIndex).size()
               ? sourceNodes.getLast()
               : createNode(sourceIndex);
-      edges.add(
+      addEdge(
           new Edge(
-              mapping.name(), stored, Kind.STORED_ONLY, compiled.getFirstTransition(constants)));
+              mapping.name(),
+              target,
+              stored,
+              Kind.STORED_ONLY,
+              compiled.getFirstTransition(constants)));
+    }
+  }
+
+  private void addEdge(Edge edge) {
+    edge.target().edges.add(edge);
+    outgoingEdges.get(edge.source().getPeerIndex()).add(edge);
+    if (edge.kind() == Kind.NETWORK_SCOPE) {
+      networkScopedEdges.add(edge);
     }
   }
 
@@ -260,6 +277,16 @@ public final class CompiledGraph {
     return nodes.size() == 1
         ? nodes.getFirst().edges
         : nodes.stream().flatMap(node -> node.edges.stream()).toList();
+  }
+
+  /** Returns the edges whose source is a peer, in a list not to be modified. */
+  public List<Edge> getOutgoingEdges(int peerIndex) {
+    return outgoingEdges.get(peerIndex);
+  }
+
+  /** Returns a list not to be modified. */
+  public List<Edge> getNetworkScopedEdges() {
+    return networkScopedEdges;
   }
 
   /** Returns the rules of {@code mapping} for stored rows, with joins to code tables left in. */

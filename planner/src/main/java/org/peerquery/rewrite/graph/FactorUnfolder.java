@@ -79,10 +79,6 @@ public final class FactorUnfolder {
     return complete;
   }
 
-  public long getSpentWork() {
-    return workspace.getSpentWork();
-  }
-
   private void reserveFactors(int count) {
     if (count > leaders.length) {
       leaders = new int[2 * count];

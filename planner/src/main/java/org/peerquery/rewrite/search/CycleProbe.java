@@ -3,23 +3,22 @@ package org.peerquery.rewrite.search;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.rewrite.factor.FactorContainment;
 import org.peerquery.rewrite.factor.FactoredGoal;
+import org.peerquery.rewrite.factor.GoalIndex;
 import org.peerquery.rewrite.graph.CompiledGraph;
-import org.peerquery.rewrite.graph.FactorUnfolder;
 
 /**
  * Tells whether a goal that came back to a node with more rows will stop doing so. It follows that
  * one cycle alone, so that a recursion is known before its ever larger goals spread over the graph.
- * Its steps are memoized like all others, so only the first query pays for them. Used by one
- * thread.
+ * Its steps are memoized like all others, so only the first query pays for them. Thread-safe.
  */
 final class CycleProbe {
   /** A bounded recursion stops growing within a few rounds, since each adds a copy of its rules. */
@@ -37,14 +36,11 @@ final class CycleProbe {
 
   private record Probe(List<String> mappings, int size) {}
 
-  private final FactorUnfolder unfolder;
-  private final FactorContainment containment;
-  private final KeptRewritings kept;
-  private final Set<Probe> closedProbes = new HashSet<>();
+  private final List<GoalIndex<Rewriting>> kept;
+  private final Set<Probe> closedProbes = ConcurrentHashMap.newKeySet();
 
-  CycleProbe(FactorUnfolder unfolder, FactorContainment containment, KeptRewritings kept) {
-    this.unfolder = unfolder;
-    this.containment = containment;
+  /** {@code kept} has the goals of each node, and each of its indexes is its own lock. */
+  CycleProbe(List<GoalIndex<Rewriting>> kept) {
     this.kept = kept;
   }
 
@@ -52,11 +48,8 @@ final class CycleProbe {
    * Returns the cycle that {@code rewriting} has just been around, if more rounds keep yielding
    * goals that no earlier one contains. Returns null otherwise, and when {@code deadline} expires.
    */
-  @Nullable Recursion findRecursion(Rewriting rewriting, Deadline deadline) {
-    Rewriting start = rewriting.getPreviousVisit();
-    if (start == null) {
-      return null;
-    }
+  @Nullable Recursion findRecursion(Rewriting rewriting, Deadline deadline, SearchContext context) {
+    Rewriting start = Objects.requireNonNull(rewriting.getPreviousVisit());
     List<Recursion.Step> steps = new ArrayList<>();
     for (Rewriting step = rewriting; step.getParent() != null; step = step.getParent()) {
       steps.addFirst(
@@ -81,7 +74,8 @@ final class CycleProbe {
                 frontier,
                 edge,
                 seen.computeIfAbsent(edge.source(), _ -> new ArrayList<>()),
-                deadline);
+                deadline,
+                context);
         if (frontier == null) {
           return new Recursion(rewriting, mappings, steps);
         }
@@ -96,26 +90,37 @@ final class CycleProbe {
     return new Recursion(rewriting, mappings, steps);
   }
 
+  private boolean isKept(
+      FactoredGoal goal, CompiledGraph.Node node, FactorContainment containment) {
+    GoalIndex<Rewriting> index = kept.get(node.getIndex());
+    synchronized (index) {
+      return index.containsGoal(goal, containment);
+    }
+  }
+
   /** Returns the largest new goals, the largest first, or null if an unfolding was cut short. */
   private @Nullable List<FactoredGoal> followEdge(
       List<FactoredGoal> goals,
       CompiledGraph.Edge edge,
       List<FactoredGoal> seen,
-      Deadline deadline) {
+      Deadline deadline,
+      SearchContext context) {
+    FactorContainment containment = context.getContainment();
     List<FactoredGoal> added = new ArrayList<>();
     List<FactoredGoal> results = new ArrayList<>();
     for (int index = 0;
         index < goals.size() && added.size() < MAX_FRONTIER_SIZE && !deadline.isExpired();
         index++) {
       results.clear();
-      if (!unfolder.unfoldGoal(
-          goals.get(index), Objects.requireNonNull(edge.transition()), results)) {
+      if (!context
+          .getUnfolder()
+          .unfoldGoal(goals.get(index), Objects.requireNonNull(edge.transition()), results)) {
         return null;
       }
       for (FactoredGoal raw : results) {
         boolean isNew =
             !deadline.isExpired()
-                && !kept.containsGoal(edge.source(), raw)
+                && !isKept(raw, edge.source(), containment)
                 && seen.stream().noneMatch(other -> containment.containsGoal(other, raw));
         FactoredGoal goal = isNew ? containment.minimizeGoal(raw) : null;
         if (goal != null) {

@@ -5,7 +5,7 @@ import org.peerquery.model.MappingPath;
 import org.peerquery.rewrite.factor.FactoredGoal;
 import org.peerquery.rewrite.graph.CompiledGraph;
 
-/** A goal that one search reached at a node, and the path that led there. Used by one thread. */
+/** A goal that one search reached at a node, and the path that led there. */
 public final class Rewriting implements Comparable<Rewriting> {
   private static final int PRIORITY_FIELD_BITS = 12;
 
@@ -17,7 +17,10 @@ public final class Rewriting implements Comparable<Rewriting> {
   private final int depth;
   private final long priority;
   private @Nullable MappingPath path;
-  private boolean superseded;
+  private volatile boolean superseded;
+
+  /** A bit for each node of the path. The bits repeat after 64 nodes. */
+  private final long pathNodes;
 
   /** {@code sequenceNumber} breaks ties, which makes the search deterministic. */
   Rewriting(
@@ -30,7 +33,10 @@ public final class Rewriting implements Comparable<Rewriting> {
     this.node = node;
     this.parent = parent;
     this.edge = edge;
-    Rewriting ancestor = parent;
+    long nodeBit = 1L << node.getIndex();
+    long earlierNodes = parent == null ? 0 : parent.pathNodes;
+    pathNodes = earlierNodes | nodeBit;
+    Rewriting ancestor = (earlierNodes & nodeBit) == 0 ? null : parent;
     while (ancestor != null && !ancestor.node.equals(node)) {
       ancestor = ancestor.parent;
     }
@@ -62,6 +68,7 @@ public final class Rewriting implements Comparable<Rewriting> {
     return edge;
   }
 
+  /** Not thread-safe, since it creates the path on first use. */
   public MappingPath getPath() {
     if (path == null) {
       path = parent == null || edge == null ? MappingPath.Empty.INSTANCE : parent.extendPath(edge);
