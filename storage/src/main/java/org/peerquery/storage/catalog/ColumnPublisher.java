@@ -69,7 +69,12 @@ public final class ColumnPublisher {
     StoredColumn stored = isKey(column) ? reader.describeKey(column) : column.column();
     PublishedColumn published =
         new PublishedColumn(
-            stored, type, Set.copyOf(nullValues), ProbeMethod.findMethod(stored.storage(), type));
+            stored,
+            type,
+            Set.copyOf(nullValues),
+            stored.probeSql().equals(StoredColumn.NO_PROBE)
+                ? ProbeMethod.NONE
+                : ProbeMethod.findMethod(stored.storage(), type));
     if (type != ValueType.TEXT || !activeColumns.add(column)) {
       return published;
     }

@@ -25,6 +25,9 @@ public record StoredColumn(
     boolean unique,
     IndexUse indexLimit,
     @Nullable TextOrder textOrder) {
+  /** The {@code probeSql} of a column on which any condition is slower than a scan. */
+  public static final String NO_PROBE = "";
+
   /**
    * How a server compares text by code point, whatever the column's collation.
    *

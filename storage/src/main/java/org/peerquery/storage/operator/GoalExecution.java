@@ -30,6 +30,8 @@ final class GoalExecution {
   /** A given name has far more rows than a surname, although their paths have the same rank. */
   private static final int TRIAL_BYTES = 8 << 10;
 
+  private static final int FILTER_TRIAL_BYTES = 1 << 20;
+
   /** Continues from the candidate rows of the required atom at {@code atomIndex}. */
   interface Join {
     void joinStartRows(int atomIndex, RowStream rows, boolean stopsAtFullPage) throws SQLException;
@@ -80,16 +82,58 @@ final class GoalExecution {
     }
     AccessPath best = paths.isEmpty() ? null : paths.get(0);
     boolean isSelective = best != null && best.cost() < AccessPath.RANGE_COST;
+    // The task's other goals would repeat a scan whose rows are not all buffered.
+    boolean isScan = best != null && best.isFromRequest() && !best.usesIndex();
     try (RowStream rows =
-        openRows(best, isSelective ? SELECTIVE_READ_AHEAD_BYTES : RowStream.READ_AHEAD_BYTES)) {
+        openRows(
+            best,
+            isScan
+                ? FILTER_TRIAL_BYTES
+                : isSelective ? SELECTIVE_READ_AHEAD_BYTES : RowStream.READ_AHEAD_BYTES)) {
       if (rows.isFullyBuffered()
-          || !joinSmallPath(
-              paths.subList(Math.min(1, paths.size()), paths.size()),
-              Integer.MAX_VALUE,
-              RowStream.READ_AHEAD_BYTES)) {
+          || best == null
+          || !joinOtherPath(best, paths.subList(1, paths.size()))) {
         joinRows(best == null ? 0 : best.atomIndex(), rows, false);
       }
     }
+  }
+
+  /**
+   * Starts from one of {@code others} that has few rows, and returns whether it did. The one row
+   * that a constant finds is mostly a code that the whole table refers to, so a filter gets a
+   * larger trial first.
+   */
+  private boolean joinOtherPath(AccessPath best, List<AccessPath> others) throws SQLException {
+    List<AccessPath> constants = others.stream().filter(path -> !path.isFromRequest()).toList();
+    if (joinSmallPath(
+        others.stream().filter(AccessPath::isFromRequest).toList(),
+        Integer.MAX_VALUE,
+        RowStream.READ_AHEAD_BYTES)) {
+      return true;
+    }
+    for (AccessPath constant : constants) {
+      List<Row> rows =
+          constant.usesIndex() ? readFewRows(constant, RowStream.READ_AHEAD_BYTES) : null;
+      if (rows != null) {
+        List<Row> filtered =
+            rows.isEmpty() || !best.isFromRequest() ? null : readFewRows(best, FILTER_TRIAL_BYTES);
+        joinFewRows(filtered == null ? constant : best, filtered == null ? rows : filtered);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private @Nullable List<Row> readFewRows(AccessPath path, int maxBytes) throws SQLException {
+    return request.task().fetcher().readFewRows(getTableIndex(path), path, maxBytes);
+  }
+
+  private void joinFewRows(AccessPath path, List<Row> rows) throws SQLException {
+    joinRows(path.atomIndex(), RowStream.ofRows(rows), false);
+  }
+
+  private int getTableIndex(AccessPath path) {
+    return goal.required().getAtomArray()[path.atomIndex()].getTableIndex();
   }
 
   /**
@@ -99,13 +143,10 @@ final class GoalExecution {
   private boolean joinSmallPath(List<AccessPath> paths, int costLimit, int maxBytes)
       throws SQLException {
     for (AccessPath path : paths) {
-      int tableIndex = goal.required().getAtomArray()[path.atomIndex()].getTableIndex();
       List<Row> rows =
-          path.usesIndex() && path.cost() < costLimit
-              ? request.task().fetcher().readFewRows(tableIndex, path, maxBytes)
-              : null;
+          path.usesIndex() && path.cost() < costLimit ? readFewRows(path, maxBytes) : null;
       if (rows != null) {
-        joinRows(path.atomIndex(), RowStream.ofRows(rows), false);
+        joinFewRows(path, rows);
         return true;
       }
     }

@@ -2,7 +2,9 @@ package org.peerquery.storage.operator;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Domain;
@@ -45,6 +47,7 @@ final class RowFetcher {
   private final @Nullable TableReader reader;
   private final @Nullable StoredLookups stored;
   private final SharedRows sharedRows = new SharedRows();
+  private final Map<Lookup, ScanIndex> scanIndexes = new HashMap<>(0);
 
   RowFetcher(
       CompiledSubquery subquery,
@@ -196,6 +199,18 @@ final class RowFetcher {
       }
     }
     if (missingKeys.isEmpty()) {
+      return RowStream.ofRows(knownRows);
+    }
+    List<Row> indexedRows =
+        path.usesIndex() || !hasDatabase()
+            ? null
+            : scanIndexes
+                .computeIfAbsent(
+                    new Lookup(tableIndex, path.column(), Domain.NOT_NULL),
+                    _ -> new ScanIndex(path.column()))
+                .findRows(missingKeys, this, tableIndex);
+    if (indexedRows != null) {
+      knownRows.addAll(indexedRows);
       return RowStream.ofRows(knownRows);
     }
     AccessPath missing =

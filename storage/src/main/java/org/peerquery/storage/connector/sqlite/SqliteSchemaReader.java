@@ -115,11 +115,11 @@ final class SqliteSchemaReader implements SchemaReader {
       boolean indexed = collation != null || (soleKey && row[1].equals("INTEGER"));
       // The explicit collation selects the index, and replaces a collation that only the member's
       // application defines.
-      // A scalar subquery keeps the column's affinity, and makes SQLite scan the view once.
+
       String probeSql =
-          (isSlow ? "(SELECT " + quoted + ")" : quoted)
-              + " COLLATE "
-              + (collation == null ? BINARY : collation);
+          isSlow
+              ? StoredColumn.NO_PROBE
+              : quoted + " COLLATE " + (collation == null ? BINARY : collation);
       columns.add(
           new StoredColumn(
               row[0],
