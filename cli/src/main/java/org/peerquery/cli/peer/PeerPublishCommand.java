@@ -43,6 +43,9 @@ final class PeerPublishCommand extends ClientCommand {
           drawProgress(progressBar, progress);
         }
       }
+      if (progressOption.drawsProgress() && publish.state() == Future.State.SUCCESS) {
+        progressBar.drawProgress(1);
+      }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted");

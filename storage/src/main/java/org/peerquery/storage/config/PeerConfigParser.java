@@ -1,5 +1,6 @@
 package org.peerquery.storage.config;
 
+import org.peerquery.model.NameCheck;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
@@ -317,7 +318,7 @@ final class PeerConfigParser {
 
   private String parsePeerName(Node node) {
     String name = readText(node).toLowerCase(Locale.ROOT);
-    if (!name.matches("[a-z][a-z0-9_]*")) {
+    if (!NameCheck.NAME_PATTERN.matcher(name).matches()) {
       throw createError(
           node,
           "`mirrors` lists `%s`, which is no member name. Separate the names with commas, as in `[jena, bonn]`."
