@@ -134,6 +134,7 @@ final class RowHashSet implements AutoCloseable {
     }
   }
 
+  @SuppressWarnings("MustBeClosedChecker") // close() closes the arena.
   private void allocateSlots(long count) throws IOException {
     slotCount = count;
     if (count <= MAX_HEAP_SLOTS) {

@@ -48,8 +48,9 @@ public final class SnapshotProbes {
       if (low == null || !interval.isPoint()) {
         probes.add(
             new Probe(Probe.Kind.RANGE, columnIndex, convertBounds(column.type(), interval)));
-      } else if (StoredCells.encodeValue(low, column.type()) instanceof Object key) {
-        keys.add(key);
+      } else {
+        // A value that the column cannot hold becomes NULL, which equals nothing.
+        keys.add(StoredCells.encodeValue(low, column.type()));
       }
     }
     for (int start = 0; start < keys.size(); start += Probe.MAX_KEYS) {

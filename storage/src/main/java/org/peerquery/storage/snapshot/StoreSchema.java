@@ -96,7 +96,7 @@ final class StoreSchema {
       tables.add(
           new PublishedTable(
               tables.size(),
-              /* view= */ false,
+              /* isVolatile= */ false,
               formatTableName(tables.size()),
               List.copyOf(columns),
               List.of()));

@@ -38,6 +38,8 @@ final class WordTokenizer {
 
   interface WordVisitor {
     /**
+     * Receives a word in a buffer that the next one overwrites.
+     *
      * @param isFirst whether no separator precedes the word
      * @param isLast whether no separator follows it
      */
