@@ -74,7 +74,7 @@ public final class PatternProbes {
   }
 
   /** Returns the texts that fold to a leading part of {@code prefix}. */
-  private static List<String> listCaseVariants(String prefix) {
+  public static List<String> listCaseVariants(String prefix) {
     List<String> variants = List.of("");
     for (int codePoint : prefix.codePoints().limit(MAX_PATTERN_LENGTH).toArray()) {
       int folded = LikePattern.foldCase(codePoint);

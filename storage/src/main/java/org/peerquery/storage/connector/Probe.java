@@ -1,5 +1,6 @@
 package org.peerquery.storage.connector;
 
+import org.peerquery.storage.snapshot.CasePrefixProbes;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -44,6 +45,8 @@ public record Probe(Kind kind, int column, List<@Nullable Object> parameters) {
     DESCENDING_RANGE,
     /** An FTS5 query on a snapshot's word index. */
     WORDS,
+    /** The cases of each character of a prefix. Only a snapshot gets it. */
+    CASE_PREFIX,
     /** A range of a snapshot's vocabulary, then a substring of the words to find. */
     WORD_PART
   }
@@ -60,7 +63,7 @@ public record Probe(Kind kind, int column, List<@Nullable Object> parameters) {
     return switch (kind) {
       case SCAN, DISTINCT, PATTERN, CASELESS_PATTERN -> null;
       case KEYS, WORDS, WORD_PART -> IndexUse.EQUALITY;
-      case PREFIX, MATCHING_RANGE -> IndexUse.PREFIX;
+      case PREFIX, MATCHING_RANGE, CASE_PREFIX -> IndexUse.PREFIX;
       case RANGE, ASCENDING_RANGE, DESCENDING_RANGE -> IndexUse.ORDER;
       case UNION ->
           listParts().stream().allMatch(part -> part.kind == Kind.PREFIX)
@@ -87,6 +90,9 @@ public record Probe(Kind kind, int column, List<@Nullable Object> parameters) {
       return " WHERE " + WordProbes.formatCondition(table.index(), kind);
     }
     StoredColumn stored = table.columns().get(column).stored();
+    if (kind == Kind.CASE_PREFIX) {
+      return " WHERE " + CasePrefixProbes.formatCondition(table, stored);
+    }
     String operand = stored.probeSql();
     String placeholder = stored.parameterSql();
     if (kind == Kind.KEYS) {

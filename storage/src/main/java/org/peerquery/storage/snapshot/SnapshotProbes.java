@@ -1,5 +1,6 @@
 package org.peerquery.storage.snapshot;
 
+import org.peerquery.logic.LikePattern;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,13 +31,10 @@ public final class SnapshotProbes {
   private SnapshotProbes() {}
 
   public static List<Probe> planProbes(PublishedColumn column, int columnIndex, Domain domain) {
-    if (column.probeMethod().supportsPatterns()
-        && !domain.patterns().isEmpty()
-        && !hasSelectiveRanges(domain)) {
-      Probe wordProbe = WordProbes.planProbe(columnIndex, domain.patterns());
-      if (wordProbe != null) {
-        return List.of(wordProbe);
-      }
+    Probe patternProbe =
+        domain.patterns().isEmpty() || column.type() != ValueType.TEXT ? null : planPatternProbe(column, columnIndex, domain);
+    if (patternProbe != null) {
+      return List.of(patternProbe);
     }
     List<Probe> probes = new ArrayList<>(1);
     List<@Nullable Object> keys = new ArrayList<>();
@@ -103,14 +101,19 @@ public final class SnapshotProbes {
     return value + Math.abs(value) * RELATIVE_TOLERANCE + 1 / MAX_FINITE_BOUND;
   }
 
-  private static boolean hasSelectiveRanges(Domain domain) {
-    return domain.intervals().stream()
-            .allMatch(interval -> interval.isPoint() || Prefixes.findPrefix(interval) != null)
-        || domain.patterns().stream()
-            .anyMatch(
-                pattern ->
-                    !pattern.negated()
-                        && !pattern.ignoreCase()
-                        && pattern.getPrefix().length() >= MIN_SELECTIVE_PREFIX_LENGTH);
+  /** Returns null if ranges of the B-tree serve {@code domain} best. */
+  private static @Nullable Probe planPatternProbe(PublishedColumn column, int columnIndex, Domain domain) {
+    if (domain.intervals().stream()
+        .allMatch(interval -> interval.isPoint() || Prefixes.findPrefix(interval) != null)) {
+      return null;
+    }
+    for (LikePattern pattern : domain.patterns()) {
+      if (!pattern.negated() && pattern.getPrefix().length() >= MIN_SELECTIVE_PREFIX_LENGTH) {
+        return pattern.ignoreCase() ? CasePrefixProbes.planProbe(columnIndex, pattern.getPrefix()) : null;
+      }
+    }
+    return column.probeMethod().supportsPatterns()
+        ? WordProbes.planProbe(columnIndex, domain.patterns())
+        : null;
   }
 }

@@ -26,7 +26,7 @@ final class StoreSchema {
   static final int FORMAT_VERSION = 1;
 
   /** The index of a long text column holds this many bytes of each value. */
-  private static final int INDEXED_PREFIX_BYTES = 48;
+  static final int INDEXED_PREFIX_BYTES = 48;
 
   private StoreSchema() {}
 
