@@ -128,9 +128,10 @@ final class ClusterCommand {
       NetworkDirectory network = NetworkDirectory.scanDirectory(networkDirectory);
       List<String> options = jvmOptions.listEntries();
       Path clusterFile = stateDirectory.resolve(ClusterFile.FILE_NAME);
+      PublishDefaults defaults = findPublishDefaults();
       if (host == null && !Files.exists(clusterFile)) {
         createInitializer(network).initializeLoopback(basePort);
-      } else if (findPublishDefaults() instanceof PublishDefaults defaults) {
+      } else if (defaults != null) {
         ClusterFile.savePublishDefaults(stateDirectory, defaults);
       }
       try (Cluster cluster = openCluster()) {

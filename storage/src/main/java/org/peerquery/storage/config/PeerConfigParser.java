@@ -1,6 +1,5 @@
 package org.peerquery.storage.config;
 
-import org.peerquery.model.NameCheck;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
@@ -20,6 +19,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
+import org.peerquery.model.NameCheck;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Table;
 import org.peerquery.model.ValueType;

@@ -1,6 +1,5 @@
 package org.peerquery.storage.connector;
 
-import org.peerquery.storage.snapshot.CasePrefixProbes;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -9,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.model.IndexUse;
 import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.StoredColumn;
+import org.peerquery.storage.snapshot.CasePrefixProbes;
 import org.peerquery.storage.snapshot.WordProbes;
 
 /**

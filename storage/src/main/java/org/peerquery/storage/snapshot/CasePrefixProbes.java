@@ -1,16 +1,17 @@
 package org.peerquery.storage.snapshot;
 
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.storage.catalog.PublishedTable;
+import org.peerquery.storage.catalog.StoredColumn;
 import org.peerquery.storage.connector.PatternProbes;
 import org.peerquery.storage.connector.Probe;
-import org.peerquery.storage.catalog.PublishedTable;
-import java.nio.charset.StandardCharsets;
-import org.peerquery.storage.catalog.StoredColumn;
+
 /**
- * Plans and formats the probe for text that starts with a prefix in any letter case. It descends the
- * column's B-tree one character at a time, and follows only the cases that some value has.
+ * Plans and formats the probe for text that starts with a prefix in any letter case. It descends
+ * the column's B-tree one character at a time, and follows only the cases that some value has.
  */
 public final class CasePrefixProbes {
   /** The parameter has this many characters for each one of the prefix: its cases, with repeats. */
@@ -24,20 +25,28 @@ public final class CasePrefixProbes {
     int byteCount = 0;
     for (int codePoint : prefix.codePoints().toArray()) {
       List<String> cases = PatternProbes.listCaseVariants(Character.toString(codePoint));
-      byteCount += cases.stream().mapToInt(text -> text.getBytes(StandardCharsets.UTF_8).length).max().orElseThrow();
+      byteCount +=
+          cases.stream()
+              .mapToInt(text -> text.getBytes(StandardCharsets.UTF_8).length)
+              .max()
+              .orElseThrow();
       // SQLite's substr ends at a NUL character.
-      if (codePoint == 0 || cases.size() > CASES_PER_CHARACTER || byteCount > StoreSchema.INDEXED_PREFIX_BYTES) {
+      if (codePoint == 0
+          || cases.size() > CASES_PER_CHARACTER
+          || byteCount > StoreSchema.INDEXED_PREFIX_BYTES) {
         break;
       }
       for (int index = 0; index < CASES_PER_CHARACTER; index++) {
         parameter.append(cases.get(index % cases.size()));
       }
     }
-    return new Probe(Probe.Kind.CASE_PREFIX, column, Arrays.<@Nullable Object>asList(parameter.toString()));
+    return new Probe(
+        Probe.Kind.CASE_PREFIX, column, Arrays.<@Nullable Object>asList(parameter.toString()));
   }
 
   public static String formatCondition(PublishedTable table, StoredColumn column) {
-    String extended = "head || substr(?1, %d * length(head) + column1, 1)".formatted(CASES_PER_CHARACTER);
+    String extended =
+        "head || substr(?1, %d * length(head) + column1, 1)".formatted(CASES_PER_CHARACTER);
     return """
         rowid IN (WITH RECURSIVE heads (head) AS (VALUES ('') UNION
           SELECT %1$s FROM heads, (VALUES (1), (2), (3), (4))

@@ -28,6 +28,7 @@ import org.peerquery.wire.PackedValues;
 final class SnapshotExporter {
   private static final int ROWS_PER_CHECK = 1024;
   private static final int MAX_BATCHED_ROW_BYTES = 16 << 10;
+  private static final int MAX_LOCK_FREE_ATTEMPTS = 2;
   private static final int MAX_ATTEMPTS = 6;
   private static final long LOCK_TIMEOUT_MILLIS = 30_000;
   private static final long RETRY_MILLIS = 50;
@@ -63,6 +64,9 @@ final class SnapshotExporter {
     try (Session session = Catalog.createSession(catalog.getConfig())) {
       for (int attemptCount = 0; ; ) {
         try {
+          if (attemptCount >= MAX_LOCK_FREE_ATTEMPTS) {
+            session.preferLocks();
+          }
           return exportState(session, previous);
         } catch (SQLException e) {
           if (session.isLockConflict(e)) {
@@ -82,6 +86,8 @@ final class SnapshotExporter {
                             ? "Switch the file to WAL mode with `PRAGMA journal_mode = WAL`"
                             : "Publish while no table is replaced, and no table without transactions is written"),
                 e);
+          } else {
+            lockDeadline = null;
           }
           session.close();
           sleepNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_MILLIS));

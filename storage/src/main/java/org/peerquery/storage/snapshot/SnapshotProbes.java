@@ -1,6 +1,5 @@
 package org.peerquery.storage.snapshot;
 
-import org.peerquery.logic.LikePattern;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -8,6 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Interval;
+import org.peerquery.logic.LikePattern;
 import org.peerquery.logic.Prefixes;
 import org.peerquery.model.Fraction;
 import org.peerquery.model.ValueType;
@@ -32,7 +32,9 @@ public final class SnapshotProbes {
 
   public static List<Probe> planProbes(PublishedColumn column, int columnIndex, Domain domain) {
     Probe patternProbe =
-        domain.patterns().isEmpty() || column.type() != ValueType.TEXT ? null : planPatternProbe(column, columnIndex, domain);
+        domain.patterns().isEmpty() || column.type() != ValueType.TEXT
+            ? null
+            : planPatternProbe(column, columnIndex, domain);
     if (patternProbe != null) {
       return List.of(patternProbe);
     }
@@ -102,14 +104,17 @@ public final class SnapshotProbes {
   }
 
   /** Returns null if ranges of the B-tree serve {@code domain} best. */
-  private static @Nullable Probe planPatternProbe(PublishedColumn column, int columnIndex, Domain domain) {
+  private static @Nullable Probe planPatternProbe(
+      PublishedColumn column, int columnIndex, Domain domain) {
     if (domain.intervals().stream()
         .allMatch(interval -> interval.isPoint() || Prefixes.findPrefix(interval) != null)) {
       return null;
     }
     for (LikePattern pattern : domain.patterns()) {
       if (!pattern.negated() && pattern.getPrefix().length() >= MIN_SELECTIVE_PREFIX_LENGTH) {
-        return pattern.ignoreCase() ? CasePrefixProbes.planProbe(columnIndex, pattern.getPrefix()) : null;
+        return pattern.ignoreCase()
+            ? CasePrefixProbes.planProbe(columnIndex, pattern.getPrefix())
+            : null;
       }
     }
     return column.probeMethod().supportsPatterns()

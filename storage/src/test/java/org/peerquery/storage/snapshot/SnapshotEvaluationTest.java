@@ -175,7 +175,7 @@ class SnapshotEvaluationTest {
               List.of(
                   Domain.ofPoints(List.of("An Georg Forster, Mainz")),
                   Domain.ofPattern(new LikePattern("An G%", false, false)),
- Domain.ofPattern(new LikePattern("aN gEORG fORSTER, m%", true, false)),
+                  Domain.ofPattern(new LikePattern("aN gEORG fORSTER, m%", true, false)),
                   Domain.ofPattern(new LikePattern("% forst%", true, false)),
                   Domain.ofPattern(new LikePattern("%orste%", false, false))),
               List.of(

@@ -274,6 +274,31 @@ class SnapshotStoreTest {
     assertThat(Collections.frequency(readTitles(snapshot), "both")).isIn(0, 2);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"WAL", "DELETE"})
+  void exportEndsAlthoughEachAttemptOverlapsAWriter(String journalMode) throws Exception {
+    Catalog catalog = createLargeCatalog(5000);
+    SqliteFixture.executeSql(directory, "PRAGMA journal_mode = " + journalMode);
+    Snapshot snapshot =
+        store.exportSnapshot(
+            catalog,
+            null,
+            (phase, rowCount, _) -> {
+              if (phase == SnapshotProgress.Phase.EXPORTING && rowCount / 1000 == 3) {
+                try (Connection writer = SqliteFixture.openWriter(directory)) {
+                  Jdbc.executeSql(writer, "PRAGMA busy_timeout = 0");
+                  Jdbc.executeSql(
+                      writer,
+                      "UPDATE letter SET title = (SELECT hex(randomblob(8))) WHERE id IN (1, 5000)");
+                } catch (SQLException e) {
+                  assertThat(e.getMessage()).contains("SQLITE_BUSY");
+                }
+              }
+            });
+    assertThat(snapshot.getRowCount()).isEqualTo(5000);
+    assertThat(Set.copyOf(readTitles(snapshot)).size()).isEqualTo(4999);
+  }
+
   /** Each title ends with a marker of 12 characters that no other has. */
   private Catalog createLargeCatalog(int rowCount) throws Exception {
     return SqliteFixture.createCatalog(
