@@ -22,7 +22,7 @@ import org.peerquery.sql.QueryParser;
 /**
  * Checks one answer's rows and coverage. Queries are monotone, so the answer must lie between the
  * reference answers over the required and over the permitted rows. Those two are equal unless a
- * write overlaps the query.
+ * write overlaps the query, or the publish of a snapshot that it reads.
  */
 final class AnswerVerifier {
   private static final QueryParser PARSER = new QueryParser();
@@ -64,8 +64,11 @@ final class AnswerVerifier {
   }
 
   List<Violation> checkAnswer(StoredLetters letters, Set<String> members) {
+    long dataVersion = answer.path("data_version").asLong();
     ReferenceAnswer permitted =
-        letters.chasePermitted(graph, ask.sender(), operation).evaluateQuery(ask.peer(), query);
+        letters
+            .chasePermitted(graph, ask.sender(), operation, dataVersion)
+            .evaluateQuery(ask.peer(), query);
     reportAny(
         1, "the reference answer is not final for", permitted.isFinal() ? List.of() : List.of(ask));
     reportAny(
@@ -75,11 +78,34 @@ final class AnswerVerifier {
     checkSources();
     checkRequiredRows(
         letters
-            .chaseRequired(graph, ask.sender(), operation)
+            .chaseRequired(graph, ask.sender(), operation, dataVersion)
             .restrictToOrigins(Set.copyOf(covered))
             .evaluateQuery(ask.peer(), query));
     checkCoverage(members);
+    if (ask.sql().equals(CheckNetwork.QUERIES.getFirst())) {
+      checkSnapshotRows(letters, permitted, dataVersion);
+    }
     return violations;
+  }
+
+  /** A data version also fixes the letters whose commits overlap a publish or a refresh. */
+  private void checkSnapshotRows(
+      StoredLetters letters, ReferenceAnswer permitted, long dataVersion) {
+    Set<String> found = collectShelfmarks(rows);
+    reportAny(
+        5,
+        "letters that only some answers of data version " + dataVersion + " hold",
+        collectShelfmarks(permitted.unlimitedRows()).stream()
+            .filter(shelfmark -> covered.contains(Letter.getOwner(shelfmark)))
+            .filter(
+                shelfmark ->
+                    !letters.recordObservation(
+                        shelfmark, found.contains(shelfmark), operation, dataVersion))
+            .toList());
+  }
+
+  private static Set<String> collectShelfmarks(List<Row> lookupRows) {
+    return lookupRows.stream().map(row -> String.valueOf(row.get(0))).collect(Collectors.toSet());
   }
 
   private void checkSources() {
@@ -216,6 +242,8 @@ final class AnswerVerifier {
                   + ask.peer()
                   + ", version "
                   + graph.version()
+                  + ", data version "
+                  + answer.path("data_version").asLong()
                   + ")"));
     }
   }

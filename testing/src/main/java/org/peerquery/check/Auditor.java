@@ -17,8 +17,8 @@ import org.peerquery.model.Json;
 import org.peerquery.model.PeerQueryException;
 
 /**
- * Ends a history, after the last fault: records whether every peer has recovered, and then every
- * version of the graph.
+ * Ends a history, after the last fault: records whether every peer has recovered and erased
+ * withdrawn letters, and then every version of the graph.
  */
 public final class Auditor {
   private static final long RECOVERY_TIMEOUT_MILLIS = 60_000;
@@ -41,6 +41,7 @@ public final class Auditor {
             new Request.AwaitRecovery(peer.name()),
             () -> auditor.awaitCompleteAnswer(peer, deadline));
       }
+      ErasureAuditor.auditMirrors(client, History.readOperations(historyDirectory));
       auditor.recordVersions();
     }
   }

@@ -1,6 +1,7 @@
 package org.peerquery.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ final class CauseVerifier {
   private final List<Operation> roleChanges;
   private final Map<String, List<Operation>> writesByPeer;
   private final NavigableMap<Long, GraphSnapshot> snapshots;
+  private final PublishHistory publishes;
   private final long skewMicros;
   private final long recoveryMicros;
 
@@ -30,9 +32,11 @@ final class CauseVerifier {
   CauseVerifier(
       List<Operation> operations,
       NavigableMap<Long, GraphSnapshot> snapshots,
+      PublishHistory publishes,
       long skewMicros,
       long recoveryMicros) {
     this.snapshots = snapshots;
+    this.publishes = publishes;
     this.skewMicros = skewMicros;
     this.recoveryMicros = recoveryMicros;
     faults = operations.stream().filter(event -> event.request() instanceof Request.Fault).toList();
@@ -51,10 +55,25 @@ final class CauseVerifier {
         && requested.tablesByPeer().getOrDefault(ask.peer(), Map.of()).isEmpty()) {
       return "the requested version lacks the asking peer";
     }
+    return findOutageCause(query, ask.peer());
+  }
+
+  /** Returns why {@code publish} at {@code peer} may have failed, or null. */
+  @Nullable String findPublishCause(Operation publish, String peer) {
+    return writesByPeer.getOrDefault(peer, List.of()).stream()
+            .anyMatch(
+                write ->
+                    !(write.request() instanceof Request.LetterWrite)
+                        && overlaps(write, publish, 0))
+        ? "concurrent maintenance or change of the layout"
+        : findOutageCause(publish, peer);
+  }
+
+  private @Nullable String findOutageCause(Operation query, String askedPeer) {
     List<Request.Fault> recentFaults = listRecentFaults(query);
     Set<String> affectedPeers = new HashSet<>();
     recentFaults.forEach(fault -> affectedPeers.addAll(fault.peers()));
-    if (affectedPeers.contains(ask.peer())) {
+    if (affectedPeers.contains(askedPeer)) {
       return "fault at the asking peer";
     }
     for (Request.Fault fault : recentFaults) {
@@ -77,16 +96,31 @@ final class CauseVerifier {
 
   /** Returns why the peer of {@code entry}, an element of {@code unreached}, may be so, or null. */
   @Nullable String findUnreachedCause(
-      Operation query, Request.Ask ask, JsonNode entry, MappingGraph graph) {
+      Operation query, Request.Ask ask, JsonNode entry, MappingGraph graph, long dataVersion) {
     String peer = entry.path("peer").asText();
     String reason = entry.path("reason").asText();
-    if (hasFault(query, peer)) {
-      return "fault at that peer";
+    PublishHistory.Window window = publishes.findWindow(peer, query, dataVersion);
+    if (listHolders(peer, window).stream()
+        .allMatch(
+            holder ->
+                hasFault(query, holder)
+                    || (window.isSnapshot()
+                        && publishes.hasLostSnapshots(holder, window.earliest(), query)))) {
+      return window.publish() == null
+          ? "fault at that peer"
+          : "faults at that peer and its mirrors";
     }
     if (reason.equals("layout_changed") && isBehindBrokenMapping(peer, graph)) {
       return "broken mapping";
     }
-    if (DATABASE_REASONS.contains(reason) && hasOtherLayout(query, peer, graph.version())) {
+    if (reason.equals("layout_changed")
+        && ask.version() != null
+        && hasLaterLayout(peer, graph.version())) {
+      return "other layout after the requested version";
+    }
+    if (!window.isSnapshot()
+        && DATABASE_REASONS.contains(reason)
+        && hasOtherLayout(query, peer, graph.version())) {
       return "other layout";
     }
     if (ask.version() != null
@@ -94,7 +128,8 @@ final class CauseVerifier {
             .anyMatch(snapshot -> !snapshot.tablesByPeer().containsKey(peer))) {
       return "leave after the requested version";
     }
-    if (!DATABASE_REASONS.contains(reason)) {
+    // No query touches the database of a snapshot member.
+    if (window.isSnapshot() || !DATABASE_REASONS.contains(reason)) {
       return null;
     }
     for (Operation write : writesByPeer.getOrDefault(peer, List.of())) {
@@ -115,6 +150,23 @@ final class CauseVerifier {
   /** Returns whether {@code peer} was under a fault during {@code operation} or shortly before. */
   boolean hasFault(Operation operation, String peer) {
     return listRecentFaults(operation).stream().anyMatch(fault -> fault.peers().contains(peer));
+  }
+
+  /** Returns {@code peer}, and the mirrors that certainly held its snapshot. */
+  private static List<String> listHolders(String peer, PublishHistory.Window window) {
+    List<String> holders = new ArrayList<>(List.of(peer));
+    if (window.publish() instanceof Operation publish) {
+      publish.response().parseBody().path("mirrors").forEach(name -> holders.add(name.asText()));
+    }
+    return holders;
+  }
+
+  private boolean hasLaterLayout(String peer, long version) {
+    return snapshots.tailMap(version).values().stream()
+            .map(snapshot -> snapshot.tablesByPeer().getOrDefault(peer, Map.of()))
+            .distinct()
+            .count()
+        > 1;
   }
 
   private List<Request.Fault> listRecentFaults(Operation operation) {

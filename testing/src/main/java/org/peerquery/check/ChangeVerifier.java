@@ -35,6 +35,7 @@ final class ChangeVerifier {
                     operation.request() instanceof Request.Edit
                         || operation.request() instanceof Request.Leave
                         || operation.request() instanceof Request.SetRole
+                        || operation.request() instanceof Request.Publish
                         || operation.request() instanceof Request.Join)
             .toList();
     newestFirst =
@@ -124,8 +125,9 @@ final class ChangeVerifier {
               Objects.equals(edit.sql(), snapshot.sqlByMapping().get(edit.mapping()));
           case Request.Leave leave -> !snapshot.tablesByPeer().containsKey(leave.peer());
           case Request.Join join -> snapshot.tablesByPeer().containsKey(join.peer());
-          // Earlier versions do not list roles, so only the version itself must have survived.
-          case Request.SetRole _ -> true;
+          // Earlier versions list neither roles nor snapshots, so only the version itself must have
+          // survived.
+          case Request.SetRole _, Request.Publish _ -> true;
           default -> throw new IllegalArgumentException(change + " is not a change");
         };
   }

@@ -3,6 +3,7 @@ package org.peerquery.check;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -174,6 +175,32 @@ public final class CheckNetwork {
         new LetterDatabase(root, peer).insertLetters(letters);
         for (Letter letter : letters) {
           history.recordOperation(new Request.Insert(letter), () -> Response.SUCCESS);
+        }
+      }
+    }
+  }
+
+  /** Makes four of every five peers snapshot members, and lets all peers mirror. */
+  public static void addSnapshots(Path root, Path historyDirectory, int peerCount)
+      throws IOException {
+    try (History history = new History(historyDirectory)) {
+      for (int index = 0; index < peerCount; index++) {
+        String peer = formatPeer(index);
+        String settings =
+            switch (index % 5) {
+              case 0 -> "refresh: manual\nmirrors: 2\n";
+              case 1 -> "";
+              case 2 -> "refresh: manual\nmirrors: [" + formatPeer(index - 1) + "]\n";
+              case 3 -> "refresh: 3s\nmirrors: 1\n";
+              default -> "refresh: manual\n";
+            };
+        Files.writeString(
+            root.resolve("peers").resolve(peer).resolve("peer.yaml"),
+            "mirror_capacity: 1GB\n" + (settings.isEmpty() ? "" : "publish: snapshot\n" + settings),
+            StandardOpenOption.APPEND);
+        if (!settings.isEmpty()) {
+          history.recordOperation(
+              new Request.Configure(peer, !settings.contains("manual")), () -> Response.SUCCESS);
         }
       }
     }

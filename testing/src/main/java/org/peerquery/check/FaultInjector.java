@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -83,6 +84,7 @@ final class FaultInjector implements AutoCloseable {
     List<String> names = client.listLocalPeers().stream().map(ClusterFile.Peer::name).toList();
     names.forEach(name -> recordLayoutChange(name, CheckNetwork.COLUMNS));
     startPeers(names);
+    client.recordPublishes(client.listSnapshotMembers());
   }
 
   void injectFault(Random random) throws InterruptedException {
@@ -104,11 +106,8 @@ final class FaultInjector implements AutoCloseable {
     List<String> names =
         (kind == Kind.KILL_VOTERS ? candidates : List.of(Recorder.pickElement(candidates, random)))
             .stream().map(ClusterFile.Peer::name).toList();
-    synchronized (busyPeers) {
-      if (!Collections.disjoint(busyPeers, names)) {
-        return;
-      }
-      busyPeers.addAll(names);
+    if (!reservePeers(names)) {
+      return;
     }
     int outageMillis = random.nextInt(MAX_OUTAGE_MILLIS);
     switch (kind) {
@@ -119,6 +118,47 @@ final class FaultInjector implements AutoCloseable {
               new Request.Fault(kind.name().toLowerCase(Locale.ROOT), names, roles),
               () -> applyFault(kind, names, outageMillis, random));
     }
+    releasePeers(names);
+  }
+
+  /** Records {@code action} as a fault of the peer {@code name}, unless that has another one. */
+  void runFault(String kind, String name, Callable<Response> action) {
+    List<String> names = List.of(name);
+    Request.Roles roles = readRoles();
+    if (reservePeers(names)) {
+      client.history.recordOperation(new Request.Fault(kind, names, roles), action);
+      releasePeers(names);
+    }
+  }
+
+  List<ProcessHandle> findProcesses(List<String> names) throws IOException {
+    ClusterFile current = ClusterFile.readFile(stateDirectory);
+    return names.stream()
+        .flatMap(name -> PeerProcesses.findProcess(current.getPeer(name)).stream())
+        .toList();
+  }
+
+  void stopPeers(List<String> names, boolean kills) throws IOException, InterruptedException {
+    List<ProcessHandle> processes = findProcesses(names);
+    if (kills) {
+      processes.forEach(ProcessHandle::destroyForcibly);
+    }
+    PeerProcesses.stopAll(processes, STOP_TIMEOUT_MILLIS);
+  }
+
+  void signalPeer(String name, String signal) throws IOException {
+    for (ProcessHandle process : findProcesses(List.of(name))) {
+      PeerProcesses.sendSignal(process, signal);
+    }
+  }
+
+  private boolean reservePeers(List<String> names) {
+    synchronized (busyPeers) {
+      return Collections.disjoint(busyPeers, names) && busyPeers.addAll(names);
+    }
+  }
+
+  private void releasePeers(List<String> names) {
     synchronized (busyPeers) {
       names.forEach(busyPeers::remove);
     }
@@ -184,34 +224,20 @@ final class FaultInjector implements AutoCloseable {
 
   private Response applyFault(Kind kind, List<String> names, int outageMillis, Random random)
       throws IOException, InterruptedException {
-    ClusterFile current = ClusterFile.readFile(stateDirectory);
-    ClusterFile.Peer peer = current.getPeer(names.getFirst());
-    List<ProcessHandle> processes =
-        names.stream()
-            .flatMap(name -> PeerProcesses.findProcess(current.getPeer(name)).stream())
-            .toList();
+    ClusterFile.Peer peer = ClusterFile.readFile(stateDirectory).getPeer(names.getFirst());
     if (kind == Kind.LEAVE) {
       return leaveAndJoin(peer, outageMillis);
     }
     if (kind == Kind.PAUSE || kind == Kind.PAUSE_LEADER) {
-      for (ProcessHandle process : processes) {
-        PeerProcesses.sendSignal(process, "STOP");
-        Thread.sleep(3L * outageMillis);
-        PeerProcesses.sendSignal(process, "CONT");
-      }
+      signalPeer(peer.name(), "STOP");
+      Thread.sleep(3L * outageMillis);
+      signalPeer(peer.name(), "CONT");
       return startPeers(names);
     }
-    if (kind != Kind.STOP) {
-      processes.forEach(ProcessHandle::destroyForcibly);
-    }
-    PeerProcesses.stopAll(processes, STOP_TIMEOUT_MILLIS);
+    stopPeers(names, kind != Kind.STOP);
     if (kind == Kind.EMPTY_DISK) {
-      Path logFile = Path.of(peer.stateDir(), "peer.log");
-      try (Stream<Path> entries = Files.list(Path.of(peer.stateDir()))) {
-        for (Path entry : entries.filter(path -> !path.equals(logFile)).toList()) {
-          DemoNetwork.deleteTree(entry);
-        }
-      }
+      client.history.recordOperation(
+          new Request.LoseSnapshots(peer.name(), true), () -> eraseState(peer));
     } else if (kind == Kind.DELAY_CHANGES) {
       try {
         new ChangeDelayer(client, stateDirectory).delayChanges(peer, random);
@@ -228,6 +254,16 @@ final class FaultInjector implements AutoCloseable {
     }
     Thread.sleep(outageMillis);
     return startPeers(names);
+  }
+
+  private static Response eraseState(ClusterFile.Peer peer) throws IOException {
+    Path logFile = Path.of(peer.stateDir(), "peer.log");
+    try (Stream<Path> entries = Files.list(Path.of(peer.stateDir()))) {
+      for (Path entry : entries.filter(path -> !path.equals(logFile)).toList()) {
+        DemoNetwork.deleteTree(entry);
+      }
+    }
+    return Response.SUCCESS;
   }
 
   private Response leaveAndJoin(ClusterFile.Peer peer, int outageMillis)
@@ -253,7 +289,7 @@ final class FaultInjector implements AutoCloseable {
    * Starts the peers at the same time, since after an outage of the majority each voter waits for
    * the others.
    */
-  private Response startPeers(List<String> names) {
+  Response startPeers(List<String> names) {
     Request.Roles roles = new Request.Roles(initialVoters, List.of(), List.of());
     List<CompletableFuture<Response>> starts =
         names.stream()

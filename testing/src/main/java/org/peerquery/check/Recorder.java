@@ -45,7 +45,9 @@ public final class Recorder {
       double cacheProbes,
       double queryVariants,
       double maintenance,
-      double delayedChanges) {}
+      double delayedChanges,
+      double publishes,
+      double snapshotFaults) {}
 
   private interface Step {
     void runStep(Random random) throws Exception;
@@ -91,12 +93,19 @@ public final class Recorder {
             ErrorCode.INVALID_CONFIGURATION,
             "--delayed-changes needs a cluster from 'cluster init' whose only host is localhost");
       }
+      if (rates.publishes() + rates.snapshotFaults() > 0
+          && client.listSnapshotMembers().isEmpty()) {
+        throw new PeerQueryException(
+            ErrorCode.INVALID_CONFIGURATION,
+            "--publishes and --snapshot-faults need a network from 'history init --snapshots', and a snapshot member on this host");
+      }
       faults.restoreAll();
       try (ExecutorService executor = Executors.newCachedThreadPool()) {
         Recorder recorder = new Recorder(client, executor);
         recorder.warmUpClient();
         Deadline deadline = Deadline.afterMillis(duration.toMillis());
         Random seeds = new Random(seed);
+        PublishProber prober = new PublishProber(client);
         List<Future<?>> loops =
             List.of(
                 recorder.startLoop(rates.queries(), deadline, seeds, recorder::startQuery),
@@ -117,7 +126,21 @@ public final class Recorder {
                     deadline,
                     seeds,
                     new DatabaseMaintainer(client, executor)::maintainDatabase),
-                recorder.startLoop(rates.delayedChanges(), deadline, seeds, faults::delayChanges));
+                recorder.startLoop(rates.delayedChanges(), deadline, seeds, faults::delayChanges),
+                recorder.startLoop(
+                    rates.publishes(),
+                    deadline,
+                    seeds,
+                    random ->
+                        executor.execute(
+                            () ->
+                                prober.probePublish(
+                                    pickElement(client.listSnapshotMembers(), random), random))),
+                recorder.startLoop(
+                    rates.snapshotFaults(),
+                    deadline,
+                    seeds,
+                    new SnapshotFaults(client, faults, prober, executor)::injectFault));
         for (Future<?> loop : loops) {
           loop.get();
         }

@@ -11,12 +11,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.client.PeerClient;
 import org.peerquery.cluster.ClusterFile;
 import org.peerquery.model.Json;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.reference.NetworkDirectory;
+import org.peerquery.storage.config.PeerConfig;
 
 /** Sends requests to the peers of a cluster, and records its queries. Thread-safe. */
 final class RecordingClient implements AutoCloseable {
@@ -29,6 +32,7 @@ final class RecordingClient implements AutoCloseable {
   final History history;
   final ClusterFile cluster;
   final NetworkDirectory network;
+  private final List<ClusterFile.Peer> snapshotMembers;
   private final PeerClient sharedClient;
   private final long queryTimeoutMillis;
   private final Duration hangTimeout;
@@ -40,6 +44,13 @@ final class RecordingClient implements AutoCloseable {
     hangTimeout = HANG_MARGIN.plusMillis(queryTimeoutMillis);
     cluster = ClusterFile.readFile(stateDirectory);
     network = NetworkDirectory.scanDirectory(Path.of(cluster.network()));
+    snapshotMembers =
+        listLocalPeers().stream()
+            .filter(
+                peer ->
+                    PeerConfig.loadFile(network.getPeerConfigFile(peer.name()))
+                        .publishesSnapshots())
+            .toList();
     history = new History(historyDirectory);
     sharedClient = new PeerClient(cluster.peers().getFirst().url(), "", Path.of(cluster.caFile()));
   }
@@ -59,6 +70,23 @@ final class RecordingClient implements AutoCloseable {
     return history.recordOperation(
         new Request.Ask(peer.name(), sql, sender, version, queryTimeoutMillis, isLocal(peer)),
         () -> sendRequest(peer, "POST", "/v1/query", json, hangTimeout));
+  }
+
+  /** Returns the local peers that published snapshots when recording began. */
+  List<ClusterFile.Peer> listSnapshotMembers() {
+    return snapshotMembers;
+  }
+
+  Response recordPublish(ClusterFile.Peer peer) {
+    return history.recordOperation(
+        new Request.Publish(peer.name()), () -> sendChange(peer, "POST", "/v1/publish", ""));
+  }
+
+  /** Publishes at all {@code peers} at the same time, and waits for the responses. */
+  void recordPublishes(List<ClusterFile.Peer> peers) {
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      peers.forEach(peer -> executor.execute(() -> recordPublish(peer)));
+    }
   }
 
   LetterDatabase getDatabase(String peer) {

@@ -20,6 +20,11 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Request.OutdatedEdit.class),
   @JsonSubTypes.Type(Request.Fault.class),
   @JsonSubTypes.Type(Request.SetRole.class),
+  @JsonSubTypes.Type(Request.Configure.class),
+  @JsonSubTypes.Type(Request.Publish.class),
+  @JsonSubTypes.Type(Request.SwitchMode.class),
+  @JsonSubTypes.Type(Request.LoseSnapshots.class),
+  @JsonSubTypes.Type(Request.AwaitErasure.class),
   @JsonSubTypes.Type(Request.ReadVersion.class),
   @JsonSubTypes.Type(Request.AwaitRecovery.class)
 })
@@ -67,10 +72,31 @@ sealed interface Request {
   /** Repeats {@code edit} with {@code If-Match: version}, after a later edit of its mapping. */
   record OutdatedEdit(Edit edit, long version) implements Request {}
 
-  record Leave(String peer) implements Request {}
+  /** An event that can change which state of its database {@code peer} serves. */
+  sealed interface MemberEvent extends Request {
+    String peer();
+  }
+
+  /** Makes {@code peer} a snapshot member before its first start. */
+  record Configure(String peer, boolean refreshes) implements MemberEvent {}
+
+  record Publish(String peer) implements MemberEvent {}
+
+  /** Restarts {@code peer} with the other {@code publish}, upon which it publishes by itself. */
+  record SwitchMode(String peer) implements MemberEvent {}
+
+  /**
+   * Deletes the snapshots and the mirrored copies of the stopped {@code peer}, or restores old
+   * ones.
+   *
+   * @param losesLastPublish whether its files are then certainly older than its last publish
+   */
+  record LoseSnapshots(String peer, boolean losesLastPublish) implements MemberEvent {}
+
+  record Leave(String peer) implements MemberEvent {}
 
   /** Its response is a listing of the network that was requested after {@code peer} had joined. */
-  record Join(String peer) implements Request {}
+  record Join(String peer) implements MemberEvent {}
 
   record SetRole(String peer, String role, boolean granted) implements Request {}
 
@@ -90,6 +116,9 @@ sealed interface Request {
 
   /** Its response is a {@link GraphSnapshot}. */
   record ReadVersion(long version) implements Request {}
+
+  /** Succeeds once the copies that {@code peer} mirrors hold no withdrawn letter. */
+  record AwaitErasure(String peer) implements Request {}
 
   /** Succeeds once {@code peer} gives a complete answer, after the last fault. */
   record AwaitRecovery(String peer) implements Request {}

@@ -7,30 +7,37 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.check.PublishHistory.Window;
 import org.peerquery.model.Column;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.model.Row;
 import org.peerquery.model.Table;
 import org.peerquery.reference.ReferenceEvaluator;
 
-/** Tells which rows were stored during a query, and chases them. Thread-safe. */
+/** Tells which rows were stored or published during a query, and chases them. Thread-safe. */
 final class StoredLetters {
   private static final int MAX_CACHED_CHASE_COUNT = 512;
 
   private record Lifetime(Letter letter, Operation insert, @Nullable Operation delete) {}
+
+  private record Observation(String shelfmark, long dataVersion) {}
 
   private record ChaseKey(long version, List<Letter> letters) {}
 
   private final Map<String, List<Lifetime>> lifetimesBySender = new HashMap<>();
   private final Cache<ChaseKey, ReferenceEvaluator> chases =
       Caffeine.newBuilder().maximumSize(MAX_CACHED_CHASE_COUNT).build();
+  private final PublishHistory publishes;
+  private final Map<Observation, Boolean> observations = new ConcurrentHashMap<>();
   private final long skewMicros;
 
-  StoredLetters(List<Operation> operations, long skewMicros) {
+  StoredLetters(List<Operation> operations, PublishHistory publishes, long skewMicros) {
+    this.publishes = publishes;
     this.skewMicros = skewMicros;
     Map<Letter, Operation> deletes = new HashMap<>();
     for (Operation operation : operations) {
@@ -47,36 +54,65 @@ final class StoredLetters {
     }
   }
 
-  /** Chases the rows that were certainly stored throughout {@code query}. */
-  ReferenceEvaluator chaseRequired(MappingGraph graph, String sender, Operation query) {
+  /** Chases the rows that are certainly in the states that {@code query} reads. */
+  ReferenceEvaluator chaseRequired(
+      MappingGraph graph, String sender, Operation query, long dataVersion) {
     return chaseLetters(
         graph,
         sender,
-        lifetime ->
+        query,
+        dataVersion,
+        (lifetime, window) ->
             lifetime.insert().hasSucceeded()
-                && lifetime.insert().endsBefore(query, skewMicros)
-                && (lifetime.delete() == null || query.endsBefore(lifetime.delete(), skewMicros)));
+                && lifetime.insert().endsBefore(window.earliest(), skewMicros)
+                && (lifetime.delete() == null
+                    || window.latest().endsBefore(lifetime.delete(), skewMicros)));
   }
 
-  /** Chases the rows that may have been stored at some moment of {@code query}. */
-  ReferenceEvaluator chasePermitted(MappingGraph graph, String sender, Operation query) {
+  /** Chases the rows that may be in the states that {@code query} reads. */
+  ReferenceEvaluator chasePermitted(
+      MappingGraph graph, String sender, Operation query, long dataVersion) {
     return chaseLetters(
         graph,
         sender,
-        lifetime ->
-            !query.endsBefore(lifetime.insert(), skewMicros)
+        query,
+        dataVersion,
+        (lifetime, window) ->
+            !window.latest().endsBefore(lifetime.insert(), skewMicros)
                 && !(lifetime.delete() != null
                     && lifetime.delete().hasSucceeded()
-                    && lifetime.delete().endsBefore(query, skewMicros)));
+                    && lifetime.delete().endsBefore(window.earliest(), skewMicros)));
+  }
+
+  /**
+   * Records whether {@code query} found a letter. Returns false if its owner is a snapshot member,
+   * and another query with the same data version found the opposite.
+   */
+  boolean recordObservation(String shelfmark, boolean isFound, Operation query, long dataVersion) {
+    return !publishes.findWindow(Letter.getOwner(shelfmark), query, dataVersion).isSnapshot()
+        || observations.computeIfAbsent(new Observation(shelfmark, dataVersion), _ -> isFound)
+            == isFound;
   }
 
   private ReferenceEvaluator chaseLetters(
-      MappingGraph graph, String sender, Predicate<Lifetime> isIncluded) {
+      MappingGraph graph,
+      String sender,
+      Operation query,
+      long dataVersion,
+      BiPredicate<Lifetime, Window> isIncluded) {
+    Map<String, Window> windows = new HashMap<>();
+    for (String peer : graph.layouts().keySet()) {
+      if (!publishes.hasLeft(peer, query)) {
+        windows.put(peer, publishes.findWindow(peer, query, dataVersion));
+      }
+    }
     List<Letter> letters =
         lifetimesBySender.getOrDefault(sender, List.of()).stream()
-            .filter(isIncluded)
+            .filter(
+                lifetime ->
+                    windows.get(lifetime.letter().peer()) instanceof Window window
+                        && isIncluded.test(lifetime, window))
             .map(Lifetime::letter)
-            .filter(letter -> graph.layouts().containsKey(letter.peer()))
             .toList();
     return chases.get(
         new ChaseKey(graph.version(), letters),

@@ -23,7 +23,7 @@ import org.peerquery.model.Mapping;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.model.PeerQueryException;
 
-/** Checks a history against the four promises of docs/guarantees.md. */
+/** Checks a history against the promises of docs/guarantees.md. */
 public final class Verifier {
   /**
    * The outcome of verifying one history.
@@ -51,6 +51,7 @@ public final class Verifier {
   private final Map<String, Long> counts = new ConcurrentHashMap<>();
   private final List<Operation> faults;
   private final Set<String> leavingPeers = new HashSet<>();
+  private final PublishHistory publishes;
   private final StoredLetters letters;
   private final ChangeVerifier changes;
   private final CauseVerifier causes;
@@ -79,11 +80,16 @@ public final class Verifier {
             .filter(operation -> operation.request() instanceof Request.Fault)
             .toList();
     long skewMicros = tolerances.clockSkew().toNanos() / 1000;
-    letters = new StoredLetters(operations, skewMicros);
+    publishes = new PublishHistory(operations, skewMicros);
+    letters = new StoredLetters(operations, publishes, skewMicros);
     changes = new ChangeVerifier(operations, snapshots, skewMicros);
     causes =
         new CauseVerifier(
-            operations, snapshots, skewMicros, tolerances.recoveryTime().toNanos() / 1000);
+            operations,
+            snapshots,
+            publishes,
+            skewMicros,
+            tolerances.recoveryTime().toNanos() / 1000);
   }
 
   /** Verifies all files of {@code historyDirectory}. */
@@ -130,8 +136,25 @@ public final class Verifier {
       case Request.Ask ask -> checkQuery(operation, ask);
       case Request.OutdatedEdit _ when operation.hasSucceeded() ->
           List.of(new Violation(2, operation.formatId(), "accepted the outdated " + request));
-      case Request.Fault fault
-          when fault.kind().equals("delay_changes") && !operation.hasSucceeded() ->
+      case Request.Publish _ when operation.hasSucceeded() ->
+          publishes
+              .checkFreshness(
+                  operation, operation.response().parseBody().path("data_version").asLong() - 1)
+              .stream()
+              .toList();
+      case Request.Publish(String peer) ->
+          requireCause(
+              operation,
+              "Failed publish",
+              causes.findPublishCause(operation, peer),
+              peer + " gave " + operation.response());
+      case Request.AwaitErasure(String peer) when !operation.hasSucceeded() ->
+          List.of(
+              new Violation(
+                  5,
+                  operation.formatId(),
+                  "mirror " + peer + " keeps withdrawn letters: " + operation.response().body()));
+      case Request.Fault fault when !canFail(fault) && !operation.hasSucceeded() ->
           List.of(
               new Violation(4, operation.formatId(), fault + " failed: " + operation.response()));
       // A paused peer can hold a lock on the member's database.
@@ -143,6 +166,11 @@ public final class Verifier {
               write + ": " + operation.response().body());
       default -> List.of();
     };
+  }
+
+  /** Any other fault that fails has tested nothing. */
+  private static boolean canFail(Request.Fault fault) {
+    return fault.kind().equals("start") || fault.kind().equals("leave");
   }
 
   private List<Violation> requireCause(
@@ -171,6 +199,8 @@ public final class Verifier {
       if (ask.version() == null) {
         changes.checkFreshness(operation, version).ifPresent(violations::add);
       }
+      long dataVersion = answer.path("data_version").asLong();
+      publishes.checkFreshness(operation, dataVersion).ifPresent(violations::add);
       MappingGraph graph = graphs.get(version);
       if (graph == null
           || !graph.layouts().containsKey(ask.peer())
@@ -186,12 +216,17 @@ public final class Verifier {
                 .checkAnswer(
                     letters,
                     Objects.requireNonNull(snapshots.get(version)).tablesByPeer().keySet()));
+        if (answer.path("covered").findValuesAsText("peer").stream()
+            .anyMatch(
+                peer -> publishes.findWindow(peer, operation, dataVersion).publish() != null)) {
+          addCount("Answer from the snapshot of one known publish");
+        }
         for (JsonNode entry : answer.path("unreached")) {
           violations.addAll(
               requireCause(
                   operation,
                   "Unreached peer",
-                  causes.findUnreachedCause(operation, ask, entry, graph),
+                  causes.findUnreachedCause(operation, ask, entry, graph, dataVersion),
                   entry.path("peer").asText() + " with " + entry.path("reason").asText()));
         }
       }

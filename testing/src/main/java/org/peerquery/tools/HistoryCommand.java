@@ -74,6 +74,11 @@ final class HistoryCommand {
             "Adds rows, so that some queries fetch up to 4,200 from one peer in several requests.")
     boolean hasLargeResults;
 
+    @Option(
+        names = "--snapshots",
+        description = "Makes four of every five peers snapshot members, most of them with mirrors.")
+    boolean hasSnapshots;
+
     @Option(names = "--seed", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
     long seed = 1;
 
@@ -82,6 +87,9 @@ final class HistoryCommand {
       CheckNetwork.createNetwork(networkDirectory, historyDirectory, peerCount, seed, serverUrls);
       if (hasLargeResults) {
         CheckNetwork.addLargeResults(networkDirectory, historyDirectory, peerCount, seed);
+      }
+      if (hasSnapshots) {
+        CheckNetwork.addSnapshots(networkDirectory, historyDirectory, peerCount);
       }
       return Main.EXIT_SUCCESS;
     }
@@ -155,6 +163,20 @@ final class HistoryCommand {
     double delayedChangeRate = 0;
 
     @Option(
+        names = "--publishes",
+        paramLabel = "RATE",
+        description =
+            "Publishes a second that add or withdraw a letter. Default: ${DEFAULT-VALUE}.")
+    double publishRate = 0;
+
+    @Option(
+        names = "--snapshot-faults",
+        paramLabel = "RATE",
+        description =
+            "Faults a second during publishes, such as a full disk or an outdated mirror. Default: ${DEFAULT-VALUE}.")
+    double snapshotFaultRate = 0;
+
+    @Option(
         names = "--timeout-ms",
         paramLabel = "N",
         description = "The timeout of each query. Default: ${DEFAULT-VALUE}.")
@@ -178,7 +200,9 @@ final class HistoryCommand {
               cacheProbeRate,
               queryVariantRate,
               maintenanceRate,
-              delayedChangeRate),
+              delayedChangeRate,
+              publishRate,
+              snapshotFaultRate),
           queryTimeoutMillis,
           seed);
       return Main.EXIT_SUCCESS;

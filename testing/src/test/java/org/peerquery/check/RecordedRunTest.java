@@ -42,7 +42,7 @@ class RecordedRunTest {
           state,
           history,
           Duration.ofSeconds(20),
-          new Recorder.Rates(15, 4, 1, 0.4, 0, 0, 0, 1, 0),
+          new Recorder.Rates(15, 4, 1, 0.4, 0, 0, 0, 1, 0, 0, 0),
           Recorder.DEFAULT_QUERY_TIMEOUT_MILLIS,
           SEED);
       Auditor.auditCluster(state, history);
@@ -50,7 +50,7 @@ class RecordedRunTest {
           state,
           history,
           Duration.ofSeconds(3),
-          new Recorder.Rates(15, 0, 1, 0, 4, 4, 5, 0, 0),
+          new Recorder.Rates(15, 0, 1, 0, 4, 4, 5, 0, 0, 0, 0),
           Recorder.DEFAULT_QUERY_TIMEOUT_MILLIS,
           SEED);
       Auditor.auditCluster(state, history);
