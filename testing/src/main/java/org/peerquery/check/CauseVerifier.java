@@ -113,9 +113,10 @@ final class CauseVerifier {
     if (reason.equals("layout_changed") && isBehindBrokenMapping(peer, graph)) {
       return "broken mapping";
     }
+    // A layout also tells which columns are indexed, and a snapshot indexes all of them.
     if (reason.equals("layout_changed")
         && ask.version() != null
-        && hasLaterLayout(peer, graph.version())) {
+        && (hasLaterLayout(peer, graph.version()) || publishes.hasSwitchedMode(peer, query))) {
       return "other layout after the requested version";
     }
     if (!window.isSnapshot()

@@ -137,6 +137,15 @@ final class PublishHistory {
         != null;
   }
 
+  boolean hasSwitchedMode(String peer, Operation query) {
+    return findEvent(
+            peer,
+            event ->
+                event.request() instanceof Request.SwitchMode
+                    && !query.endsBefore(event, skewMicros))
+        != null;
+  }
+
   /** A member that joins again is live until its first publish. */
   private static boolean canChangeMode(Request request) {
     return request instanceof Request.SwitchMode

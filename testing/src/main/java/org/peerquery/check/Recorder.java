@@ -106,6 +106,7 @@ public final class Recorder {
         Deadline deadline = Deadline.afterMillis(duration.toMillis());
         Random seeds = new Random(seed);
         PublishProber prober = new PublishProber(client);
+        SnapshotFaults snapshotFaults = new SnapshotFaults(client, faults, prober, executor);
         List<Future<?>> loops =
             List.of(
                 recorder.startLoop(rates.queries(), deadline, seeds, recorder::startQuery),
@@ -137,10 +138,9 @@ public final class Recorder {
                                 prober.probePublish(
                                     pickElement(client.listSnapshotMembers(), random), random))),
                 recorder.startLoop(
-                    rates.snapshotFaults(),
-                    deadline,
-                    seeds,
-                    new SnapshotFaults(client, faults, prober, executor)::injectFault));
+                    rates.snapshotFaults() / 2, deadline, seeds, snapshotFaults::injectFault),
+                recorder.startLoop(
+                    rates.snapshotFaults() / 2, deadline, seeds, snapshotFaults::injectFault));
         for (Future<?> loop : loops) {
           loop.get();
         }

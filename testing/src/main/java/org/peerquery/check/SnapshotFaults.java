@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.peerquery.cluster.ClusterFile;
 import org.peerquery.cluster.DemoNetwork;
@@ -37,6 +38,7 @@ final class SnapshotFaults {
   private final FaultInjector faults;
   private final PublishProber prober;
   private final Executor executor;
+  private final AtomicInteger faultCount = new AtomicInteger();
 
   SnapshotFaults(
       RecordingClient client, FaultInjector faults, PublishProber prober, Executor executor) {
@@ -47,7 +49,8 @@ final class SnapshotFaults {
   }
 
   void injectFault(Random random) {
-    Kind kind = Recorder.pickElement(List.of(Kind.values()), random);
+    // A fault takes seconds, so a random choice would omit some kinds from most runs.
+    Kind kind = Kind.values()[faultCount.getAndIncrement() % Kind.values().length];
     List<ClusterFile.Peer> candidates =
         switch (kind) {
           case LAGGING_RELAY ->

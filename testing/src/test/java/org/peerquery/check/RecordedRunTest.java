@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerquery.cluster.RoleCounts;
 import org.peerquery.cluster.TestCluster;
+import org.peerquery.reference.NetworkDirectory;
 import org.peerquery.storage.DatabaseServer;
 import org.peerquery.storage.DatabaseServer.Engine;
 
@@ -64,5 +65,28 @@ class RecordedRunTest {
         .anyMatch(name -> name.startsWith("SetRole") && name.endsWith("status 200"))
         .anyMatch(name -> name.startsWith("Maintain") && name.endsWith("status 200"))
         .anyMatch(name -> name.startsWith("Fault") && !name.equals("Fault start"));
+  }
+
+  @Test
+  void keepsAllPromisesOfSnapshotsUnderFaults(@TempDir Path directory) throws Exception {
+    Path history = directory.resolve("history");
+    Path state = directory.resolve("state");
+    NetworkDirectory network =
+        CheckNetwork.createNetwork(directory.resolve("network"), history, 5, SEED, List.of());
+    CheckNetwork.addSnapshots(network.root(), history, 5);
+    try (TestCluster _ = TestCluster.startCluster(network, state, new RoleCounts(3, 1, 1))) {
+      Recorder.recordHistory(
+          state,
+          history,
+          Duration.ofSeconds(12),
+          new Recorder.Rates(10, 2, 0.2, 0, 0, 0, 0, 0, 0, 2, 1),
+          Recorder.DEFAULT_QUERY_TIMEOUT_MILLIS,
+          SEED);
+      Auditor.auditCluster(state, history);
+    }
+    Verifier.Report report = Verifier.verifyHistory(history, TOLERANCES);
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.counts())
+        .containsKeys("Answer from the snapshot of one known publish", "Publish status 200");
   }
 }

@@ -229,6 +229,109 @@ class VerifierTest {
     assertViolation(3, "a wrong reason");
   }
 
+  @Test
+  void acceptsTheSnapshotOfEachDataVersionWhateverWasCommittedSince() throws IOException {
+    addSnapshotAndDelete(false);
+    addSnapshotAnswer(3500, 1, NEW_ROW);
+    addPublish(4000, 2);
+    addSnapshotAnswer(4050, 1, NEW_ROW);
+    addSnapshotAnswer(4050, 2, "");
+    assertThat(listViolations()).isEmpty();
+  }
+
+  @Test
+  void catchesStaleSnapshotUnderTheNewDataVersion() throws IOException {
+    addSnapshotAndDelete(false);
+    addPublish(4000, 2);
+    addSnapshotAnswer(4050, 2, NEW_ROW);
+    assertViolation(1, "no committed data");
+  }
+
+  @Test
+  void catchesStaleDataVersion() throws IOException {
+    addSnapshotAndDelete(false);
+    addPublish(4000, 2);
+    addSnapshotAnswer(4101, 1, NEW_ROW);
+    assertViolation(5, "lacks data version 2");
+  }
+
+  @Test
+  void catchesCommitThatNoPublishCovers() throws IOException {
+    addSnapshotAndDelete(false);
+    addSnapshotAnswer(3500, 2, "");
+    assertViolation(3, "missing rows");
+  }
+
+  @Test
+  void acceptsPublishWithUnknownOutcomeUntilTheNextOne() throws IOException {
+    addSnapshotAndDelete(false);
+    addFault(3200, 3300, "p01");
+    addOperation(3200, 3300, new Request.Publish("p01"), 503, "{}");
+    addSnapshotAnswer(3500, 1, NEW_ROW);
+    addSnapshotAnswer(3600, 2, "");
+    assertThat(listViolations()).isEmpty();
+    addPublish(4000, 3);
+    addSnapshotAnswer(4500, 4, NEW_ROW);
+    assertViolation(1, "no committed data");
+  }
+
+  @Test
+  void catchesTwoSnapshotsUnderOneDataVersion() throws IOException {
+    addSnapshotAndDelete(true);
+    addSnapshotAnswer(3500, 2, NEW_ROW);
+    addSnapshotAnswer(3600, 2, "");
+    assertViolation(5, "only some answers of data version 2");
+  }
+
+  @Test
+  void catchesRefreshAfterARestore() throws IOException {
+    addSnapshotAndDelete(true);
+    addOperation(2700, 2800, new Request.LoseSnapshots("p01", true), 200, "{}");
+    addSnapshotAnswer(3500, 2, "");
+    assertViolation(3, "missing rows");
+  }
+
+  @Test
+  void catchesUnreachedMemberWhoseMirrorIsUp() throws IOException {
+    addSnapshotAndDelete(false);
+    addFault(3400, 3600, "p01");
+    addQuery(
+        3500,
+        3510,
+        200,
+        "{'status': 'partial', 'version': 2, 'data_version': 1, 'covered': [%s], 'unreached': [%s]}"
+            .formatted(SELF, OTHER));
+    assertViolation(4, "Unreached peer without a cause");
+    addFault(3400, 3600, "p03");
+    assertThat(listViolations()).isEmpty();
+  }
+
+  /** The letter is published as data version 1, and its delete is committed at 3100. */
+  private void addSnapshotAndDelete(boolean refreshes) {
+    addOperation(0, 0, new Request.Configure("p01", refreshes), 200, "{}");
+    addPublish(2500, 1);
+    addOperation(3000, 3100, new Request.Delete(LETTER), 200, "{}");
+  }
+
+  private void addPublish(long start, long dataVersion) {
+    addOperation(
+        start,
+        start + 100,
+        new Request.Publish("p01"),
+        200,
+        "{'version': 2, 'data_version': %d, 'snapshot_id': 'a', 'mirrors': ['p03']}"
+            .formatted(dataVersion));
+  }
+
+  private void addSnapshotAnswer(long start, long dataVersion, String rows) {
+    addQuery(
+        start,
+        start + 10,
+        200,
+        "{'status': 'complete', 'version': 2, 'data_version': %d, 'rows': [%s], 'sources': [['p01']], 'covered': [%s, %s]}"
+            .formatted(dataVersion, rows, SELF, OTHER));
+  }
+
   private void assertViolation(int promise, String text) throws IOException {
     List<Violation> violations = listViolations();
     assertThat(violations).extracting(Violation::promise).containsExactly(promise);
