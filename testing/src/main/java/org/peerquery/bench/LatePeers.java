@@ -17,7 +17,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.peerquery.cluster.ClusterFile;
@@ -128,12 +127,18 @@ final class LatePeers {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) {
-      scheduleTask(() -> destination.writeAndFlush(bytes));
+      scheduleTask(
+          () -> {
+            var _ = destination.writeAndFlush(bytes);
+          });
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-      scheduleTask(destination::close);
+      scheduleTask(
+          () -> {
+            var _ = destination.close();
+          });
     }
 
     @Override
@@ -141,7 +146,7 @@ final class LatePeers {
       var _ = context.close();
     }
 
-    private void scheduleTask(Callable<ChannelFuture> task) {
+    private void scheduleTask(Runnable task) {
       var _ = destination.eventLoop().schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);
     }
   }

@@ -156,7 +156,8 @@ final class CauseVerifier {
   /** Returns {@code peer}, and the mirrors that certainly held its snapshot. */
   private static List<String> listHolders(String peer, PublishHistory.Window window) {
     List<String> holders = new ArrayList<>(List.of(peer));
-    if (window.publish() instanceof Operation publish) {
+    Operation publish = window.publish();
+    if (publish != null) {
       publish.response().parseBody().path("mirrors").forEach(name -> holders.add(name.asText()));
     }
     return holders;

@@ -109,9 +109,10 @@ final class StoredLetters {
     List<Letter> letters =
         lifetimesBySender.getOrDefault(sender, List.of()).stream()
             .filter(
-                lifetime ->
-                    windows.get(lifetime.letter().peer()) instanceof Window window
-                        && isIncluded.test(lifetime, window))
+                lifetime -> {
+                  Window window = windows.get(lifetime.letter().peer());
+                  return window != null && isIncluded.test(lifetime, window);
+                })
             .map(Lifetime::letter)
             .toList();
     return chases.get(

@@ -39,7 +39,7 @@ final class DatabaseWriter {
     corpus = network.getCorpus();
     persons = network.getPersons();
     schema = network.getSchema(peer);
-    letters = new LetterWriter<>(schema, (table, row) -> getTable(table).insertRow(row));
+    letters = new LetterWriter<>(schema, this::insertRow);
     try (Statement statement = connection.createStatement()) {
       statement.execute("PRAGMA journal_mode = OFF");
       statement.execute("PRAGMA synchronous = OFF");
@@ -162,6 +162,10 @@ final class DatabaseWriter {
       result.next();
       return result.getLong(1);
     }
+  }
+
+  private Object insertRow(String table, Map<String, @Nullable Object> cells) throws SQLException {
+    return getTable(table).insertRow(cells);
   }
 
   private TableWriter getTable(String name) {
