@@ -90,3 +90,6 @@ its last two for 10 minutes, and a mirror keeps one until it has been idle for 1
 Twelve members with five voters and two mirrors each ran for 150 s, with about two publishes a second. Eleven times, two random members were killed (2), paused (4), or
 killed with one disk erased (5). All 7,027 answers were complete. None had a row older than the last acknowledged publish, and all answers with one data version agreed.
 Of 296 publishes, which also went to members that were down, 23 failed and 39 listed fewer than two mirrors. 35 s after the end, each mirror's files held only the last rows.
+
+Among 32 members with two chosen mirrors each, one member mirrored at most four others. With the loss timeout at 5 s, an owner and one of its mirrors were
+killed together; the other mirror had a replacement after 6.4 s, and an answer was complete after that mirror was killed too. An expelled mirror was replaced in 1.3 s.

@@ -48,6 +48,7 @@ final class WireConstantsTest {
   @TempDir Path directory;
 
   @Test
+  @SuppressWarnings("EnumOrdinal") // The ordinal of a frame kind is its wire value.
   void constantsKeepTheirValues() throws Exception {
     List<MessageType> types = listMessageTypes();
     assertThat(types).extracting(MessageType::code).doesNotHaveDuplicates();

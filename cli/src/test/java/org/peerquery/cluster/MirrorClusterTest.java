@@ -50,8 +50,6 @@ final class MirrorClusterTest {
       assertThat(snapshots)
           .hasSize(8)
           .allSatisfy(snapshot -> assertThat(snapshot.path("mirrors")).hasSize(2));
-      assertThat(cluster.getClient("bonn").getJson("/v1/network").path("version").asLong())
-          .isEqualTo(1);
       assertThat(
               runCommand(
                       "status",

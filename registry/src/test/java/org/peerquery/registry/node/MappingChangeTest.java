@@ -235,21 +235,21 @@ class MappingChangeTest {
 
   @Test
   void suspendsRepairedMappingThatClosesRefusedCycle() {
-    String growingSql = createSql("bonn", "jena", "l.title || 'x'") + " WHERE l.kind = 'a'";
+    String oneWaySql = createSql("bonn", "jena", "LOWER(l.title)") + " WHERE l.kind = 'a'";
     List<Column> columns = new ArrayList<>(RegistryNetwork.LAYOUT.tables().getFirst().columns());
     columns.addAll(RegistryNetwork.createLayout("kind").tables().getFirst().columns());
     Layout layoutWithKind = new Layout(List.of(new Table("letter", columns)));
     bonn.publishLayout(layoutWithKind, createDeadline()).join();
-    putAtJena(growingSql, NO_VERSION).join();
+    putAtJena(oneWaySql, NO_VERSION).join();
     bonn.publishLayout(RegistryNetwork.LAYOUT, createDeadline()).join();
     network.putEdit("jena", "bonn", 0);
 
     SavedChange repaired = bonn.publishLayout(layoutWithKind, createDeadline()).join();
     assertThat(repaired.warnings()).singleElement().asString().contains("'link'", "cycle");
-    assertFails(putAtJena(growingSql, NO_VERSION), ErrorCode.INVALID_MAPPING);
+    assertFails(putAtJena(oneWaySql, NO_VERSION), ErrorCode.INVALID_MAPPING);
 
     bonn.deleteMapping("jena_to_bonn", NO_VERSION, createDeadline()).join();
-    putAtJena(growingSql, NO_VERSION).join();
+    putAtJena(oneWaySql, NO_VERSION).join();
     assertThat(jena.getCurrentGraph(createDeadline()).join().mappings()).containsOnlyKeys("link");
     MappingGraph suspended = jena.getGraph(repaired.version(), createDeadline()).join();
     assertThat(suspended.getLayout("bonn")).isEqualTo(layoutWithKind);
