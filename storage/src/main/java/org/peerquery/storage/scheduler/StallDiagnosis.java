@@ -18,6 +18,11 @@ public record StallDiagnosis(String cause, String cure) {
           "subqueries read many rows, or the machine is overloaded",
           "raise `load_limit`, or " + SNAPSHOT_CURE);
 
+  static final StallDiagnosis HEAVY_SNAPSHOT_WORK =
+      new StallDiagnosis(
+          "subqueries read many rows of a snapshot, or the machine is overloaded",
+          "give the peer more CPU time, or more memory for the page cache");
+
   static final StallDiagnosis LOCKED_DATABASE =
       new StallDiagnosis(
           "the database is locked",

@@ -18,6 +18,7 @@ import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.Schema;
 import org.peerquery.storage.connector.Session;
 import org.peerquery.storage.connector.StateWatch;
+import org.peerquery.storage.connector.sqlite.ImmutableSession;
 import org.peerquery.storage.operator.CompiledSubquery;
 import org.peerquery.storage.operator.ReadColumns;
 import org.peerquery.storage.operator.SubqueryCache;
@@ -127,7 +128,10 @@ public final class Worker implements AutoCloseable {
       if (System.nanoTime() - attemptNanos >= MIN_STALL_NANOS && cache != null) {
         counters
             .getStalls()
-            .recordStall(StallDiagnosis.explainAccess(session.takeSlowAccess(), getSchema()));
+            .recordStall(
+                session instanceof ImmutableSession
+                    ? StallDiagnosis.HEAVY_SNAPSHOT_WORK
+                    : StallDiagnosis.explainAccess(session.takeSlowAccess(), getSchema()));
       }
       if (stopReason == WorkBudget.StopReason.TIME_SLICE) {
         counters.addCount(Counter.DEMOTIONS, 1);
