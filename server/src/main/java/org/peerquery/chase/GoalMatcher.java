@@ -85,10 +85,9 @@ public final class GoalMatcher {
                 deadline)
             .addRows();
       }
-    } catch (LimitException e) {
-      return null;
-    }
-    return List.copyOf(rows);
+    // Each path repeats most rows with fewer cells, which would multiply in a join across peers.
+ return Rows.removeSubsumed(rows, () -> checkDeadline(deadline));
+ } catch (LimitException e) { return null; }
   }
 
   private void addRows() {
@@ -107,8 +106,8 @@ public final class GoalMatcher {
             () -> matches.add(evaluateOutputs(alternative)));
       }
       if (!matches.isEmpty()) {
-        List<Row> extensions = Rows.removeSubsumed(matches, () -> checkLimits(0));
-        checkLimits((long) product.size() * extensions.size());
+        List<Row> extensions = Rows.removeSubsumed(matches, () -> checkDeadline(deadline));
+        checkRowCount((long) product.size() * extensions.size());
         product =
             product.stream()
                 .flatMap(row -> extensions.stream().map(other -> mergeRows(row, other)))
@@ -120,7 +119,7 @@ public final class GoalMatcher {
         rows.add(row);
       }
     }
-    checkLimits(rows.size());
+    checkRowCount(rows.size());
   }
 
   /** Runs {@code continuation} for each match of {@code part}, most selective atom first. */
@@ -146,7 +145,7 @@ public final class GoalMatcher {
     Atom atom = remaining.remove(atomIndex);
     BitSet boundHere = new BitSet();
     for (Row row : candidates) {
-      checkLimits(0);
+      checkDeadline(deadline);
       if (bindAtom(atom, row, boundHere)) {
         matchAtoms(part, remaining, continuation);
       }
@@ -237,9 +236,9 @@ public final class GoalMatcher {
     return new Row(merged);
   }
 
-  private void checkLimits(long rowCount) {
-    if (rowCount > maxRowCount || deadline.isExpired()) {
-      throw new LimitException();
-    }
-  }
+  private void checkRowCount(long rowCount) {
+    if (rowCount > maxRowCount) { throw new LimitException(); } }
+
+ private static void checkDeadline(Deadline deadline) {
+ if (deadline.isExpired()) { throw new LimitException(); } }
 }

@@ -152,7 +152,7 @@ final class CycleEnumerationTest {
                 network.getGraph(), Deadline.afterMillis(RECURSION_TIMEOUT_MILLIS))
             .findFirst()
             .map(finding -> new Outcome(name, Status.RECURSIVE, finding.mapping()))
-            .orElse(new Outcome(name, Status.LIMITED, query.sql()));
+            .orElse(new Outcome(name, Status.LIMITED, answers.getLast().unreached() + " " + query.sql()));
       }
     }
     ReferenceEvaluator reference =
