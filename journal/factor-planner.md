@@ -83,12 +83,7 @@ mean 156 to 62 ms, 10,600 to 8,000 rewritings, memos 647 to 242 MB. Plans on the
 
 `RandomNetworkTest` on other seeds found two wrong `complete` answers, both fixed and now case files. After that,
 36,000 further networks gave no wrong row and no wrong `complete` answer; four more batches of 2,000 did not finish, because the
-reference evaluator was too slow. One network stalled the collection of the coverage, which was quadratic and is fixed. These are open:
-
-| Seeds | Finding |
-| --- | --- |
-| 223265, 301996, 333446 | A `partial` answer lacks a row that needs a code table of an unreached peer. Mappings also write to that table, so it is not replaced by its rows. |
-| 333838 | Planning overran its deadline by more than 30 s. One unfolding or containment test has work limits, but does not look at the clock. |
+reference evaluator was too slow. One network stalled the collection of the coverage, which was quadratic and is fixed. Four seeds broke other promises; [the chase](chase-fallback.md#code-rows-and-the-deadline) describes their fixes.
 
 ## Where it stands
 

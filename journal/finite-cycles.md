@@ -33,7 +33,26 @@ against 256 to 274 ms before (warm, on an overloaded machine).
 Accepting is not enough, since the plan has to close too. `TemplateTerms` applies the same rules to the planner's terms. Of 600
 accepted networks, 26 plans stayed limited without the rule for affixes, and 4 with it. All 600 answers equalled the reference.
 
-Not built: a case split on whether a separator lies in the value or in another argument. The shortest remaining refusals need
+## A second test, by the planner
+
+We guessed that the 632 needed more rules for text. But the planner closed 202 of the first 243 as they were. It follows whole
+rows, and so sees that a template's other argument is NULL by the second round, or that one column is used twice. The check therefore
+asks it before refusing: if the rewriting of each table on the cycles closes within 1 s, the values are finite, and so are the plans.
+
+| Check | Refused of 2,987 | Unbounded ones accepted, of 1,013 | Accepted, but a plan is limited |
+| --- | --- | --- | --- |
+| Symbolic text, then the planner | 91 | 0 | 7 of 2,896 |
+
+The planner closes none of the 91. The 7 pass the first test, and have not been traced. The proof covers all mappings that share a
+cycle of columns, so in a large network it can time out, and the cycle is refused as before. Two tests of refusal turned out to be finite,
+because the way back dropped the template's second argument.
+
+The first test stops at a cycle that only the planner accepted, and could miss that a new mapping makes it unbounded. It then repeats
+the proof with and without the new mapping.
+
+## Not built
+
+A case split on whether a separator lies in the value or in another argument. The shortest remaining refusals need
 it, as they build a text with one template and take it apart with another. The planner could not close those either.
 
 Wrong guesses: `FORMAT_TEXT('{}, {}', x, y)` against a copy was a test of refusal, but is NULL the second time.

@@ -117,3 +117,28 @@ The ratio is missed where it is bold. Without the added index, the ring is `part
 - Pushing the filter through `SPLIT_PART(x, '/', 1)` took the example's ratio at `aspace` from 2.8 to 2.3, which is within the noise.
   The column has no index, and each goal joins `atom`'s views again.
 - Not tried: evaluating the joins that a peer's goals share only once.
+
+### The causes, at the peers
+
+The goals stayed as they are. A trace of the SQL probes showed three faults in how a peer ran them. These are times of one peer's
+subquery in process, for the second set of rules without the added index, at load averages of 25 to 130 on 32 cores.
+
+| Cause | Fix | Before, after (ms) |
+| --- | --- | --- |
+| SQLite looked up each key of the view of holders by reading half the index on `lft`: 25 ms a key, against 0.1 s for the whole view. | A view whose lookup plan has a half-open range on a full index is scanned. | `atom`, acyclic: over 5,000, 400 to 600 |
+| That view was then scanned for each block of each goal. | `ScanIndex` keeps an unindexed table's rows for the task, from its second read on. | `atom`, ring: 2,000 to 4,800, about 1,100 |
+| A filter with over 64 KB of rows lost to a constant with one row, such as the role `creator`, which every letter refers to. | The filter gets a trial of 1 MB first. | `aspace`, ring: 400 to 1,000, 45 to 70 |
+
+Failed: hiding the view's column in a scalar subquery, `(SELECT id) IN (...)`. It gave the right plan, but 256 keys then took 1 s. That
+showed only on a cluster, whose first request has a small row limit and so small blocks.
+
+## Carrying the record
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| Who names a stored row's record? | The peer, as a column after the published ones | A value function of the cells: the planner assumes that a function of NULL is NULL. A digest is not, and a missing parent row is no monotone condition. |
+| How do other queries avoid its cost? | A second compiled graph, made on first use | One graph: a lookup row has twice the variants with records. |
+| Id, peer and URL | One text, which the three functions parse. `PARSE_TEXT` inverts, so only the owner looks for an id. | A column each |
+
+The planner and the reference evaluator agreed on 800 random networks in which every query without `UNION` selected a record. Not built: turning
+a condition on the id into a lookup of the key, and reading only the key's columns.

@@ -57,7 +57,7 @@ Seeds 0 to 599, planned without the reference evaluator, with 8 s for the search
 Of the 26 with data, 19 were found within the 1.2 s of a save. The six enumerated networks without data all have an attribute-value member whose
 person key groups by value. In the one that was traced, each attribute can come from the sender's or the recipient's rule, so a goal with k
 attributes has 2^k unfoldings, none of which contains another. No containment test helps there. They need goals with shared
-unions (nonrecursive Datalog), or an origin that chases its own rows through the cycle. Neither is built. Some of the rings without data
+unions (nonrecursive Datalog), or an origin that chases its own rows through the cycle. The second is now [built](chase-fallback.md). Some of the rings without data
 may be recursions that the chains miss.
 
 ## Two wrong answers that the random test found

@@ -15,6 +15,8 @@ import org.peerquery.logic.Subquery;
 import org.peerquery.rewrite.factor.FactoredGoal;
 import org.peerquery.rewrite.factor.GoalAssembler;
 import org.peerquery.rewrite.factor.GoalScreen;
+import org.peerquery.rewrite.term.GoalHalver;
+import org.peerquery.rewrite.unfold.GoalUnion;
 import org.peerquery.rewrite.unfold.Workspace;
 
 /**
@@ -69,7 +71,11 @@ final class LazySubquery implements PeerSubquery.Body {
         }
       }
     }
-    return assembled;
+    // A conversion of several optional cells multiplies their groups, which the search does not
+    // count.
+    return assembled.stream()
+        .flatMap(goal -> GoalHalver.splitGoal(goal, GoalUnion.MAX_PART_COUNT).stream())
+        .toList();
   }
 
   private long countAnchorAtoms(Goal goal) {

@@ -1,6 +1,7 @@
 package org.peerquery.rewrite;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.peerquery.rewrite.TestGoals.evaluateGoal;
 import static org.peerquery.rewrite.TestGoals.parseGoal;
 
@@ -10,8 +11,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.peerquery.logic.Goal;
+import org.peerquery.model.Deadline;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Row;
+import org.peerquery.rewrite.term.WorkMeter;
 import org.peerquery.rewrite.unfold.Workspace;
 import org.peerquery.sql.TestLayouts;
 
@@ -36,6 +39,17 @@ final class MinimizerTest {
   void reducesGoalToItsCore(String goal, String expectedSql) {
     assertThat(PlanPrinter.formatGoal(workspace.minimizeGoal(parseGoal(goal)), LAYOUT))
         .isEqualTo("SELECT DISTINCT " + expectedSql);
+  }
+
+  @Test
+  void expiredDeadlineEndsTheWorkWithoutAResult() {
+    Goal goal =
+        parseGoal(
+            "x: r(x,a) r(a,b) r(b,c) r(c,d) r(d,e) r(e,f) r(f,g) r(g,h) r(h,i) r(i,j) r(j,k) r(k,l) r(l,m) r(m,n)");
+    workspace.setDeadline(Deadline.afterMillis(0));
+
+    assertThatThrownBy(() -> workspace.minimizeGoal(goal))
+        .isInstanceOf(WorkMeter.DeadlineException.class);
   }
 
   @Test

@@ -85,9 +85,11 @@ public final class GoalMatcher {
                 deadline)
             .addRows();
       }
-    // Each path repeats most rows with fewer cells, which would multiply in a join across peers.
- return Rows.removeSubsumed(rows, () -> checkDeadline(deadline));
- } catch (LimitException e) { return null; }
+      // Each path repeats most rows with fewer cells, which would multiply in a join across peers.
+      return Rows.removeSubsumed(rows, () -> checkDeadline(deadline));
+    } catch (LimitException e) {
+      return null;
+    }
   }
 
   private void addRows() {
@@ -237,8 +239,14 @@ public final class GoalMatcher {
   }
 
   private void checkRowCount(long rowCount) {
-    if (rowCount > maxRowCount) { throw new LimitException(); } }
+    if (rowCount > maxRowCount) {
+      throw new LimitException();
+    }
+  }
 
- private static void checkDeadline(Deadline deadline) {
- if (deadline.isExpired()) { throw new LimitException(); } }
+  private static void checkDeadline(Deadline deadline) {
+    if (deadline.isExpired()) {
+      throw new LimitException();
+    }
+  }
 }

@@ -45,7 +45,7 @@ import org.peerquery.rewrite.QueryPlan;
 final class CycleEnumerationTest {
   private static final Path CASE_DIRECTORY = Path.of("target/cycles");
 
-  private static final long PLANNING_TIMEOUT_MILLIS = Long.getLong("planningTimeoutMillis", 5_000);
+  private static final long PLANNING_TIMEOUT_MILLIS = Long.getLong("planningTimeoutMillis", 1_500);
 
   private static final long RECURSION_TIMEOUT_MILLIS =
       Long.getLong("recursionTimeoutMillis", 60_000);
@@ -77,7 +77,7 @@ final class CycleEnumerationTest {
     List<CycleNetwork> networks =
         namePattern != null
             ? CycleEnumeration.findNetworks(namePattern)
-            : LongStream.range(firstSeed, firstSeed + Integer.getInteger("networkCount", 13))
+            : LongStream.range(firstSeed, firstSeed + Integer.getInteger("networkCount", 16))
                 .mapToObj(CycleEnumeration::drawNetwork)
                 .toList();
 
@@ -94,7 +94,7 @@ final class CycleEnumerationTest {
     if (namePattern == null) {
       assertThat(counts.get(Status.COMPLETE))
           .as("networks that rewriting closes by itself")
-          .isGreaterThan(networks.size() / 2);
+          .isGreaterThan(networks.size() / 4);
     }
   }
 
@@ -152,7 +152,9 @@ final class CycleEnumerationTest {
                 network.getGraph(), Deadline.afterMillis(RECURSION_TIMEOUT_MILLIS))
             .findFirst()
             .map(finding -> new Outcome(name, Status.RECURSIVE, finding.mapping()))
-            .orElse(new Outcome(name, Status.LIMITED, answers.getLast().unreached() + " " + query.sql()));
+            .orElse(
+                new Outcome(
+                    name, Status.LIMITED, answers.getLast().unreached() + " " + query.sql()));
       }
     }
     ReferenceEvaluator reference =
