@@ -51,6 +51,7 @@ public final class ServerSession implements Session {
   private Deadline digestExpiry = Deadline.afterMillis(0);
   private long schemaDigest;
   private long digestNanos;
+  private long digestStateId;
   private long transactionId;
   private boolean isHeld;
 
@@ -108,24 +109,29 @@ public final class ServerSession implements Session {
   @Override
   public long beginSnapshot(BooleanSupplier interruption) throws SQLException {
     Connection current = connection != null ? connection : openConnection();
-    if (digestExpiry.isExpired()) {
-      long startNanos = System.nanoTime();
-      restartTransaction();
-      schemaDigest = dialect.readSchemaDigest(current);
-      digestNanos = startNanos;
-      digestExpiry =
-          Deadline.afterMillis(
-              Math.max(
-                  MIN_DIGEST_INTERVAL_MILLIS,
-                  TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)
-                      * DIGEST_INTERVAL_FACTOR));
-    }
     isReadingRows = false;
+    if (digestExpiry.isExpired()) {
+      refreshDigest();
+    }
     hasUnvalidatedRows = false;
     readSet = null;
     current.setNetworkTimeout(Runnable::run, 0);
     watchdog = new StatementWatchdog(current, dialect, interruption);
     return schemaDigest;
+  }
+
+  /** A change of the schema is a commit, so a token that names the snapshot names its digest. */
+  private void refreshDigest() throws SQLException {
+    long startNanos = System.nanoTime();
+    restartTransaction();
+    if (tokenStateId == 0 || tokenStateId != digestStateId) {
+      schemaDigest = dialect.readSchemaDigest(getConnection());
+      digestStateId = tokenStateId;
+    }
+    digestNanos = startNanos;
+    long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    digestExpiry = Deadline.afterMillis(Math.max(MIN_DIGEST_INTERVAL_MILLIS, elapsedMillis * DIGEST_INTERVAL_FACTOR));
+    isReadingRows = !dialect.locksBeforeSnapshot();
   }
 
   @Override

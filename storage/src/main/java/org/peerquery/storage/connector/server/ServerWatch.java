@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * #MIN_READ_INTERVAL_NANOS} apart. That bounds the statements whatever the number of queries.
  */
 public final class ServerWatch implements StateWatch, AutoCloseable {
-  static final long MIN_READ_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+  private static final long MIN_READ_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1) / 30;
 
   /** The subqueries then run instead, where the circuit breaker sees a stalled server. */
   private static final long CHECK_TIMEOUT_MILLIS = 250;
