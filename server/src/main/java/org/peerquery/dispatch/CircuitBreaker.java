@@ -47,9 +47,6 @@ public final class CircuitBreaker implements SubqueryEvaluator {
   private static final double MIN_FAILURE_SHARE = 0.5;
   private static final double WINDOW_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  /** A query with more time than this has asked to wait for slow peers. */
-  private static final long MAX_SHORTENED_TIMEOUT_MILLIS = 10_000;
-
   private final SubqueryEvaluator delegate;
   private final LongSupplier nanoClock;
   private final List<TrackedBatch> pendingBatches = new ArrayList<>();
@@ -157,7 +154,7 @@ public final class CircuitBreaker implements SubqueryEvaluator {
       Task tracked = task;
       if (wasOpen
           && task.selection().snapshot() == null
-          && task.deadline().getRemainingMillis() <= MAX_SHORTENED_TIMEOUT_MILLIS) {
+          && !task.waitsForSlowPeers()) {
         shortenedIds.add(task.id());
         tracked =
             new Task(

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -23,15 +24,28 @@ import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
  * Runs single tasks that used up their time slice in the previous queue, and groups of tasks that
  * share a snapshot. Askers take turns, and a full queue drops a task of the asker that has the
  * most. Threads and connections exist only while there is work. Thread-safe.
+ *
+ * <p>Once a task has waited here until its deadline, the queue is <i>saturated</i>: while it has a
+ * backlog, it refuses new tasks at once, so that their queries need not wait for a failure.
  */
 final class FairQueue {
   private static final int MAX_QUEUED_TASKS = 256;
   private static final long IDLE_TIMEOUT_MILLIS = 10_000;
 
+  /** A task that waited less was cancelled, or had little time left. */
+  static final long MIN_STALL_MILLIS = 500;
+
+  static final long MIN_BACKLOG_MILLIS = 100;
+  private static final long SATURATION_MILLIS = 5000;
+
   /** Tasks for one snapshot, which stays open afterwards if {@code held} is not null. */
   private record Group(Batch batch, @Nullable HeldSnapshot held) {
     Task getFirstTask() {
       return batch.tasks().getFirst();
+    }
+
+    boolean hasWaited(long millis) {
+      return System.nanoTime() - batch.arrivalNanos() >= TimeUnit.MILLISECONDS.toNanos(millis);
     }
 
     void failTasks(UnreachedReason reason) {
@@ -54,6 +68,7 @@ final class FairQueue {
 
   private final Set<Thread> threads = new HashSet<>();
   private @Nullable Semaphore sharedPermits;
+  private Deadline saturationEnd = Deadline.afterMillis(0);
   private int queuedCount;
   private int idleThreadCount;
   private boolean closed;
@@ -119,8 +134,15 @@ final class FairQueue {
     for (ArrayDeque<Group> queue : queuesByAsker.values()) {
       queue.removeIf(queued -> queued.getFirstTask().deadline().isExpired() && expired.add(queued));
     }
+    queuesByAsker.values().removeIf(ArrayDeque::isEmpty);
+    queuedCount -= expired.size();
+    expired.forEach(this::recordExpiry);
+    if (shedsTask(group.getFirstTask())) {
+      saturationEnd = Deadline.afterMillis(SATURATION_MILLIS);
+      return group;
+    }
     queuesByAsker.computeIfAbsent(group.getFirstTask().asker(), _ -> new ArrayDeque<>()).add(group);
-    queuedCount += 1 - expired.size();
+    queuedCount++;
     Group refused = null;
     if (queuedCount > MAX_QUEUED_TASKS) {
       refused =
@@ -134,6 +156,21 @@ final class FairQueue {
     }
     notifyAll();
     return refused;
+  }
+
+  private void recordExpiry(Group group) {
+    if (group.getFirstTask().deadline().isExpired() && group.hasWaited(MIN_STALL_MILLIS)) {
+      saturationEnd = Deadline.afterMillis(SATURATION_MILLIS);
+    }
+  }
+
+  /** The backlog of a single asker keeps no other asker out, since they take turns. */
+  private boolean shedsTask(Task task) {
+    return !saturationEnd.isExpired()
+        && !task.waitsForSlowPeers()
+        && (queuesByAsker.size() > 1 || queuesByAsker.containsKey(task.asker()))
+        && queuesByAsker.values().stream()
+            .anyMatch(queue -> queue.getFirst().hasWaited(MIN_BACKLOG_MILLIS));
   }
 
   private void runTasks() {
@@ -215,6 +252,7 @@ final class FairQueue {
       queuesByAsker.put(first.getKey(), first.getValue());
     }
     queuedCount--;
+    recordExpiry(group);
     return group;
   }
 }

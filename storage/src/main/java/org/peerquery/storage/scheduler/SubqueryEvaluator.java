@@ -43,9 +43,16 @@ public interface SubqueryEvaluator {
       Selection selection,
       Deadline deadline,
       boolean reportsLookups) {
+    private static final long MAX_SHORTENED_TIMEOUT_MILLIS = 10_000;
+
     public Task(
         long id, String asker, EncodedSubquery subquery, Selection selection, Deadline deadline) {
       this(id, asker, subquery, selection, deadline, /* reportsLookups= */ false);
+    }
+
+    /** Returns whether the query has so much time left that it waits for a stalled member. */
+    public boolean waitsForSlowPeers() {
+      return deadline.getRemainingMillis() > MAX_SHORTENED_TIMEOUT_MILLIS;
     }
   }
 

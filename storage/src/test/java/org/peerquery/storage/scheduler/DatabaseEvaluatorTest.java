@@ -485,6 +485,43 @@ class DatabaseEvaluatorTest {
   }
 
   @Test
+  void saturatedQueueRefusesAtOnceUntilItsBacklogEnds() throws Exception {
+    FairQueue queue =
+        new FairQueue(
+            () -> new Worker(catalog, evaluator.getCounters(), 1 << 20),
+            evaluator.getCounters(),
+            1,
+            WorkBudget.UNLIMITED,
+            null);
+    Task blocker = createTask(selectAll(), NEVER_ENDING);
+    queue.submitTask(blocker, _ -> {});
+    CompletableFuture<SubqueryResult> expiring =
+        queueLookup(queue, "greedy", FairQueue.MIN_STALL_MILLIS);
+    CompletableFuture<SubqueryResult> waiting = queueLookup(queue, "greedy", 10_000);
+    Thread.sleep(FairQueue.MIN_STALL_MILLIS + FairQueue.MIN_BACKLOG_MILLIS);
+
+    assertThat(queueLookup(queue, "greedy", 10_000))
+        .isCompletedWithValueMatching(result -> result.failure() == UnreachedReason.OVERLOADED);
+    assertThat(expiring.join().failure()).isEqualTo(UnreachedReason.TIMEOUT);
+    CompletableFuture<SubqueryResult> otherAsker = queueLookup(queue, "modest", 10_000);
+    CompletableFuture<SubqueryResult> longTimeout = queueLookup(queue, "greedy", 60_000);
+    blocker.deadline().cancel();
+    assertThat(List.of(waiting, otherAsker, longTimeout))
+        .allMatch(result -> result.join().failure() == null);
+    assertThat(queueLookup(queue, "greedy", 10_000).join().failure()).isNull();
+    queue.closeQueue();
+  }
+
+  private CompletableFuture<SubqueryResult> queueLookup(
+      FairQueue queue, String asker, long timeoutMillis) {
+    CompletableFuture<SubqueryResult> result = new CompletableFuture<>();
+    queue.submitTask(
+        withDeadline(createTask(selectAll(), NAMES), asker, Deadline.afterMillis(timeoutMillis)),
+        completions -> result.complete(completions.getFirst().result()));
+    return result;
+  }
+
+  @Test
   void closingCompletesRunningTasks() {
     CompletableFuture<SubqueryResult> result =
         submitTask(evaluator, createTask(selectAll(), NEVER_ENDING));

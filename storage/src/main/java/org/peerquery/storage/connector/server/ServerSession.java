@@ -130,7 +130,9 @@ public final class ServerSession implements Session {
     }
     digestNanos = startNanos;
     long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-    digestExpiry = Deadline.afterMillis(Math.max(MIN_DIGEST_INTERVAL_MILLIS, elapsedMillis * DIGEST_INTERVAL_FACTOR));
+    digestExpiry =
+        Deadline.afterMillis(
+            Math.max(MIN_DIGEST_INTERVAL_MILLIS, elapsedMillis * DIGEST_INTERVAL_FACTOR));
     isReadingRows = !dialect.locksBeforeSnapshot();
   }
 
