@@ -36,6 +36,9 @@ import org.peerquery.storage.scheduler.WorkBudget;
 public final class ServerSession implements Session {
   private static final int MIN_DIGEST_INTERVAL_MILLIS = 1000;
 
+  /** The age at which the schema is hashed again although the server has had no commit. */
+  private static final long UNCHANGED_DIGEST_NANOS = TimeUnit.SECONDS.toNanos(4);
+
   /** Hashing the schema takes at most one part in this many of the time. */
   private static final int DIGEST_INTERVAL_FACTOR = 100;
 
@@ -51,7 +54,6 @@ public final class ServerSession implements Session {
   private Deadline digestExpiry = Deadline.afterMillis(0);
   private long schemaDigest;
   private long digestNanos;
-  private long digestStateId;
   private long transactionId;
   private boolean isHeld;
 
@@ -110,7 +112,7 @@ public final class ServerSession implements Session {
   public long beginSnapshot(BooleanSupplier interruption) throws SQLException {
     Connection current = connection != null ? connection : openConnection();
     isReadingRows = false;
-    if (digestExpiry.isExpired()) {
+    if (isDigestStale()) {
       refreshDigest();
     }
     hasUnvalidatedRows = false;
@@ -120,14 +122,19 @@ public final class ServerSession implements Session {
     return schemaDigest;
   }
 
-  /** A change of the schema is a commit, so a token that names the snapshot names its digest. */
+  /** A change of the schema is a commit, but in MariaDB a change of privileges is none. */
+  private boolean isDigestStale() {
+    ServerWatch.ServerVersion version = watch == null ? null : watch.findVersion();
+    return digestExpiry.isExpired()
+        && !(version != null
+            && digestNanos - version.startNanos() > 0
+            && System.nanoTime() - digestNanos < UNCHANGED_DIGEST_NANOS);
+  }
+
   private void refreshDigest() throws SQLException {
     long startNanos = System.nanoTime();
     restartTransaction();
-    if (tokenStateId == 0 || tokenStateId != digestStateId) {
-      schemaDigest = dialect.readSchemaDigest(getConnection());
-      digestStateId = tokenStateId;
-    }
+    schemaDigest = dialect.readSchemaDigest(getConnection());
     digestNanos = startNanos;
     long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
     digestExpiry =
@@ -379,6 +386,7 @@ public final class ServerSession implements Session {
     connection = opened;
     opened.setAutoCommit(false);
     digestExpiry = Deadline.afterMillis(0);
+    digestNanos = System.nanoTime() - UNCHANGED_DIGEST_NANOS;
     return opened;
   }
 
