@@ -152,9 +152,7 @@ public final class CircuitBreaker implements SubqueryEvaluator {
     /** Leaves the tasks of a shared snapshot alone, because each waits for the others. */
     Task trackTask(Task task) {
       Task tracked = task;
-      if (wasOpen
-          && task.selection().snapshot() == null
-          && !task.waitsForSlowPeers()) {
+      if (wasOpen && task.selection().snapshot() == null && !task.waitsForSlowPeers()) {
         shortenedIds.add(task.id());
         tracked =
             new Task(
