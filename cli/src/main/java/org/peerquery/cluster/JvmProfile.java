@@ -27,11 +27,11 @@ enum JvmProfile {
   VOTER("planning", JvmProfile.G1_OPTIONS + " -Xms64m -Xmx1g"),
   /**
    * Holds the compiled graph, its memos and the plan cache. A search allocates tens of megabytes,
-   * which only a generational collector frees cheaply.
+   * which only a young generation of several times that frees cheaply.
    */
   COORDINATOR(
       "planning",
-      JvmProfile.G1_OPTIONS + " -Xms128m -XX:MaxRAMPercentage=60 -XX:ErgoHeapSizeLimit=5g"),
+      JvmProfile.G1_OPTIONS + " -Xms256m -Xmn128m -XX:MaxRAMPercentage=60 -XX:ErgoHeapSizeLimit=5g"),
   /** Does every job, in a network that has no coordinator. */
   GENERAL("planning", JvmProfile.SERIAL_OPTIONS + " -XX:CICompilerCount=2 -Xms32m -Xmx2g");
 

@@ -1,5 +1,17 @@
 package org.peerquery.conformance;
 
+import java.util.Arrays;
+import org.peerquery.logic.Atom;
+import org.peerquery.logic.Conjunction;
+import org.peerquery.logic.EncodedSubquery;
+import org.peerquery.logic.Goal;
+import org.peerquery.logic.GoalCodec;
+import org.peerquery.logic.Output;
+import org.peerquery.logic.Subquery;
+import org.peerquery.logic.Term;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +28,8 @@ import org.peerquery.model.Deadline;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.storage.scheduler.SubqueryEvaluator;
 
-/** Calls the evaluators directly, and passes selections and results through their wire format. */
+/** Calls the evaluators directly, and passes selections and results through their wire format. It
+ * also asserts that a subquery has no row where an exact summary would have excluded it. */
 final class LocalDispatcher implements Dispatcher {
   private final Map<String, ? extends SubqueryEvaluator> evaluators;
 
@@ -50,27 +63,63 @@ final class LocalDispatcher implements Dispatcher {
         results.add(SubqueryResult.ofFailure(UnreachedReason.UNREACHABLE));
         continue;
       }
-      CompletableFuture<SubqueryResult> reply = new CompletableFuture<>();
-      evaluators
-          .get(subquery.peer())
-          .submitBatch(
-              List.of(
-                  new SubqueryEvaluator.Task(
-                      nextTaskId.incrementAndGet(),
-                      asker,
-                      subquery.subquery(),
-                      received,
-                      deadline)),
-              completions -> reply.complete(completions.getFirst().result()));
       SubqueryResult result =
-          reply
-              .completeOnTimeout(
-                  SubqueryResult.ofFailure(UnreachedReason.TIMEOUT),
-                  deadline.getRemainingMillis(),
-                  TimeUnit.MILLISECONDS)
-              .join();
+          evaluateSubquery(asker, subquery.peer(), subquery.subquery(), received, deadline);
+      if (!result.rows().isEmpty()) {
+        assertNotExcluded(subquery, received, deadline);
+      }
       results.add(SelectionCodec.decodeResult(SelectionCodec.encodeResult(result)));
     }
     return CompletableFuture.completedFuture(results);
+  }
+
+  private void assertNotExcluded(PeerSubquery subquery, Selection selection, Deadline deadline) {
+    long fingerprint = GoalCodec.decodeSubquery(subquery.subquery()).layoutFingerprint();
+    boolean isExcluded =
+        subquery.excludesFilters(
+            fingerprint,
+            selection.filters(),
+            (tableIndex, column, domain) -> {
+              SubqueryResult values =
+                  evaluateSubquery(
+                      subquery.peer(),
+                      subquery.peer(),
+                      encodeColumnScan(fingerprint, tableIndex, column),
+                      new Selection(List.of(), null, Integer.MAX_VALUE / 2),
+                      deadline);
+              return values.failure() == null
+                  && values.rows().stream().noneMatch(row -> domain.contains(row.get(0)));
+            });
+    assertThat(isExcluded).as("peer %s is excluded, but has rows", subquery.peer()).isFalse();
+  }
+
+  private static EncodedSubquery encodeColumnScan(long fingerprint, int tableIndex, int column) {
+    int[] variables = new int[column + 1];
+    Arrays.setAll(variables, index -> index == column ? 0 : Atom.UNUSED);
+    Conjunction required =
+        new Conjunction(
+            List.of(new Atom(tableIndex, variables, false)),
+            List.of(),
+            List.of(new Output(0, new Term.Variable(0))));
+    return GoalCodec.encodeSubquery(
+        new Subquery(fingerprint, List.of(new Goal(1, 1, required, List.of()))));
+  }
+
+  private SubqueryResult evaluateSubquery(
+      String asker, String peer, EncodedSubquery subquery, Selection selection, Deadline deadline) {
+    CompletableFuture<SubqueryResult> reply = new CompletableFuture<>();
+    evaluators
+        .get(peer)
+        .submitBatch(
+            List.of(
+                new SubqueryEvaluator.Task(
+                    nextTaskId.incrementAndGet(), asker, subquery, selection, deadline)),
+            completions -> reply.complete(completions.getFirst().result()));
+    return reply
+        .completeOnTimeout(
+            SubqueryResult.ofFailure(UnreachedReason.TIMEOUT),
+            deadline.getRemainingMillis(),
+            TimeUnit.MILLISECONDS)
+        .join();
   }
 }
