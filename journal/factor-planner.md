@@ -66,7 +66,7 @@ mean 156 to 62 ms, 10,600 to 8,000 rewritings, memos 647 to 242 MB. Plans on the
 
 ## What failed
 
-- Interning the join of a containment test's premises filled the heap with goals that were used once. `FactorList` memoizes the
+- Interning the join of a containment test's premises filled the heap with goals that were used once. The container memoizes the
   result under a list of ids, and joins only on a miss.
 - Assuming that derived rows respect primary keys, which is unsound, gained only 1.5 times. So self-joins are not the cause of
   what remains.
@@ -95,14 +95,7 @@ contains are real: 2 to 3 at a peer on the independent network, and 10 to 45 on 
 262,641 rewritings. Each is also a path in `covered` and a goal for the peer to run. **The target of 100 ms for a new query is
 missed, and at 800 peers of the hard generator most new queries do not finish planning within a timeout of 2 s.**
 
-Designs not yet tried, in the order of their expected gain:
-
-1. Send a peer its factors once, and the goals as combinations of them. Assembling and encoding goals is 27% of a warm plan.
-2. Keep for each peer the set of choices for each column, not their combinations, wherever they combine freely.
-3. Lift constraints on converted values into the conversions, as was done for outputs.
-4. Keep a plan across an edit when the edited mapping's results are contained in what its source already has. Today each edit
-   costs one warm search for each cached plan that is used again.
-5. Plan lazily: ask a relay which peers can match the bound values, and assemble subqueries for those alone.
+The figures above are for the rates that are now the profile `extreme`. [planner-speed.md](planner-speed.md) continues from here.
 
 ## On running clusters
 

@@ -31,7 +31,8 @@ enum JvmProfile {
    */
   COORDINATOR(
       "planning",
-      JvmProfile.G1_OPTIONS + " -Xms256m -Xmn128m -XX:MaxRAMPercentage=60 -XX:ErgoHeapSizeLimit=5g"),
+      JvmProfile.G1_OPTIONS
+          + " -Xms256m -Xmn128m -XX:MaxRAMPercentage=60 -XX:ErgoHeapSizeLimit=5g"),
   /** Does every job, in a network that has no coordinator. */
   GENERAL("planning", JvmProfile.SERIAL_OPTIONS + " -XX:CICompilerCount=2 -Xms32m -Xmx2g");
 

@@ -1,18 +1,9 @@
 package org.peerquery.conformance;
 
-import java.util.Arrays;
-import org.peerquery.logic.Atom;
-import org.peerquery.logic.Conjunction;
-import org.peerquery.logic.EncodedSubquery;
-import org.peerquery.logic.Goal;
-import org.peerquery.logic.GoalCodec;
-import org.peerquery.logic.Output;
-import org.peerquery.logic.Subquery;
-import org.peerquery.logic.Term;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -20,16 +11,26 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.peerquery.dispatch.Dispatcher;
+import org.peerquery.logic.Atom;
+import org.peerquery.logic.Conjunction;
+import org.peerquery.logic.EncodedSubquery;
+import org.peerquery.logic.Goal;
+import org.peerquery.logic.GoalCodec;
+import org.peerquery.logic.Output;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.SelectionCodec;
+import org.peerquery.logic.Subquery;
 import org.peerquery.logic.SubqueryResult;
+import org.peerquery.logic.Term;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.storage.scheduler.SubqueryEvaluator;
 
-/** Calls the evaluators directly, and passes selections and results through their wire format. It
- * also asserts that a subquery has no row where an exact summary would have excluded it. */
+/**
+ * Calls the evaluators directly, and passes selections and results through their wire format. It
+ * also asserts that a subquery has no row where an exact summary would have excluded it.
+ */
 final class LocalDispatcher implements Dispatcher {
   private final Map<String, ? extends SubqueryEvaluator> evaluators;
 
