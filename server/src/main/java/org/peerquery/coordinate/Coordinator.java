@@ -72,8 +72,14 @@ final class Coordinator implements AutoCloseable {
   /** Loads and compiles the current graph. Later versions are then compiled as they arrive. */
   CompletableFuture<?> compileCurrentGraph(Deadline deadline) {
     return graphs
-        .getCurrentGraph(deadline)
-        .thenAcceptAsync(graph -> getPipeline().prepareGraph(graph), workers);
+        .getCurrentView(deadline)
+        .thenAcceptAsync(
+            view -> {
+              // This starts to fetch the snapshots' summaries before the first query.
+              var _ = dispatcher.pinManifests(view.manifests());
+              getPipeline().prepareGraph(view.graph());
+            },
+            workers);
   }
 
   /**

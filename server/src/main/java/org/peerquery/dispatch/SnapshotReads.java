@@ -25,6 +25,9 @@ final class SnapshotReads {
 
   private static final int MIN_HEDGED_COUNT = 3;
 
+  /** A request for more rows is slow by itself, and its replica has just answered a probe. */
+  private static final int MAX_HEDGED_ROW_LIMIT = 1_024;
+
   private static final class Read {
     final int index;
     final Target target;
@@ -72,7 +75,9 @@ final class SnapshotReads {
 
   void startCalls() {
     sendReads(reads);
-    scheduleHedge(replicas.getHedgeDelayMillis());
+    if (dispatch.selection().rowLimit() <= MAX_HEDGED_ROW_LIMIT) {
+      scheduleHedge(replicas.getHedgeDelayMillis());
+    }
   }
 
   private void scheduleHedge(long delayMillis) {

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Timeout;
 import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.GoalCodec;
 import org.peerquery.logic.PeerSubquery;
+import org.peerquery.logic.Selection;
 import org.peerquery.logic.Subquery;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Deadline;
@@ -119,6 +120,15 @@ class SnapshotReadsTest {
   }
 
   @Test
+  void requestForManyRowsIsNotHedged() throws SQLException {
+    network.addSnapshot(OWNER_INDEX, OWNER, 1, (_, _) -> {});
+    NameSnapshot copy = addSnapshot(6, 1, "Kant");
+    assertThat(findName(pinSnapshot(1, "p6"), "Kant", 100_000, 500).failure())
+        .isEqualTo(UnreachedReason.TIMEOUT);
+    assertThat(copy.taskCount).hasValue(0);
+  }
+
+  @Test
   void replicaThatFailedLongestAgoIsPreferredUntilThePenaltyEnds() {
     ReplicaSelector selector = new ReplicaSelector();
     List.of("p7", OWNER, "p6").forEach(selector::recordFailure);
@@ -197,12 +207,17 @@ class SnapshotReadsTest {
   }
 
   private static SubqueryResult findName(Dispatcher dispatcher, String name) {
+    return findName(dispatcher, name, 256, 30_000);
+  }
+
+  private static SubqueryResult findName(
+      Dispatcher dispatcher, String name, int rowLimit, long timeoutMillis) {
     return dispatcher
         .dispatchSubqueries(
             TestNetwork.ASKER,
             List.of(new PeerSubquery(OWNER, SUBQUERY, List.of())),
-            Subqueries.selectValue(0, name),
-            Deadline.afterMillis(30_000))
+            new Selection(Subqueries.selectValue(0, name).filters(), null, rowLimit),
+            Deadline.afterMillis(timeoutMillis))
         .join()
         .getFirst();
   }
