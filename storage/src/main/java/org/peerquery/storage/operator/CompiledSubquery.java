@@ -90,7 +90,7 @@ public final class CompiledSubquery {
   }
 
   private int countParts(int[] goal) {
-    long partCount = merged.parts()[goal[0]].atoms().length + goal.length - 1;
+    long partCount = (long) merged.parts()[goal[0]].atoms().length + goal.length - 1;
     for (int index = 1; index < goal.length; index++) {
       for (int alternative : merged.groups()[goal[index]]) {
         partCount += merged.parts()[alternative].atoms().length;
