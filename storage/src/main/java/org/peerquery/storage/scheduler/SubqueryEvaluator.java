@@ -57,6 +57,8 @@ public interface SubqueryEvaluator {
   }
 
   /**
+   * The end of one task.
+   *
    * @param stateId names the committed state that {@code result} was read from, if any
    * @param lookups those that the task read, if it asked for them and they are small
    */
