@@ -31,6 +31,7 @@ With 1.1 s to plan, at load averages of 50 to 250 on 32 cores:
 | | Networks | Complete by rewriting | Complete with the chase | Partial |
 | --- | --- | --- | --- | --- |
 | All pairs, features and triples | 12,957 | 12,628 | 329 | 0 |
+| Seeds 0 to 599, half of them rings of up to six | 600 | 522 | 78 | 0 |
 
 A recursive cycle is complete too, if the data reach a fixpoint. On three running peers with 12,000 rows and a transitive rule, the first query took 1.7 s and 2.3 s of CPU. Later ones reuse
 the chase, but fetch and compare the rows again: 0.25 s.

@@ -132,6 +132,19 @@ subquery in process, for the second set of rules without the added index, at loa
 Failed: hiding the view's column in a scalar subquery, `(SELECT id) IN (...)`. It gave the right plan, but 256 keys then took 1 s. That
 showed only on a cluster, whose first request has a small row limit and so small blocks.
 
+On running clusters, with the same rules, one run each at a load average near 250. These are the CPU times of all four peers in ms, for the ring and the
+acyclic network. The later queries are five others, each for a year, after two that warm the JVMs.
+
+| Asked at | First query | Ratio | Later queries, sum | Ratio |
+| --- | --- | --- | --- | --- |
+| `aspace` | 8,770, 5,420 | **1.6** | 8,610, 5,660 | **1.52** |
+| `atom` | 7,670, 5,040 | **1.52** | 6,890, 3,760 | **1.8** |
+| `omeka` | 6,880, 3,730 | **1.8** | 3,800, 3,690 | 1.0 |
+| `koha` | 8,560, 4,780 | **1.8** | 6,380, 6,350 | 1.0 |
+
+Of the ring's 28 answers, 26 were complete and equal to the oracle's. Two timed out at `atom`, one of them after 2.4 s of CPU in all. All 28 of the acyclic
+network were complete. The ratio is still missed where it is bold: each further goal at `atom` joins six tables again for rows that the first already found.
+
 ## Carrying the record
 
 | Question | Choice | Rejected |
