@@ -17,7 +17,7 @@ following ones 0.3 to 0.9 s. On 30 peers a coordinator held 235 to 325 MiB.
 | **Rendezvous hash, with spill** | Plans stay cached at the first choice. An asker with 8 queries there sends the next to its second choice, which needs no extra message. A coordinator that has more plans in progress than cores, or is warming up, declines at once, unless the asker was refused in the last 3 s. |
 | Hedge a slow request. Not built. | The transport already fails a request to a silent peer after 450 ms. A hedge cannot tell a dead coordinator from a slow query, so it would double the load just when the network is slow. |
 
-The spill threshold of 8 is reasoned, not tuned: 200 queries a second at 100 ms keep 20 in flight, which spreads a hub over
+[Distance, delay and busy askers](coordinator-choice.md) were added later. The spill threshold of 8 is reasoned, not tuned: 200 queries a second at 100 ms keep 20 in flight, which spreads a hub over
 three coordinators. Among many coordinators it was later lowered: see [real-machines.md](real-machines.md).
 
 ## Threads

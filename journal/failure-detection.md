@@ -59,3 +59,23 @@ grows by four times the delay of any late pong, and that allowance halves every 
 above and did not prevent it, probably because an asker that pings rarely has no samples.
 
 A live peer whose event loop gets no CPU for the whole limit is still indistinguishable from a paused one.
+
+## Flapping members
+
+With three members cut off for 2 s in every 4, everyone's p99 was 4 s. The guess was the shared allowance. Ten transports in one process, three of them
+paused in that rhythm, with a request to each every 10 ms, showed another cause. Two runs each:
+
+| Build | Until the three have answered or failed: p99, slowest | A fourth peer that pauses once: slowest |
+| --- | --- | --- |
+| Before | 1,468 and 1,509 ms; 1,590 and 1,604 ms | 513, 510 ms |
+| After | 454 and 447 ms; 561 and 498 ms | 490, 455 ms |
+
+Each outage ended the connection, so each began within the next one's first 2 s, where the limit is 1.5 s. A peer with two outages in 30 s now loses that allowance.
+
+The shared allowance did not rise in this test, but two ways to raise it were found by reading, and closed:
+
+- A repeated SYN made the handshake's round trip look like 1 or 2 s, which entered the limit three times. The kernel's estimate is used now.
+- A pong after an outage counted as load. Silences of a second or more, and all of a flapping peer's, no longer do.
+
+Neither was measured, since pausing a thread loses no packet. Requiring a quarter of all connections to be late was rejected: on one
+saturated machine only some are late at a time, and the others need the allowance before their turn.

@@ -120,3 +120,17 @@ ms had given terms 5 and 6 without it. One run each.
   plans are cached by version. It refuses until `peer recover` has moved past all numbers that it knows.
 - **Finding the voters.** A chain of signed directories would need no trust in ordinary members, but every voter would
   have to keep it for ever. A majority of those who answer was chosen instead.
+
+## Seen on running peers
+
+| Case | Result |
+| --- | --- |
+| `peer recover` among 16 stopped members; again after the 11 ordinary ones started | Refused after 31 s with their names; done in 2.9 s |
+| The four former voters then start without the new one | 503, and no replica starts. With the new voter, the answer is complete. |
+| 100,000 edits on five voters, one paused for 20,000 of them, then a restart of all | The log peaked at 6.9 MB, and all five had version 100,001. |
+| Two of four voters paused during a change | `outcome_unknown`, and the other two kept their version |
+| A join while each voter has 16 stalled uploads of 1 MiB from non-members | Done in 2.6 s |
+| Two members are expelled | The relays' channels fell from 10 to 8. |
+| 300 queries at a peer whose address space has no room for another thread | All complete, despite 602 logged warnings of failed starts; so were the next 300. |
+
+A summary that is rejected for lack of memory and requested again is covered only by `PredictionTest`.
