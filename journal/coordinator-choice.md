@@ -1,0 +1,57 @@
+# Choosing a coordinator
+
+## Problem
+
+An asker went to the first coordinator of a [rendezvous hash](coordinators.md) of its name, until it had 8 queries there. That ignored three things:
+
+- **Skew.** Under Zipf's law the busiest of 800 askers sends 14% of all queries, as much as one of seven coordinators should get.
+- **Distance.** A coordinator at another site costs a round trip.
+- **Slowness.** A coordinator that still answered pings kept its askers, however late its replies were.
+
+## Options
+
+| Option | Finding |
+| --- | --- |
+| Hash the asker and the SQL text, always | Not built. Each of 800 askers would need a TLS connection to each coordinator. |
+| **Hash the SQL text among as many coordinators as the asker's rate warrants** | Chosen. Each text stays in one plan cache, and quiet askers keep one connection. |
+| Rank by the latency of the asker's own queries | Not built. Queries differ a hundredfold in cost, and a quiet asker has few samples. |
+| Let coordinators exchange their load, and decline | Not built. A decline costs a round trip on the very link that is slow. |
+| **Each reply carries the coordinator's mean wait and its own service time** | Chosen. Both the wait and the unexplained transit time are near zero when all is well, so no comparison with others is needed. |
+| **Distance from a TCP handshake** | Chosen. It needs no TLS, and the kernel's estimate excludes the asker's own load. It does not see past a proxy; the transit time does. |
+
+An untried coordinator counts as no faster once two have been measured. Otherwise each asker of an overloaded network would shake hands with all.
+The thresholds are reasoned, not tuned.
+
+## Balance
+
+The real ranking, without a network: 800 askers, 400 queries a second, seven coordinators, 100 equally frequent texts for each busy asker, and
+100 random sets of names. Spilling is left out. An even share is 57 a second.
+
+| Rule | Busiest: median, worst | Idlest: median |
+| --- | --- | --- |
+| The asker's name alone | 100, 141 | 31 |
+| With the spread of busy askers | 65, 73 | 50 |
+
+## On a cluster
+
+24 peers of the simple generator, three coordinators, 30 queries a second and a timeout of 2 s. The builds ran side by side, twice, at a load average of
+300 to 450 on 32 cores. Only large differences mean anything. The builds also differ in [the transport](large-messages.md).
+
+| Case | Before | After |
+| --- | --- | --- |
+| Steady: queries at each coordinator | 130, 350, 91; the same | 192, 229, 199; 292, 129, 191 |
+| Steady: p99 | 144, 251 ms | 199, 403 ms |
+| One coordinator is paused for 150 ms in every 200: its share | 16%, 17% | 8%, 12% |
+| The same: p99 | 439, 573 ms | 342, 428 ms |
+| The busiest gets almost no CPU: complete answers of 982 | 127, 276 | 909, 928 |
+| The same: responses later than the timeout plus 250 ms | 30, 18 | 0, 0 |
+| The first 15 s of a cold cluster: complete answers of 401, with a third run | 178, 260, 5 | 90, 150, 206 |
+| The same: late responses | 37, 5, 133 | 92, 29, 5 |
+
+The starved coordinator is a member too, so some answers stay partial. The steady p99 was worse in both runs. More coordinators then plan a busy asker's shapes, which
+may be the cause. Distance has unit tests only.
+
+## Warm-up
+
+A starting coordinator now plans the queries that it declines, instead of samples, so it fills its caches for the askers that will come. Its warm-up queries are no
+longer logged. The cold rows above show no gain from this: two runs of three were worse. A restart under load was not measured on a machine quiet enough to tell.
