@@ -45,3 +45,12 @@ a second, the wait applied to most snapshots. So after a wait that times out, re
 The JDK now reads the status, including the change time that shows a replacement with equal size and modification time,
 and the file headers. `fcntl` stays native. The JDK can test a lock only by taking it, which can fail a writer, and its
 locks belong to the process, so any of SQLite's unlocks would release them.
+
+## A log that outlived its session
+
+Each session remembered by itself that its lock may have kept a log. If another session still held a lock when it closed, or foiled its
+checkpoint, nobody applied the log. Closing an evaluator also returned while its batch and filter threads could still open the file.
+The sessions of a file now share that record, and whichever releases the last lock applies the log. Closing waits for the threads, and
+up to 100 ms for a program that is closing at the same moment.
+
+A log still stays if the member's own checkpoint wrote the file during our read. That cannot be told from a replacement, to which the log must not be applied.

@@ -114,7 +114,10 @@ class ServerTokenTest extends ServerEngineFixture {
         Jdbc.executeSql(holder, "DO RELEASE_LOCK('occupied')");
         waitUntil(
             "two snapshots have one state id",
-            () -> readStateId(evaluator, lookup) == readStateId(evaluator, lookup));
+            () -> {
+long firstId = readStateId(evaluator, lookup);
+return readStateId(evaluator, lookup) == firstId;
+});
       }
     }
   }

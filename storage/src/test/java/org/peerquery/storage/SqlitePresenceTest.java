@@ -134,7 +134,7 @@ class SqlitePresenceTest {
             createTask(catalog.getLayout(), selectAll(), createGoal(List.of(createAtom(0, 0)), 0));
         readTitles();
         Thread reader = Thread.ofPlatform().start(() -> readUntilFailure(task));
-        LockSupport.parkNanos(round % 20 * 100_000);
+        LockSupport.parkNanos(round % 20 * 100_000L);
         writer.close();
         evaluator.close();
         assertThat(directory).isDirectoryNotContaining("glob:**.db-*");
