@@ -37,6 +37,8 @@ final class FilterBuilder {
   /** What a filter saves a subquery without rows, as {@link WorkBudget} counts work. */
   private static final long LOOKUP_WORK_NANOS = 30_000;
 
+  private static final long SERVER_LOOKUP_WORK_NANOS = 300_000;
+
   private static final int MAX_TRACKED_COLUMNS = 256;
   private static final long BUILD_TIMEOUT_MILLIS = 60_000;
   private static final long BUILD_WORK_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -177,7 +179,7 @@ final class FilterBuilder {
     candidate.lookupCount = 0;
     candidate.requiredLookupCount =
         (succeeded ? MIN_LOOKUPS_BEFORE_BUILD : candidate.requiredLookupCount)
-            + workNanos / LOOKUP_WORK_NANOS;
+            + workNanos / (Catalog.isEmbedded(catalog.getConfig()) ? LOOKUP_WORK_NANOS : SERVER_LOOKUP_WORK_NANOS);
     thread = null;
   }
 
