@@ -13,7 +13,7 @@ for each figure, at a load average of 55 to 190 on 32 cores. Every answer was co
 | No token | 1,047; 142 | 590; 67 |
 | Token, read at most 40 times a second | 50 and 52; 17 and 21 | |
 | At most 30 times a second; in PostgreSQL, no hash of an unchanged schema | 34; 15 | 48; 25 |
-FINAL_ROW
+| The schema hashed every 4 s without a commit, on both (load average over 300) | 38; 17 | 41; 19 |
 
 One or two lookups a second pass the Bloom filter falsely, and each takes a transaction of about seven statements.
 
@@ -65,11 +65,14 @@ A `REVOKE` changes no InnoDB table. The schema's hash notices it, within about 5
 Another application's commits end the state too. Three rules keep them from causing endless builds:
 
 - A state gets a summary only if it began before the schema was last hashed and is still current afterwards. That also ties the schema to it.
-- A filter needs as many lookups in one state as on SQLite.
+- A filter is rebuilt only once the lookups in one state have cost as much as its last build.
 - Builds take at most 1% of the time, after a first 3 s.
 
 With about 15 commits a second in another database, no filter was built, and the member got 172 and 189 statements a second through
-[batching](server-statements.md). BUILD_ROW
+[batching](server-statements.md). With a commit every 12 s, two filters were built in 70 s, and the member got 174. The 1% is
+wall time, so on that starved machine the filter was mostly absent.
+
+The second rule first used SQLite's cost of a lookup, 30 µs. The filter was then never rebuilt between commits 6 s apart; a server's lookup costs ten times as much.
 
 ## Checks on a connection of their own
 

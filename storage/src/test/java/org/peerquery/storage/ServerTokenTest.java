@@ -115,9 +115,9 @@ class ServerTokenTest extends ServerEngineFixture {
         waitUntil(
             "two snapshots have one state id",
             () -> {
-long firstId = readStateId(evaluator, lookup);
-return readStateId(evaluator, lookup) == firstId;
-});
+              long firstId = readStateId(evaluator, lookup);
+              return readStateId(evaluator, lookup) == firstId;
+            });
       }
     }
   }

@@ -179,7 +179,10 @@ final class FilterBuilder {
     candidate.lookupCount = 0;
     candidate.requiredLookupCount =
         (succeeded ? MIN_LOOKUPS_BEFORE_BUILD : candidate.requiredLookupCount)
-            + workNanos / (Catalog.isEmbedded(catalog.getConfig()) ? LOOKUP_WORK_NANOS : SERVER_LOOKUP_WORK_NANOS);
+            + workNanos
+                / (Catalog.isEmbedded(catalog.getConfig())
+                    ? LOOKUP_WORK_NANOS
+                    : SERVER_LOOKUP_WORK_NANOS);
     thread = null;
   }
 
