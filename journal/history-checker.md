@@ -321,6 +321,53 @@ have three kinds. They have not been repeated on an idle machine.
 At `cc70f38`, on 8 cores with no other work, all four phases at 120 s each had no violation and no event without a cause: 25,442
 queries, 19 faults and 178 saved edits.
 
+## Snapshots
+
+This extension was written from the documented promises, by a model that had written none of the snapshot code.
+
+| Promise | Check |
+| --- | --- |
+| A snapshot is one committed state, with all that was committed before the request | The rows lie between those at the request and at the response of the publish. Maintenance changes both tables at once. |
+| Queries never touch the database | A later commit must be invisible, and no write explains an unreached snapshot member. |
+| Every later query uses the publish or a later one, also with `version` | Data versions of answers and of publishes |
+| A publish survives crashes, and a lost disk while a listed mirror keeps it | A member may be unreached only if it and all listed mirrors have a fault or have lost their files. |
+| After 503 a publish may take effect, until a later one is acknowledged | The upper bound is the query itself, until that later one. |
+| A data version fixes every snapshot | Lookups with one data version must agree on the letters that the bounds leave open. |
+| No withdrawn row or departed member returns | The bounds, and no row of a member between its leave and its join |
+| Mirrors erase withdrawn rows | A search of their files for the shelfmarks |
+| A change of `publish` takes effect with its publish | The response tells the mode, and the bounds follow it. |
+| A restored member refreshes only after a publish on command | The upper bound is the restore. |
+
+Not checked: that a layout changes only with a publish, the time in `GET /v1/peers/NAME`, and a power loss that drops unsynced writes. A
+limit on file sizes stands in for a full disk, so writes fail with `EFBIG` and not `ENOSPC`.
+
+Recording each member's own refreshes was rejected, since only the system under test could report them. Most members therefore have `refresh: manual`, for which
+the bounds are equal unless a commit overlaps the publish.
+
+**Planted faults.** In a build in which one member acknowledged its previous snapshot for 30% of its publishes, and one mirror deleted no file, a run
+of 30 s without other faults reported 19 answers with missing rows, all of that member, and that mirror. It reported nothing else.
+
+**A wrong expectation.** The first run reported `layout_changed` for queries with `version` from a time when the member was live. Its columns were
+the same, but a layout also tells which are indexed. That is now an accepted cause.
+
+**Runs** of `bench/check-history`, on a 32-core machine whose load average was 100 to 500 from other work. A restart took 10 to 30 s.
+
+| Members | Seed, peers | Phases, seconds of each | Commit | Answers | Complete | Acknowledged publishes | Violations of 1, 2, 3 or 5 | Of 4 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Mixed | 2, 16 | `snapshots faults databases`, 110 | after `9a93af2` | 19,864 | 17,880 | 1,174 | 0 | 96 |
+| Mixed | 4, 12 | `snapshots`, 200 | `847332b` | 9,676 | 4,776 | 716 | 0 | 175 |
+| Live | 5, 12 | all four, 60 | `847332b` | 10,426 | 8,152 | | 0 | 1,212 |
+| Mixed | 6, 12 | `databases caches snapshots faults`, 80 | `fd561d9` | 19,559 | 15,071 | 1,007 | 0 | 1,803 |
+| Live | 7, 12 | all four, 70 | `fd561d9` | 13,895 | 9,612 | | 0 | 2,171 |
+
+Nearly all violations of promise 4 are timeouts and refusals without a recorded fault, which such a load causes by itself. So these runs show nothing about
+promise 4, and need a repetition on an idle machine. Two findings were not traced:
+
+1. **A brief lock fails lookups.** With seeds 5 and 7, a live member with a rollback journal gave `database_error` to two queries each, during
+   a commit of 100 to 180 ms and with over a second of their timeout left. The suspect is `Worker.waitForSnapshot`, which waits for half of
+   the first task's remaining time, after which the whole batch fails.
+2. **A publish took 19 s** with seed 6, while its owner found one mirror silent and two voters were paused in turn.
+
 ## The enumeration of cycles
 
 With the same shelfmarks and identifiers at all peers, a sample of 200 networks did not finish in 280 s. The time went to the
