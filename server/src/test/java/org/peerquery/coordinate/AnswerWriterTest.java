@@ -231,11 +231,11 @@ final class AnswerWriterTest {
                   roots.get(0), createGoalPlan(ASKER, stepCount, List.of(derivation)),
                   roots.get(1), createGoalPlan(ASKER, stepCount, List.of()),
                   roots.get(2), createGoalPlan(prefix.peer(), stepCount, List.of())));
+      List<UnreachedReason> reasons = List.of(UnreachedReason.values());
       double unreachedShare = random.nextInt(3) / 2.0;
       for (String peer : Coverage.collectCoverage(plan).getPeers()) {
         if (random.nextDouble() < unreachedShare) {
-          unreached.put(
-              peer, UnreachedReason.values()[random.nextInt(UnreachedReason.values().length)]);
+          unreached.put(peer, reasons.get(random.nextInt(reasons.size())));
         }
       }
     }

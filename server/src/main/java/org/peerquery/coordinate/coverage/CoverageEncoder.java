@@ -23,7 +23,10 @@ public final class CoverageEncoder {
   private static final int NO_CHILD = ROOT;
 
   private final NameIndex names;
-  private Map<MappingPath, Integer> nodesByStep = Map.of();
+
+  /** The nodes of the steps of one use, whose paths have one start. */
+  private IdentityHashMap<MappingPath, Integer> nodesByStep = new IdentityHashMap<>();
+
   private int nodeCount = 1;
 
   /** For each node, its code in the message without the flags that give the tree's shape. */
@@ -51,7 +54,7 @@ public final class CoverageEncoder {
   }
 
   private void addUse(RootUse use) {
-    nodesByStep = new IdentityHashMap<>();
+    nodesByStep = new IdentityHashMap<>(0);
     int start = findNode(ROOT, use.prefix());
     nodesByStep = new IdentityHashMap<>(4 * use.plan().subqueries().size());
     for (PeerSubquery subquery : use.plan().subqueries()) {

@@ -28,7 +28,7 @@ public final class CoverageWriter {
   private final PathTree tree;
   private final PathFormat format;
   private final byte[] @Nullable [] reasons;
-  private long maxLength = UNREACHED.length + COVERED.length + "]}".length();
+  private long maxLength = (long) UNREACHED.length + COVERED.length + "]}".length();
 
   /** How a path appears in {@code paths}. */
   interface PathFormat {
@@ -110,7 +110,7 @@ public final class CoverageWriter {
     if (tree.firstPaths[peer] == NO_NODE) {
       return 0;
     }
-    long length = PEER.length + names.getPeerLength(peer) + PATHS.length + "]}".length();
+    long length = (long) PEER.length + names.getPeerLength(peer) + PATHS.length + "]}".length();
     for (int node = tree.firstPaths[peer]; node != NO_NODE; node = tree.nextPaths[node]) {
       length += format.measurePath(node) + 1;
     }
