@@ -1,5 +1,7 @@
 # Predicting results at the relay
 
+The summaries have since moved to the coordinators; see [routing](routing.md).
+
 ## Problem
 
 At 800 peers and 400 queries/s, ordinary peers took 34 ms of CPU a query, although most subqueries have no rows. Each peer
