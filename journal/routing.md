@@ -30,7 +30,7 @@ A summary's id includes the layout's fingerprint. The state id alone would confi
 ## Measurements
 
 All runs shared 24 cores with other work, at load averages of 100 to 500. In several, the cluster got one or two cores and refused
-queries. **The counts below are usable. The CPU times are rough, and no comparison of latency is.** Nothing here ran at 800 peers.
+queries. **The counts below are usable. The CPU times are rough, and only runs at the same time compare latencies.** Nothing here ran at 800 peers.
 No checked answer had a wrong or missing row. Every run of the independent workload had some responses after their deadline.
 
 ### Screening alone, live members
@@ -68,7 +68,15 @@ Three clusters of 66 snapshot members then ran at the same time, at 60 queries/s
 | Without the relay's cache | 35% | 36% | 90% |
 | Without screening | 99% | 67% | 14% |
 
-Hedging, detours, the avoidance of a slow relay, and the shortening of lists were not measured alone. Tests show that they work.
+Hedging was measured on two clusters at the same time: 40 members of the simple generator with two mirrors, two of them 300 ms late, at 30 queries/s
+for 40 s. All 1,216 answers of each were complete.
+
+| Hedging | p50 | p99 |
+| --- | --- | --- |
+| Off | 90 ms | 786 ms |
+| On | 38 ms | 253 ms |
+
+Detours, the avoidance of a slow relay, and the shortening of lists were not measured alone. Tests show that they work.
 
 ### A wrong guess about the hard generator
 
