@@ -31,7 +31,7 @@ A summary's id includes the layout's fingerprint. The state id alone would confi
 
 All runs shared 24 cores with other work, at load averages of 100 to 500. In several, the cluster got one or two cores and refused
 queries. **The counts below are usable. The CPU times are rough, and only runs at the same time compare latencies.** Nothing here ran at 800 peers.
-No checked answer had a wrong or missing row. Every run of the independent workload had some responses after their deadline.
+No checked answer had a wrong or missing row. Every `peak` run of the independent workload had some responses after their deadline.
 
 ### Screening alone, live members
 
@@ -95,6 +95,8 @@ subqueries there, so none was built.
 - A detour was dropped by the failures of calls that had left before it was found. Under load there always is one, so no detour would have lasted.
   Only later calls count now.
 - Every request for all rows of one peer would have been hedged, because it is alone in its dispatch and takes over 30 ms. Only small requests are now.
+
+The independent `churn` workload, with 40 live peers and 13 outages, had no violation in 2,564 responses.
 
 The history checker ran on `d9324cd` with 16 live peers on three engines, for 40 s in each of the phases `caches`, `faults` and `databases`.
 It found no violation of promises 1 to 3 in 6,812 answers. It failed promise 4 for seven answers that listed healthy peers with `timeout`. All seven

@@ -21,6 +21,8 @@ final class Detours {
   /** Sends summary checks. */
   interface Prober {
     /**
+     * Checks each of {@code peers} through {@code relay}.
+     *
      * @param relay null for each peer's usual route
      * @param listener receives each peer that was reached, or not, in time
      */

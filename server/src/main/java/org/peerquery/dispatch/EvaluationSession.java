@@ -4,7 +4,6 @@ import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.UnreachedReason;
@@ -26,7 +25,7 @@ final class EvaluationSession extends CallSession {
   private final Consumer<List<SubqueryEvaluator.Completion>> completionListener =
       this::handleCompletions;
   private final SnapshotSource snapshots;
-  private final Map<SubqueryEvaluator, List<SubqueryEvaluator.Task>> batches =
+  private final IdentityHashMap<SubqueryEvaluator, List<SubqueryEvaluator.Task>> batches =
       new IdentityHashMap<>(2);
 
   EvaluationSession(

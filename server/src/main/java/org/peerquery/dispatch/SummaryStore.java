@@ -139,7 +139,7 @@ final class SummaryStore {
    */
   void updateMembers(AddressBook addressBook, boolean isCoordinator) {
     prefetches = isCoordinator;
-    for (Entry entry : entries.values()) {
+    for (Entry entry : List.copyOf(entries.values())) {
       if (addressBook.findMember(entry.peer) == null) {
         entries.remove(entry.peer);
         replaceSummary(entry, null);
