@@ -59,7 +59,7 @@ the other one; `JoinPlan` now refuses that.
 | --- | --- |
 | A dictionary of distinct values in memory, for patterns | Large files and servers would still need the SQL route, and each commit drops it. |
 | Relays send only the bind values that pass a peer's filter | An earlier prototype halved the peers' CPU with it (25.9 to 13.5 ms/s). It needs a selection for each peer, and is still open. |
-| Relays cache index lookups, and evaluate subqueries on them | That prototype: 10.4 to 7.1 ms/s at the peers, and 21% more at the relay. Still open. |
+| Relays cache index lookups, and evaluate subqueries on them | That prototype: 10.4 to 7.1 ms/s at the peers, and 21% more at the relay. Since built: [shared-lookups.md](shared-lookups.md). |
 | Larger Bloom filters | Noise in that prototype. |
 
 What remains at a peer is proportional to goals times records: each goal converts and joins each record again. Fewer goals, or

@@ -25,7 +25,7 @@ public final class Messages {
   /** The newest revision of subqueries and selections that this release understands. */
   private static final int REVISION = 0;
 
-  /** Bounds the stack. It admits the deepest term, and the messages around it. */
+  /** Bounds the stack. */
   private static final int MAX_NESTING_DEPTH = 160;
 
   private Messages() {}
