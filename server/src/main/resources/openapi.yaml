@@ -566,8 +566,9 @@ components:
             properties:
               kind:
                 type: string
-                enum: [stamped_literal, local_comparison, unfilled_lookup, round_trip, ambiguous_template, recursive_cycle, ambiguous_key, record_keys, unbounded_cycle, broken_mapping]
-              mapping: {type: string}
+                enum: [stamped_literal, local_comparison, unfilled_lookup, blocked_relay, undeclared_key, round_trip, merged_records, mismatched_key, accepted, not_checked, ambiguous_template, recursive_cycle, ambiguous_key, record_keys, unbounded_cycle, broken_mapping]
+              mapping: {type: string, description: Empty for `not_checked`}
+              suspects: {type: array, items: {type: string}, description: 'The mappings that together cause it, the most suspect first'}
               message: {type: string}
     History:
       type: object

@@ -22,6 +22,12 @@ public interface GraphValidator {
       MappingGraph graph, String name, Supplier<@Nullable Mapping> previousVersion);
 
   /**
+   * Checks the {@code defaults} of {@code peer} that differ from those of {@code previousLayout},
+   * as {@link #checkEdit} checks a mapping, and returns the warnings.
+   */
+  List<String> checkDefaults(MappingGraph graph, String peer, Layout previousLayout);
+
+  /**
    * Returns the problem of some of the {@code mappings} that {@link #checkMappings} would refuse,
    * by name. It is empty only if there is none.
    */

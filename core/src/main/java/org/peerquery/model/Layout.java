@@ -1,5 +1,6 @@
 package org.peerquery.model;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +74,41 @@ public record Layout(List<Table> tables) {
       }
     }
     return false;
+  }
+
+  /**
+   * Returns this layout with the defaults that the columns of the same names have in {@code other}.
+   */
+  public Layout copyDefaults(Layout other) {
+    List<Table> copies = new ArrayList<>();
+    for (Table table : tables) {
+      List<Column> columns = new ArrayList<>();
+      for (Column column : table.columns()) {
+        ColumnId id = other.findColumn(table.name(), column.name());
+        Column original = id == null ? null : other.getColumn(id);
+        columns.add(
+            new Column(
+                column.name(),
+                column.type(),
+                column.local(),
+                column.unique(),
+                column.indexUse(),
+                column.referencedTable(),
+                column.referencedColumn(),
+                column.peerScoped(),
+                (original != null && original.type() == column.type() ? original : column)
+                    .defaultValue()));
+      }
+      copies.add(
+          new Table(
+              table.name(),
+              columns,
+              table.primaryKey(),
+              table.recordColumns(),
+              table.codeRows(),
+              table.linkTemplate()));
+    }
+    return new Layout(copies);
   }
 
   /**

@@ -154,4 +154,12 @@ public final class Values {
     }
     return left.length() - right.length();
   }
+
+  /** Returns {@code value} as SQL writes it. */
+  public static String formatLiteral(Object value) {
+    String text = formatValue(value);
+    return value instanceof String || value instanceof LocalDate
+        ? "'" + text.replace("'", "''") + "'"
+        : text;
+  }
 }

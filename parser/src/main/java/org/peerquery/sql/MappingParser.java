@@ -6,8 +6,12 @@ import static org.peerquery.sql.SqlErrors.createUnsupported;
 import static org.peerquery.sql.SqlErrors.quoteExcerpt;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import net.sf.jsqlparser.statement.insert.Insert;
@@ -29,6 +33,10 @@ public final class MappingParser {
   private static final String SETTINGS =
       "SET JOIN SCOPE NETWORK; and either SET KEYS BY VALUE; or SET KEYS BY ROW;";
 
+  private static final Pattern ACCEPT_COMMENT =
+      Pattern.compile("(?i)--\\h*+accept\\h*+:\\h*+(\\w{1,40}(?:\\h*+,\\h*+\\w{1,40}){0,8})");
+  private static final int MAX_ERROR_COUNT = 20;
+
   /** The names of the peers that a mapping links. */
   public record Endpoints(String source, String target) {}
 
@@ -43,7 +51,7 @@ public final class MappingParser {
   public static Mapping parseMapping(
       String name, String sql, Function<String, @Nullable Layout> layouts) {
     try {
-      return compileMapping(name, new SqlLexer(sql), layouts);
+      return compileMapping(name, sql, layouts);
     } catch (PeerQueryException e) {
       throw createMappingError("mapping '" + name + "', ", e);
     }
@@ -147,7 +155,8 @@ public final class MappingParser {
   }
 
   private static Mapping compileMapping(
-      String name, SqlLexer lexer, Function<String, @Nullable Layout> layouts) {
+      String name, String sql, Function<String, @Nullable Layout> layouts) {
+    SqlLexer lexer = new SqlLexer(sql);
     Header header = readHeader(lexer);
     Endpoints endpoints = findEndpoints(header.firstRule());
     int firstLine = header.firstRule().getLine();
@@ -164,14 +173,30 @@ public final class MappingParser {
             requireLayout(layouts, endpoints.source(), firstLine),
             requireLayout(layouts, endpoints.target(), firstLine));
     List<Rule> rules = new ArrayList<>();
+    List<PeerQueryException> errors = new ArrayList<>();
     for (SqlStatement statement = header.firstRule();
-        statement != null;
-        statement = lexer.readStatement()) {
-      rules.addAll(compileStatement(statement, endpoints, binder));
+        statement != null && errors.size() < MAX_ERROR_COUNT;
+        statement = readNextStatement(lexer, errors)) {
+      try {
+        rules.addAll(compileStatement(statement, endpoints, binder));
+      } catch (PeerQueryException e) {
+        if (e.getCode() == ErrorCode.TOO_LARGE) {
+          throw e;
+        }
+        errors.add(e);
+      }
       if (rules.size() > SqlLimits.MAX_RULES) {
         throw createLimitExceeded(
             statement.getLine(), "the number of rules", SqlLimits.MAX_RULES, "split the mapping");
       }
+    }
+    if (!errors.isEmpty()) {
+      throw new PeerQueryException(
+          errors.getFirst().getCode(),
+          errors.stream()
+              .map(PeerQueryException::getMessage)
+              .collect(Collectors.joining("\nmapping '" + name + "', ")),
+          errors.getFirst());
     }
     return new Mapping(
         name,
@@ -179,7 +204,28 @@ public final class MappingParser {
         endpoints.target(),
         header.networkScope(),
         header.keyMode(),
-        rules);
+        rules,
+        readAcceptedKinds(sql));
+  }
+
+  private static Set<String> readAcceptedKinds(String sql) {
+    return ACCEPT_COMMENT
+        .matcher(sql)
+        .results()
+        .flatMap(match -> Arrays.stream(match.group(1).split(",", -1)))
+        .map(kind -> kind.strip().toLowerCase(Locale.ROOT))
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns null at the end, and after an error that hides where the next statement starts. */
+  private static @Nullable SqlStatement readNextStatement(
+      SqlLexer lexer, List<PeerQueryException> errors) {
+    try {
+      return lexer.readStatement();
+    } catch (PeerQueryException e) {
+      errors.add(e);
+      return null;
+    }
   }
 
   private static Layout requireLayout(

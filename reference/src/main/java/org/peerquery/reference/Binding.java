@@ -1,7 +1,6 @@
 package org.peerquery.reference;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -15,7 +14,7 @@ import org.peerquery.model.Row;
  * values.
  */
 public final class Binding {
-  /** Declared in ascending order, so that AND is the minimum and OR the maximum. */
+
   private enum Truth {
     FALSE,
     UNKNOWN,
@@ -92,16 +91,8 @@ public final class Binding {
 
   private Truth evaluateCondition(Condition condition) {
     return switch (condition) {
-      case Condition.And and ->
-          and.operands().stream()
-              .map(this::evaluateCondition)
-              .min(Comparator.naturalOrder())
-              .orElse(Truth.TRUE);
-      case Condition.Or or ->
-          or.operands().stream()
-              .map(this::evaluateCondition)
-              .max(Comparator.naturalOrder())
-              .orElse(Truth.FALSE);
+      case Condition.And and -> combineOperands(and.operands(), Truth.TRUE, Truth.FALSE);
+      case Condition.Or or -> combineOperands(or.operands(), Truth.FALSE, Truth.TRUE);
       case Condition.Not not ->
           switch (evaluateCondition(not.operand())) {
             case TRUE -> Truth.FALSE;
@@ -110,8 +101,9 @@ public final class Binding {
           };
       case Condition.NotNull notNull -> toTruth(evaluateExpression(notNull.operand()) != null);
       case Condition.Equal equal -> {
-        List<Object> sides = evaluateAll(List.of(equal.left(), equal.right()));
-        yield sides == null ? Truth.UNKNOWN : toTruth(sides.get(0).equals(sides.get(1)));
+        Object left = evaluateExpression(equal.left());
+        Object right = evaluateExpression(equal.right());
+        yield left == null || right == null ? Truth.UNKNOWN : toTruth(left.equals(right));
       }
       case Condition.In in -> testValue(in.operand(), in.values()::contains);
       case Condition.Like like ->
@@ -121,6 +113,18 @@ public final class Binding {
       case Condition.Compare compare ->
           testValue(compare.operand(), value -> testComparison(value, compare));
     };
+  }
+
+  private Truth combineOperands(List<Condition> operands, Truth neutral, Truth decisive) {
+    Truth result = neutral;
+    for (Condition operand : operands) {
+      Truth truth = evaluateCondition(operand);
+      if (truth == decisive) {
+        return decisive;
+      }
+      result = truth == Truth.UNKNOWN ? truth : result;
+    }
+    return result;
   }
 
   private Truth testValue(Expression operand, Predicate<Object> predicate) {

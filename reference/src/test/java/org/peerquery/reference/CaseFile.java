@@ -37,7 +37,22 @@ public record CaseFile(
     @Nullable String comment,
     SortedMap<String, Peer> peers,
     SortedMap<String, String> mappings,
-    List<CaseQuery> queries) {
+    List<CaseQuery> queries,
+    @Nullable Refusal refusal) {
+  /**
+   * The first refusal when the mappings are saved in order. Without {@code mapping}, of any one.
+   */
+  public record Refusal(@Nullable String mapping, String kind) {}
+
+  public CaseFile(
+      String name,
+      @Nullable String comment,
+      SortedMap<String, Peer> peers,
+      SortedMap<String, String> mappings,
+      List<CaseQuery> queries) {
+    this(name, comment, peers, mappings, queries, null);
+  }
+
   private static final Path CASE_DIRECTORY = Path.of(System.getProperty("cases", "testing/cases"));
   private static final Pattern ORDER_BY = Pattern.compile("(?i)\\bORDER\\s+BY\\b");
 

@@ -16,6 +16,7 @@ import org.peerquery.dispatch.Dispatcher;
 import org.peerquery.dispatch.PinnedDispatcher;
 import org.peerquery.lint.Finding;
 import org.peerquery.lint.MappingChecker;
+import org.peerquery.lint.sample.RowSource;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Json;
@@ -60,6 +61,7 @@ public final class CheckService {
   private final GraphSource graphs;
   private final Dispatcher dispatcher;
   private final Catalog catalog;
+  private final RowSource rows;
 
   /** A check waits for counts, possibly from this peer, so each has permits of its own. */
   private final Semaphore checkPermits = new Semaphore(MAX_CONCURRENT_TASKS);
@@ -71,7 +73,9 @@ public final class CheckService {
       AddressBook addressBook,
       GraphSource graphs,
       Dispatcher dispatcher,
-      Catalog catalog) {
+      Catalog catalog,
+      RowSource rows) {
+    this.rows = rows;
     this.transport = transport;
     this.addressBook = addressBook;
     this.graphs = graphs;
@@ -84,8 +88,10 @@ public final class CheckService {
       AddressBook addressBook,
       GraphSource graphs,
       Dispatcher dispatcher,
-      Catalog catalog) {
-    CheckService service = new CheckService(transport, addressBook, graphs, dispatcher, catalog);
+      Catalog catalog,
+      RowSource rows) {
+    CheckService service =
+        new CheckService(transport, addressBook, graphs, dispatcher, catalog, rows);
     transport.registerRequestHandler(
         CHECK_MAPPING,
         request -> startTask(service.checkPermits, () -> service.handleMappingCheck(request)));
@@ -157,7 +163,7 @@ public final class CheckService {
                 request.sender(),
                 rowLimit,
                 sampleDeadline)
-            .checkMapping(view.graph(), check.getName(), check.getSql(), request.deadline()));
+            .checkMapping(view.graph(), check.getName(), check.getSql(), rows, request.deadline()));
   }
 
   private byte[] handleNetworkCheck(Message request) {
@@ -169,7 +175,7 @@ public final class CheckService {
         new NetworkReport(
             graph.version(),
             graph.mappings().size() + graph.brokenMappings().size(),
-            MappingChecker.checkNetwork(graph, request.deadline()),
+            MappingChecker.checkNetwork(graph, rows, request.deadline()),
             peer,
             tables));
   }

@@ -13,7 +13,7 @@ import org.peerquery.dispatch.Dispatcher;
 import org.peerquery.dryrun.MappingReport.ColumnReport;
 import org.peerquery.dryrun.MappingReport.RuleReport;
 import org.peerquery.lint.MappingChecker;
-import org.peerquery.lint.Selects;
+import org.peerquery.lint.sample.RowSource;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Expression;
@@ -30,6 +30,7 @@ import org.peerquery.model.Rule;
 import org.peerquery.model.Select;
 import org.peerquery.model.Table;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.model.Values;
 import org.peerquery.reach.TableReach;
 import org.peerquery.reference.Binding;
 import org.peerquery.reference.Key;
@@ -74,7 +75,8 @@ final class DryRun {
   }
 
   /** Fails as saving {@code sql} under {@code name} in {@code graph} would. */
-  MappingReport checkMapping(MappingGraph graph, String name, String sql, Deadline reportDeadline) {
+  MappingReport checkMapping(
+      MappingGraph graph, String name, String sql, RowSource rows, Deadline reportDeadline) {
     NameCheck.checkName("mapping", name);
     Mapping mapping = MappingParser.parseMapping(name, sql, peer -> graph.layouts().get(peer));
     NavigableMap<String, Mapping> mappings = new TreeMap<>(graph.mappings());
@@ -90,8 +92,8 @@ final class DryRun {
     }
     MappingGraph edited =
         new MappingGraph(graph.version(), graph.layouts(), mappings, graph.brokenMappings());
-    MappingChecker.refuseMistakes(edited, name, () -> replaced);
-    List<String> warnings = MappingChecker.checkMapping(edited, name);
+    List<String> warnings =
+        MappingChecker.checkEdit(edited, name, replaced, rows).requireAccepted();
     return new MappingReport(
         graph.version(),
         mapping.source(),
@@ -161,7 +163,7 @@ final class DryRun {
             inputs.stream()
                 .map(binding::evaluateExpression)
                 .filter(Objects::nonNull)
-                .map(Selects::formatLiteral)
+                .map(Values::formatLiteral)
                 .toList();
         if (!inputs.isEmpty() && values.size() == inputs.size()) {
           lostExample = lostCount++ == 0 ? String.join(", ", values) : lostExample;

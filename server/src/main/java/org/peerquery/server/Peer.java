@@ -18,7 +18,9 @@ import org.peerquery.dispatch.Dispatcher;
 import org.peerquery.dispatch.Dispatchers;
 import org.peerquery.dispatch.LoopbackEvaluator;
 import org.peerquery.dryrun.CheckService;
+import org.peerquery.dryrun.DispatchedRows;
 import org.peerquery.lint.LintGraphValidator;
+import org.peerquery.lint.sample.RowSource;
 import org.peerquery.mirror.MirrorService;
 import org.peerquery.mirror.MirrorSettings;
 import org.peerquery.model.Deadline;
@@ -79,9 +81,16 @@ public final class Peer implements AutoCloseable {
       EventLoopGroup eventLoops = addEventLoops(1);
       Identity identity = Identity.loadFile(state.getIdentityFile());
       NettyTransport transport = addComponent(new NettyTransport(identity, members, eventLoops));
+      // The registry checks edits with rows that it reads through the dispatcher.
+      CompletableFuture<RowSource> sampleRows = new CompletableFuture<>();
       registry =
           addComponent(
-              new RegistryNode(members, identity, new LintGraphValidator(), transport, eventLoops));
+              new RegistryNode(
+                  members,
+                  identity,
+                  new LintGraphValidator(sampleRows::join, (_, _) -> {}),
+                  transport,
+                  eventLoops));
       LayoutSource layoutSource = awaitCatalog(catalogOpening);
       Catalog catalog = layoutSource.getCatalog();
       EvaluatorCounters evaluatorCounters = new EvaluatorCounters();
@@ -119,6 +128,7 @@ public final class Peer implements AutoCloseable {
       Dispatcher dispatcher =
           Dispatchers.startDispatcher(
               dispatchMode, transport, members, breaker, mirrors::findSnapshot);
+      sampleRows.complete(new DispatchedRows(settings.name(), dispatcher, registry));
       QueryRouter router =
           addComponent(QueryRouter.startRouter(transport, members, registry, dispatcher));
       publisher = new RegistryPublisher(registry, settings, layoutSource, eventLoops.next());
@@ -133,7 +143,8 @@ public final class Peer implements AutoCloseable {
       CheckRoutes.addRoutes(
           routes,
           registry,
-          CheckService.startService(transport, members, registry, dispatcher, catalog));
+          CheckService.startService(
+              transport, members, registry, dispatcher, catalog, sampleRows.join()));
       new LayoutRoutes(catalog, publisher).addRoutes(routes);
       PublishRoutes.addRoutes(routes, snapshotPublisher);
       ConsoleRoutes.addRoutes(routes, catalog.getConfig().searches());

@@ -27,6 +27,9 @@ final class RegistryPublisher {
   private static final long MIN_RETRY_MILLIS = 50;
   private static final long MAX_RETRY_MILLIS = 2000;
 
+  /** Refused {@code defaults} stay refused until someone repairs a mapping. */
+  private static final long REFUSAL_RETRY_MILLIS = 30_000;
+
   private final Registry registry;
   private final PeerSettings settings;
   private final LayoutSource source;
@@ -148,7 +151,11 @@ final class RegistryPublisher {
           String.valueOf(failure));
     }
     lastErrorCode = code;
-    var _ = executor.schedule(this::sendChanges, retryMillis, TimeUnit.MILLISECONDS);
+    var _ =
+        executor.schedule(
+            this::sendChanges,
+            code == ErrorCode.INVALID_MAPPING ? REFUSAL_RETRY_MILLIS : retryMillis,
+            TimeUnit.MILLISECONDS);
     retryMillis = Math.min(MAX_RETRY_MILLIS, 2 * retryMillis);
   }
 }

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.peerquery.cluster.RoleCounts;
 import org.peerquery.cluster.TestCluster;
 import org.peerquery.lint.MappingChecker;
+import org.peerquery.lint.sample.RowSource;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.Json;
 import org.peerquery.model.Row;
@@ -54,9 +55,12 @@ final class CatalogsExampleTest {
 
   @Test
   void networkCheckFindsNothing() throws Exception {
+    NetworkData network = NetworkData.loadNetwork(ring);
     assertThat(
             MappingChecker.checkNetwork(
-                NetworkData.loadNetwork(ring).graph(), Deadline.afterMillis(60_000)))
+                network.graph(),
+                RowSource.ofRows(network.readStoredRows()),
+                Deadline.afterMillis(60_000)))
         .isEmpty();
   }
 

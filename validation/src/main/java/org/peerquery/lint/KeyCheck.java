@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.keys.KeyClassifier;
@@ -13,7 +12,6 @@ import org.peerquery.keys.KeyUse;
 import org.peerquery.keys.MappingKey;
 import org.peerquery.model.Condition;
 import org.peerquery.model.Conditions;
-import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Expression;
 import org.peerquery.model.Expression.ColumnRef;
 import org.peerquery.model.Expressions;
@@ -21,7 +19,6 @@ import org.peerquery.model.KeyMode;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Mapping;
 import org.peerquery.model.MappingGraph;
-import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Rule;
 import org.peerquery.model.Select;
 
@@ -29,21 +26,16 @@ import org.peerquery.model.Select;
 final class KeyCheck {
   private KeyCheck() {}
 
-  /** Refuses an ambiguous key of {@code mapping}, unless its previous version had that one too. */
-  static void refuseAmbiguousKeys(
-      Mapping mapping, MappingGraph graph, Supplier<@Nullable Mapping> previousVersion) {
+  /** Returns the ambiguous keys of {@code mapping} that {@code previous} did not have. */
+  static List<Finding> findNewAmbiguousKeys(
+      Mapping mapping, MappingGraph graph, @Nullable Mapping previous) {
     List<MappingKey> keys = new ArrayList<>(listAmbiguousKeys(mapping, graph));
-    Mapping previous = keys.isEmpty() ? null : previousVersion.get();
-    if (previous != null && previous.source().equals(mapping.source())) {
+    if (!keys.isEmpty() && previous != null && previous.source().equals(mapping.source())) {
       for (MappingKey accepted : listAmbiguousKeys(previous, graph)) {
         keys.removeIf(key -> key.getDescription().equals(accepted.getDescription()));
       }
     }
-    if (!keys.isEmpty()) {
-      throw new PeerQueryException(
-          ErrorCode.INVALID_MAPPING,
-          "ambiguous_key: " + describeAmbiguousKey(mapping, keys.getFirst()).message());
-    }
+    return keys.stream().map(key -> describeAmbiguousKey(mapping, key)).toList();
   }
 
   /**
@@ -93,7 +85,7 @@ final class KeyCheck {
         Finding.Kind.AMBIGUOUS_KEY,
         mapping.name(),
         key.getLine(),
-        "several rules make the "
+        "ambiguous_key: several rules make the "
             + key.getDescription()
             + " from shared columns that are no key of "
             + mapping.source()

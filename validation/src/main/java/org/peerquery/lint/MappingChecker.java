@@ -1,32 +1,36 @@
 package org.peerquery.lint;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.lint.sample.Conflict;
+import org.peerquery.lint.sample.RowSource;
+import org.peerquery.lint.sample.SampleCheck;
 import org.peerquery.model.BrokenMapping;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
+import org.peerquery.model.Layout;
 import org.peerquery.model.Mapping;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.model.PeerQueryException;
 
 /**
- * Checks mappings for cycles that must be refused and for likely mistakes. The results depend only
- * on the arguments, except that the search for recursive cycles has a timeout. Thread-safe.
+ * Checks mappings for mistakes that refuse them and for likely ones. The results depend only on the
+ * arguments, unless a search reaches its timeout. Thread-safe; the methods that read rows block.
  */
 public final class MappingChecker {
   private static final int MAX_WARNING_COUNT = 50;
-  private static final long MAX_RECURSION_SEARCH_MILLIS = 10_000;
+  private static final long MAX_SEARCH_MILLIS = 10_000;
+  private static final long SAMPLE_TIMEOUT_MILLIS = 6_000;
 
   private MappingChecker() {}
 
@@ -54,41 +58,111 @@ public final class MappingChecker {
   }
 
   /**
-   * Refuses the mapping {@code name} in {@code graph} as {@link #checkCycles} does, or if it has an
-   * ambiguous key or closes a recursive cycle that the version from {@code previousVersion}, which
-   * gives null for a new mapping, did not have.
-   *
-   * @throws PeerQueryException {@code INVALID_MAPPING}, naming the key or cycle and the remedy
+   * Checks the mapping {@code name}, which {@code graph} already holds. A mistake that the graph
+   * had with {@code previous}, which is null for a new mapping, is no error.
    */
-  public static void refuseMistakes(
-      MappingGraph graph, String name, Supplier<@Nullable Mapping> previousVersion) {
+  public static Verdict checkEdit(
+      MappingGraph graph, String name, @Nullable Mapping previous, RowSource rows) {
     Mapping mapping = Objects.requireNonNull(graph.mappings().get(name), name);
-    KeyCheck.refuseAmbiguousKeys(mapping, graph, previousVersion);
+    List<Finding> errors = new ArrayList<>(KeyCheck.findNewAmbiguousKeys(mapping, graph, previous));
+    List<Finding> unboundedCycles = findUnboundedCycles(graph, Set.of(name));
+    unboundedCycles.stream().limit(1).forEach(errors::add);
     // A value that changes in each round looks like a recursion too, and has another remedy.
-    checkCycles(graph, Set.of(name));
-    RecursionCheck.refuseRecursion(mapping, graph, previousVersion);
+    CompletableFuture<List<Finding>> recursion =
+        unboundedCycles.isEmpty()
+            ? CompletableFuture.supplyAsync(
+                () -> RecursionCheck.findNewRecursion(mapping, graph, previous),
+                task -> Thread.ofPlatform().name("recursion-check").daemon().start(task))
+            : CompletableFuture.completedFuture(List.of());
+    SortedMap<String, Mapping> earlier = new TreeMap<>(graph.mappings());
+    earlier.compute(name, (_, _) -> previous);
+    Verdict samples =
+        checkSamples(
+            graph,
+            new MappingGraph(graph.version(), graph.layouts(), earlier, graph.brokenMappings()),
+            List.of(mapping),
+            rows);
+    Set<String> warnings = new LinkedHashSet<>(samples.warnings());
+    listRuleWarnings(mapping, graph).forEach(finding -> warnings.add(finding.message()));
+    errors.addAll(recursion.join());
+    errors.addAll(samples.errors());
+    return new Verdict(errors, limitWarnings(warnings));
   }
 
   /**
-   * Returns the warnings for saving the mapping {@code name}, which {@code graph} already holds.
-   * They include those that it newly causes in the mappings that read its target.
+   * Checks the {@code defaults} of {@code peer} that differ from those of {@code previousLayout}.
    */
-  public static List<String> checkMapping(MappingGraph graph, String name) {
-    Mapping mapping = Objects.requireNonNull(graph.mappings().get(name), name);
-    GraphIndex index = GraphIndex.getIndex(graph);
-    Set<String> warnings = new LinkedHashSet<>();
-    Consumer<Finding> addWarning = finding -> warnings.add(finding.message());
-    checkRules(mapping, graph, index).forEach(addWarning);
-    checkRoundTrips(mapping, graph, index, true).forEach(addWarning);
-    BitSet filledBefore = index.findTablesFilledWithout(mapping);
-    BitSet filledNow = index.getFilledTables(mapping.target());
-    for (Mapping reader :
-        filledBefore.equals(filledNow) ? List.<Mapping>of() : index.getOutgoing(mapping.target())) {
-      List<Finding> earlier = RuleChecks.checkPassThrough(reader, graph, filledBefore);
-      RuleChecks.checkPassThrough(reader, graph, filledNow).stream()
-          .filter(finding -> !earlier.contains(finding))
-          .forEach(addWarning);
+  public static Verdict checkDefaults(
+      MappingGraph graph, String peer, Layout previousLayout, RowSource rows) {
+    Layout layout = graph.getLayout(peer);
+    Layout reverted = layout.copyDefaults(previousLayout);
+    if (reverted.equals(layout)) {
+      return new Verdict(List.of(), List.of());
     }
+    SortedMap<String, Layout> layouts = new TreeMap<>(graph.layouts());
+    layouts.put(peer, reverted);
+    Verdict samples =
+        checkSamples(
+            graph,
+            new MappingGraph(graph.version(), layouts, graph.mappings(), graph.brokenMappings()),
+            GraphIndex.getIndex(graph).getIncoming(peer),
+            rows);
+    return new Verdict(
+        samples.errors().stream()
+            .map(
+                error ->
+                    new Finding(
+                        error.kind(),
+                        error.mapping(),
+                        "the changed 'defaults' of peer '"
+                            + peer
+                            + "' are refused; restore them, or make the mappings carry or filter that column: "
+                            + error.message(),
+                        error.suspects()))
+            .toList(),
+        samples.warnings());
+  }
+
+  private static Verdict checkSamples(
+      MappingGraph graph, MappingGraph previous, List<Mapping> mappings, RowSource rows) {
+    Deadline deadline = Deadline.afterMillis(SAMPLE_TIMEOUT_MILLIS);
+    SampleCheck check = new SampleCheck(graph, previous, rows, deadline);
+    List<Finding> errors = new ArrayList<>();
+    List<String> warnings = new ArrayList<>();
+    for (int index = 0;
+        index < mappings.size() && errors.isEmpty() && !deadline.isExpired();
+        index++) {
+      for (Conflict conflict : check.findConflicts(mappings.get(index))) {
+        Finding finding = SampleFindings.createFinding(mappings.get(index).name(), conflict);
+        if (SampleFindings.refusesChange(conflict)) {
+          errors.add(finding);
+        } else {
+          warnings.add(finding.message());
+        }
+      }
+    }
+    warnings.addAll(SampleFindings.describeGaps(check, deadline));
+    return new Verdict(errors, warnings);
+  }
+
+  /** Includes the warnings that {@code mapping} newly causes in those that read its target. */
+  private static List<Finding> listRuleWarnings(Mapping mapping, MappingGraph graph) {
+    GraphIndex index = GraphIndex.getIndex(graph);
+    List<Finding> findings = new ArrayList<>(checkRules(mapping, graph, index));
+    List<Mapping> incoming = index.getIncoming(mapping.target());
+    List<Mapping> others =
+        incoming.stream().filter(each -> !each.name().equals(mapping.name())).toList();
+    for (Mapping reader : index.getOutgoing(mapping.target())) {
+      List<Finding> caused = new ArrayList<>(RuleChecks.checkPassThrough(reader, graph, incoming));
+      if (!caused.isEmpty()) {
+        caused.removeAll(RuleChecks.checkPassThrough(reader, graph, others));
+      }
+      findings.addAll(caused);
+    }
+    return findings;
+  }
+
+  private static List<String> limitWarnings(Set<String> warnings) {
     return warnings.size() <= MAX_WARNING_COUNT
         ? List.copyOf(warnings)
         : Stream.concat(
@@ -104,7 +178,7 @@ public final class MappingChecker {
    *
    * @throws PeerQueryException {@code DEADLINE_EXCEEDED}, rather than an incomplete list
    */
-  public static List<Finding> checkNetwork(MappingGraph graph, Deadline deadline) {
+  public static List<Finding> checkNetwork(MappingGraph graph, RowSource rows, Deadline deadline) {
     ColumnGraph columns = new ColumnGraph(graph);
     GraphIndex index = GraphIndex.getIndex(graph);
     Set<Finding> findings = new LinkedHashSet<>(CycleCheck.findUnboundedCycles(columns, _ -> true));
@@ -128,13 +202,16 @@ public final class MappingChecker {
       }
       findings.addAll(checkRules(mapping, graph, index));
       findings.addAll(KeyCheck.checkKeys(mapping, graph, index));
-      findings.addAll(checkRoundTrips(mapping, graph, index, false));
+      findings.addAll(SampleFindings.listAcceptances(mapping, /* areEffective= */ true));
     }
-    long remainingMillis = deadline.getRemainingMillis();
-    long searchMillis = Math.min(remainingMillis / 3, MAX_RECURSION_SEARCH_MILLIS);
-    streamRecursiveCycles(graph, deadline.shortenBy(remainingMillis - searchMillis))
-        .forEach(findings::add);
+    streamRecursiveCycles(graph, createSearchDeadline(deadline)).forEach(findings::add);
+    findings.addAll(SampleFindings.checkNetwork(graph, rows, createSearchDeadline(deadline)));
     return findings.stream().sorted(Comparator.comparing(Finding::mapping)).toList();
+  }
+
+  private static Deadline createSearchDeadline(Deadline deadline) {
+    long remainingMillis = deadline.getRemainingMillis();
+    return deadline.shortenBy(remainingMillis - Math.min(remainingMillis / 3, MAX_SEARCH_MILLIS));
   }
 
   /** Lazily finds the cycles on which each round can link more records, as far as time allows. */
@@ -147,38 +224,11 @@ public final class MappingChecker {
   }
 
   private static List<Finding> checkRules(Mapping mapping, MappingGraph graph, GraphIndex index) {
-    return Stream.concat(
-            RuleChecks.checkPassThrough(mapping, graph, index.getFilledTables(mapping.source()))
-                .stream(),
-            RuleChecks.checkTemplates(mapping).stream())
+    return Stream.of(
+            RuleChecks.checkPassThrough(mapping, graph, index.getIncoming(mapping.source())),
+            RuleChecks.checkTemplates(mapping),
+            SampleFindings.listAcceptances(mapping, /* areEffective= */ false))
+        .flatMap(List::stream)
         .toList();
-  }
-
-  /**
-   * Reports the first faulty cycle through {@code mapping}.
-   *
-   * @param fromEveryPeer whether probes also start at the other peers of the cycle, whose rules may
-   *     accept values that this mapping's probes lack
-   */
-  private static List<Finding> checkRoundTrips(
-      Mapping mapping, MappingGraph graph, GraphIndex index, boolean fromEveryPeer) {
-    for (List<Mapping> cycle : RoundTripCheck.listCycles(mapping, index)) {
-      List<Mapping> rotated = new ArrayList<>(cycle);
-      for (int start = 0; start < (fromEveryPeer ? cycle.size() : 1); start++) {
-        List<String> problems = RoundTripCheck.findProblems(rotated, graph);
-        if (!problems.isEmpty()) {
-          return problems.stream()
-              .map(
-                  problem ->
-                      new Finding(
-                          Finding.Kind.ROUND_TRIP,
-                          mapping.name(),
-                          "mapping '" + mapping.name() + "': " + problem))
-              .toList();
-        }
-        Collections.rotate(rotated, -1);
-      }
-    }
-    return List.of();
   }
 }

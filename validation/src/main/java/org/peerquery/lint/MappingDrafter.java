@@ -18,6 +18,7 @@ import org.peerquery.model.Layout;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Table;
 import org.peerquery.model.ValueType;
+import org.peerquery.model.Values;
 
 /**
  * Drafts a mapping from the names in two layouts. The draft compiles as it is; its guesses need a
@@ -159,7 +160,7 @@ public final class MappingDrafter {
   }
 
   private @Nullable String draftHolder(Table from, Column column) {
-    String name = Selects.formatLiteral(sourcePeer);
+    String name = Values.formatLiteral(sourcePeer);
     if (!column.local()) {
       return column.type() == ValueType.TEXT ? name : null;
     }
@@ -191,7 +192,7 @@ public final class MappingDrafter {
   }
 
   private static String formatKey(String label, String argument) {
-    return "MAKE_KEY(" + Selects.formatLiteral(label) + ", " + argument + ")";
+    return "MAKE_KEY(" + Values.formatLiteral(label) + ", " + argument + ")";
   }
 
   /**

@@ -1,13 +1,13 @@
 package org.peerquery.lint;
 
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -15,10 +15,8 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.keys.KeyClassifier;
 import org.peerquery.keys.KeyClause;
 import org.peerquery.model.Deadline;
-import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Mapping;
 import org.peerquery.model.MappingGraph;
-import org.peerquery.model.PeerQueryException;
 
 /**
  * Finds cycles on which each round can link more records, in the {@link CycleRegions} of mappings.
@@ -43,23 +41,23 @@ final class RecursionCheck {
     index = GraphIndex.getIndex(graph);
   }
 
-  /** Refuses {@code mapping} if it is on a recursive cycle whose mappings had none before. */
-  static void refuseRecursion(
-      Mapping mapping, MappingGraph graph, Supplier<@Nullable Mapping> previousVersion) {
+  /** Finds a recursive cycle through {@code mapping} whose mappings had none before. */
+  static List<Finding> findNewRecursion(
+      Mapping mapping, MappingGraph graph, @Nullable Mapping previous) {
     RecursionCheck check = new RecursionCheck(graph, Deadline.afterMillis(SAVE_TIMEOUT_MILLIS));
     for (List<Mapping> region : CycleRegions.listRegions(mapping, check.index)) {
       for (RecursionExample example = check.searchRegion(region);
           example != null;
           example = check.searchRegion(region)) {
         Set<Mapping> others = new LinkedHashSet<>(example.cycle());
-        if (others.remove(mapping) && check.isNewRecursion(others, previousVersion.get())) {
-          throw new PeerQueryException(
-              ErrorCode.INVALID_MAPPING, example.formatProblem(graph, mapping));
+        if (others.remove(mapping) && check.isNewRecursion(others, previous)) {
+          return List.of(check.createFinding(example, mapping));
         }
         check.excludedMappings.add(
             check.findSuspect(others.isEmpty() ? Set.of(mapping) : others).name());
       }
     }
+    return List.of();
   }
 
   /** Lazily searches the smallest region of each mapping first, suspects before the others. */
@@ -87,8 +85,19 @@ final class RecursionCheck {
   private Finding reportExample(RecursionExample example) {
     Mapping suspect = findSuspect(example.cycle());
     excludedMappings.add(suspect.name());
+    return createFinding(example, suspect);
+  }
+
+  private Finding createFinding(RecursionExample example, Mapping mapping) {
     return new Finding(
-        Finding.Kind.RECURSIVE_CYCLE, suspect.name(), example.formatProblem(graph, suspect));
+        Finding.Kind.RECURSIVE_CYCLE,
+        mapping.name(),
+        example.formatProblem(graph, mapping),
+        example.cycle().stream()
+            .sorted(Comparator.comparing(each -> !groupsByValue(each)))
+            .map(Mapping::name)
+            .distinct()
+            .toList());
   }
 
   private @Nullable RecursionExample searchRegion(List<Mapping> region) {

@@ -16,6 +16,7 @@ import org.peerquery.model.MappingGraph;
 import org.peerquery.model.Query;
 import org.peerquery.model.Row;
 import org.peerquery.model.Table;
+import org.peerquery.model.Values;
 import org.peerquery.reference.PathChase;
 import org.peerquery.reference.Rows;
 import org.peerquery.rewrite.RecursionFinder;
@@ -127,7 +128,7 @@ record RecursionExample(
   }
 
   private static String formatCell(@Nullable Object value) {
-    return value == null ? "NULL" : Selects.formatLiteral(value);
+    return value == null ? "NULL" : Values.formatLiteral(value);
   }
 
   private static String formatTuple(Stream<String> cells) {

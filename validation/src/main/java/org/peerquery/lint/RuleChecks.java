@@ -20,8 +20,9 @@ import org.peerquery.model.Select;
 import org.peerquery.model.Table;
 import org.peerquery.model.ValueFunction.FormatText;
 import org.peerquery.model.ValueFunction.ParseText;
+import org.peerquery.model.Values;
 
-/** The warnings that one mapping's rules earn, given the tables that are filled at its source. */
+/** The warnings that one mapping's rules earn, given the mappings into its source. */
 final class RuleChecks {
   /** The names of columns whose literal classifies a row, and so holds wherever the row is from. */
   private static final Pattern CODE_COLUMN_NAME =
@@ -31,7 +32,12 @@ final class RuleChecks {
   private RuleChecks() {}
 
   /** Returns the findings that depend on which rows pass through the source. */
-  static List<Finding> checkPassThrough(Mapping mapping, MappingGraph graph, BitSet filledTables) {
+  static List<Finding> checkPassThrough(
+      Mapping mapping, MappingGraph graph, List<Mapping> incoming) {
+    BitSet filledTables = new BitSet();
+    incoming.forEach(
+        each -> each.rules().forEach(rule -> filledTables.set(rule.targetTableIndex())));
+    Set<Integer> excludingLines = new HashSet<>();
     Layout source = graph.getLayout(mapping.source());
     List<Finding> findings = new ArrayList<>();
     for (Rule rule : mapping.rules()) {
@@ -39,6 +45,7 @@ final class RuleChecks {
       for (ExclusionCheck.Exclusion exclusion :
           ExclusionCheck.findExclusions(
               select, mapping.source(), source, filledTables, mapping.networkScope())) {
+        excludingLines.add(rule.line());
         findings.add(
             Finding.createAtLine(
                 exclusion.kind(),
@@ -60,6 +67,7 @@ final class RuleChecks {
         findStampedLiterals(mapping, rule, graph, findings);
       }
     }
+    findings.addAll(RelayCheck.findBlockedRules(mapping, source, incoming, excludingLines));
     return findings;
   }
 
@@ -83,7 +91,7 @@ final class RuleChecks {
                 mapping.name(),
                 rule.line(),
                 "the literal "
-                    + Selects.formatLiteral(value)
+                    + Values.formatLiteral(value)
                     + " is written to "
                     + mapping.target()
                     + "."
@@ -94,9 +102,9 @@ final class RuleChecks {
                     + sourceTable
                     + "; if it describes only the rows of "
                     + mapping.source()
-                    + ", write it in a rule with FROM ONLY "
+                    + ", add a copy of this rule with FROM ONLY "
                     + sourceTable
-                    + ", and add a second rule without it"));
+                    + " that writes it, and drop the literal here; keep this rule, since it relays the other peers' rows"));
       }
     }
   }
@@ -165,7 +173,7 @@ final class RuleChecks {
                     && reportedTemplates.add(segments)) {
                   problems.add(
                       "the template "
-                          + Selects.formatLiteral(String.join("{}", segments))
+                          + Values.formatLiteral(String.join("{}", segments))
                           + " has a blank or empty separator, so ordinary values such as 'Johann Wolfgang Goethe' match it in several ways and become NULL; use a separator that the parts do not contain, as in '{}, {}', or use || or SPLIT_PART in an ONLY rule");
                 }
               });

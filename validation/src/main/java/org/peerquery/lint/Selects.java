@@ -1,6 +1,5 @@
 package org.peerquery.lint;
 
-import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -14,7 +13,6 @@ import org.peerquery.model.Layout;
 import org.peerquery.model.Select;
 import org.peerquery.model.Table;
 import org.peerquery.model.ValueFunction;
-import org.peerquery.model.Values;
 
 /** Traversals of a compiled {@link Select}. */
 public final class Selects {
@@ -66,13 +64,6 @@ public final class Selects {
     return getTable(select, layout, column.fromIndex()).name()
         + "."
         + getColumn(select, layout, column).name();
-  }
-
-  public static String formatLiteral(Object value) {
-    String text = Values.formatValue(value);
-    return value instanceof String || value instanceof LocalDate
-        ? "'" + text.replace("'", "''") + "'"
-        : text;
   }
 
   /**

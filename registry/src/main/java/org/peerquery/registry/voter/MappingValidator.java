@@ -133,8 +133,9 @@ final class MappingValidator {
   }
 
   /**
-   * Accepts every layout, since the member's database has already changed. It suspends those of the
-   * member's mappings that would now close a refused cycle, and resumes the others.
+   * Accepts every layout but one with refused {@code defaults}, since the member's database has
+   * already changed. It suspends those of the member's mappings that would now close a refused
+   * cycle, and resumes the others.
    */
   Proposal validateLayout(RegistryState state, String author, Layout layout) {
     Layout saved = state.findLayout(author);
@@ -146,9 +147,10 @@ final class MappingValidator {
       return Proposal.createWithoutWarnings(changes);
     }
     changes.addAll(reviseSuspensions(state, author, changes.getFirst()));
-    return new Proposal(
-        changes,
-        compileWithChanges(state, changes).brokenMappings().values().stream()
+    MappingGraph graph = compileWithChanges(state, changes);
+    List<String> warnings = new ArrayList<>(graphValidator.checkDefaults(graph, author, saved));
+    warnings.addAll(
+        graph.brokenMappings().values().stream()
             .filter(broken -> broken.source().equals(author) || broken.target().equals(author))
             .map(
                 broken ->
@@ -159,6 +161,7 @@ final class MappingValidator {
                         + "' must update it: "
                         + broken.problem())
             .toList());
+    return new Proposal(changes, warnings);
   }
 
   private Collection<Change> reviseSuspensions(
