@@ -51,3 +51,23 @@ measured alone:
 They showed no gain. In 90 s of the `faults` phase, unreached peers without a cause were 180 before, and 85 and 232 after, in 14 and
 30 queries. Most were joins that began in the 3 s in which five voters' JVMs started on the busy machine and the waiting queries ran again
 at once. How much of that remains on an idle machine is not known.
+
+## With change tokens and batched probes
+
+24 peers, one on PostgreSQL with 500 MB behind a proxy; the benchmark's mix at 400 queries a second, timeout 2 s. One run each, in this
+order on one cluster, at load averages of 48 to 84. Figures are for about 7,500 queries, from 5 s after the fault began.
+
+| Fault | Refused | Complete | p50; p99 in ms | Breaker |
+| --- | --- | --- | --- | --- |
+| None | 0 | All | 64; 413 | Closed |
+| A locked table | 0 | 92% | 53; 218 | Open |
+| No index | 0 | 0% | 178; 240 | Open |
+| An en-US index | 0 | 4% | 210; 359 | Open |
+| The server 1.8 ms further away | 0 | 36% | 172; 1,510 | Open |
+
+A lock is no commit, so the summary and the cached results still answer most queries. `status` named the right cause first in each run. In the last,
+five answers also lacked a healthy peer, for an unknown reason. At load averages above 100, earlier runs had refusals with and without a fault.
+
+**Two cases miss a p99 of 500 ms:** the distant server, and the en-US index at 60 queries a second (1,510 ms), where too few subqueries
+stall to open the breaker. For that range a queue of slow subqueries now refuses new ones once one has waited there until its deadline. Its own gain was not
+measured, and it does not help a subquery that starts in time and then scans for a second.
