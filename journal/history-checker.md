@@ -350,7 +350,7 @@ of 30 s without other faults reported 19 answers with missing rows, all of that 
 **A wrong expectation.** The first run reported `layout_changed` for queries with `version` from a time when the member was live. Its columns were
 the same, but a layout also tells which are indexed. That is now an accepted cause.
 
-**Runs** of `bench/check-history`, on a 32-core machine whose load average was 100 to 500 from other work. A restart took 10 to 30 s.
+**Runs** of `bench/check-history`, on a 32-core machine whose load average was 60 to 500 from other work, so that a restart took up to 30 s. For the last two it was 12 to 58.
 
 | Members | Seed, peers | Phases, seconds of each | Commit | Answers | Complete | Acknowledged publishes | Violations of 1, 2, 3 or 5 | Of 4 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -359,14 +359,20 @@ the same, but a layout also tells which are indexed. That is now an accepted cau
 | Live | 5, 12 | all four, 60 | `847332b` | 10,426 | 8,152 | | 0 | 1,212 |
 | Mixed | 6, 12 | `databases caches snapshots faults`, 80 | `fd561d9` | 19,559 | 15,071 | 1,007 | 0 | 1,803 |
 | Live | 7, 12 | all four, 70 | `fd561d9` | 13,895 | 9,612 | | 0 | 2,171 |
+| Mixed | 8, 10 | `snapshots`, 100 | `0c89b32` | 5,156 | 2,616 | 484 | 0 | 30 |
+| **Mixed** | 9, 12 | `databases caches snapshots faults`, 60 | `3534f7a` | 16,520 | 14,973 | 1,068 | **0** | **0** |
+| **Live** | 10, 12 | all four, 55 | `3534f7a` | 10,889 | 9,530 | | **0** | **46** |
 
-Nearly all violations of promise 4 are timeouts and refusals without a recorded fault, which such a load causes by itself. So these runs show nothing about
-promise 4, and need a repetition on an idle machine. Two findings were not traced:
+Nearly all violations of promise 4 in the first six are timeouts and refusals without a recorded fault, which such a load causes by itself. These findings are open:
 
 1. **A brief lock fails lookups.** With seeds 5 and 7, a live member with a rollback journal gave `database_error` to two queries each, during
    a commit of 100 to 180 ms and with over a second of their timeout left. The suspect is `Worker.waitForSnapshot`, which waits for half of
    the first task's remaining time, after which the whole batch fails.
 2. **A publish took 19 s** with seed 6, while its owner found one mirror silent and two voters were paused in turn.
+3. **A table swap on MariaDB took 2.1 s** with seed 10, instead of 70 ms. That is the peer's `lock_wait_timeout`, so its transaction probably blocked the swap.
+   Four queries listed the member with `timeout`, and then seven with `overloaded`. The run's other 35 violations are timeouts, from the moment when a paused relay resumed.
+4. **`round_trip` refuses the checker's edits.** They overwrite `stamp` on cycles, so since `3534f7a` a third to a half of them get 400, and fewer
+   versions are tested. The revision needs a column that is NULL in stored rows, or an `ONLY` rule.
 
 ## The enumeration of cycles
 
