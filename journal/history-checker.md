@@ -370,7 +370,7 @@ Nearly all violations of promise 4 in the first six are timeouts and refusals wi
    the first task's remaining time, after which the whole batch fails.
 2. **A publish took 19 s** with seed 6, while its owner found one mirror silent and two voters were paused in turn.
 3. **A table swap on MariaDB took 2.1 s** with seed 10, instead of 70 ms. That is the peer's `lock_wait_timeout`, so its transaction probably blocked the swap.
-   Four queries listed the member with `timeout`, and then seven with `overloaded`. The run's other 35 violations are timeouts, from the moment when a paused relay resumed.
+   32 queries listed the member with `timeout`, and then seven with `overloaded`. The run's other seven violations are timeouts in one join, whose asking peer was paused.
 4. **`round_trip` refuses the checker's edits.** They overwrite `stamp` on cycles, so since `3534f7a` a third to a half of them get 400, and fewer
    versions are tested. The revision needs a column that is NULL in stored rows, or an `ONLY` rule.
 
