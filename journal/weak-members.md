@@ -66,7 +66,7 @@ order on one cluster, at load averages of 48 to 84. Figures are for about 7,500 
 | The server 1.8 ms further away | 0 | 36% | 172; 1,510 | Open |
 
 A lock is no commit, so the summary and the cached results still answer most queries. `status` named the right cause first in each run. In the last,
-five answers also lacked a healthy peer, for an unknown reason. At load averages above 100, earlier runs had refusals with and without a fault.
+five answers listed all 24 peers as `timeout`, for an unknown reason. At load averages above 100, earlier runs had refusals with and without a fault.
 
 **Two cases miss a p99 of 500 ms:** the distant server, and the en-US index at 60 queries a second (1,510 ms), where too few subqueries
 stall to open the breaker. For that range a queue of slow subqueries now refuses new ones once one has waited there until its deadline. Its own gain was not
