@@ -47,8 +47,12 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Layout"}}}
         default: {$ref: "#/components/responses/Error"}
     delete:
-      summary: Removes a member with its mappings. A peer removes itself; a voter may expel another.
+      summary: >-
+        Removes a member with its mappings. A peer removes itself; a voter may expel another. Without `mappings`, 409 names
+        the members that this would cut off.
       x-access: admin
+      parameters:
+        - {name: mappings, in: query, description: "`keep` leaves the layout and the mappings as a link without rows.", schema: {type: string, enum: [keep, delete]}}
       responses:
         "200": {$ref: "#/components/responses/Change"}
         default: {$ref: "#/components/responses/Error"}
@@ -123,6 +127,17 @@ paths:
         "200": {$ref: "#/components/responses/Object"}
         default: {$ref: "#/components/responses/Error"}
   /v1/mappings:
+    patch:
+      summary: Saves and deletes several mappings whose target is this peer in one version, with the checks of a single save.
+      x-access: admin
+      parameters: [{$ref: "#/components/parameters/IfMatch"}]
+      requestBody:
+        required: true
+        description: The SQL text by mapping name, or null to delete that mapping.
+        content: {application/json: {schema: {type: object, additionalProperties: {type: [string, "null"]}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Change"}
+        default: {$ref: "#/components/responses/Error"}
     post:
       summary: Saves several mappings whose target is this peer in one version, or none of them.
       x-access: admin
@@ -154,6 +169,17 @@ paths:
       summary: Deletes a mapping whose target is this peer. Repeating the request is harmless.
       x-access: admin
       parameters: [{$ref: "#/components/parameters/IfMatch"}]
+      responses:
+        "200": {$ref: "#/components/responses/Change"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/mappings/{name}/suspend:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    post:
+      summary: Takes a mapping out of the graph until its target saves it again. Its source, its target and a voter may ask.
+      x-access: admin
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [reason], properties: {reason: {type: string, maxLength: 1000}}}}}
       responses:
         "200": {$ref: "#/components/responses/Change"}
         default: {$ref: "#/components/responses/Error"}
@@ -223,6 +249,19 @@ paths:
         "200":
           description: The lost values of each published table.
           content: {application/json: {schema: {$ref: "#/components/schemas/LayoutStatus"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/layout/check:
+    post:
+      summary: >-
+        Lists as `broken` the mappings from and to this peer of which a planned layout would break rules, each with `mapping`,
+        `target` and `problem`. It saves nothing.
+      x-access: admin
+      requestBody:
+        required: true
+        description: "`layout` is the message Layout of layout.proto in Base64."
+        content: {application/json: {schema: {type: object, required: [layout], properties: {layout: {type: string}}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Object"}
         default: {$ref: "#/components/responses/Error"}
   /v1/layout/accept:
     post:
@@ -454,6 +493,17 @@ components:
             type: object
             required: [name, source, target]
             properties: {name: {type: string}, source: {type: string}, target: {type: string}}
+        departed_peers:
+          description: Former members whose layouts and mappings remain as links. `peers` omits them.
+          type: array
+          items: {type: object, required: [name], properties: {name: {type: string}}}
+        suspended_mappings:
+          description: "`mappings` omits them."
+          type: array
+          items:
+            type: object
+            required: [name, source, target]
+            properties: {name: {type: string}, source: {type: string}, target: {type: string}}
     Snapshot:
       type: object
       required: [peer, id, data_version, published_at, age_seconds, byte_count, mirrors, pending_mirrors, missing_mirror_count, suspended]
@@ -558,6 +608,10 @@ components:
         tables: {$ref: "#/components/schemas/TableReaches"}
         version: {type: integer}
         mapping_count: {type: integer}
+        critical_peers:
+          description: The peers without whose mappings some members' rows would no longer reach others.
+          type: array
+          items: {type: object, required: [peer, detail], properties: {peer: {type: string}, detail: {type: string}}}
         findings:
           type: array
           items:
@@ -586,6 +640,7 @@ components:
               author: {type: string}
               saved_at: {type: string, format: date-time}
               sql: {type: [string, "null"]}
+              suspension_reason: {type: [string, "null"], description: Not null if the revision suspended the mapping.}
     Status:
       type: object
       required: [name, ready, phase, roles]
@@ -601,6 +656,13 @@ components:
         open_connections: {type: integer}
         uptime_seconds: {type: integer}
         circuit_breaker: {type: string, enum: [closed, open]}
+        mapping_problems:
+          description: The suspended and broken mappings whose target is this peer.
+          type: array
+          items:
+            type: object
+            required: [mapping, state, detail]
+            properties: {mapping: {type: string}, state: {type: string, enum: [suspended, broken]}, detail: {type: string}}
         stalls:
           type: array
           description: Why subqueries were slow or failed in the last minute, the likeliest cause first.

@@ -224,6 +224,23 @@ test("a draft cannot replace a mapping, and can be saved and deleted", async (co
   await findButton(page, "weimar_titles").waitFor({ state: "detached" });
 });
 
+test("an administrator suspends a mapping on a row's path, and its owner sees that", async (context) => {
+  const page = await openBonn(context, GOETHE_SEARCH, "admin_token");
+  await findButton(page, "weimar").first().press("Enter");
+  await page.getByText("Suspend a mapping on these paths").press("Enter");
+  await page.getByLabel("Wrong mapping").selectOption("weimar_to_bonn");
+  await page.getByLabel("Reason").fill("wrong <years>");
+  await findButton(page, "Suspend").press("Enter");
+  await waitForText(page, "weimar_to_bonn is suspended in version");
+
+  const owner = await openBonn(context, { view: "mappings" }, "admin_token");
+  await waitForText(owner, /weimar_to_bonn is suspended .by 'bonn'.*wrong <years>/);
+  await findButton(owner, "weimar_to_bonn").press("Enter");
+  await findButton(owner, "Save").press("Enter");
+  await waitForText(owner, "Saved");
+  await waitForText(await openBonn(context, GOETHE_SEARCH), /Complete answer.*8 rows/);
+});
+
 test("a partial answer says so in the page, the picture and the downloads", async (context) => {
   process.kill(demo.getPeer("vienna").pid, "SIGKILL");
   const page = await openBonn(context, GOETHE_SEARCH);

@@ -11,16 +11,19 @@ import { parseExactJson } from "./cells.js";
  *   sources: string[][], warnings: string[], covered: PeerCoverage[], unreached: PeerCoverage[],
  *   excluded?: Exclusion[], path_tree: PathTree}} Answer
  * @typedef {{name: string, source: string, target: string}} Mapping
- * @typedef {{version: number, peers: {name: string}[], mappings: Mapping[]}} Network
+ * @typedef {{version: number, peers: {name: string}[], mappings: Mapping[],
+ *   departed_peers?: {name: string}[], suspended_mappings?: Mapping[]}} Network
  * @typedef {{title: string, sql: string, parameters: string[]}} SavedSearch
- * @typedef {{name: string, access: "query" | "admin"}} Status
+ * @typedef {{mapping: string, state: "suspended" | "broken", detail: string}} MappingProblem
+ * @typedef {{name: string, access: "query" | "admin", mapping_problems?: MappingProblem[]}} Status
  * @typedef {{name: string, type: string, local: boolean, indexed: boolean,
  *   references: string | null}} Column
  * @typedef {{name: string, columns: Column[]}} Table
  * @typedef {{peer: string, published_at: string, age_seconds: number, byte_count: number,
  *   mirrors: string[], pending_mirrors: string[], missing_mirror_count: number,
  *   suspended: boolean}} Snapshot
- * @typedef {{version: number, author: string, saved_at: string, sql: string | null}} Revision
+ * @typedef {{version: number, author: string, saved_at: string, sql: string | null,
+ *   suspension_reason: string | null}} Revision
  * @typedef {{version: number, warnings: string[]}} Change
  * @typedef {{name: string, null_count: number, invalid_count: number | null, lost_count: number,
  *   lost_example: string | null}} ColumnReport
@@ -157,6 +160,15 @@ export class ApiClient {
       method: sql === null ? "DELETE" : "PUT",
       body: sql,
       headers: { "If-Match": String(baseVersion) },
+      timeoutMillis: CHANGE_TIMEOUT_MILLIS,
+    });
+  }
+
+  /** @param {string} name @param {string} reason @returns {Promise<Change>} */
+  suspendMapping(name, reason) {
+    return this.#requestJson(`${getMappingPath(name)}/suspend`, {
+      method: "POST",
+      body: JSON.stringify({ reason }),
       timeoutMillis: CHANGE_TIMEOUT_MILLIS,
     });
   }

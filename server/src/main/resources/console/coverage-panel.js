@@ -4,6 +4,7 @@ import { describeReason } from "./answer-status.js";
 import { listPathMappings } from "./api.js";
 import { createElement, createErrorBox, createNote, formatCount } from "./dom.js";
 import { drawGraph } from "./graph-picture.js";
+import { createSuspensionForm } from "./suspension-form.js";
 
 /** @import { Answer, Exclusion, Mapping, Network } from "./api.js" @import { PeerState } from "./graph-picture.js" */
 
@@ -69,6 +70,9 @@ export function createCoveragePanel(session, answer) {
     description.replaceChildren(
       ...shownPeers.flatMap((peer, index) => describePeer(peer, pathsByPeer[index])),
     );
+    if (session.access === "admin" && selection.mappings.length > 0) {
+      description.append(createSuspensionForm(session.client, listPathMappingNames(selectedPeers)));
+    }
     if (selectedPeers.length === 0)
       description.append(createNote("Choose a row's source to see its path."));
     if (selectedPeers.length > shownPeers.length) {
@@ -76,6 +80,12 @@ export function createCoveragePanel(session, answer) {
         createNote(`Also from: ${selectedPeers.slice(MAX_SHOWN_PEERS).join(", ")}`),
       );
     }
+  }
+
+  /** Covers all paths from `peers`, also those that are not shown. @param {string[]} peers */
+  function listPathMappingNames(peers) {
+    const paths = peers.flatMap((peer) => coverageByPeer.get(peer)?.paths ?? []);
+    return [...new Set(paths.flatMap((path) => listPathMappings(answer.path_tree, path)))];
   }
 
   /** @param {string} peer @param {Mapping[][]} paths */
@@ -110,8 +120,10 @@ export function createCoveragePanel(session, answer) {
 
   /** @param {Network} loadedNetwork */
   function showNetwork(loadedNetwork) {
-    network = loadedNetwork;
-    const names = network.peers.map((peer) => peer.name);
+    const names = loadedNetwork.peers.map((peer) => peer.name);
+    // Paths still lead through the links that departed members have left.
+    const peers = [...loadedNetwork.peers, ...(loadedNetwork.departed_peers ?? [])];
+    network = { ...loadedNetwork, peers };
     const legend = Object.entries(STATE_LABELS).flatMap(([state, label]) => {
       const count = names.filter((name) => getPeerState(name) === state).length;
       return count === 0 ? [] : createElement("li", { className: state }, `${count} ${label}`);

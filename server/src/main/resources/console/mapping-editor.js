@@ -126,10 +126,10 @@ export function createMappingEditor(client, mapping, onChange) {
     deleteButton.hidden = !revisions.at(-1)?.sql;
     const rows = revisions
       .toReversed()
-      .map(({ version, saved_at, author, sql }) => [
+      .map(({ version, saved_at, author, sql, suspension_reason }) => [
         String(version),
         new Date(saved_at).toLocaleString(),
-        author,
+        suspension_reason ? `${author} (suspended: ${suspension_reason})` : author,
         sql === null ? "Deleted" : createRevisionDetails(version, sql),
       ]);
     historyArea.replaceChildren(

@@ -6,6 +6,7 @@ import {
   createField,
   createNote,
   createToolbar,
+  createWarningBoxes,
 } from "./dom.js";
 import { createMappingEditor } from "./mapping-editor.js";
 
@@ -17,6 +18,7 @@ export function createMappingView(session) {
   let lastRequestId = 0;
   const list = createElement("ul", { className: "mapping-list" });
   const sourceSelector = createElement("select");
+  const problemArea = createElement("div");
   const errorArea = createElement("div");
   const editorArea = createElement(
     "div",
@@ -28,9 +30,16 @@ export function createMappingView(session) {
   });
 
   async function refreshList() {
-    const network = await client.getNetwork();
+    const [network, status] = await Promise.all([client.getNetwork(), client.getStatus()]);
+    problemArea.replaceChildren(
+      ...createWarningBoxes(
+        (status.mapping_problems ?? []).map(
+          ({ mapping, state, detail }) => `${mapping} is ${state} (${detail})`,
+        ),
+      ),
+    );
     list.replaceChildren(
-      ...network.mappings
+      ...[...network.mappings, ...(network.suspended_mappings ?? [])]
         .filter((mapping) => mapping.target === session.name)
         .map(({ name }) =>
           createElement(
@@ -93,6 +102,7 @@ export function createMappingView(session) {
     { className: "card" },
     createElement("h2", {}, `Mappings into ${session.name}`),
     list,
+    problemArea,
     createToolbar(
       createField("New mapping from", sourceSelector),
       createButton("Draft", () => openEditor(loadDraft)),

@@ -39,6 +39,17 @@ final class StatusCommand extends ClientCommand {
     for (var field : status.properties()) {
       if (field.getKey().equals("snapshots")) {
         field.getValue().forEach(snapshot -> printSnapshot(snapshot, status.path("name").asText()));
+      } else if (field.getKey().equals("mapping_problems")) {
+        field
+            .getValue()
+            .forEach(
+                problem ->
+                    printLine(
+                        "mapping_" + problem.path("state").asText(),
+                        problem.path("mapping").asText()
+                            + " ("
+                            + problem.path("detail").asText()
+                            + ")"));
       } else if (field.getKey().equals("stalls")) {
         field.getValue().forEach(this::printStall);
       } else {

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -50,9 +51,10 @@ final class ClusterClient implements AutoCloseable {
     }
   }
 
-  /** Returns a ready peer other than {@code name}. */
+  /** Returns a ready peer other than {@code name}. Voters come first, since a link needs one. */
   ClusterFile.Peer findInviter(ClusterFile cluster, String name) {
     return cluster.peers().stream()
+        .sorted(Comparator.comparing(peer -> !peer.voter()))
         .filter(peer -> !peer.name().equals(name) && fetchPhase(peer) == PeerPhase.READY)
         .findFirst()
         .orElseThrow(

@@ -168,4 +168,19 @@ public final class KeyClassifier {
             .noneMatch(
                 id -> sourceLayout.isNaturalKey(id) || sourceLayout.findReference(id) != null);
   }
+
+  /**
+   * Lists the uses of the keys of {@code mapping} whose clause a further rule could change, or
+   * whose clause may have changed because a rule is missing. Those are made from shared columns,
+   * and not from a primary key.
+   */
+  public static List<KeyUse> listRuleDependentUses(
+      Mapping mapping, Layout sourceLayout, Layout targetLayout) {
+    return classifyKeys(mapping, sourceLayout, targetLayout).stream()
+        .filter(key -> key.getClause() != KeyClause.PRIMARY_KEY)
+        .map(MappingKey::getUses)
+        .filter(uses -> uses.stream().allMatch(use -> use.readsSharedColumns(sourceLayout)))
+        .flatMap(List::stream)
+        .toList();
+  }
 }

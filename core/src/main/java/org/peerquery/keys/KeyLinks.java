@@ -65,7 +65,7 @@ public final class KeyLinks {
   }
 
   /** Returns the links that hold for every mapping: natural keys and their foreign keys. */
-  static KeyLinks collectDeclaredLinks(Layout layout) {
+  public static KeyLinks collectDeclaredLinks(Layout layout) {
     Map<ColumnId, ColumnId> representatives = new HashMap<>();
     for (int tableIndex = 0; tableIndex < layout.tables().size(); tableIndex++) {
       for (int index = 0; index < layout.tables().get(tableIndex).columns().size(); index++) {

@@ -1,4 +1,29 @@
 package org.peerquery.model;
 
-/** A saved mapping that no longer fits the layout of its source or its target. */
-public record BrokenMapping(String name, String source, String target, String problem) {}
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A saved mapping of which some or all rules no longer fit the layout of its source or its target.
+ *
+ * @param targetTables the indexes of the target's tables that can lack rows, or null if any can
+ */
+public record BrokenMapping(
+    String name,
+    String source,
+    String target,
+    String problem,
+    @Nullable Set<Integer> targetTables) {
+  public BrokenMapping {
+    targetTables = targetTables == null ? null : Set.copyOf(targetTables);
+  }
+
+  /** Creates a mapping of which no rule is in force. */
+  public BrokenMapping(String name, String source, String target, String problem) {
+    this(name, source, target, problem, null);
+  }
+
+  public boolean affectsTable(int targetTableIndex) {
+    return targetTables == null || targetTables.contains(targetTableIndex);
+  }
+}

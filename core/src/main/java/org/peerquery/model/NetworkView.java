@@ -17,13 +17,14 @@ public record NetworkView(
 
   /** Creates the view of a {@code graph} and {@code manifests} from one state of the registry. */
   public static NetworkView createView(MappingGraph graph, Manifests manifests) {
-    Map<String, UnreachedReason> suspendedPeers = new HashMap<>();
+    Map<String, UnreachedReason> reasons = new HashMap<>();
+    graph.departedPeers().forEach(peer -> reasons.put(peer, UnreachedReason.UNREACHABLE));
     for (Manifest manifest : manifests.byMember().values()) {
       if (manifest.isSuspended()) {
-        suspendedPeers.put(manifest.member(), UnreachedReason.UNREACHABLE);
+        reasons.put(manifest.member(), UnreachedReason.UNREACHABLE);
       }
     }
-    return new NetworkView(graph, manifests, suspendedPeers);
+    return new NetworkView(graph, manifests, reasons);
   }
 
   public Versions getVersions() {

@@ -11,11 +11,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import net.sf.jsqlparser.statement.insert.Insert;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.BrokenMapping;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.KeyMode;
 import org.peerquery.model.Layout;
@@ -43,6 +45,14 @@ public final class MappingParser {
   /** A mapping's first {@code INSERT}, and what the {@code SET} statements before it say. */
   private record Header(boolean networkScope, KeyMode keyMode, SqlStatement firstRule) {}
 
+  /**
+   * Receives each rule of a mapping. {@code binder} throws if the rule does not fit the layouts.
+   */
+  private interface RuleConsumer {
+    void acceptRule(
+        SqlStatement statement, SelectSyntax.TableName target, int line, Supplier<Rule> binder);
+  }
+
   private MappingParser() {}
 
   /**
@@ -51,9 +61,42 @@ public final class MappingParser {
   public static Mapping parseMapping(
       String name, String sql, Function<String, @Nullable Layout> layouts) {
     try {
-      return compileMapping(name, sql, layouts);
+      SqlLexer lexer = new SqlLexer(sql);
+      Header header = readHeader(lexer);
+      List<Rule> rules = new ArrayList<>();
+      compileRules(name, header, lexer, layouts, (_, _, _, binder) -> rules.add(binder.get()));
+      return createMapping(name, sql, header, rules);
+
     } catch (PeerQueryException e) {
       throw createMappingError("mapping '" + name + "', ", e);
+    }
+  }
+
+  /** Compiles those rules of the saved mapping {@code name} that still fit {@code layouts}. */
+  public static FittedMapping fitMapping(
+      String name, String sql, Endpoints endpoints, Function<String, @Nullable Layout> layouts) {
+    try {
+      return new FittedMapping(parseMapping(name, sql, layouts), null);
+    } catch (PeerQueryException failure) {
+      try {
+        SqlLexer lexer = new SqlLexer(sql);
+        Header header = readHeader(lexer);
+        RuleFitter fitter =
+            new RuleFitter(
+                requireLayout(layouts, endpoints.source(), 1),
+                requireLayout(layouts, endpoints.target(), 1));
+        compileRules(name, header, lexer, layouts, fitter::addRule);
+        return fitter.fitMapping(rules -> createMapping(name, sql, header, rules));
+      } catch (PeerQueryException _) {
+        // The failure is not that of single rules.
+        return new FittedMapping(
+            null,
+            new BrokenMapping(
+                name,
+                endpoints.source(),
+                endpoints.target(),
+                String.valueOf(failure.getMessage())));
+      }
     }
   }
 
@@ -154,10 +197,13 @@ public final class MappingParser {
     return Identifier.parseIdentifier(rule.getImage(index)).toPeerName();
   }
 
-  private static Mapping compileMapping(
-      String name, String sql, Function<String, @Nullable Layout> layouts) {
-    SqlLexer lexer = new SqlLexer(sql);
-    Header header = readHeader(lexer);
+  private static void compileRules(
+      String name,
+      Header header,
+      SqlLexer lexer,
+      Function<String, @Nullable Layout> layouts,
+      RuleConsumer consumer) {
+
     Endpoints endpoints = findEndpoints(header.firstRule());
     int firstLine = header.firstRule().getLine();
     if (endpoints.source().equals(endpoints.target())) {
@@ -172,20 +218,21 @@ public final class MappingParser {
             endpoints,
             requireLayout(layouts, endpoints.source(), firstLine),
             requireLayout(layouts, endpoints.target(), firstLine));
-    List<Rule> rules = new ArrayList<>();
+    int ruleCount = 0;
     List<PeerQueryException> errors = new ArrayList<>();
     for (SqlStatement statement = header.firstRule();
         statement != null && errors.size() < MAX_ERROR_COUNT;
         statement = readNextStatement(lexer, errors)) {
       try {
-        rules.addAll(compileStatement(statement, endpoints, binder));
+        ruleCount += compileStatement(statement, endpoints, binder, consumer);
       } catch (PeerQueryException e) {
         if (e.getCode() == ErrorCode.TOO_LARGE) {
           throw e;
         }
         errors.add(e);
       }
-      if (rules.size() > SqlLimits.MAX_RULES) {
+      if (ruleCount > SqlLimits.MAX_RULES) {
+
         throw createLimitExceeded(
             statement.getLine(), "the number of rules", SqlLimits.MAX_RULES, "split the mapping");
       }
@@ -198,6 +245,11 @@ public final class MappingParser {
               .collect(Collectors.joining("\nmapping '" + name + "', ")),
           errors.getFirst());
     }
+  }
+
+  private static Mapping createMapping(String name, String sql, Header header, List<Rule> rules) {
+    Endpoints endpoints = findEndpoints(header.firstRule());
+
     return new Mapping(
         name,
         endpoints.source(),
@@ -241,8 +293,9 @@ public final class MappingParser {
     return layout;
   }
 
-  private static List<Rule> compileStatement(
-      SqlStatement statement, Endpoints endpoints, RuleBinder binder) {
+  /** Returns the number of rules in {@code statement}. */
+  private static int compileStatement(
+      SqlStatement statement, Endpoints endpoints, RuleBinder binder, RuleConsumer consumer) {
     int line = statement.getLine();
     requireInsert(statement);
     SqlStatement.Parse parse = statement.parseStatement();
@@ -272,12 +325,14 @@ public final class MappingParser {
             : insert.getColumns().stream()
                 .map(column -> (Syntax.ColumnName) ExpressionReader.readExpression(column, line))
                 .toList();
-    List<Rule> rules = new ArrayList<>();
+    int ruleCount = 0;
     for (SelectSyntax.Branch branch : select.branches()) {
       branch.from().forEach(source -> requirePeer(source.table(), endpoints.source(), "source"));
-      rules.add(binder.bindRule(target, columns, branch, rules.isEmpty() ? line : branch.line()));
+      int ruleLine = ruleCount++ == 0 ? line : branch.line();
+      consumer.acceptRule(
+          statement, target, ruleLine, () -> binder.bindRule(target, columns, branch, ruleLine));
     }
-    return rules;
+    return ruleCount;
   }
 
   private static void requirePeer(SelectSyntax.TableName table, String peer, String role) {

@@ -130,10 +130,13 @@ final class ExclusionFinder {
     for (int index = involvedPeers.nextClearBit(0);
         index < causes.length;
         index = involvedPeers.nextClearBit(index + 1)) {
-      peersByCause
-          .computeIfAbsent(
-              Objects.requireNonNullElse(causes[index], NO_PATH), _ -> new ArrayList<>())
-          .add(graph.getPeer(index).getName());
+      String peer = graph.getPeer(index).getName();
+      if (!graph.getGraph().departedPeers().contains(peer)) {
+        peersByCause
+            .computeIfAbsent(
+                Objects.requireNonNullElse(causes[index], NO_PATH), _ -> new ArrayList<>())
+            .add(peer);
+      }
     }
     List<Exclusion> exclusions = new ArrayList<>();
     peersByCause.forEach(

@@ -99,6 +99,7 @@ final class GoalPlanner {
           gap.edge().source().getPeerIndex(), gap.parent().extendPath(gap.edge()), gap.reason());
     }
     List<PeerSubquery> subqueries = new ArrayList<>(builders.size());
+
     for (SubqueryBuilder builder : builders) {
       Rewriting incomplete = builder.getIncompleteRewriting();
       if (incomplete != null) {
@@ -153,7 +154,7 @@ final class GoalPlanner {
         workspace.minimizeGoal(goal), strictColumns, peer.getFactors(), workspace);
   }
 
-  /** Returns a builder for each peer, in the order of their names. */
+  /** Returns a builder for each member, in the order of their names. */
   private List<SubqueryBuilder> collectStoredGoals() {
     List<SubqueryBuilder> builders = new ArrayList<>(graph.getPeerCount());
     WorkQueue<Integer> peers =
@@ -172,6 +173,7 @@ final class GoalPlanner {
         builders.get(peerIndex).addRewritings(listCodeTableGoals(peerIndex), context);
       }
     }
+    builders.removeIf(builder -> graph.getGraph().departedPeers().contains(builder.getPeerName()));
     return builders;
   }
 

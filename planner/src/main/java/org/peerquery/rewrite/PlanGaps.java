@@ -38,7 +38,7 @@ final class PlanGaps {
     singlePeers.add(new Gap(peerIndex, path, UnreachedReason.REWRITING_LIMIT));
   }
 
-  /** Returns each peer at or behind a gap, with a shortest path through one. */
+  /** Returns each member at or behind a gap, with a shortest path through one. */
   List<GoalPlan.UnplannedPeer> listUnplannedPeers() {
     Map<Integer, GoalPlan.UnplannedPeer> unplanned = new LinkedHashMap<>();
     for (ArrayDeque<Gap> pending = new ArrayDeque<>(gaps); !pending.isEmpty(); ) {
@@ -53,7 +53,9 @@ final class PlanGaps {
       }
     }
     singlePeers.forEach(gap -> unplanned.putIfAbsent(gap.peerIndex(), describePeer(gap)));
-    return List.copyOf(unplanned.values());
+    return unplanned.values().stream()
+        .filter(each -> !graph.getGraph().departedPeers().contains(each.peer()))
+        .toList();
   }
 
   List<String> listWarnings(List<Recursion> recursions, boolean timedOut) {
@@ -62,7 +64,7 @@ final class PlanGaps {
     for (Gap gap : Lists.concatenateLists(gaps, singlePeers)) {
       if (gap.path() instanceof MappingPath.Step step) {
         BrokenMapping broken = graph.getGraph().brokenMappings().get(step.mapping());
-        if (broken != null) {
+        if (broken != null && gap.reason() == UnreachedReason.LAYOUT_CHANGED) {
           warnings.add(
               "mapping '"
                   + broken.name()

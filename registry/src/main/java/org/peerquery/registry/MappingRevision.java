@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param sql the text as submitted, or null if this revision deleted the mapping
  * @param author the authenticated peer that requested the change
  * @param savedAt the wall clock of the registry leader, for display and retention only
+ * @param suspensionReason not null if this revision suspended the mapping
  */
 public record MappingRevision(
     String name,
@@ -18,4 +19,5 @@ public record MappingRevision(
     String target,
     @Nullable String sql,
     String author,
-    Instant savedAt) {}
+    Instant savedAt,
+    @Nullable String suspensionReason) {}

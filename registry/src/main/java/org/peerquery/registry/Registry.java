@@ -3,6 +3,7 @@ package org.peerquery.registry;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.Layout;
@@ -50,6 +51,28 @@ public interface Registry extends GraphSource, ManifestRegistry {
       String name, OptionalLong ifMatch, Deadline deadline);
 
   /**
+   * Saves {@code sqlByName} and deletes {@code deletedNames} in one version, or changes nothing. It
+   * checks each text as {@link #putMapping} does, in the graph that has all of these changes.
+   */
+  CompletableFuture<SavedChange> applyMappings(
+      Map<String, String> sqlByName,
+      Set<String> deletedNames,
+      OptionalLong ifMatch,
+      Deadline deadline);
+
+  /**
+   * Takes a mapping out of the graph until it is saved again. Its source, its target and a voter
+   * may.
+   */
+  CompletableFuture<SavedChange> suspendMapping(String name, String reason, Deadline deadline);
+
+  /**
+   * Returns what the long poll last reported about the mappings into this member, without any
+   * message.
+   */
+  List<MappingProblem> listMappingProblems();
+
+  /**
    * Saves this member's layout, unless it is already the saved one. The warnings name the mappings
    * that no longer fit. Calls must not overlap, since retries could reorder them. A snapshot member
    * changes its layout only with {@link #commitManifest}.
@@ -77,10 +100,14 @@ public interface Registry extends GraphSource, ManifestRegistry {
   CompletableFuture<SavedChange> revokeInvitation(String id, Deadline deadline);
 
   /**
-   * Removes a member with its layout and the mappings from and to it. A member may remove itself,
-   * and a voter may expel any member. A voter is first replaced by another member, if one is up.
+   * Removes a member, or the link that one has left. A member may remove itself, and a voter may
+   * expel any member. A voter is first replaced by another member, if one is up.
    */
-  CompletableFuture<SavedChange> removePeer(String name, Deadline deadline);
+  CompletableFuture<SavedChange> removePeer(String name, RemovalMode mode, Deadline deadline);
+
+  default CompletableFuture<SavedChange> removePeer(String name, Deadline deadline) {
+    return removePeer(name, RemovalMode.DELETE_UNLESS_NEEDED, deadline);
+  }
 
   /**
    * Grants or revokes a role. A voter may change any role, and a member may revoke its own. For

@@ -76,7 +76,8 @@ final class QueryPipeline {
     try {
       checkNotCancelled(deadline);
       Query query =
-          parser.parseQuery(call.body().sql(), call.body().params(), asker, graph.getLayout(asker));
+          parser.parseQuery(
+              call.body().sql(), call.body().params(), asker, graph.getMemberLayout(asker));
       QueryPlan plan = planner.planQuery(graph, asker, query, deadline, searches);
       permit.setSuspended(false);
       List<String> warnings = listWarnings(plan);

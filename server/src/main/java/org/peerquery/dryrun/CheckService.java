@@ -5,18 +5,21 @@ import static org.peerquery.wire.Messages.parseMessage;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.dispatch.Dispatcher;
 import org.peerquery.dispatch.PinnedDispatcher;
 import org.peerquery.lint.Finding;
 import org.peerquery.lint.MappingChecker;
 import org.peerquery.lint.sample.RowSource;
+import org.peerquery.model.Connectivity;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Json;
@@ -44,6 +47,7 @@ public final class CheckService {
   public static final int MAX_ROW_LIMIT = 50_000;
 
   private static final int MAX_CONCURRENT_TASKS = 4;
+  private static final int MAX_CUT_NAME_COUNT = 32;
   private static final MessageType CHECK_MAPPING = new MessageType(56, "check_mapping", true);
   private static final MessageType CHECK_NETWORK = new MessageType(57, "check_network", true);
   private static final MessageType COUNT_INVALID_VALUES =
@@ -54,7 +58,11 @@ public final class CheckService {
       int mappingCount,
       List<Finding> findings,
       String peer,
-      List<TableReach> tables) {}
+      List<TableReach> tables,
+      List<CriticalPeer> criticalPeers) {}
+
+  /** A peer without whose mappings some members' rows would no longer reach others. */
+  record CriticalPeer(String peer, String detail) {}
 
   private final Transport transport;
   private final AddressBook addressBook;
@@ -174,10 +182,29 @@ public final class CheckService {
     return encodeJson(
         new NetworkReport(
             graph.version(),
-            graph.mappings().size() + graph.brokenMappings().size(),
+            (int)
+                Stream.concat(
+                        graph.mappings().keySet().stream(),
+                        graph.brokenMappings().keySet().stream())
+                    .distinct()
+                    .count(),
             MappingChecker.checkNetwork(graph, rows, request.deadline()),
             peer,
-            tables));
+            tables,
+            listCriticalPeers(graph)));
+  }
+
+  private static List<CriticalPeer> listCriticalPeers(MappingGraph graph) {
+    Connectivity connectivity = Connectivity.ofGraph(graph);
+    List<CriticalPeer> criticalPeers = new ArrayList<>();
+    for (String peer : graph.layouts().keySet()) {
+      List<Connectivity.Cut> cuts = connectivity.findCuts(peer);
+      if (!cuts.isEmpty()) {
+        criticalPeers.add(
+            new CriticalPeer(peer, Connectivity.describeCuts(cuts, MAX_CUT_NAME_COUNT)));
+      }
+    }
+    return criticalPeers;
   }
 
   private List<Long> requestCounts(

@@ -5,9 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.dispatch.Dispatcher;
 import org.peerquery.dryrun.MappingReport.ColumnReport;
@@ -79,8 +77,7 @@ final class DryRun {
       MappingGraph graph, String name, String sql, RowSource rows, Deadline reportDeadline) {
     NameCheck.checkName("mapping", name);
     Mapping mapping = MappingParser.parseMapping(name, sql, peer -> graph.layouts().get(peer));
-    NavigableMap<String, Mapping> mappings = new TreeMap<>(graph.mappings());
-    Mapping replaced = mappings.put(name, mapping);
+    Mapping replaced = graph.mappings().get(name);
     if (replaced != null && !replaced.target().equals(mapping.target())) {
       throw new PeerQueryException(
           ErrorCode.NAME_TAKEN,
@@ -90,10 +87,10 @@ final class DryRun {
               + replaced.target()
               + "'; choose another name");
     }
-    MappingGraph edited =
-        new MappingGraph(graph.version(), graph.layouts(), mappings, graph.brokenMappings());
+    MappingGraph edited = graph.replaceMapping(mapping);
     List<String> warnings =
         MappingChecker.checkEdit(edited, name, replaced, rows).requireAccepted();
+
     return new MappingReport(
         graph.version(),
         mapping.source(),

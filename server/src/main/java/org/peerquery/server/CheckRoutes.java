@@ -1,12 +1,20 @@
 package org.peerquery.server;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import org.peerquery.dryrun.CheckService;
+import org.peerquery.dryrun.LayoutCheck;
 import org.peerquery.lint.MappingDrafter;
+import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Layout;
+import org.peerquery.model.PeerQueryException;
+import org.peerquery.proto.LayoutProto;
 import org.peerquery.registry.Registry;
+import org.peerquery.wire.LayoutCodec;
+import org.peerquery.wire.Messages;
 
 /** The endpoints that draft and check mappings. None of them changes the graph. */
 final class CheckRoutes {
@@ -15,7 +23,9 @@ final class CheckRoutes {
 
   private CheckRoutes() {}
 
-  static void addRoutes(Routes routes, Registry registry, CheckService checks) {
+  static void addRoutes(Routes routes, Registry registry, String localName, CheckService checks) {
+    routes.addBlockingRoute(
+        "POST", "/v1/layout/check", Access.ADMIN, call -> checkLayout(call, registry, localName));
     routes.addBlockingRoute(
         "GET", "/v1/drafts/{source}/{target}", Access.QUERY, call -> draftMapping(call, registry));
     routes.addRoute(
@@ -50,6 +60,40 @@ final class CheckRoutes {
     return ApiResponse.ofText(
         MappingDrafter.draftMapping(
             source, getLayout.apply(source), target, getLayout.apply(target)));
+  }
+
+  private static ApiResponse checkLayout(ApiCall call, Registry registry, String localName) {
+    LayoutCheck check =
+        LayoutCheck.checkLayout(
+            registry, localName, decodeLayout(call), call.createDeadline(CHECK_TIMEOUT_MILLIS));
+    return ApiResponse.ofFields(
+        200,
+        json -> {
+          json.writeNumberField("version", check.version());
+          json.writeNumberField("mapping_count", check.mappingCount());
+          JsonArrays.writeObjects(
+              json,
+              "broken",
+              check.brokenMappings(),
+              broken -> {
+                json.writeStringField("mapping", broken.name());
+                json.writeStringField("target", broken.target());
+                json.writeStringField("problem", broken.problem());
+              });
+        });
+  }
+
+  private static Layout decodeLayout(ApiCall call) {
+    JsonNode encoded = call.getBodyJson().path("layout");
+    try {
+      if (encoded.isTextual()) {
+        return LayoutCodec.decodeLayout(
+            Messages.parseMessage(LayoutProto.Layout.parser(), encoded.binaryValue()));
+      }
+    } catch (IOException e) {
+      throw new PeerQueryException(ErrorCode.INVALID_REQUEST, "'layout' is not valid Base64", e);
+    }
+    throw new PeerQueryException(ErrorCode.INVALID_REQUEST, "the body needs the string 'layout'");
   }
 
   private static ApiResponse createJsonResponse(byte[] body) {

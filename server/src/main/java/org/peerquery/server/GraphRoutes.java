@@ -3,18 +3,25 @@ package org.peerquery.server;
 import static org.peerquery.server.JsonArrays.writeObjects;
 import static org.peerquery.server.JsonArrays.writeStrings;
 
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Manifests;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.registry.MappingRevision;
 import org.peerquery.registry.NetworkListing;
 import org.peerquery.registry.Registry;
+import org.peerquery.registry.RemovalMode;
 import org.peerquery.registry.SavedChange;
 
 /** The endpoints that read and change mappings, layouts and membership in the registry. */
@@ -55,7 +62,10 @@ final class GraphRoutes {
         Access.ADMIN,
         call ->
             registry
-                .removePeer(call.getPathParameter("name"), call.createChangeDeadline())
+                .removePeer(
+                    call.getPathParameter("name"),
+                    parseRemovalMode(call),
+                    call.createChangeDeadline())
                 .whenComplete(
                     (change, failure) -> {
                       if (failure == null) {
@@ -110,8 +120,54 @@ final class GraphRoutes {
         Access.ADMIN,
         call ->
             registry
-                .putMappings(decodeMappings(call), call.createChangeDeadline())
+                .putMappings(decodeMappings(call.getBodyJson()), call.createChangeDeadline())
                 .thenApply(GraphRoutes::encodeChange));
+    routes.addWorkerRoute(
+        "PATCH",
+        "/v1/mappings",
+        Access.ADMIN,
+        call -> applyMappings(registry, call).thenApply(GraphRoutes::encodeChange));
+    routes.addWorkerRoute(
+        "POST",
+        "/v1/mappings/{name}/suspend",
+        Access.ADMIN,
+        call -> suspendMapping(registry, call).thenApply(GraphRoutes::encodeChange));
+  }
+
+  private static RemovalMode parseRemovalMode(ApiCall call) {
+    String text = call.getQueryParameter("mappings");
+    return switch (text) {
+      case null -> RemovalMode.DELETE_UNLESS_NEEDED;
+      case "keep" -> RemovalMode.KEEP;
+      case "delete" -> RemovalMode.DELETE;
+      default ->
+          throw new PeerQueryException(
+              ErrorCode.INVALID_REQUEST,
+              "parameter 'mappings' is '" + text + "'; expected keep or delete");
+    };
+  }
+
+  private static CompletableFuture<SavedChange> applyMappings(Registry registry, ApiCall call) {
+    ObjectNode body = (ObjectNode) call.getBodyJson();
+    Set<String> deletedNames =
+        body.propertyStream()
+            .filter(field -> field.getValue().isNull())
+            .map(Map.Entry::getKey)
+            .collect(Collectors.toSet());
+    return registry.applyMappings(
+        decodeMappings(body.remove(deletedNames)),
+        deletedNames,
+        call.getIfMatch(),
+        call.createChangeDeadline());
+  }
+
+  private static CompletableFuture<SavedChange> suspendMapping(Registry registry, ApiCall call) {
+    JsonNode reason = call.getBodyJson().path("reason");
+    if (!reason.isTextual()) {
+      throw new PeerQueryException(ErrorCode.INVALID_REQUEST, "the body needs the string 'reason'");
+    }
+    return registry.suspendMapping(
+        call.getPathParameter("name"), reason.textValue(), call.createChangeDeadline());
   }
 
   static ApiResponse encodeChange(SavedChange change) {
@@ -123,9 +179,9 @@ final class GraphRoutes {
         });
   }
 
-  private static Map<String, String> decodeMappings(ApiCall call) {
+  private static Map<String, String> decodeMappings(JsonNode body) {
     Map<String, String> sqlByName = new TreeMap<>();
-    for (var field : call.getBodyJson().properties()) {
+    for (var field : body.properties()) {
       if (!field.getValue().isTextual()) {
         throw new PeerQueryException(
             ErrorCode.INVALID_REQUEST,
@@ -142,15 +198,26 @@ final class GraphRoutes {
         json -> {
           json.writeNumberField("version", network.version());
           writeObjects(json, "peers", network.peers(), peer -> json.writeStringField("name", peer));
+          writeLinks(json, "mappings", network.mappings());
           writeObjects(
               json,
-              "mappings",
-              network.mappings(),
-              mapping -> {
-                json.writeStringField("name", mapping.name());
-                json.writeStringField("source", mapping.source());
-                json.writeStringField("target", mapping.target());
-              });
+              "departed_peers",
+              network.departedPeers(),
+              peer -> json.writeStringField("name", peer));
+          writeLinks(json, "suspended_mappings", network.suspendedMappings());
+        });
+  }
+
+  private static void writeLinks(
+      JsonGenerator json, String field, List<NetworkListing.MappingLink> links) throws IOException {
+    writeObjects(
+        json,
+        field,
+        links,
+        mapping -> {
+          json.writeStringField("name", mapping.name());
+          json.writeStringField("source", mapping.source());
+          json.writeStringField("target", mapping.target());
         });
   }
 
@@ -169,6 +236,7 @@ final class GraphRoutes {
                   json.writeStringField("author", revision.author());
                   json.writeStringField("saved_at", revision.savedAt().toString());
                   json.writeStringField("sql", revision.sql());
+                  json.writeStringField("suspension_reason", revision.suspensionReason());
                 }));
   }
 }

@@ -143,8 +143,10 @@ public final class Peer implements AutoCloseable {
       CheckRoutes.addRoutes(
           routes,
           registry,
+          settings.name(),
           CheckService.startService(
               transport, members, registry, dispatcher, catalog, sampleRows.join()));
+
       new LayoutRoutes(catalog, publisher).addRoutes(routes);
       PublishRoutes.addRoutes(routes, snapshotPublisher);
       ConsoleRoutes.addRoutes(routes, catalog.getConfig().searches());

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.peerquery.dispatch.CircuitBreaker;
 import org.peerquery.model.ErrorCode;
+import org.peerquery.registry.MappingProblem;
 import org.peerquery.registry.Registry;
 import org.peerquery.registry.RegistryStatus;
 import org.peerquery.storage.scheduler.StallLog;
@@ -103,6 +104,15 @@ final class StatusRoutes {
             json.writeEndObject();
           }
           json.writeEndArray();
+          JsonArrays.writeObjects(
+              json,
+              "mapping_problems",
+              registry.listMappingProblems(),
+              problem -> {
+                json.writeStringField("mapping", problem.mapping());
+                json.writeStringField("state", problem.isSuspended() ? "suspended" : "broken");
+                json.writeStringField("detail", problem.detail());
+              });
           SnapshotRoutes.writeSnapshots(json, registry.getLocalManifests());
         });
   }
@@ -115,6 +125,10 @@ final class StatusRoutes {
     metrics.addGauge(
         "registry_leader", status.voterState() == RegistryStatus.VoterState.LEADER ? 1 : 0);
     metrics.addGauge("registry_highest_version", status.highestVersion());
+    List<MappingProblem> problems = registry.listMappingProblems();
+    long suspendedCount = problems.stream().filter(MappingProblem::isSuspended).count();
+    metrics.addGauge("mappings_suspended", suspendedCount);
+    metrics.addGauge("mappings_broken", problems.size() - suspendedCount);
     TransportCounters counters = transport.getCounters();
     metrics.addGauge("transport_open_connections", counters.openConnections());
     metrics.addCounter("transport_frames_sent", counters.framesSent());

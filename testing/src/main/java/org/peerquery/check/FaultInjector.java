@@ -271,7 +271,9 @@ final class FaultInjector implements AutoCloseable {
     Response left =
         client.history.recordOperation(
             new Request.Leave(peer.name()),
-            () -> client.sendChange(peer, "DELETE", "/v1/peers/" + peer.name(), ""));
+            () ->
+                client.sendChange(
+                    peer, "DELETE", "/v1/peers/" + peer.name() + "?mappings=delete", ""));
     Thread.sleep(outageMillis);
     if (left.status() != 200) {
       return startPeers(List.of(peer.name()));

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.peerquery.model.BrokenMapping;
@@ -11,9 +12,9 @@ import org.peerquery.model.Column;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Mapping;
 import org.peerquery.model.MappingGraph;
-import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Table;
 import org.peerquery.model.ValueType;
+import org.peerquery.sql.FittedMapping;
 import org.peerquery.sql.MappingParser;
 
 /**
@@ -26,7 +27,7 @@ record GraphSnapshot(
     Map<String, Map<String, List<String>>> tablesByPeer,
     Map<String, String> sqlByMapping) {
   /** Compiles this version. {@code parsedMappings} is a cache that versions share. */
-  MappingGraph compileGraph(Map<List<?>, Mapping> parsedMappings) {
+  MappingGraph compileGraph(Map<List<?>, FittedMapping> parsedMappings) {
     NavigableMap<String, Layout> layouts = new TreeMap<>();
     tablesByPeer.forEach(
         (peer, tables) -> {
@@ -45,17 +46,18 @@ record GraphSnapshot(
     sqlByMapping.forEach(
         (name, sql) -> {
           CheckNetwork.Link link = CheckNetwork.Link.parseName(name);
-          try {
-            mappings.put(
-                name,
-                parsedMappings.computeIfAbsent(
-                    Arrays.asList(
-                        name, sql, layouts.get(link.source()), layouts.get(link.target())),
-                    _ -> MappingParser.parseMapping(name, sql, peer -> layouts.get(peer))));
-          } catch (PeerQueryException exception) {
-            brokenMappings.put(
-                name, new BrokenMapping(name, link.source(), link.target(), exception.toString()));
-          }
+          FittedMapping fitted =
+              parsedMappings.computeIfAbsent(
+                  Arrays.asList(name, sql, layouts.get(link.source()), layouts.get(link.target())),
+                  _ ->
+                      MappingParser.fitMapping(
+                          name,
+                          sql,
+                          new MappingParser.Endpoints(link.source(), link.target()),
+                          layouts::get));
+          Optional.ofNullable(fitted.mapping()).ifPresent(mapping -> mappings.put(name, mapping));
+          Optional.ofNullable(fitted.broken())
+              .ifPresent(broken -> brokenMappings.put(name, broken));
         });
     return new MappingGraph(version, layouts, mappings, brokenMappings);
   }

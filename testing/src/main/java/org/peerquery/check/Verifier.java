@@ -19,9 +19,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Json;
-import org.peerquery.model.Mapping;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.sql.FittedMapping;
 
 /** Checks a history against the promises of docs/guarantees.md. */
 public final class Verifier {
@@ -59,7 +59,7 @@ public final class Verifier {
 
   private Verifier(List<Operation> operations, Tolerances tolerances) throws IOException {
     this.tolerances = tolerances;
-    Map<List<?>, Mapping> parsedMappings = new HashMap<>();
+    Map<List<?>, FittedMapping> parsedMappings = new HashMap<>();
     for (Operation operation : operations) {
       if (operation.request() instanceof Request.ReadVersion read) {
         GraphSnapshot snapshot =

@@ -189,7 +189,7 @@ public final class MappingChecker {
               broken.name(),
               "mapping '"
                   + broken.name()
-                  + "' no longer fits the layouts, so the peers behind it are unreached until it is saved again: "
+                  + "' no longer fits the layouts, so queries that need its broken rules list the peers behind it as unreached:  "
                   + broken.problem()));
     }
     for (Mapping mapping : graph.mappings().values()) {

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.peerquery.lint.sample.RowSource;
 import org.peerquery.model.Column;
@@ -92,7 +93,7 @@ final class TestGraph {
   /** Checks the network as if release 0.1.0 had saved all its mappings. */
   List<Finding> checkUpgradedNetwork() {
     return MappingChecker.checkNetwork(
-        new MappingGraph(1, layouts, mappings, new TreeMap<>(), mappings.keySet()),
+        new MappingGraph(1, layouts, mappings, new TreeMap<>(), mappings.keySet(), Set.of()),
         rows,
         Deadline.afterMillis(60_000));
   }

@@ -15,5 +15,9 @@ import picocli.CommandLine.Command;
       MappingListCommand.class,
       MappingDeleteCommand.class,
       MappingHistoryCommand.class,
+      MappingSuspendCommand.class,
+      MappingExportCommand.class,
+      MappingDiffCommand.class,
+      MappingApplyCommand.class,
     })
 public final class MappingCommand {}

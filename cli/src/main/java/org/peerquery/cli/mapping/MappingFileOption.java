@@ -16,6 +16,10 @@ final class MappingFileOption {
   }
 
   String getMappingName() {
+    return getMappingName(file);
+  }
+
+  static String getMappingName(Path file) {
     return String.valueOf(file.getFileName()).replaceFirst("(?i)\\.sql$", "");
   }
 }

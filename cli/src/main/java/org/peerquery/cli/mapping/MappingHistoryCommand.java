@@ -29,7 +29,11 @@ final class MappingHistoryCommand extends ClientCommand {
               revision.path("version").asText(),
               revision.path("saved_at").asText(),
               revision.path("author").asText(),
-              revision.path("sql").isNull() ? "deleted" : "saved"));
+              revision.path("sql").isNull()
+                  ? "deleted"
+                  : revision.hasNonNull("suspension_reason")
+                      ? "suspended: " + revision.path("suspension_reason").asText()
+                      : "saved"));
     }
     table.printTo(getOut());
     return Main.EXIT_SUCCESS;

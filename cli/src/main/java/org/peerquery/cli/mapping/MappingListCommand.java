@@ -28,20 +28,34 @@ final class MappingListCommand extends ClientCommand {
   @Override
   protected int callPeer(PeerClient client) throws IOException {
     JsonNode network = client.getJson("/v1/network" + graphVersion.formatQueryString());
-    if (peer != null && !network.path("peers").findValuesAsText("name").contains(peer)) {
+    if (peer != null
+        && !network.path("peers").findValuesAsText("name").contains(peer)
+        && !network.path("departed_peers").findValuesAsText("name").contains(peer)) {
       throw new PeerQueryException(ErrorCode.NOT_FOUND, "peer '" + peer + "' is not a member");
     }
     List<String> fields = List.of("name", "source", "target");
     TextTable table = new TextTable(fields);
     for (JsonNode mapping : network.path("mappings")) {
-      if (peer == null
-          || mapping.path("source").asText().equals(peer)
-          || mapping.path("target").asText().equals(peer)) {
+      if (isSelected(mapping)) {
         table.addRow(fields.stream().map(field -> mapping.path(field).asText()).toList());
       }
     }
     table.printTo(getOut());
+    network
+        .path("suspended_mappings")
+        .valueStream()
+        .filter(this::isSelected)
+        .forEach(mapping -> getErr().println("suspended: " + mapping.path("name").asText()));
+    network
+        .path("departed_peers")
+        .forEach(departed -> getErr().println("departed: " + departed.path("name").asText()));
     getErr().println("version: " + network.path("version").asText());
     return Main.EXIT_SUCCESS;
+  }
+
+  private boolean isSelected(JsonNode mapping) {
+    return peer == null
+        || mapping.path("source").asText().equals(peer)
+        || mapping.path("target").asText().equals(peer);
   }
 }

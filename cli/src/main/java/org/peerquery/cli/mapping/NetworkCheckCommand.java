@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "check",
     description =
-        "Prints whose rows reach each table of one peer, and the warnings of all mappings in the current version.")
+        "Prints whose rows reach each table of one peer, the peers whose removal would split the network, and the warnings of all mappings in the current version.")
 final class NetworkCheckCommand extends ClientCommand {
   @Mixin ReachPrinter reachPrinter = new ReachPrinter();
 
@@ -37,6 +37,15 @@ final class NetworkCheckCommand extends ClientCommand {
         client.getJson(
             "/v1/network/check" + (peer == null ? "" : "?peer=" + PeerClient.encodeSegment(peer)));
     reachPrinter.printTables(report.path("peer").asText(), report.path("tables"), getOut());
+    for (JsonNode critical : report.path("critical_peers")) {
+      getOut()
+          .println(
+              TextTable.escapeControls(
+                  "critical_peer: without the mappings of "
+                      + critical.path("peer").asText()
+                      + ", "
+                      + critical.path("detail").asText()));
+    }
     for (JsonNode finding : report.path("findings")) {
       getOut()
           .println(

@@ -20,6 +20,7 @@ import picocli.CommandLine.Command;
       PeerRunCommand.class,
       PeerInitCommand.class,
       PeerAcceptLayoutCommand.class,
+      PeerCheckLayoutCommand.class,
       PeerPublishCommand.class,
       PeerImportCommand.class,
     })

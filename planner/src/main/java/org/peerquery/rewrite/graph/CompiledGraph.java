@@ -60,7 +60,7 @@ public final class CompiledGraph {
   /**
    * A mapping against its direction, from one node of its target to one node of its source.
    *
-   * @param transition null for a mapping that no longer fits a layout
+   * @param transition null for the rules of a mapping that no longer fit a layout
    */
   public record Edge(
       String mapping, Node target, Node source, Kind kind, @Nullable Transition transition) {}

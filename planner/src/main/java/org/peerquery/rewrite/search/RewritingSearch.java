@@ -1,11 +1,14 @@
 package org.peerquery.rewrite.search;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.BrokenMapping;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.QueryBudget;
 import org.peerquery.model.UnreachedReason;
@@ -15,6 +18,7 @@ import org.peerquery.rewrite.factor.FactoredGoal;
 import org.peerquery.rewrite.factor.GoalIndex;
 import org.peerquery.rewrite.graph.CompiledGraph;
 import org.peerquery.rewrite.graph.Transition;
+import org.peerquery.rewrite.term.Goals;
 
 /**
  * Rewrites one root goal through the mapping graph, step by step, and prunes each goal that another
@@ -154,13 +158,28 @@ public final class RewritingSearch {
       CompiledGraph.Edge edge = edges.get(index);
       Transition transition = edge.transition();
       if (transition == null) {
-        gaps.add(new Gap(parent, edge, UnreachedReason.LAYOUT_CHANGED));
+        if (readsAffectedTable(parent.getGoal(), edge)) {
+          gaps.add(new Gap(parent, edge, UnreachedReason.LAYOUT_CHANGED));
+        }
       } else if (edge.kind() != CompiledGraph.Kind.NETWORK_SCOPE
           && !followEdge(parent, edge, transition, context)
           && !limits.isLimited(edge.source())) {
         gaps.add(new Gap(parent, edge, UnreachedReason.REWRITING_LIMIT));
       }
     }
+  }
+
+  /**
+   * Returns whether a broken rule of {@code edge}'s mapping could have given {@code goal} a row.
+   */
+  private boolean readsAffectedTable(FactoredGoal goal, CompiledGraph.Edge edge) {
+    BrokenMapping broken =
+        Objects.requireNonNull(graph.getGraph().brokenMappings().get(edge.mapping()));
+    return broken.targetTables() == null
+        || Arrays.stream(goal.getFactors())
+            .flatMap(factor -> Goals.listParts(factor.getGoal()).stream())
+            .flatMap(part -> part.atoms().stream())
+            .anyMatch(atom -> broken.affectsTable(atom.getTableIndex()));
   }
 
   /** Returns false if a limit left out a goal. */

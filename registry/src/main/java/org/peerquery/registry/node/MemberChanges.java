@@ -2,8 +2,10 @@ package org.peerquery.registry.node;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.registry.RemovalMode;
 import org.peerquery.registry.SavedChange;
 import org.peerquery.registry.protocol.ChangeCommand;
 import org.peerquery.registry.protocol.Configuration;
@@ -23,8 +25,11 @@ final class MemberChanges {
   private final String localName;
   private final MemberDirectory directory;
   private final ChangeSender sender;
+  private final RemoteReads reads;
 
-  MemberChanges(String localName, MemberDirectory directory, ChangeSender sender) {
+  MemberChanges(
+      String localName, MemberDirectory directory, ChangeSender sender, RemoteReads reads) {
+    this.reads = reads;
     this.localName = localName;
     this.directory = directory;
     this.sender = sender;
@@ -38,15 +43,19 @@ final class MemberChanges {
     return new Invitation(name, secret, directory.getDirectory().listVoters()).formatInvitation();
   }
 
-  SavedChange removePeer(String name, Deadline deadline) {
+  SavedChange removePeer(String name, RemovalMode mode, Deadline deadline) {
     Tasks.awaitResultOrNull(directory.refreshMembers());
     List<String> voters = directory.listVoterNames();
     if (voters.contains(name)
         && voters.contains(localName)
         && voters.size() <= Configuration.TARGET_VOTER_COUNT) {
+      if (mode == RemovalMode.DELETE_UNLESS_NEEDED) {
+        // The leader checks this too, but a refused removal must not add a voter.
+        reads.listNetwork(OptionalLong.empty(), deadline).checkRemovable(name);
+      }
       addReplacementVoter(deadline);
     }
-    return sender.sendChange(new ChangeCommand.RemoveMember(name), deadline).change();
+    return sender.sendChange(new ChangeCommand.RemoveMember(name, mode), deadline).change();
   }
 
   SavedChange setRole(String name, Role role, boolean granted, Deadline deadline) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ScheduledExecutorService;
@@ -18,11 +19,13 @@ import org.peerquery.model.Manifests;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.model.NetworkView;
 import org.peerquery.model.Versions;
+import org.peerquery.registry.MappingProblem;
 import org.peerquery.registry.MappingRevision;
 import org.peerquery.registry.NetworkListing;
 import org.peerquery.registry.OpenInvitation;
 import org.peerquery.registry.Registry;
 import org.peerquery.registry.RegistryStatus;
+import org.peerquery.registry.RemovalMode;
 import org.peerquery.registry.SavedChange;
 import org.peerquery.registry.protocol.ChangeCommand;
 import org.peerquery.registry.protocol.NodeStatus;
@@ -106,7 +109,7 @@ public final class RegistryNode implements Registry, AutoCloseable {
             this::handleVoterState);
     reads = new RemoteReads(transport, directory, confirmer, () -> highestVersions.get().version());
     sender = new ChangeSender(transport, directory, confirmer::checkQuorum);
-    memberChanges = new MemberChanges(transport.getLocalName(), directory, sender);
+    memberChanges = new MemberChanges(transport.getLocalName(), directory, sender, reads);
     markStore =
         new MarkStore(directory.getStateDirectory(), directory::getDirectory, highestVersions::get);
     transport.registerRequestHandler(Protocol.MARK, markStore::handleRequest);
@@ -212,6 +215,27 @@ public final class RegistryNode implements Registry, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<SavedChange> applyMappings(
+      Map<String, String> sqlByName,
+      Set<String> deletedNames,
+      OptionalLong ifMatch,
+      Deadline deadline) {
+    return submitChange(
+        new ChangeCommand.PutMappings(sqlByName, ifMatch, true, deletedNames), deadline);
+  }
+
+  @Override
+  public CompletableFuture<SavedChange> suspendMapping(
+      String name, String reason, Deadline deadline) {
+    return submitChange(new ChangeCommand.SuspendMapping(name, reason), deadline);
+  }
+
+  @Override
+  public List<MappingProblem> listMappingProblems() {
+    return watcher.listMappingProblems();
+  }
+
+  @Override
   public CompletableFuture<SavedChange> publishLayout(Layout layout, Deadline deadline) {
     return submitChange(new ChangeCommand.PublishLayout(layout), deadline);
   }
@@ -290,8 +314,9 @@ public final class RegistryNode implements Registry, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<SavedChange> removePeer(String name, Deadline deadline) {
-    return Tasks.submitTask(requestPool, () -> memberChanges.removePeer(name, deadline));
+  public CompletableFuture<SavedChange> removePeer(
+      String name, RemovalMode mode, Deadline deadline) {
+    return Tasks.submitTask(requestPool, () -> memberChanges.removePeer(name, mode, deadline));
   }
 
   @Override

@@ -7,7 +7,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.GraphValidator;
-import org.peerquery.model.Manifests;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.registry.RegistryStatus;
 import org.peerquery.registry.protocol.NodeStatus;
@@ -57,7 +56,7 @@ final class RegistryService implements AutoCloseable {
 
     this.quorumReader = quorumReader;
     this.stateListener = stateListener;
-    watches = new Watches(timer, this::getStatus, this::getManifests);
+    watches = new Watches(timer, this::getStatus, this::getState);
   }
 
   void registerHandlers() {
@@ -190,8 +189,8 @@ final class RegistryService implements AutoCloseable {
     watches.answerOutdatedWatches();
   }
 
-  private Manifests getManifests() {
+  private RegistryState getState() {
     Voter running = voter;
-    return running == null ? Manifests.EMPTY : running.getState().getManifests();
+    return running == null ? RegistryState.EMPTY : running.getState();
   }
 }

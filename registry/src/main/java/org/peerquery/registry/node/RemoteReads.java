@@ -198,6 +198,7 @@ final class RemoteReads {
         change.target(),
         change.sql(),
         revision.author(),
-        Instant.ofEpochMilli(revision.savedAtMillis()));
+        Instant.ofEpochMilli(revision.savedAtMillis()),
+        change.suspensionReason());
   }
 }

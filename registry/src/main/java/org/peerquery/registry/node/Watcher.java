@@ -15,6 +15,7 @@ import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Manifests;
 import org.peerquery.model.Versions;
 import org.peerquery.proto.RegistryProto;
+import org.peerquery.registry.MappingProblem;
 import org.peerquery.registry.protocol.Configuration;
 import org.peerquery.registry.protocol.NodeStatus;
 import org.peerquery.registry.protocol.Protocol;
@@ -44,6 +45,8 @@ final class Watcher implements AutoCloseable {
   private final AtomicInteger voterIndex =
       new AtomicInteger(ThreadLocalRandom.current().nextInt(Short.MAX_VALUE));
   private final Set<String> refusingVoters = ConcurrentHashMap.newKeySet();
+  private volatile RegistryProto.MappingProblems problems =
+      RegistryProto.MappingProblems.getDefaultInstance();
   private volatile boolean lockedOut;
   private volatile Deadline runningPoll = Deadline.afterMillis(0);
   private volatile boolean closed;
@@ -82,6 +85,14 @@ final class Watcher implements AutoCloseable {
     return lockedOut;
   }
 
+  List<MappingProblem> listMappingProblems() {
+    return Messages.convertAll(
+        problems.getProblemsList(),
+        problem ->
+            new MappingProblem(
+                problem.getMapping(), problem.getIsSuspended(), problem.getDetail()));
+  }
+
   @Override
   public void close() {
     closed = true;
@@ -106,6 +117,7 @@ final class Watcher implements AutoCloseable {
         RegistryProto.WatchRequest.newBuilder()
             .setDirectoryVersion(directory.getVersion())
             .setVersion(Long.MAX_VALUE)
+            .setKnownProblems(problems)
             .setLocalDataVersion(local.dataVersion())
             .setLocalManifestCount(local.byMember().size());
     if (follower.isFollowing()) {
@@ -119,6 +131,9 @@ final class Watcher implements AutoCloseable {
     var status = Messages.parseMessage(RegistryProto.NodeStatus.parser(), reply);
     localManifests.offerManifests(
         ManifestDelta.fromProto(status.getLocalManifests()).applyTo(Manifests.EMPTY));
+    if (status.hasMappingProblems()) {
+      problems = status.getMappingProblems();
+    }
     return NodeStatus.fromProto(status);
   }
 

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,6 +21,7 @@ import org.peerquery.registry.protocol.NodeStatus;
 import org.peerquery.registry.protocol.Protocol;
 import org.peerquery.registry.protocol.Tasks;
 import org.peerquery.registry.state.ManifestDelta;
+import org.peerquery.registry.state.RegistryState;
 import org.peerquery.transport.Message;
 
 /**
@@ -29,9 +31,10 @@ import org.peerquery.transport.Message;
 final class Watches {
   private final ScheduledExecutorService timer;
   private final Supplier<NodeStatus> statuses;
-  private final Supplier<Manifests> manifests;
+  private final Supplier<RegistryState> states;
   private final Set<Watch> watches = ConcurrentHashMap.newKeySet();
   private volatile ManifestIndex index = new ManifestIndex(0, Map.of());
+  private volatile ProblemIndex problemIndex = ProblemIndex.EMPTY;
 
   private record Watch(
       String sender, RegistryProto.WatchRequest known, CompletableFuture<byte[]> reply) {}
@@ -57,10 +60,10 @@ final class Watches {
   Watches(
       ScheduledExecutorService timer,
       Supplier<NodeStatus> statuses,
-      Supplier<Manifests> manifests) {
+      Supplier<RegistryState> states) {
     this.timer = timer;
     this.statuses = statuses;
-    this.manifests = manifests;
+    this.states = states;
   }
 
   CompletableFuture<byte[]> handleWatch(Message request) {
@@ -92,24 +95,39 @@ final class Watches {
     }
   }
 
-  private static boolean isOutdated(Watch watch, NodeStatus status, ManifestIndex current) {
+  private boolean isOutdated(Watch watch, NodeStatus status, ManifestIndex current) {
     return status.directoryVersion() > watch.known.getDirectoryVersion()
         || status.version() > watch.known.getVersion()
         || (watch.known.hasDataVersion() && status.dataVersion() > watch.known.getDataVersion())
-        || current.findChangedManifests(watch) != null;
+        || current.findChangedManifests(watch) != null
+        || findChangedProblems(watch) != null;
   }
 
-  private static void answerWatch(Watch watch, NodeStatus status, ManifestIndex current) {
+  private void answerWatch(Watch watch, NodeStatus status, ManifestIndex current) {
     var reply = status.toProto().toBuilder();
     ManifestDelta changed = current.findChangedManifests(watch);
     if (changed != null) {
       reply.setLocalManifests(changed.toProto());
     }
+    Optional.ofNullable(findChangedProblems(watch)).ifPresent(reply::setMappingProblems);
     watch.reply.complete(reply.build().toByteArray());
   }
 
+  private RegistryProto.@Nullable MappingProblems findChangedProblems(Watch watch) {
+    if (!watch.known.hasKnownProblems()) {
+      return null;
+    }
+    RegistryState state = states.get();
+    ProblemIndex current = problemIndex;
+    if (current.version() != state.getVersion()) {
+      current = state.getVersion() == 0 ? ProblemIndex.EMPTY : ProblemIndex.ofState(state);
+      problemIndex = current;
+    }
+    return current.findChangedProblems(watch.sender, watch.known.getKnownProblems());
+  }
+
   private ManifestIndex getIndex() {
-    Manifests current = manifests.get();
+    Manifests current = states.get().getManifests();
     ManifestIndex known = index;
     if (known.dataVersion == current.dataVersion()) {
       return known;

@@ -4,21 +4,36 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Manifest;
+import org.peerquery.registry.RemovalMode;
 import org.peerquery.transport.Role;
 
 /** What a member asks the leader to change. The author is the authenticated sender. */
 public sealed interface ChangeCommand {
-  record PutMappings(Map<String, String> sqlByName, OptionalLong ifMatch, boolean reportsWarnings)
+  record PutMappings(
+      Map<String, String> sqlByName,
+      OptionalLong ifMatch,
+      boolean reportsWarnings,
+      Set<String> deletedNames)
       implements ChangeCommand {
     public PutMappings {
       sqlByName = Collections.unmodifiableMap(new TreeMap<>(sqlByName));
+      deletedNames = Collections.unmodifiableSet(new TreeSet<>(deletedNames));
+    }
+
+    public PutMappings(
+        Map<String, String> sqlByName, OptionalLong ifMatch, boolean reportsWarnings) {
+      this(sqlByName, ifMatch, reportsWarnings, Set.of());
     }
   }
 
   record DeleteMapping(String name, OptionalLong ifMatch) implements ChangeCommand {}
+
+  record SuspendMapping(String name, String reason) implements ChangeCommand {}
 
   record PublishLayout(Layout layout) implements ChangeCommand {}
 
@@ -51,7 +66,7 @@ public sealed interface ChangeCommand {
     }
   }
 
-  record RemoveMember(String peer) implements ChangeCommand {}
+  record RemoveMember(String peer, RemovalMode mode) implements ChangeCommand {}
 
   record SetRole(String peer, Role role, boolean granted) implements ChangeCommand {}
 }

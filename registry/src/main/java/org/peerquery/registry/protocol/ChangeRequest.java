@@ -6,9 +6,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.proto.RegistryProto;
+import org.peerquery.registry.RemovalMode;
 import org.peerquery.registry.state.ManifestDelta;
 import org.peerquery.transport.Member;
 import org.peerquery.wire.LayoutCodec;
@@ -58,7 +60,11 @@ public record ChangeRequest(long requestId, boolean hasPendingAttempt, ChangeCom
     RegistryProto.ChangeRequest.Builder request = RegistryProto.ChangeRequest.newBuilder();
     switch (command) {
       case ChangeCommand.PutMappings put -> {
-        var encoded = request.getPutMappingsBuilder().setReportsWarnings(put.reportsWarnings());
+        var encoded =
+            request
+                .getPutMappingsBuilder()
+                .setReportsWarnings(put.reportsWarnings())
+                .addAllDeletedNames(put.deletedNames());
         put.sqlByName()
             .forEach((name, sql) -> encoded.addMappingsBuilder().setName(name).setSql(sql));
         put.ifMatch().ifPresent(encoded::setIfMatch);
@@ -67,6 +73,8 @@ public record ChangeRequest(long requestId, boolean hasPendingAttempt, ChangeCom
         var encoded = request.getDeleteMappingBuilder().setName(delete.name());
         delete.ifMatch().ifPresent(encoded::setIfMatch);
       }
+      case ChangeCommand.SuspendMapping suspend ->
+          request.getSuspendMappingBuilder().setName(suspend.name()).setReason(suspend.reason());
       case ChangeCommand.PublishLayout publish ->
           request.getPublishLayoutBuilder().setLayout(LayoutCodec.encodeLayout(publish.layout()));
       case ChangeCommand.CommitManifest commit ->
@@ -106,7 +114,11 @@ public record ChangeRequest(long requestId, boolean hasPendingAttempt, ChangeCom
               .setHost(join.host())
               .setPort(join.port());
       case ChangeCommand.RemoveMember remove ->
-          request.getRemoveMemberBuilder().setPeer(remove.peer());
+          request
+              .getRemoveMemberBuilder()
+              .setPeer(remove.peer())
+              .setKeepsMappings(remove.mode() == RemovalMode.KEEP)
+              .setRefusesCut(remove.mode() == RemovalMode.DELETE_UNLESS_NEEDED);
       case ChangeCommand.SetRole set ->
           request
               .getSetRoleBuilder()
@@ -127,7 +139,8 @@ public record ChangeRequest(long requestId, boolean hasPendingAttempt, ChangeCom
         yield new ChangeCommand.PutMappings(
             sqlByName,
             put.hasIfMatch() ? OptionalLong.of(put.getIfMatch()) : OptionalLong.empty(),
-            put.getReportsWarnings());
+            put.getReportsWarnings(),
+            Set.copyOf(put.getDeletedNamesList()));
       }
       case DELETE_MAPPING -> {
         var delete = request.getDeleteMapping();
@@ -135,6 +148,9 @@ public record ChangeRequest(long requestId, boolean hasPendingAttempt, ChangeCom
             delete.getName(),
             delete.hasIfMatch() ? OptionalLong.of(delete.getIfMatch()) : OptionalLong.empty());
       }
+      case SUSPEND_MAPPING ->
+          new ChangeCommand.SuspendMapping(
+              request.getSuspendMapping().getName(), request.getSuspendMapping().getReason());
       case PUBLISH_LAYOUT ->
           new ChangeCommand.PublishLayout(
               LayoutCodec.decodeLayout(request.getPublishLayout().getLayout()));
@@ -171,7 +187,14 @@ public record ChangeRequest(long requestId, boolean hasPendingAttempt, ChangeCom
         var join = request.getJoin();
         yield new ChangeCommand.Join(join.getSecret(), join.getHost(), join.getPort());
       }
-      case REMOVE_MEMBER -> new ChangeCommand.RemoveMember(request.getRemoveMember().getPeer());
+      case REMOVE_MEMBER -> {
+        var remove = request.getRemoveMember();
+        yield new ChangeCommand.RemoveMember(
+            remove.getPeer(),
+            remove.getKeepsMappings()
+                ? RemovalMode.KEEP
+                : remove.getRefusesCut() ? RemovalMode.DELETE_UNLESS_NEEDED : RemovalMode.DELETE);
+      }
       case SET_ROLE -> {
         var set = request.getSetRole();
         yield new ChangeCommand.SetRole(

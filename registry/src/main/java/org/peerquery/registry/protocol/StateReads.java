@@ -7,10 +7,6 @@ import static org.peerquery.wire.Messages.parseMessage;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Manifests;
@@ -175,36 +171,37 @@ public final class StateReads {
 
   public static byte[] answerListing(RegistryState state, byte[] request) {
     long version = parseMessage(RegistryProto.ListingRequest.parser(), request).getVersion();
-    Set<String> peers = new TreeSet<>();
-    SortedMap<String, Change.MappingChange> mappings = new TreeMap<>();
-    for (Revision revision : state.listRevisionsInForce(version)) {
-      if (revision.change() instanceof Change.LayoutChange layout) {
-        peers.add(layout.peer());
-      } else if (revision.change() instanceof Change.MappingChange mapping) {
-        mappings.put(mapping.name(), mapping);
-      }
-    }
-    var listing = RegistryProto.Listing.newBuilder().setVersion(version).addAllPeers(peers);
-    for (Change.MappingChange mapping : mappings.values()) {
-      listing
-          .addMappingsBuilder()
-          .setName(mapping.name())
-          .setSource(mapping.source())
-          .setTarget(mapping.target());
-    }
-    return listing.build().toByteArray();
+    NetworkListing listing = state.listNetwork(version);
+    return RegistryProto.Listing.newBuilder()
+        .setVersion(version)
+        .addAllPeers(listing.peers())
+        .addAllMappings(convertAll(listing.mappings(), StateReads::encodeLink))
+        .addAllDepartedPeers(listing.departedPeers())
+        .addAllSuspendedMappings(convertAll(listing.suspendedMappings(), StateReads::encodeLink))
+        .build()
+        .toByteArray();
   }
 
   public static NetworkListing decodeListing(byte[] reply) {
     var listing = parseMessage(RegistryProto.Listing.parser(), reply);
     return new NetworkListing(
         listing.getVersion(),
-        List.copyOf(listing.getPeersList()),
-        convertAll(
-            listing.getMappingsList(),
-            link ->
-                new NetworkListing.MappingLink(
-                    link.getName(), link.getSource(), link.getTarget())));
+        listing.getPeersList(),
+        convertAll(listing.getMappingsList(), StateReads::decodeLink),
+        listing.getDepartedPeersList(),
+        convertAll(listing.getSuspendedMappingsList(), StateReads::decodeLink));
+  }
+
+  private static RegistryProto.Listing.MappingLink encodeLink(NetworkListing.MappingLink link) {
+    return RegistryProto.Listing.MappingLink.newBuilder()
+        .setName(link.name())
+        .setSource(link.source())
+        .setTarget(link.target())
+        .build();
+  }
+
+  private static NetworkListing.MappingLink decodeLink(RegistryProto.Listing.MappingLink link) {
+    return new NetworkListing.MappingLink(link.getName(), link.getSource(), link.getTarget());
   }
 
   private static List<Revision> takePage(List<Revision> revisions) {

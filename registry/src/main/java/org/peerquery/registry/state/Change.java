@@ -49,10 +49,28 @@ public sealed interface Change {
     }
   }
 
-  /** Keeps the request's {@code ifMatch}, to tell a repeated request from a conflicting one. */
+  /**
+   * Keeps the request's {@code ifMatch}, to tell a repeated request from a conflicting one.
+   *
+   * @param suspensionReason if not null, the mapping keeps its text and is absent from the graph
+   */
   record MappingChange(
-      String name, String source, String target, @Nullable String sql, OptionalLong ifMatch)
+      String name,
+      String source,
+      String target,
+      @Nullable String sql,
+      OptionalLong ifMatch,
+      @Nullable String suspensionReason)
       implements Change {
+    public MappingChange(
+        String name, String source, String target, @Nullable String sql, OptionalLong ifMatch) {
+      this(name, source, target, sql, ifMatch, null);
+    }
+
+    public boolean isSuspended() {
+      return suspensionReason != null;
+    }
+
     @Override
     public Key getKey() {
       return new Key(Kind.MAPPING, name);
@@ -68,8 +86,17 @@ public sealed interface Change {
     }
   }
 
-  /** Makes {@code mapping} count as broken, since a layout change let it close a refused cycle. */
-  record SuspensionChange(String mapping, @Nullable String problem) implements Change {
+  /**
+   * Makes {@code mapping} count as broken, since a layout change let it close a refused cycle.
+   *
+   * @param isAdvisory whether it instead records broken rules, for a target that holds no graph
+   */
+  record SuspensionChange(String mapping, @Nullable String problem, boolean isAdvisory)
+      implements Change {
+    public SuspensionChange(String mapping, @Nullable String problem) {
+      this(mapping, problem, false);
+    }
+
     @Override
     public Key getKey() {
       return new Key(Kind.SUSPENSION, mapping);

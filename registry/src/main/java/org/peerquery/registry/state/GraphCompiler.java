@@ -7,16 +7,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.BrokenMapping;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Mapping;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.sql.FittedMapping;
 import org.peerquery.sql.MappingParser;
 
 /**
@@ -30,37 +33,62 @@ public final class GraphCompiler {
   /** Parses a new text against the current layouts of {@code state}, or throws its error. */
   public Map<String, Mapping> parseMappings(RegistryState state, Map<String, String> sqlByName) {
     Map<String, Mapping> mappings = new TreeMap<>();
-    for (CompiledMapping compiled :
+    for (Supplier<Mapping> result :
         mapInParallel(
             List.copyOf(new TreeMap<>(sqlByName).entrySet()),
-            entry -> compileMapping(entry.getKey(), entry.getValue(), state::findLayout))) {
-      mappings.put(compiled.name, compiled.getMapping());
-      cache.put(compiled.name, compiled);
+            entry -> parseMapping(entry.getKey(), entry.getValue(), state))) {
+      Mapping mapping = result.get();
+      mappings.put(mapping.name(), mapping);
+      cache.put(
+          mapping.name(),
+          new CompiledMapping(
+              Objects.requireNonNull(sqlByName.get(mapping.name())),
+              state.findLayout(mapping.source()),
+              state.findLayout(mapping.target()),
+              new FittedMapping(mapping, null)));
     }
     return mappings;
   }
 
+  /** Defers an error, so that the one of the first mapping by name is thrown. */
+  private static Supplier<Mapping> parseMapping(String name, String sql, RegistryState state) {
+    try {
+      Mapping mapping = MappingParser.parseMapping(name, sql, state::findLayout);
+      return () -> mapping;
+    } catch (PeerQueryException e) {
+      return () -> {
+        throw e;
+      };
+    }
+  }
+
   /**
-   * Compiles {@code version}. A mapping that no longer fits, or is suspended, becomes a {@link
-   * BrokenMapping}.
+   * Compiles {@code version}. The rules that no longer fit, or that close a refused cycle, become a
+   * {@link BrokenMapping}. A mapping that an administrator suspended is absent.
    */
   public MappingGraph compileGraph(RegistryState state, long version) {
     NavigableMap<String, Layout> layouts = new TreeMap<>();
+    Set<String> members = new HashSet<>();
     List<Change.MappingChange> changes = new ArrayList<>();
-    Map<String, String> suspensions = new HashMap<>();
+    Map<String, String> cycles = new HashMap<>();
     Set<String> preUpgradeMappings = new HashSet<>();
     for (Revision revision : state.listRevisionsInForce(version)) {
       if (revision.change() instanceof Change.LayoutChange change) {
         layouts.put(change.peer(), Objects.requireNonNull(change.layout()));
-      } else if (revision.change() instanceof Change.MappingChange change) {
+      } else if (revision.change() instanceof Change.MemberChange change) {
+        members.add(change.name());
+      } else if (revision.change() instanceof Change.MappingChange change
+          && !change.isSuspended()) {
         changes.add(change);
         if (revision.isFromFormat1()) {
           preUpgradeMappings.add(change.name());
         }
-      } else if (revision.change() instanceof Change.SuspensionChange change) {
-        suspensions.put(change.mapping(), Objects.requireNonNull(change.problem()));
+      } else if (revision.change() instanceof Change.SuspensionChange change
+          && !change.isAdvisory()) {
+        cycles.put(change.mapping(), Objects.requireNonNull(change.problem()));
       }
     }
+
     Map<String, CompiledMapping> compiledByName = HashMap.newHashMap(changes.size());
     List<Change.MappingChange> uncompiled = new ArrayList<>();
     for (Change.MappingChange change : changes) {
@@ -71,14 +99,8 @@ public final class GraphCompiler {
         uncompiled.add(change);
       }
     }
-    for (CompiledMapping compiled :
-        mapInParallel(
-            uncompiled,
-            change ->
-                compileMapping(
-                    change.name(), Objects.requireNonNull(change.sql()), layouts::get))) {
-      compiledByName.put(compiled.name, compiled);
-    }
+    mapInParallel(uncompiled, change -> Map.entry(change.name(), compileMapping(change, layouts)))
+        .forEach(entry -> compiledByName.put(entry.getKey(), entry.getValue()));
     if (version == state.getVersion()) {
       cache = compiledByName;
     }
@@ -86,65 +108,51 @@ public final class GraphCompiler {
     SortedMap<String, Mapping> mappings = new TreeMap<>();
     SortedMap<String, BrokenMapping> brokenMappings = new TreeMap<>();
     for (Change.MappingChange change : changes) {
-      CompiledMapping compiled = Objects.requireNonNull(compiledByName.get(change.name()));
-      String problem =
-          compiled.failure == null
-              ? suspensions.get(change.name())
-              : String.valueOf(compiled.failure.getMessage());
-      if (problem == null) {
-        mappings.put(change.name(), compiled.getMapping());
-      } else {
-        brokenMappings.put(
-            change.name(),
-            new BrokenMapping(change.name(), change.source(), change.target(), problem));
-      }
+      String name = change.name();
+      String cycle = cycles.get(name);
+      FittedMapping fitted =
+          cycle == null
+              ? Objects.requireNonNull(compiledByName.get(name)).fitted()
+              : new FittedMapping(
+                  null, new BrokenMapping(name, change.source(), change.target(), cycle));
+      Optional.ofNullable(fitted.mapping()).ifPresent(mapping -> mappings.put(name, mapping));
+      Optional.ofNullable(fitted.broken()).ifPresent(broken -> brokenMappings.put(name, broken));
     }
-    return new MappingGraph(version, layouts, mappings, brokenMappings, preUpgradeMappings);
+    Set<String> departedPeers = new HashSet<>(layouts.keySet());
+    departedPeers.removeAll(members);
+    return new MappingGraph(
+        version, layouts, mappings, brokenMappings, preUpgradeMappings, departedPeers);
   }
 
-  private static <T> List<CompiledMapping> mapInParallel(
-      List<T> inputs, Function<T, CompiledMapping> compiler) {
+  private static <T, R> List<R> mapInParallel(List<T> inputs, Function<T, R> compiler) {
     // An edit stays on the calling thread; only a first load starts the common pool.
     return (inputs.size() < 200 ? inputs.stream() : inputs.parallelStream()).map(compiler).toList();
   }
 
   private static CompiledMapping compileMapping(
-      String name, String sql, Function<String, @Nullable Layout> layouts) {
-    Map<String, @Nullable Layout> usedLayouts = new HashMap<>(4);
-    try {
-      Mapping mapping =
-          MappingParser.parseMapping(
-              name,
-              sql,
-              peer -> {
-                Layout layout = layouts.apply(peer);
-                usedLayouts.put(peer, layout);
-                return layout;
-              });
-      return new CompiledMapping(name, sql, usedLayouts, mapping, null);
-    } catch (PeerQueryException e) {
-      return new CompiledMapping(name, sql, usedLayouts, null, e);
-    }
+      Change.MappingChange change, Map<String, Layout> layouts) {
+    String sql = Objects.requireNonNull(change.sql());
+    return new CompiledMapping(
+        sql,
+        layouts.get(change.source()),
+        layouts.get(change.target()),
+        MappingParser.fitMapping(
+            change.name(),
+            sql,
+            new MappingParser.Endpoints(change.source(), change.target()),
+            layouts::get));
   }
 
   private record CompiledMapping(
-      String name,
       String sql,
-      Map<String, @Nullable Layout> usedLayouts,
-      @Nullable Mapping mapping,
-      @Nullable PeerQueryException failure) {
+      @Nullable Layout sourceLayout,
+      @Nullable Layout targetLayout,
+      FittedMapping fitted) {
     @SuppressWarnings("ReferenceEquality") // The planner relies on the identity of layouts.
     boolean isValidFor(Change.MappingChange change, Map<String, Layout> layouts) {
       return sql.equals(change.sql())
-          && usedLayouts.entrySet().stream()
-              .allMatch(used -> layouts.get(used.getKey()) == used.getValue());
-    }
-
-    Mapping getMapping() {
-      if (failure != null) {
-        throw failure;
-      }
-      return Objects.requireNonNull(mapping);
+          && layouts.get(change.source()) == sourceLayout
+          && layouts.get(change.target()) == targetLayout;
     }
   }
 }

@@ -3,6 +3,7 @@ package org.peerquery.registry.state;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
@@ -18,6 +20,7 @@ import org.peerquery.model.Manifest;
 import org.peerquery.model.Manifests;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Versions;
+import org.peerquery.registry.NetworkListing;
 import org.peerquery.transport.Member;
 
 /**
@@ -278,6 +281,38 @@ public final class RegistryState {
     return revision != null && revision.change() instanceof Change.LayoutChange change
         ? change.layout()
         : null;
+  }
+
+  /** Returns whether {@code peer} has left, and its layout remains as a link. */
+  public boolean isDeparted(String peer) {
+    return findMember(peer) == null && findLayout(peer) != null;
+  }
+
+  /** Lists the peers and mappings in force at {@code atVersion}. */
+  public NetworkListing listNetwork(long atVersion) {
+    Set<String> members = new HashSet<>();
+    Set<String> peers = new TreeSet<>();
+    List<NetworkListing.MappingLink> mappings = new ArrayList<>();
+    List<NetworkListing.MappingLink> suspended = new ArrayList<>();
+    for (Revision revision : listRevisionsInForce(atVersion)) {
+      if (revision.change() instanceof Change.MemberChange member) {
+        members.add(member.name());
+      } else if (revision.change() instanceof Change.LayoutChange layout) {
+        peers.add(layout.peer());
+      } else if (revision.change() instanceof Change.MappingChange mapping) {
+        (mapping.isSuspended() ? suspended : mappings)
+            .add(
+                new NetworkListing.MappingLink(mapping.name(), mapping.source(), mapping.target()));
+      }
+    }
+    mappings.sort(Comparator.comparing(NetworkListing.MappingLink::name));
+    suspended.sort(Comparator.comparing(NetworkListing.MappingLink::name));
+    return new NetworkListing(
+        atVersion,
+        peers.stream().filter(members::contains).toList(),
+        mappings,
+        peers.stream().filter(peer -> !members.contains(peer)).toList(),
+        suspended);
   }
 
   /** Returns a revision that the request {@code requestId} of {@code author} created. */

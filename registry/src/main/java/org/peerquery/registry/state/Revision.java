@@ -1,6 +1,7 @@
 package org.peerquery.registry.state;
 
 import java.nio.charset.StandardCharsets;
+import java.util.Objects;
 import org.peerquery.wire.LayoutCodec;
 
 /**
@@ -38,6 +39,9 @@ public record Revision(
     long byteCount = OVERHEAD_BYTES;
     if (change instanceof Change.MappingChange mapping && mapping.sql() != null) {
       byteCount += mapping.sql().getBytes(StandardCharsets.UTF_8).length;
+      byteCount += Objects.requireNonNullElse(mapping.suspensionReason(), "").length();
+    } else if (change instanceof Change.SuspensionChange suspension && suspension.isAdvisory()) {
+      byteCount += Objects.requireNonNullElse(suspension.problem(), "").length();
     } else if (change instanceof Change.LayoutChange layout && layout.layout() != null) {
       byteCount += LayoutCodec.encodeLayout(layout.layout()).getSerializedSize();
     } else if (change instanceof Change.RequestRecord request) {

@@ -190,6 +190,8 @@ final class ChangeValidator {
       case ChangeCommand.PutMappings put -> mappingValidator.validatePut(state, sender, put);
       case ChangeCommand.DeleteMapping delete ->
           mappingValidator.validateDelete(state, sender, delete);
+      case ChangeCommand.SuspendMapping suspend ->
+          MappingValidator.validateSuspension(state, sender, suspend);
       case ChangeCommand.PublishLayout publish -> {
         ManifestValidator.checkSeparateLayout(state, sender, publish.layout());
         yield mappingValidator.validateLayout(state, sender, publish.layout());
@@ -208,7 +210,7 @@ final class ChangeValidator {
       case ChangeCommand.RevokeInvitation revoke ->
           MemberValidator.validateRevocation(state, author, revoke.id());
       case ChangeCommand.RemoveMember remove ->
-          MemberValidator.validateRemove(state, author, remove.peer());
+          MemberValidator.validateRemove(state, author, remove.peer(), remove.mode());
       case ChangeCommand.SetRole set -> MemberValidator.validateRole(state, author, set);
       case ChangeCommand.Join _ -> throw new IllegalStateException("a join needs no membership");
     };

@@ -1,7 +1,6 @@
 package org.peerquery.registry.voter;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +9,9 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.BrokenMapping;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.GraphValidator;
 import org.peerquery.model.Layout;
@@ -28,6 +29,9 @@ import org.peerquery.registry.state.Revision;
  * thread-safe.
  */
 final class MappingValidator {
+  private static final int MAX_REASON_LENGTH = 1_000;
+  private static final int MAX_ADVISORY_LENGTH = 2_000;
+
   private final GraphValidator graphValidator;
   private CompletableFuture<GraphCompiler> compiler =
       CompletableFuture.completedFuture(new GraphCompiler());
@@ -60,12 +64,12 @@ final class MappingValidator {
   Proposal validatePut(RegistryState state, String author, ChangeCommand.PutMappings put) {
     List<Change> changes = new ArrayList<>();
     for (Change.MappingChange change : parseChanges(state, put.sqlByName(), put.ifMatch())) {
-      checkTarget(author, change);
+      checkTarget(state, author, change);
       Revision last = findLastRevision(state, change.name());
       if (last != null
           && last.change() instanceof Change.MappingChange saved
           && !saved.isDeletion()
-          && !saved.target().equals(author)) {
+          && !saved.target().equals(change.target())) {
         throw new PeerQueryException(
             ErrorCode.NAME_TAKEN,
             "mapping name '"
@@ -76,10 +80,17 @@ final class MappingValidator {
       }
       checkPrecondition(state, last, change);
       if (last == null
-          || !Objects.equals(((Change.MappingChange) last.change()).sql(), change.sql())) {
+          || !(last.change() instanceof Change.MappingChange current)
+          || current.isSuspended()
+          || !Objects.equals(current.sql(), change.sql())) {
         changes.add(change);
       }
       changes.addAll(deleteSuspension(state, change.name()));
+    }
+    for (String name : put.deletedNames()) {
+      changes.addAll(
+          validateDelete(state, author, new ChangeCommand.DeleteMapping(name, put.ifMatch()))
+              .changes());
     }
     MappingGraph graph = compileWithChanges(state, changes);
     if (!put.reportsWarnings()) {
@@ -113,7 +124,7 @@ final class MappingValidator {
     Change.MappingChange deletion =
         ((Change.MappingChange) last.change()).createDeletion(delete.ifMatch());
     if (!last.change().isDeletion()) {
-      checkTarget(author, deletion);
+      checkTarget(state, author, deletion);
     }
     checkPrecondition(state, last, deletion);
     if (last.change().isDeletion()) {
@@ -121,6 +132,45 @@ final class MappingValidator {
     }
     List<Change> changes = new ArrayList<>(deleteSuspension(state, delete.name()));
     changes.add(deletion);
+    return Proposal.createWithoutWarnings(changes);
+  }
+
+  static Proposal validateSuspension(
+      RegistryState state, String author, ChangeCommand.SuspendMapping suspend) {
+    if (suspend.reason().isBlank() || suspend.reason().length() > MAX_REASON_LENGTH) {
+      throw new PeerQueryException(
+          ErrorCode.INVALID_REQUEST,
+          "the reason must be a text of 1 to "
+              + MAX_REASON_LENGTH
+              + " characters that is not blank");
+    }
+    Revision last = findLastRevision(state, suspend.name());
+    if (last == null
+        || !(last.change() instanceof Change.MappingChange saved)
+        || saved.isDeletion()) {
+      throw new PeerQueryException(
+          ErrorCode.NOT_FOUND, "mapping '" + suspend.name() + "' does not exist");
+    }
+    if (!author.equals(saved.source())
+        && !author.equals(saved.target())
+        && !state.getDirectory().hasVoter(author)) {
+      throw new PeerQueryException(
+          ErrorCode.FORBIDDEN,
+          "peer '%s' cannot suspend mapping '%s'; send the request to its source '%s', its target '%s' or a voter"
+              .formatted(author, saved.name(), saved.source(), saved.target()));
+    }
+    if (saved.isSuspended()) {
+      return Proposal.NO_CHANGE;
+    }
+    List<Change> changes = new ArrayList<>(deleteSuspension(state, saved.name()));
+    changes.add(
+        new Change.MappingChange(
+            saved.name(),
+            saved.source(),
+            saved.target(),
+            saved.sql(),
+            OptionalLong.empty(),
+            suspend.reason()));
     return Proposal.createWithoutWarnings(changes);
   }
 
@@ -146,12 +196,28 @@ final class MappingValidator {
     if (saved == null) {
       return Proposal.createWithoutWarnings(changes);
     }
-    changes.addAll(reviseSuspensions(state, author, changes.getFirst()));
-    MappingGraph graph = compileWithChanges(state, changes);
+    Map<String, Change> suspensions = reviseSuspensions(state, author, changes.getFirst());
+    MappingGraph graph =
+        compileWithChanges(
+            state, Stream.concat(changes.stream(), suspensions.values().stream()).toList());
     List<String> warnings = new ArrayList<>(graphValidator.checkDefaults(graph, author, saved));
-    warnings.addAll(
+    List<BrokenMapping> brokenMappings =
         graph.brokenMappings().values().stream()
             .filter(broken -> broken.source().equals(author) || broken.target().equals(author))
+            .toList();
+    for (BrokenMapping broken : brokenMappings) {
+      String problem = broken.problem();
+      suspensions.merge(
+          broken.name(),
+          new Change.SuspensionChange(
+              broken.name(),
+              problem.substring(0, Math.min(problem.length(), MAX_ADVISORY_LENGTH)),
+              /* isAdvisory= */ true),
+          (revised, advisory) -> revised.isDeletion() ? advisory : revised);
+    }
+    changes.addAll(suspensions.values());
+    warnings.addAll(
+        brokenMappings.stream()
             .map(
                 broken ->
                     "mapping '"
@@ -164,7 +230,7 @@ final class MappingValidator {
     return new Proposal(changes, warnings);
   }
 
-  private Collection<Change> reviseSuspensions(
+  private Map<String, Change> reviseSuspensions(
       RegistryState state, String peer, Change layoutChange) {
     Set<String> peerMappings = new HashSet<>();
     Map<String, Change> changesByMapping = new TreeMap<>();
@@ -192,7 +258,7 @@ final class MappingValidator {
                 changesByMapping.put(mapping, new Change.SuspensionChange(mapping, problem)));
       } while (!cycles.isEmpty());
     }
-    return changesByMapping.values();
+    return changesByMapping;
   }
 
   private List<Change.MappingChange> parseChanges(
@@ -223,8 +289,10 @@ final class MappingValidator {
     return state.findLastRevision(new Change.Key(Change.Kind.MAPPING, name));
   }
 
-  private static void checkTarget(String author, Change.MappingChange change) {
-    if (!change.target().equals(author)) {
+  /** The voters stand in for a target that has left. */
+  private static void checkTarget(RegistryState state, String author, Change.MappingChange change) {
+    boolean isDeparted = state.isDeparted(change.target());
+    if (isDeparted ? !state.getDirectory().hasVoter(author) : !change.target().equals(author)) {
       throw new PeerQueryException(
           ErrorCode.FORBIDDEN,
           "mapping '"
@@ -233,9 +301,8 @@ final class MappingValidator {
               + change.target()
               + "', so peer '"
               + author
-              + "' cannot change it; send the request to '"
-              + change.target()
-              + "'");
+              + "' cannot change it; send the request to "
+              + (isDeparted ? "a voter" : "'" + change.target() + "'"));
     }
   }
 

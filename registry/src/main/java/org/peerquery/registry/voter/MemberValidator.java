@@ -10,6 +10,7 @@ import java.util.regex.Pattern;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.NameCheck;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.registry.RemovalMode;
 import org.peerquery.registry.protocol.ChangeCommand;
 import org.peerquery.registry.protocol.Invitation;
 import org.peerquery.registry.state.Change;
@@ -67,6 +68,9 @@ final class MemberValidator {
       getMember(state, invite.peer());
     } else {
       checkNameFree(state, invite.peer());
+      if (state.isDeparted(invite.peer())) {
+        checkVoter(author, "hand over the mappings that peer '" + invite.peer() + "' left");
+      }
     }
     List<Change> changes = deleteInvitations(state, revision -> isExpired(revision, nowMillis));
     if (deleteInvitations(
@@ -161,9 +165,13 @@ final class MemberValidator {
     return Proposal.createWithoutWarnings(changes);
   }
 
-  static Proposal validateRemove(RegistryState state, Member author, String peer) {
+  static Proposal validateRemove(
+      RegistryState state, Member author, String peer, RemovalMode mode) {
     if (!author.name().equals(peer)) {
       checkVoter(author, "expel peer '" + peer + "'");
+    }
+    if (state.isDeparted(peer)) {
+      return Proposal.createWithoutWarnings(deleteLink(state, peer, mode));
     }
     if (state.findMember(peer) == null
         && state.findLastRevision(new Change.Key(Change.Kind.MEMBER, peer)) != null) {
@@ -171,6 +179,24 @@ final class MemberValidator {
     }
     checkNotLastVoter(state, getMember(state, peer));
     List<Change> changes = deleteInvitationsOf(state, peer);
+    changes.addAll(deleteLink(state, peer, mode));
+    changes.add(new Change.MemberChange(peer, null));
+    return new Proposal(
+        changes, ManifestValidator.removeMember(state.getManifests(), peer), List.of());
+  }
+
+  /**
+   * Returns the deletions of the layout and the mappings of {@code peer} that {@code mode} asks
+   * for.
+   */
+  private static List<Change> deleteLink(RegistryState state, String peer, RemovalMode mode) {
+    if (mode == RemovalMode.KEEP) {
+      return List.of();
+    }
+    if (mode == RemovalMode.DELETE_UNLESS_NEEDED) {
+      state.listNetwork(state.getVersion()).checkRemovable(peer);
+    }
+    List<Change> changes = new ArrayList<>();
     for (Revision revision : state.listRevisionsInForce(state.getVersion())) {
       if (revision.change() instanceof Change.MappingChange mapping
           && (mapping.source().equals(peer) || mapping.target().equals(peer))) {
@@ -179,9 +205,7 @@ final class MemberValidator {
       }
     }
     changes.add(new Change.LayoutChange(peer, null));
-    changes.add(new Change.MemberChange(peer, null));
-    return new Proposal(
-        changes, ManifestValidator.removeMember(state.getManifests(), peer), List.of());
+    return changes;
   }
 
   static Proposal validateRole(RegistryState state, Member author, ChangeCommand.SetRole set) {

@@ -1,0 +1,78 @@
+package org.peerquery.registry.node;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.proto.RegistryProto;
+import org.peerquery.registry.state.Change;
+import org.peerquery.registry.state.RegistryState;
+import org.peerquery.registry.state.Revision;
+
+/** The suspended and broken mappings of one version, by target. Immutable. */
+record ProblemIndex(
+    long version, Map<String, List<RegistryProto.MappingProblems.Problem>> problemsByTarget) {
+  static final ProblemIndex EMPTY = new ProblemIndex(0, Map.of());
+
+  static ProblemIndex ofState(RegistryState state) {
+    Map<String, List<RegistryProto.MappingProblems.Problem>> problemsByTarget = new HashMap<>();
+    for (Revision revision : state.listRevisionsInForce(state.getVersion())) {
+      if (revision.change() instanceof Change.MappingChange mapping && mapping.isSuspended()) {
+        addProblem(
+            problemsByTarget,
+            mapping,
+            "by '"
+                + revision.author()
+                + "' in version "
+                + revision.version()
+                + ": "
+                + mapping.suspensionReason());
+      } else if (revision.change() instanceof Change.SuspensionChange broken) {
+        Revision saved =
+            state.findLastRevision(new Change.Key(Change.Kind.MAPPING, broken.mapping()));
+        if (saved != null && saved.change() instanceof Change.MappingChange mapping) {
+          addProblem(problemsByTarget, mapping, Objects.requireNonNull(broken.problem()));
+        }
+      }
+    }
+    problemsByTarget
+        .values()
+        .forEach(
+            problems ->
+                problems.sort(
+                    Comparator.comparing(RegistryProto.MappingProblems.Problem::getMapping)));
+    return new ProblemIndex(state.getVersion(), problemsByTarget);
+  }
+
+  private static void addProblem(
+      Map<String, List<RegistryProto.MappingProblems.Problem>> problemsByTarget,
+      Change.MappingChange mapping,
+      String detail) {
+    problemsByTarget
+        .computeIfAbsent(mapping.target(), _ -> new ArrayList<>())
+        .add(
+            RegistryProto.MappingProblems.Problem.newBuilder()
+                .setMapping(mapping.name())
+                .setIsSuspended(mapping.isSuspended())
+                .setDetail(detail)
+                .build());
+  }
+
+  /**
+   * Returns null unless this version is newer than {@code known}, and has other problems for {@code
+   * target}.
+   */
+  RegistryProto.@Nullable MappingProblems findChangedProblems(
+      String target, RegistryProto.MappingProblems known) {
+    var problems = problemsByTarget.getOrDefault(target, List.of());
+    return version <= known.getVersion() || problems.equals(known.getProblemsList())
+        ? null
+        : RegistryProto.MappingProblems.newBuilder()
+            .setVersion(version)
+            .addAllProblems(problems)
+            .build();
+  }
+}
