@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.dispatch.Dispatcher;
 import org.peerquery.lint.sample.RowSource;
@@ -162,11 +161,11 @@ public final class DispatchedRows implements RowSource {
               peer,
               GoalCodec.encodeSubquery(new Subquery(layoutFingerprint, List.of(goal))),
               List.of());
+      var filter = request.filter();
       List<Selection.Filter> filters =
-          Stream.ofNullable(request.filter())
-              .map(
-                  filter -> new Selection.Filter(filter.column(), Domain.ofPoints(filter.values())))
-              .toList();
+          filter == null
+              ? List.of()
+              : List.of(new Selection.Filter(filter.column(), Domain.ofPoints(filter.values())));
       return dispatcher
           .pinManifests(pinned)
           .dispatchSubqueries(

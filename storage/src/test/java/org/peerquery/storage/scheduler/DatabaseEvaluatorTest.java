@@ -452,15 +452,18 @@ class DatabaseEvaluatorTest {
         .isEqualTo(UnreachedReason.TIMEOUT);
   }
 
+  private FairQueue createSingleWorkerQueue() {
+    return new FairQueue(
+        () -> new Worker(catalog, evaluator.getCounters(), 1 << 20),
+        evaluator.getCounters(),
+        1,
+        WorkBudget.UNLIMITED,
+        null);
+  }
+
   @Test
   void askersTakeTurnsAndTheGreedyOneIsRefused() {
-    FairQueue queue =
-        new FairQueue(
-            () -> new Worker(catalog, evaluator.getCounters(), 1 << 20),
-            evaluator.getCounters(),
-            1,
-            WorkBudget.UNLIMITED,
-            null);
+    FairQueue queue = createSingleWorkerQueue();
     Task blocker =
         withDeadline(
             createTask(selectAll(), NEVER_ENDING),
@@ -486,13 +489,7 @@ class DatabaseEvaluatorTest {
 
   @Test
   void saturatedQueueRefusesAtOnceUntilItsBacklogEnds() throws Exception {
-    FairQueue queue =
-        new FairQueue(
-            () -> new Worker(catalog, evaluator.getCounters(), 1 << 20),
-            evaluator.getCounters(),
-            1,
-            WorkBudget.UNLIMITED,
-            null);
+    FairQueue queue = createSingleWorkerQueue();
     Task blocker = createTask(selectAll(), NEVER_ENDING);
     queue.submitTask(blocker, _ -> {});
     CompletableFuture<SubqueryResult> expiring =
