@@ -226,8 +226,8 @@ final class LayoutUsage {
     return startCounts.keySet().stream()
         .sorted(
             Comparator.comparing(this::isChildTable)
-                .thenComparing(table -> -streamUsedColumns(table).count())
-                .thenComparing(table -> -startCounts.getOrDefault(table, 0)))
+                .thenComparingLong(table -> -streamUsedColumns(table).count())
+                .thenComparingInt(table -> -startCounts.getOrDefault(table, 0)))
         .toList();
   }
 
