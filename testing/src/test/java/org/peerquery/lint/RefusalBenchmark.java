@@ -29,7 +29,7 @@ import org.peerquery.reference.NetworkDirectory;
  * Measures the sample check on network directories, as journal/mapping-checks.md reports it.
  *
  * <p>Arguments: a seed, the number of correct mappings, the number of mutants of each kind, and the
- * directories. Each mapping is checked as a new one. A mutant is harmful if, by the reference
+ * directories. Each correct mapping is checked as a new one. A mutant is harmful if, by the reference
  * evaluator, it makes rows from stored or relayed rows that the correct mapping does not make.
  */
 final class RefusalBenchmark {
@@ -37,7 +37,7 @@ final class RefusalBenchmark {
   private final MappingGraph graph;
   private final Map<String, List<List<Row>>> storedRows;
   private final RowSource rows;
-  private final List<Long> cpuMillis = new ArrayList<>();
+  
 
   private RefusalBenchmark(Path directory) {
     NetworkData network = NetworkData.loadNetwork(NetworkDirectory.scanDirectory(directory));
@@ -56,20 +56,22 @@ final class RefusalBenchmark {
   }
 
   private void checkCorrectMappings(String directory, Random random, int count) {
-    List<Mapping> mappings = new ArrayList<>(graph.mappings().values());
-    Collections.shuffle(mappings, random);
+    List<Long> wallMillis = new ArrayList<>();
+List<Mapping> mappings = new ArrayList<>(graph.mappings().values()); Collections.shuffle(mappings, random);
     for (Mapping mapping : mappings.subList(0, Math.min(count, mappings.size()))) {
-      findConflicts(graph, mapping, null)
-          .forEach(
-              conflict ->
-                  System.out.println(
-                      "correct\t" + directory + "\t" + mapping.name() + "\t" + conflict));
+      long startNanos = System.nanoTime();
+      Verdict verdict = MappingChecker.checkEdit(graph, mapping.name(), null, rows);
+      wallMillis.add((System.nanoTime() - startNanos) / 1_000_000);
+      Stream.concat(
+              verdict.errors().stream().map(error -> "refused\t" + error.message()),
+              verdict.warnings().stream().map(warning -> "warning\t" + warning))
+          .forEach(line -> System.out.println(directory + "\t" + line));
     }
-    Collections.sort(cpuMillis);
-    if (!cpuMillis.isEmpty()) {
+    Collections.sort(wallMillis);
+    if (!wallMillis.isEmpty()) {
       System.out.printf(
-          "checked\t%s\t%d mappings, CPU median %d ms, maximum %d ms%n",
-          directory, cpuMillis.size(), cpuMillis.get(cpuMillis.size() / 2), cpuMillis.getLast());
+          "checked\t%s\t%d mappings, median %d ms, maximum %d ms%n",
+          directory, wallMillis.size(), wallMillis.get(wallMillis.size() / 2), wallMillis.getLast());
     }
   }
 
@@ -88,7 +90,7 @@ final class RefusalBenchmark {
         MappingGraph mutated = new MappingGraph(0, graph.layouts(), edited, new TreeMap<>());
         if (MutantEffects.addsRows(graph, mutated, mutant.getFirst().name(), storedRows)) {
           List<Conflict> conflicts =
-              findConflicts(mutated, mutant.getFirst(), graph).stream()
+              new SampleCheck(mutated, graph, rows, Deadline.afterMillis(600_000)).findConflicts(mutant.getFirst()).stream()
                   .filter(SampleFindings::refusesChange)
                   .toList();
           System.out.println(
@@ -130,22 +132,4 @@ final class RefusalBenchmark {
         .collect(Collectors.joining(" "));
   }
 
-  private List<Conflict> findConflicts(
-      MappingGraph edited, Mapping mapping, @Nullable MappingGraph previous) {
-    SortedMap<String, Mapping> others = new TreeMap<>(edited.mappings());
-    others.remove(mapping.name());
-    long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-    List<Conflict> conflicts =
-        new SampleCheck(
-                edited,
-                previous != null
-                    ? previous
-                    : new MappingGraph(0, edited.layouts(), others, new TreeMap<>()),
-                rows,
-                Deadline.afterMillis(600_000))
-            .findConflicts(mapping);
-    cpuMillis.add(
-        (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos) / 1_000_000);
-    return conflicts;
-  }
 }

@@ -21,7 +21,8 @@ record Fact(int tableIndex, Row row) {
   List<Cell> listCells() {
     List<Cell> cells = new ArrayList<>();
     for (int index = 0; index < row.size(); index++) {
-      if (row.get(index) instanceof Object value) {
+      Object value = row.get(index);
+ if (value != null) {
         cells.add(new Cell(new ColumnId(tableIndex, index), value));
       }
     }

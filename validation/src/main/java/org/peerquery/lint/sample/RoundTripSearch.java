@@ -99,7 +99,8 @@ final class RoundTripSearch {
     Set<Object> values = new HashSet<>();
     for (Fact fact : facts) {
       for (int column = 0; column < fact.row().size(); column++) {
-        if (fact.row().get(column) instanceof Object cell && !(cell instanceof Key)) {
+        Object cell = fact.row().get(column);
+ if (cell != null && !(cell instanceof Key)) {
           values.add(cell);
         }
       }

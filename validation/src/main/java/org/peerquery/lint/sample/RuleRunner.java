@@ -73,7 +73,8 @@ final class RuleRunner {
         int column = (left.fromIndex() == fromIndex ? left : right).columnIndex();
         Map<Object, List<Row>> index = new HashMap<>();
         for (Row row : codeRows) {
-          if (row.get(column) instanceof Object value) {
+          Object value = row.get(column);
+ if (value != null) {
             index.computeIfAbsent(value, _ -> new ArrayList<>()).add(row);
           }
         }
@@ -126,8 +127,8 @@ final class RuleRunner {
       }
       Loop loop = loops.get(fromIndex);
       boolean hasMatch = joinRows(fromIndex, tables.get(loop.entry().tableIndex()));
-      if (!loop.codeRowsByValue().isEmpty()
-          && binding.evaluateExpression(loop.probe()) instanceof Object value) {
+      Object value = loop.codeRowsByValue().isEmpty() ? null : binding.evaluateExpression(loop.probe());
+ if (value != null) {
         hasMatch |= joinRows(fromIndex, loop.codeRowsByValue().getOrDefault(value, List.of()));
       }
       binding.bindEntry(fromIndex, null);

@@ -83,8 +83,8 @@ final class SampleReader {
           List<Row> rows = awaitRows(reply);
           // So many rows belong to other records.
           for (Row row : rows.size() < MAX_MATCH_COUNT ? rows : List.<Row>of()) {
-            if (row.get(column.columnIndex()) instanceof Object value
-                && valuesByColumn.getOrDefault(column, Set.of()).contains(value)) {
+            Object value = row.get(column.columnIndex());
+ if (value != null && valuesByColumn.getOrDefault(column, Set.of()).contains(value)) {
               getMatches(new Fact.Cell(column, value)).add(row);
             }
           }
