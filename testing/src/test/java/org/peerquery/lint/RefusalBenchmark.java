@@ -1,5 +1,7 @@
 package org.peerquery.lint;
 
+import java.util.stream.Stream;
+
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,5 +1,8 @@
 package org.peerquery.lint.sample;
 
+import java.util.HashMap;
+import java.util.HashSet;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -25,7 +28,7 @@ final class FactMatcher {
 
   private final Tolerance tolerance;
   private final List<Choice> choices = new ArrayList<>();
-  private final Map<Object, Object> images = new IdentityHashMap<>();
+  private final Map<Object, Object> images = new HashMap<>();
   private final List<Object> boundKeys = new ArrayList<>();
   private int stepCount;
 
@@ -64,9 +67,8 @@ final class FactMatcher {
   /** Lists the facts that keys connect to {@code start}. All others can map to themselves. */
   static List<Fact> listComponent(Fact start, List<Fact> facts) {
     List<Fact> component = new ArrayList<>();
-    Set<Object> keys = Collections.newSetFromMap(new IdentityHashMap<>());
-    List<Fact> remaining = new ArrayList<>(facts);
-    remaining.remove(start);
+    Set<Object> keys = new HashSet<>();
+    List<Fact> remaining = facts.stream().filter(fact -> !fact.equals(start)).toList();
     component.add(start);
     for (int next = 0; next < component.size(); ) {
       for (; next < component.size(); next++) {
@@ -77,7 +79,9 @@ final class FactMatcher {
           }
         }
       }
-      remaining.removeIf(fact -> hasAnyKey(fact.row(), keys) && component.add(fact));
+      List<Fact> linked = remaining.stream().filter(fact -> hasAnyKey(fact.row(), keys)).toList();
+      component.addAll(linked);
+      remaining = remaining.stream().filter(fact -> !hasAnyKey(fact.row(), keys)).toList();
     }
     return component;
   }

@@ -1,5 +1,7 @@
 package org.peerquery.lint.sample;
 
+import java.util.LinkedHashSet;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -216,18 +218,16 @@ final class RecordComparison {
   private List<Fact> listAttachedFacts(List<Fact> facts) {
     Set<List<Object>> anchors =
         record.stream().flatMap(this::streamAnchors).collect(Collectors.toSet());
-    List<Fact> attached = new ArrayList<>();
-    List<Fact> remaining = new ArrayList<>(facts);
-    remaining.removeIf(
-        fact ->
-            (anchors.isEmpty() || streamAnchors(fact).anyMatch(anchors::contains))
-                && attached.add(fact));
-    for (int index = 0; index < attached.size(); index++) {
-      Set<Object> links = collectLinks(attached.get(index));
-      remaining.removeIf(
-          fact -> !Collections.disjoint(links, collectLinks(fact)) && attached.add(fact));
+    Set<Fact> attached = new LinkedHashSet<>();
+    facts.stream()
+        .filter(fact -> anchors.isEmpty() || streamAnchors(fact).anyMatch(anchors::contains))
+        .forEach(attached::add);
+    for (int previousCount = 0; previousCount < attached.size(); ) {
+      previousCount = attached.size();
+      Set<Object> links = attached.stream().flatMap(fact -> collectLinks(fact).stream()).collect(Collectors.toSet());
+      facts.stream().filter(fact -> !Collections.disjoint(links, collectLinks(fact))).forEach(attached::add);
     }
-    return attached;
+    return List.copyOf(attached);
   }
 
   private Stream<List<Object>> streamAnchors(Fact fact) {
