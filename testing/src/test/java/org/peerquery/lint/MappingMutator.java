@@ -119,7 +119,7 @@ final class MappingMutator {
         Column sender = getSourceColumn(first);
         Column addressee = getSourceColumn(second);
         if (first.tableIndex() == second.tableIndex()
-            && sender.local() == addressee.local()
+            && sender.local() == addressee.local() && sender.type() == addressee.type()
             && SENDER.matcher(sender.name()).matches()
             && ADDRESSEE.matcher(addressee.name()).matches()) {
           mutants.add(
@@ -130,7 +130,7 @@ final class MappingMutator {
       }
     }
     for (Object first : roles) {
-      for (Object second : roles) {
+      for (Object second : roles.stream().filter(first.getClass()::isInstance).toList()) {
         if ((SENDER.matcher(first.toString()).matches()
                 && ADDRESSEE.matcher(second.toString()).matches())
             || (first.equals(2L) && second.equals(77L))

@@ -69,7 +69,8 @@ List<Mapping> mappings = new ArrayList<>(graph.mappings().values()); Collections
               verdict.warnings().stream().map(warning -> "warning\t" + warning))
           .forEach(line -> System.out.println(directory + "\t" + line));
     }
-    Collections.sort(wallMillis);
+    System.out.println("milliseconds\t" + directory + "\t" + wallMillis);
+ Collections.sort(wallMillis);
     if (!wallMillis.isEmpty()) {
       System.out.printf(
           "checked\t%s\t%d mappings, median %d ms, maximum %d ms%n",

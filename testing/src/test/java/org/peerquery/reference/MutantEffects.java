@@ -13,7 +13,7 @@ import org.peerquery.model.Row;
 /** Decides with the reference evaluator whether a changed mapping makes wrong rows. */
 public final class MutantEffects {
   private static final int MAX_INCOMING_COUNT = 3;
-  private static final ChaseLimits LIMITS = new ChaseLimits(100, 30_000, 100, 1 << 22);
+  private static final ChaseLimits LIMITS = new ChaseLimits(100, 10_000, 100, 1 << 22);
 
   private static final long TIMEOUT_MILLIS = 3_000;
 

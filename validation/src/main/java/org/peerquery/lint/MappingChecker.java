@@ -65,15 +65,11 @@ public final class MappingChecker {
       MappingGraph graph, String name, @Nullable Mapping previous, RowSource rows) {
     Mapping mapping = Objects.requireNonNull(graph.mappings().get(name), name);
     List<Finding> errors = new ArrayList<>(KeyCheck.findNewAmbiguousKeys(mapping, graph, previous));
-    List<Finding> unboundedCycles = findUnboundedCycles(graph, Set.of(name));
-    unboundedCycles.stream().limit(1).forEach(errors::add);
-    // A value that changes in each round looks like a recursion too, and has another remedy.
-    CompletableFuture<List<Finding>> recursion =
-        unboundedCycles.isEmpty()
-            ? CompletableFuture.supplyAsync(
-                () -> RecursionCheck.findNewRecursion(mapping, graph, previous),
-                task -> Thread.ofPlatform().name("recursion-check").daemon().start(task))
-            : CompletableFuture.completedFuture(List.of());
+    
+    CompletableFuture<List<Finding>> cycles =
+        CompletableFuture.supplyAsync(
+            () -> findCycleErrors(mapping, graph, previous),
+            task -> Thread.ofPlatform().name("cycle-check").daemon().start(task));
     SortedMap<String, Mapping> earlier = new TreeMap<>(graph.mappings());
     earlier.compute(name, (_, _) -> previous);
     Verdict samples =
@@ -84,9 +80,15 @@ public final class MappingChecker {
             rows);
     Set<String> warnings = new LinkedHashSet<>(samples.warnings());
     listRuleWarnings(mapping, graph).forEach(finding -> warnings.add(finding.message()));
-    errors.addAll(recursion.join());
+    errors.addAll(cycles.join());
     errors.addAll(samples.errors());
     return new Verdict(errors, limitWarnings(warnings));
+  }
+
+  private static List<Finding> findCycleErrors(Mapping mapping, MappingGraph graph, @Nullable Mapping previous) {
+    List<Finding> unbounded = findUnboundedCycles(graph, Set.of(mapping.name()));
+    // A value that changes in each round looks like a recursion too, and has another remedy.
+    return unbounded.isEmpty() ? RecursionCheck.findNewRecursion(mapping, graph, previous) : List.of(unbounded.getFirst());
   }
 
   /**
