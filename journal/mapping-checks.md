@@ -3,7 +3,7 @@
 ## Problem
 
 A function on a cycle of columns can make an answer infinite, so such a mapping must be refused when it is saved.
-Other mistakes give finite answers that follow from the mappings but mislead, and need a warning. The check runs on the
+Other mistakes give finite answers that follow from the mappings but mislead. [Refusals](refusals.md) has the checks that refuse those. The check runs on the
 registry leader for each save, with 3,200 mappings in the graph.
 
 ## Unbounded cycles
@@ -26,6 +26,8 @@ A test saves 1,500 random networks of three peers, and runs each accepted one on
 reached one. How many refused networks were in fact finite was not measured.
 
 ## Round trips
+
+These were warnings, until [sample records](refusals.md) replaced them.
 
 | Option | Outcome |
 | --- | --- |

@@ -119,7 +119,8 @@ final class MappingMutator {
         Column sender = getSourceColumn(first);
         Column addressee = getSourceColumn(second);
         if (first.tableIndex() == second.tableIndex()
-            && sender.local() == addressee.local() && sender.type() == addressee.type()
+            && sender.local() == addressee.local()
+            && sender.type() == addressee.type()
             && SENDER.matcher(sender.name()).matches()
             && ADDRESSEE.matcher(addressee.name()).matches()) {
           mutants.add(

@@ -1,8 +1,5 @@
 package org.peerquery.lint;
 
-import java.util.stream.Stream;
-
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,7 +11,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import org.peerquery.lint.sample.Conflict;
 import org.peerquery.lint.sample.RowSource;
 import org.peerquery.lint.sample.SampleCheck;
@@ -31,15 +28,15 @@ import org.peerquery.reference.NetworkDirectory;
  * Measures the sample check on network directories, as journal/mapping-checks.md reports it.
  *
  * <p>Arguments: a seed, the number of correct mappings, the number of mutants of each kind, and the
- * directories. Each correct mapping is checked as a new one. A mutant is harmful if, by the reference
- * evaluator, it makes rows from stored or relayed rows that the correct mapping does not make.
+ * directories. Each correct mapping is checked as a new one. A mutant is harmful if, by the
+ * reference evaluator, it makes rows from stored or relayed rows that the correct mapping does not
+ * make.
  */
 final class RefusalBenchmark {
 
   private final MappingGraph graph;
   private final Map<String, List<List<Row>>> storedRows;
   private final RowSource rows;
-  
 
   private RefusalBenchmark(Path directory) {
     NetworkData network = NetworkData.loadNetwork(NetworkDirectory.scanDirectory(directory));
@@ -59,7 +56,8 @@ final class RefusalBenchmark {
 
   private void checkCorrectMappings(String directory, Random random, int count) {
     List<Long> wallMillis = new ArrayList<>();
-List<Mapping> mappings = new ArrayList<>(graph.mappings().values()); Collections.shuffle(mappings, random);
+    List<Mapping> mappings = new ArrayList<>(graph.mappings().values());
+    Collections.shuffle(mappings, random);
     for (Mapping mapping : mappings.subList(0, Math.min(count, mappings.size()))) {
       long startNanos = System.nanoTime();
       Verdict verdict = MappingChecker.checkEdit(graph, mapping.name(), null, rows);
@@ -70,11 +68,14 @@ List<Mapping> mappings = new ArrayList<>(graph.mappings().values()); Collections
           .forEach(line -> System.out.println(directory + "\t" + line));
     }
     System.out.println("milliseconds\t" + directory + "\t" + wallMillis);
- Collections.sort(wallMillis);
+    Collections.sort(wallMillis);
     if (!wallMillis.isEmpty()) {
       System.out.printf(
           "checked\t%s\t%d mappings, median %d ms, maximum %d ms%n",
-          directory, wallMillis.size(), wallMillis.get(wallMillis.size() / 2), wallMillis.getLast());
+          directory,
+          wallMillis.size(),
+          wallMillis.get(wallMillis.size() / 2),
+          wallMillis.getLast());
     }
   }
 
@@ -93,9 +94,10 @@ List<Mapping> mappings = new ArrayList<>(graph.mappings().values()); Collections
         MappingGraph mutated = new MappingGraph(0, graph.layouts(), edited, new TreeMap<>());
         if (MutantEffects.addsRows(graph, mutated, mutant.getFirst().name(), storedRows)) {
           List<Conflict> conflicts =
-              new SampleCheck(mutated, graph, rows, Deadline.afterMillis(600_000)).findConflicts(mutant.getFirst()).stream()
-                  .filter(SampleFindings::refusesChange)
-                  .toList();
+              new SampleCheck(mutated, graph, rows, Deadline.afterMillis(600_000))
+                  .findConflicts(mutant.getFirst()).stream()
+                      .filter(SampleFindings::refusesChange)
+                      .toList();
           System.out.println(
               String.join(
                   "\t",
@@ -134,5 +136,4 @@ List<Mapping> mappings = new ArrayList<>(graph.mappings().values()); Collections
                         .toList())
         .collect(Collectors.joining(" "));
   }
-
 }

@@ -65,7 +65,7 @@ public final class MappingChecker {
       MappingGraph graph, String name, @Nullable Mapping previous, RowSource rows) {
     Mapping mapping = Objects.requireNonNull(graph.mappings().get(name), name);
     List<Finding> errors = new ArrayList<>(KeyCheck.findNewAmbiguousKeys(mapping, graph, previous));
-    
+
     CompletableFuture<List<Finding>> cycles =
         CompletableFuture.supplyAsync(
             () -> findCycleErrors(mapping, graph, previous),
@@ -85,10 +85,13 @@ public final class MappingChecker {
     return new Verdict(errors, limitWarnings(warnings));
   }
 
-  private static List<Finding> findCycleErrors(Mapping mapping, MappingGraph graph, @Nullable Mapping previous) {
+  private static List<Finding> findCycleErrors(
+      Mapping mapping, MappingGraph graph, @Nullable Mapping previous) {
     List<Finding> unbounded = findUnboundedCycles(graph, Set.of(mapping.name()));
     // A value that changes in each round looks like a recursion too, and has another remedy.
-    return unbounded.isEmpty() ? RecursionCheck.findNewRecursion(mapping, graph, previous) : List.of(unbounded.getFirst());
+    return unbounded.isEmpty()
+        ? RecursionCheck.findNewRecursion(mapping, graph, previous)
+        : List.of(unbounded.getFirst());
   }
 
   /**

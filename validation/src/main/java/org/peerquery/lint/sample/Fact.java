@@ -22,7 +22,7 @@ record Fact(int tableIndex, Row row) {
     List<Cell> cells = new ArrayList<>();
     for (int index = 0; index < row.size(); index++) {
       Object value = row.get(index);
- if (value != null) {
+      if (value != null) {
         cells.add(new Cell(new ColumnId(tableIndex, index), value));
       }
     }

@@ -1,11 +1,9 @@
 package org.peerquery.lint.sample;
 
-import java.util.HashMap;
-import java.util.HashSet;
-
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -33,7 +33,7 @@ final class MergeCheck {
   private final RelayGraph graph;
   private final @Nullable RelayGraph previous;
   private final Samples samples;
-  
+
   private final Deadline deadline;
   private final List<List<Mapping>> paths = new ArrayList<>();
 
@@ -47,7 +47,7 @@ final class MergeCheck {
     this.graph = graph;
     this.previous = previous;
     this.samples = samples;
-    
+
     this.deadline = deadline;
     paths.add(List.of(mapping));
     for (int index = 0; index < paths.size(); index++) {

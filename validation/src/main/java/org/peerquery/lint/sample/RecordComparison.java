@@ -1,13 +1,12 @@
 package org.peerquery.lint.sample;
 
-import java.util.LinkedHashSet;
-
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -224,8 +223,13 @@ final class RecordComparison {
         .forEach(attached::add);
     for (int previousCount = 0; previousCount < attached.size(); ) {
       previousCount = attached.size();
-      Set<Object> links = attached.stream().flatMap(fact -> collectLinks(fact).stream()).collect(Collectors.toSet());
-      facts.stream().filter(fact -> !Collections.disjoint(links, collectLinks(fact))).forEach(attached::add);
+      Set<Object> links =
+          attached.stream()
+              .flatMap(fact -> collectLinks(fact).stream())
+              .collect(Collectors.toSet());
+      facts.stream()
+          .filter(fact -> !Collections.disjoint(links, collectLinks(fact)))
+          .forEach(attached::add);
     }
     return List.copyOf(attached);
   }

@@ -100,7 +100,7 @@ final class RoundTripSearch {
     for (Fact fact : facts) {
       for (int column = 0; column < fact.row().size(); column++) {
         Object cell = fact.row().get(column);
- if (cell != null && !(cell instanceof Key)) {
+        if (cell != null && !(cell instanceof Key)) {
           values.add(cell);
         }
       }

@@ -74,7 +74,7 @@ final class RuleRunner {
         Map<Object, List<Row>> index = new HashMap<>();
         for (Row row : codeRows) {
           Object value = row.get(column);
- if (value != null) {
+          if (value != null) {
             index.computeIfAbsent(value, _ -> new ArrayList<>()).add(row);
           }
         }
@@ -127,8 +127,9 @@ final class RuleRunner {
       }
       Loop loop = loops.get(fromIndex);
       boolean hasMatch = joinRows(fromIndex, tables.get(loop.entry().tableIndex()));
-      Object value = loop.codeRowsByValue().isEmpty() ? null : binding.evaluateExpression(loop.probe());
- if (value != null) {
+      Object value =
+          loop.codeRowsByValue().isEmpty() ? null : binding.evaluateExpression(loop.probe());
+      if (value != null) {
         hasMatch |= joinRows(fromIndex, loop.codeRowsByValue().getOrDefault(value, List.of()));
       }
       binding.bindEntry(fromIndex, null);

@@ -84,7 +84,7 @@ final class SampleReader {
           // So many rows belong to other records.
           for (Row row : rows.size() < MAX_MATCH_COUNT ? rows : List.<Row>of()) {
             Object value = row.get(column.columnIndex());
- if (value != null && valuesByColumn.getOrDefault(column, Set.of()).contains(value)) {
+            if (value != null && valuesByColumn.getOrDefault(column, Set.of()).contains(value)) {
               getMatches(new Fact.Cell(column, value)).add(row);
             }
           }
