@@ -71,6 +71,7 @@ Most of those that were read, on seed 1, add only true person rows that nothing 
 | Independent generator, 800 peers, samples alone | 0 of 800 | CPU: median 79 ms, at most 339 ms |
 | Hard profile, 100 peers, samples alone | 0 of 200 | CPU: median 237 ms, at most 1.2 s |
 | Hard profile, 800 peers, the whole verdict, rows in memory | 0 of 100 | Wall: median 0.7 s; 2.6 s as a process's first, and then at most 1.8 s |
+| Seed 7: hard, simple, independent and extreme, the whole verdict | 0 of 490 | Wall: medians 0.1 to 1.2 s, at most 1.8 s |
 | Hard profile, 10 running peers, `PUT` | 0 of 20 | Wall: median 0.6 s; 1.6 s as the first |
 
 These are single runs on a machine with several times more busy threads than cores. A save on 800 running peers was not measured.
