@@ -42,13 +42,15 @@ final class Samples {
 
   private PeerSample readSample(String peer) {
     Layout layout = graph.getLayout(peer);
-    Collection<Mapping> mappings = graph.mappings().values();
+    // The source may still hold replies from before the member left.
+RowSource rows = graph.departedPeers().contains(peer) ? RowSource.ofRows(Map.of()) : source;
+Collection<Mapping> mappings = graph.mappings().values();
     return new PeerSample(
         new LayoutUsage(
             layout,
             mappings.stream().filter(mapping -> mapping.target().equals(peer)).toList(),
             mappings.stream().filter(mapping -> mapping.source().equals(peer)).toList()),
-        new SampleReader(layout, source.openReader(peer, layout, deadline)));
+        new SampleReader(layout, rows.openReader(peer, layout, deadline)));
   }
 
   /** Returns null unless {@link #loadSamples} was asked for {@code peer}. */
