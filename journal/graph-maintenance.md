@@ -40,6 +40,9 @@ An ordinary member holds no graph. Compiling its own mappings for each scrape wo
 would make `/metrics` depend on them. The leader already compiles each new layout, so it records the problem in the same version, and the owner's long poll
 carries the list. The cost is that a mapping which broke before this record existed is missing until its layouts next change.
 
+A suspected mapping is not recorded in the log: a refused edit would then make a version, and drop every cached plan. The leader sends the owner one
+request instead, which an owner that is down misses.
+
 ## Suspension
 
 A suspension is a revision of the mapping itself, with its text and a reason. History, `If-Match` and compaction then need no further case. A separate key

@@ -657,12 +657,12 @@ components:
         uptime_seconds: {type: integer}
         circuit_breaker: {type: string, enum: [closed, open]}
         mapping_problems:
-          description: The suspended and broken mappings whose target is this peer.
+          description: The suspended, broken and suspected mappings whose target is this peer.
           type: array
           items:
             type: object
             required: [mapping, state, detail]
-            properties: {mapping: {type: string}, state: {type: string, enum: [suspended, broken]}, detail: {type: string}}
+            properties: {mapping: {type: string}, state: {type: string, enum: [suspended, broken, suspected]}, detail: {type: string}}
         stalls:
           type: array
           description: Why subqueries were slow or failed in the last minute, the likeliest cause first.

@@ -14,7 +14,7 @@ import { parseExactJson } from "./cells.js";
  * @typedef {{version: number, peers: {name: string}[], mappings: Mapping[],
  *   departed_peers?: {name: string}[], suspended_mappings?: Mapping[]}} Network
  * @typedef {{title: string, sql: string, parameters: string[]}} SavedSearch
- * @typedef {{mapping: string, state: "suspended" | "broken", detail: string}} MappingProblem
+ * @typedef {{mapping: string, state: string, detail: string}} MappingProblem
  * @typedef {{name: string, access: "query" | "admin", mapping_problems?: MappingProblem[]}} Status
  * @typedef {{name: string, type: string, local: boolean, indexed: boolean,
  *   references: string | null}} Column

@@ -134,6 +134,25 @@ class GraphMaintenanceTest {
   }
 
   @Test
+  @Order(0)
+  void tellsOwnerOfMappingThatRefusalSuspects() throws Exception {
+    Path wrong =
+        Files.writeString(
+            directory.resolve("founder_to_hub.sql"),
+            createMapping("founder", "hub")
+                .replace("i.year", "CASE i.year WHEN 1800 THEN 1900 END"));
+    long version = getVersion();
+    assertThat(runAtPeer("hub", "mapping", "put", wrong).err()).contains("round_trip");
+    waitForMetric("founder", "mappings_suspected 1");
+    assertThat(runAtPeer("founder", "status").out())
+        .containsPattern("mapping_suspected +hub_to_founder .a change by 'hub'.*round_trip");
+    assertThat(getVersion()).isEqualTo(version);
+
+    cluster.getClient("founder").putMapping("hub_to_founder", createMapping("hub", "founder"));
+    waitForMetric("founder", "mappings_suspected 0");
+  }
+
+  @Test
   @Order(1)
   void suspendsMappingUntilItsTargetSavesIt() throws Exception {
     assertThat(runAtPeer("museum", "mapping", "suspend", "hub_to_founder", "--reason", "x").err())

@@ -67,8 +67,7 @@ public interface Registry extends GraphSource, ManifestRegistry {
   CompletableFuture<SavedChange> suspendMapping(String name, String reason, Deadline deadline);
 
   /**
-   * Returns what the long poll last reported about the mappings into this member, without any
-   * message.
+   * Returns what the voters last reported about the mappings into this member, without any message.
    */
   List<MappingProblem> listMappingProblems();
 

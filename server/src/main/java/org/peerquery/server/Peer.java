@@ -19,6 +19,7 @@ import org.peerquery.dispatch.Dispatchers;
 import org.peerquery.dispatch.LoopbackEvaluator;
 import org.peerquery.dryrun.CheckService;
 import org.peerquery.dryrun.DispatchedRows;
+import org.peerquery.lint.Finding;
 import org.peerquery.lint.LintGraphValidator;
 import org.peerquery.lint.sample.RowSource;
 import org.peerquery.mirror.MirrorService;
@@ -88,7 +89,7 @@ public final class Peer implements AutoCloseable {
               new RegistryNode(
                   members,
                   identity,
-                  new LintGraphValidator(sampleRows::join, (_, _) -> {}),
+                  new LintGraphValidator(sampleRows::join, this::reportSuspects),
                   transport,
                   eventLoops));
       LayoutSource layoutSource = awaitCatalog(catalogOpening);
@@ -294,5 +295,9 @@ public final class Peer implements AutoCloseable {
         LOGGER.warn("Closing {} failed", component, exception);
       }
     }
+  }
+
+  private void reportSuspects(String author, List<Finding> errors) {
+    errors.forEach(error -> registry.reportSuspects(author, error.suspects(), error.message()));
   }
 }

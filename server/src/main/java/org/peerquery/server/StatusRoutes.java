@@ -110,7 +110,7 @@ final class StatusRoutes {
               registry.listMappingProblems(),
               problem -> {
                 json.writeStringField("mapping", problem.mapping());
-                json.writeStringField("state", problem.isSuspended() ? "suspended" : "broken");
+                json.writeStringField("state", formatName(problem.state()));
                 json.writeStringField("detail", problem.detail());
               });
           SnapshotRoutes.writeSnapshots(json, registry.getLocalManifests());
@@ -126,9 +126,11 @@ final class StatusRoutes {
         "registry_leader", status.voterState() == RegistryStatus.VoterState.LEADER ? 1 : 0);
     metrics.addGauge("registry_highest_version", status.highestVersion());
     List<MappingProblem> problems = registry.listMappingProblems();
-    long suspendedCount = problems.stream().filter(MappingProblem::isSuspended).count();
-    metrics.addGauge("mappings_suspended", suspendedCount);
-    metrics.addGauge("mappings_broken", problems.size() - suspendedCount);
+    for (MappingProblem.State state : MappingProblem.State.values()) {
+      metrics.addGauge(
+          "mappings_" + formatName(state),
+          problems.stream().filter(problem -> problem.state() == state).count());
+    }
     TransportCounters counters = transport.getCounters();
     metrics.addGauge("transport_open_connections", counters.openConnections());
     metrics.addCounter("transport_frames_sent", counters.framesSent());

@@ -10,6 +10,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.GraphValidator;
@@ -48,6 +49,7 @@ import org.peerquery.transport.Transport;
  */
 public final class RegistryNode implements Registry, AutoCloseable {
   private static final long REFRESH_TIMEOUT_MILLIS = 3_000;
+  private static final long NOTICE_TIMEOUT_MILLIS = 30_000;
 
   private final MemberDirectory directory;
   private final Transport transport;
@@ -62,6 +64,7 @@ public final class RegistryNode implements Registry, AutoCloseable {
   private final RemoteReads reads;
   private final ChangeSender sender;
   private final MemberChanges memberChanges;
+  private final SuspectedMappings suspectedMappings;
   private final LocalManifests localManifests = new LocalManifests();
   private final AtomicReference<Versions> highestVersions =
       new AtomicReference<>(new Versions(0, 0));
@@ -116,6 +119,8 @@ public final class RegistryNode implements Registry, AutoCloseable {
     announcer = new Announcer(transport, timer, directory, directoryFollower);
     transport.registerRequestHandler(Protocol.ANNOUNCE, announcer::handleAnnouncement);
     transport.registerRequestHandler(Protocol.FENCE, directoryFollower::handleFence);
+    suspectedMappings = new SuspectedMappings(transport, directory);
+    transport.registerRequestHandler(Protocol.SUSPECT, suspectedMappings::handleNotice);
     service.registerHandlers();
     directory.setRefresher(this::refreshDirectory);
   }
@@ -232,7 +237,22 @@ public final class RegistryNode implements Registry, AutoCloseable {
 
   @Override
   public List<MappingProblem> listMappingProblems() {
-    return watcher.listMappingProblems();
+    return Stream.concat(
+            watcher.listMappingProblems().stream(), suspectedMappings.listProblems().stream())
+        .toList();
+  }
+
+  /**
+   * Tells the owners of {@code suspects} of the {@code refusal} of a change by {@code author}. It
+   * does not block.
+   */
+  public void reportSuspects(String author, List<String> suspects, String refusal) {
+    Deadline deadline = Deadline.afterMillis(NOTICE_TIMEOUT_MILLIS);
+    var _ =
+        listNetwork(OptionalLong.empty(), deadline)
+            .thenAccept(
+                network ->
+                    suspectedMappings.sendNotices(network, author, suspects, refusal, deadline));
   }
 
   @Override
@@ -342,6 +362,7 @@ public final class RegistryNode implements Registry, AutoCloseable {
         () -> {
           SavedChange saved = sender.sendChange(command, deadline).change();
           recordVersions(new Versions(saved.version(), saved.dataVersion()));
+          suspectedMappings.dropNotices(command);
           return saved;
         });
   }

@@ -90,7 +90,11 @@ final class Watcher implements AutoCloseable {
         problems.getProblemsList(),
         problem ->
             new MappingProblem(
-                problem.getMapping(), problem.getIsSuspended(), problem.getDetail()));
+                problem.getMapping(),
+                problem.getIsSuspended()
+                    ? MappingProblem.State.SUSPENDED
+                    : MappingProblem.State.BROKEN,
+                problem.getDetail()));
   }
 
   @Override

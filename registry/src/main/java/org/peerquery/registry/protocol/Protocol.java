@@ -37,6 +37,9 @@ public final class Protocol {
 
   public static final MessageType MANIFESTS = new MessageType(34, "registry_manifests", true);
 
+  /** A voter tells a member that a refusal suspects one of its mappings. */
+  public static final MessageType SUSPECT = new MessageType(46, "registry_suspect", true);
+
   /** The longest time for which a {@link #WATCH} request is held. */
   public static final long WATCH_MILLIS = 20_000;
 

@@ -43,8 +43,8 @@ final class Samples {
   private PeerSample readSample(String peer) {
     Layout layout = graph.getLayout(peer);
     // The source may still hold replies from before the member left.
-RowSource rows = graph.departedPeers().contains(peer) ? RowSource.ofRows(Map.of()) : source;
-Collection<Mapping> mappings = graph.mappings().values();
+    RowSource rows = graph.departedPeers().contains(peer) ? RowSource.ofRows(Map.of()) : source;
+    Collection<Mapping> mappings = graph.mappings().values();
     return new PeerSample(
         new LayoutUsage(
             layout,
