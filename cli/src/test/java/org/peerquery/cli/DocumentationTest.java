@@ -93,8 +93,8 @@ class DocumentationTest {
   @Test
   void mappingsPageRuns() throws Exception {
     assertThat(runPage("docs/mappings.md"))
-        .contains(
-            "nothing was saved", "the literal 'Weimar Court Papers'", "mappings: 8, warnings: 0");
+        .contains("nothing was saved", "mappings: 8, warnings: 0")
+        .doesNotContain("the literal 'Weimar Court Papers'");
   }
 
   @ParameterizedTest
