@@ -35,6 +35,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class Worker implements AutoCloseable {
   private static final long MAX_LOCK_WAIT_MILLIS = 2000;
+
+  /** Two lock conflicts that are further apart count as those of different writers. */
+  private static final long MAX_CONFLICT_GAP_MILLIS = 1000;
+
   private static final long FIRST_LOCK_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long MAX_LOCK_HOLD_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long IDLE_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -57,7 +61,14 @@ public final class Worker implements AutoCloseable {
 
   private boolean inSnapshot;
   private boolean unavailable;
-  private @Nullable Deadline lockDeadline;
+
+  /** When the batch began to wait for a lock, or null. */
+  private @Nullable Long waitStartNanos;
+
+  /** When the current lock counts as lasting. Meaningless once {@code conflictExpiry} is past. */
+  private Deadline lockDeadline = Deadline.afterMillis(0);
+
+  private @Nullable Deadline conflictExpiry;
   private Deadline logDeadline = Deadline.afterMillis(0);
   private Deadline prefetchBackoff = Deadline.afterMillis(0);
   private long resumeNanos = System.nanoTime();
@@ -119,7 +130,9 @@ public final class Worker implements AutoCloseable {
           // A second attempt on a new connection overcomes a server's restart and notices a new
           // schema.
           if (retried || session.isLockConflict(failure)) {
-            unavailable = !hadSnapshot;
+            // A later task with more time left can outlast a lock that this one could not.
+            unavailable =
+                !hadSnapshot && (!session.isLockConflict(failure) || lockDeadline.isExpired());
             return failTasks(tasks, reportFailure(e));
           }
           retried = true;
@@ -216,6 +229,7 @@ public final class Worker implements AutoCloseable {
   public void endBatch() {
     endSnapshot();
     unavailable = false;
+    waitStartNanos = null;
   }
 
   /** Starts a batch without waiting for a lock, and returns whether the database could be read. */
@@ -365,12 +379,13 @@ public final class Worker implements AutoCloseable {
   }
 
   /**
-   * Waits for a writer's lock, but no longer once it has outlasted the limit, and leaves time to
-   * report it.
+   * Waits for a writer's lock, but no longer once it has outlasted the limit. The batch's whole
+   * wait takes at most half of the time until {@code deadline}, which leaves time to report the
+   * lock.
    */
   private void waitForSnapshot(Deadline deadline) throws SQLException {
-    Deadline waitDeadline = null;
     while (true) {
+      boolean isNewLock = conflictExpiry == null || conflictExpiry.isExpired();
       try {
         beginSnapshot();
         return;
@@ -378,13 +393,15 @@ public final class Worker implements AutoCloseable {
         if (!session.isLockConflict(e)) {
           throw e;
         }
-        lockDeadline =
-            lockDeadline != null ? lockDeadline : Deadline.afterMillis(MAX_LOCK_WAIT_MILLIS);
-        waitDeadline =
-            waitDeadline != null
-                ? waitDeadline
-                : Deadline.afterMillis(deadline.getRemainingMillis() / 2);
-        if (lockDeadline.isExpired() || waitDeadline.isExpired()) {
+        if (isNewLock) {
+          lockDeadline = Deadline.afterMillis(MAX_LOCK_WAIT_MILLIS);
+        }
+        conflictExpiry = Deadline.afterMillis(MAX_CONFLICT_GAP_MILLIS);
+        if (waitStartNanos == null) {
+          waitStartNanos = System.nanoTime();
+        }
+        long waitedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - waitStartNanos);
+        if (lockDeadline.isExpired() || waitedMillis >= deadline.getRemainingMillis()) {
           throw e;
         }
         LockSupport.parkNanos(Catalog.LOCK_RETRY_NANOS);
@@ -401,7 +418,8 @@ public final class Worker implements AutoCloseable {
     // The scan of a code table is no cause of a stall.
     var _ = session.takeSlowAccess();
     inSnapshot = true;
-    lockDeadline = null;
+    conflictExpiry = null;
+    waitStartNanos = null;
     counters.addCount(Counter.SNAPSHOTS, 1);
   }
 

@@ -419,6 +419,48 @@ class DatabaseEvaluatorTest {
   }
 
   @Test
+  void taskThatCannotOutlastALockFailsNoOtherTaskOfItsBatch() throws Exception {
+    try (Worker worker = new Worker(catalog, new EvaluatorCounters(), 1 << 20)) {
+      assertThat(runDuringLock(worker, 200)).isNotNull();
+      assertThat(runNames(worker, 30_000)).isNull();
+    }
+  }
+
+  @Test
+  void earlierLockDoesNotShortenTheWaitForALaterOne() throws Exception {
+    try (Worker worker = new Worker(catalog, new EvaluatorCounters(), 1 << 20)) {
+      assertThat(runDuringLock(worker, 30_000)).isEqualTo(UnreachedReason.DATABASE_ERROR);
+      worker.endBatch();
+      Thread.sleep(1100);
+      CompletableFuture<UnreachedReason> failure;
+      try (Connection writer = SqliteFixture.openWriter(directory)) {
+        Jdbc.executeSql(writer, "BEGIN EXCLUSIVE");
+        failure = CompletableFuture.supplyAsync(() -> runNames(worker, 30_000));
+        Thread.sleep(150);
+      }
+      assertThat(failure.join()).isNull();
+    }
+  }
+
+  private UnreachedReason runDuringLock(Worker worker, long timeoutMillis) throws SQLException {
+    try (Connection writer = SqliteFixture.openWriter(directory)) {
+      Jdbc.executeSql(writer, "BEGIN EXCLUSIVE");
+      return runNames(worker, timeoutMillis);
+    }
+  }
+
+  /** Returns the failure, or null. */
+  private UnreachedReason runNames(Worker worker, long timeoutMillis) {
+    Task task =
+        withDeadline(createTask(selectAll(), NAMES), "asker", Deadline.afterMillis(timeoutMillis));
+    return worker
+        .runTasks(List.of(task), /* mayWait= */ true, WorkBudget.UNLIMITED)
+        .getFirst()
+        .result()
+        .failure();
+  }
+
+  @Test
   void idleEvaluatorPublishesNewLayoutAndRefusesOldPlans() throws Exception {
     assertThat(runGoals(selectAll(), NAMES).failure()).isNull();
     SqliteFixture.executeSql(
