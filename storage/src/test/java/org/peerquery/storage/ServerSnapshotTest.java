@@ -10,12 +10,16 @@ import static org.peerquery.storage.Subqueries.formatRows;
 import static org.peerquery.storage.Subqueries.runTask;
 import static org.peerquery.storage.Subqueries.selectAll;
 
+import java.lang.reflect.Proxy;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.peerquery.model.Layout;
 import org.peerquery.storage.DatabaseServer.Engine;
@@ -159,6 +163,46 @@ class ServerSnapshotTest extends ServerEngineFixture {
         "letter",
         "stored_view",
         "own_view");
+  }
+
+  @Test
+  void sessionThatAwaitsAnotherOnesSchemaBlocksNoRename() throws Exception {
+    Catalog catalog = createCatalog("renamed", TABLES.formatted(""), PUBLISHED);
+    CompletableFuture<Boolean> rebuildStart = new CompletableFuture<>();
+    CompletableFuture<Boolean> renameEnd = new CompletableFuture<>();
+    try (Session rebuilding = Catalog.createSession(catalog.getConfig());
+        Session waiting = Catalog.createSession(catalog.getConfig());
+        Connection member = server.openConnection("renamed");
+        ExecutorService executor = Executors.newCachedThreadPool()) {
+      // Stands for a session whose statement is queued behind the member's.
+      Session delayed =
+          (Session)
+              Proxy.newProxyInstance(
+                  getClass().getClassLoader(),
+                  new Class<?>[] {Session.class},
+                  (_, method, arguments) -> {
+                    if (method.getName().equals("createSchemaReader")) {
+                      rebuildStart.complete(true);
+                      renameEnd.join();
+                    }
+                    return method.invoke(rebuilding, arguments);
+                  });
+      long newDigest = rebuilding.beginSnapshot(() -> false) + 1;
+      waiting.beginSnapshot(() -> false);
+      waiting.prepareTables(catalog.getSchema().tables());
+      Future<?> first = executor.submit(() -> catalog.resolveSchema(delayed, newDigest));
+      rebuildStart.join();
+      Future<?> second = executor.submit(() -> catalog.resolveSchema(waiting, newDigest));
+      try {
+        Jdbc.executeSql(
+            member, isPostgres() ? "SET lock_timeout = '10s'" : "SET lock_wait_timeout = 10");
+        Jdbc.executeSql(member, "ALTER TABLE person RENAME TO old_person");
+        Jdbc.executeSql(member, "ALTER TABLE old_person RENAME TO person");
+      } finally {
+        renameEnd.complete(true);
+      }
+      assertThat(second.get()).isSameAs(first.get());
+    }
   }
 
   @Test

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -46,7 +47,9 @@ public final class Catalog {
   private final List<Consumer<Layout>> listeners = new CopyOnWriteArrayList<>();
   private volatile Schema schema;
 
-  /** Guarded by {@code this}. */
+  private final ReentrantLock schemaLock = new ReentrantLock();
+
+  /** Guarded by {@code schemaLock}. */
   private @Nullable Acceptance acceptance;
 
   private volatile @Nullable CodeRowCheck lastCheck;
@@ -101,7 +104,8 @@ public final class Catalog {
 
   /** From now on, publishes only what {@code initial} accepts or {@code peer.yaml} names. */
   public void restrictLayout(Acceptance initial) {
-    synchronized (this) {
+    schemaLock.lock();
+    try {
       if (initial.accepted() != null) {
         initial.store().accept(initial.accepted());
       }
@@ -111,6 +115,8 @@ public final class Catalog {
         return;
       }
       schema = Schema.UNKNOWN;
+    } finally {
+      schemaLock.unlock();
     }
     refreshIfReadable();
   }
@@ -118,19 +124,39 @@ public final class Catalog {
   /** Accepts every table and column that the database has now, and returns the new names. */
   public List<String> acceptLayout() {
     return readDatabase(
-        config,
-        (session, digest) -> {
-          synchronized (this) {
-            if (acceptance == null) {
-              throw new PeerQueryException(
-                  ErrorCode.UNAVAILABLE,
-                  "the peer has not read its saved layout yet; repeat this once it is ready");
-            }
-            List<String> names = resolveSchema(session, digest).omissions().unacceptedNames();
-            replaceSchema(session, digest, /* acceptsAll= */ true);
-            return names;
-          }
-        });
+        config, (session, digest) -> readWithSchemaLock(session, digest, this::acceptSchema));
+  }
+
+  private List<String> acceptSchema(Session session, long digest) throws SQLException {
+    if (acceptance == null) {
+      throw new PeerQueryException(
+          ErrorCode.UNAVAILABLE,
+          "the peer has not read its saved layout yet; repeat this once it is ready");
+    }
+    List<String> names = rebuildSchema(session, digest).omissions().unacceptedNames();
+    replaceSchema(session, digest, /* acceptsAll= */ true);
+    return names;
+  }
+
+  /**
+   * Holds no table while it waits for {@code schemaLock}. The lock's owner can be queued behind a
+   * member's {@code RENAME TABLE} that waits for such a table, and no server detects that deadlock.
+   */
+  private <T> T readWithSchemaLock(Session session, long digest, SnapshotReader<T> reader)
+      throws SQLException {
+    List<PublishedTable> releasedTables = List.of();
+    if (!schemaLock.tryLock()) {
+      releasedTables = session.releaseTables();
+      schemaLock.lock();
+    }
+    try {
+      if (!releasedTables.isEmpty()) {
+        session.prepareTables(releasedTables);
+      }
+      return reader.readSnapshot(session, digest);
+    } finally {
+      schemaLock.unlock();
+    }
   }
 
   private void refreshIfReadable() {
@@ -212,7 +238,9 @@ public final class Catalog {
    */
   public Schema resolveSchema(Session session, long digest) throws SQLException {
     Schema current = schema;
-    return matchesSnapshot(current, session, digest) ? current : rebuildSchema(session, digest);
+    return matchesSnapshot(current, session, digest)
+        ? current
+        : readWithSchemaLock(session, digest, this::rebuildSchema);
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -235,13 +263,13 @@ public final class Catalog {
     return true;
   }
 
-  private synchronized Schema rebuildSchema(Session session, long digest) throws SQLException {
+  private Schema rebuildSchema(Session session, long digest) throws SQLException {
     return matchesSnapshot(schema, session, digest)
         ? schema
         : replaceSchema(session, digest, /* acceptsAll= */ false);
   }
 
-  private synchronized Schema replaceSchema(Session session, long digest, boolean acceptsAll)
+  private Schema replaceSchema(Session session, long digest, boolean acceptsAll)
       throws SQLException {
     Schema previous = schema;
     AcceptedLayout accepted = acceptance == null ? null : acceptance.accepted();
@@ -272,7 +300,7 @@ public final class Catalog {
     return rebuilt;
   }
 
-  private synchronized void saveAccepted(Schema built) {
+  private void saveAccepted(Schema built) {
     AcceptedLayout accepted = built.omissions().accepted();
     if (acceptance != null && !accepted.equals(acceptance.accepted())) {
       acceptance.store().accept(accepted);

@@ -46,6 +46,14 @@ public interface Session extends AutoCloseable {
   default void prepareTables(List<PublishedTable> tables) throws SQLException {}
 
   /**
+   * Releases the open snapshot's locks at a database server, and returns the tables that were
+   * prepared. Their next read has another snapshot. Requires that no cursor is open.
+   */
+  default List<PublishedTable> releaseTables() throws SQLException {
+    return List.of();
+  }
+
+  /**
    * Fetches rows for several {@code readers} together, so that they later need few statements on
    * the open snapshot. Runs each reader repeatedly, with cursors that may lack rows.
    */

@@ -4,7 +4,9 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -47,6 +49,7 @@ public final class ServerSession implements Session {
   private final @Nullable ServerWatch watch;
   private final DelayTracker delays = new DelayTracker();
   private final BitSet checkedTables = new BitSet();
+  private final Map<Integer, PublishedTable> preparedTablesByIndex = new HashMap<>();
   private @Nullable Connection connection;
   private @Nullable StatementWatchdog watchdog;
   private @Nullable ServerCursor lastCursor;
@@ -112,6 +115,7 @@ public final class ServerSession implements Session {
   public long beginSnapshot(BooleanSupplier interruption) throws SQLException {
     Connection current = connection != null ? connection : openConnection();
     isReadingRows = false;
+    preparedTablesByIndex.clear();
     if (isDigestStale()) {
       refreshDigest();
     }
@@ -186,6 +190,14 @@ public final class ServerSession implements Session {
   public void prepareTables(List<PublishedTable> tables) throws SQLException {
     readsVolatileTable = false;
     addTables(tables);
+    tables.forEach(table -> preparedTablesByIndex.put(table.index(), table));
+  }
+
+  @Override
+  public List<PublishedTable> releaseTables() throws SQLException {
+    List<PublishedTable> tables = List.copyOf(preparedTablesByIndex.values());
+    restartTransaction();
+    return tables;
   }
 
   private void addTables(List<PublishedTable> tables) throws SQLException {
@@ -319,6 +331,7 @@ public final class ServerSession implements Session {
     tokenStateId = usesToken && token != null ? token.computeStateId() : 0;
     expectedVersion = usesToken && token == null ? version : null;
     checkedTables.clear();
+    preparedTablesByIndex.clear();
     probeBatch = new ProbeBatch();
     isReadingRows = false;
     hasUnvalidatedRows = false;
