@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,9 @@ final class MirroredMember implements AutoCloseable {
   /** No manifest tells a mirror that it was expelled, or that a first publish has failed. */
   private static final long POLL_MILLIS = 20_000;
 
+  /** A publish waits this long for {@code thread}, which may await the registry or a transfer. */
+  private static final long STAGE_START_TIMEOUT_MILLIS = 2_000;
+
   /** What the copies of all members share. */
   record Context(
       String localName,
@@ -54,6 +58,9 @@ final class MirroredMember implements AutoCloseable {
   private final ExecutorService thread;
   private final RepeatedTask reconciliation;
   private volatile @Nullable SnapshotStore store;
+
+  /** The latest staging that did not start in time. It is done once {@code thread} is past it. */
+  private volatile CompletableFuture<?> refusedStaging = CompletableFuture.completedFuture(true);
 
   // Confined to thread.
   private @Nullable SnapshotRetention retention;
@@ -92,21 +99,51 @@ final class MirroredMember implements AutoCloseable {
     reconciliation.requestRun();
   }
 
-  /** Completes once the snapshot is synced. The fetch outlasts a request that times out. */
+  /**
+   * Completes once the snapshot is synced, or fails soon if the fetch cannot start. The fetch
+   * outlasts a request that times out.
+   */
   CompletableFuture<Snapshot> stageSnapshot(MirrorProto.StageRequest request) {
-    return BlockingWork.submitWork(
-        thread,
-        () -> {
-          try {
-            return obtainSnapshot(
-                new SnapshotFetcher.Target(owner, request.getSnapshotId(), request.getByteCount()),
-                request.getBaseVersion() + 1,
-                List.of(owner),
-                null);
-          } finally {
-            requestReconciliation();
-          }
-        });
+    if (!refusedStaging.isDone()) {
+      return CompletableFuture.failedFuture(createBusyError());
+    }
+    CompletableFuture<Boolean> start = new CompletableFuture<>();
+    CompletableFuture<Snapshot> staging =
+        BlockingWork.submitWork(
+            thread,
+            () -> {
+              try {
+                if (!start.complete(true)) {
+                  throw createBusyError();
+                }
+                return obtainSnapshot(
+                    new SnapshotFetcher.Target(
+                        owner, request.getSnapshotId(), request.getByteCount()),
+                    request.getBaseVersion() + 1,
+                    List.of(owner),
+                    null);
+              } finally {
+                requestReconciliation();
+              }
+            });
+    return start
+        .completeOnTimeout(false, STAGE_START_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+        .thenCompose(
+            hasStarted -> {
+              if (hasStarted) {
+                return staging;
+              }
+              refusedStaging = staging;
+              return CompletableFuture.failedFuture(createBusyError());
+            });
+  }
+
+  private PeerQueryException createBusyError() {
+    return new PeerQueryException(
+        ErrorCode.OVERLOADED,
+        "the mirror is busy with an earlier snapshot of peer '"
+            + owner
+            + "', and catches up later");
   }
 
   @Override

@@ -4,6 +4,7 @@ import static org.peerquery.Polling.waitUntil;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,9 +13,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.peerquery.lint.LintGraphValidator;
 import org.peerquery.model.Deadline;
+import org.peerquery.registry.Registry;
 import org.peerquery.registry.node.NetworkBootstrap;
 import org.peerquery.registry.node.RegistryNetwork;
 import org.peerquery.registry.node.RegistryNode;
@@ -36,6 +39,11 @@ public final class MirrorNetwork implements AutoCloseable {
 
   private final Path directory;
   private final Map<String, Node> nodes = new HashMap<>();
+
+  /** A mirror's report of a copy waits for this, as it does for paused voters. */
+  volatile CompletableFuture<Boolean> reportPermission = CompletableFuture.completedFuture(true);
+
+  final CompletableFuture<Boolean> delayedReport = new CompletableFuture<>();
 
   record Node(RunningNode running, SnapshotStore store, MirrorService service) {
     RegistryNode getRegistry() {
@@ -82,7 +90,7 @@ public final class MirrorNetwork implements AutoCloseable {
             store,
             new EvaluatorCounters(),
             running.transport(),
-            running.registry(),
+            delayReports(running.registry()),
             running.registry()::isLockedOut,
             running.eventLoops());
     service.startFollowing();
@@ -96,6 +104,20 @@ public final class MirrorNetwork implements AutoCloseable {
                         node.getRegistry().getAddressBook().findMember(name).mirrorCapacityBytes()
                             == capacityBytes));
     return getNode(name);
+  }
+
+  private Registry delayReports(Registry registry) {
+    return (Registry)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {Registry.class},
+            (_, method, arguments) -> {
+              if (method.getName().equals("reportCopy") && !reportPermission.isDone()) {
+                delayedReport.complete(true);
+                reportPermission.get();
+              }
+              return method.invoke(registry, arguments);
+            });
   }
 
   Node getNode(String name) {

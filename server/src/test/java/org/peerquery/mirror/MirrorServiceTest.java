@@ -12,10 +12,12 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.peerquery.model.Deadline;
 import org.peerquery.model.Manifest;
 import org.peerquery.model.Manifests;
 import org.peerquery.model.MirrorSet;
@@ -123,6 +125,29 @@ final class MirrorServiceTest {
     awaitHolders("gotha");
     assertThat(findCopy("gotha", third).getRowCount()).isEqualTo(1999);
     waitUntil("gotha erases the row", () -> !network.storesText("gotha", SECRET));
+  }
+
+  @Test
+  void mirrorThatAwaitsTheRegistryBlocksNoPublish() throws Exception {
+    network.startNode("jena", GOTHA, 0);
+    publishSnapshot();
+    network.reportPermission = new CompletableFuture<>();
+    startMirrors("gotha");
+    waitUntil("gotha reports its copy", network.delayedReport::isDone);
+
+    withdrawRow();
+    Deadline workDeadline = MirrorProtocol.createWorkDeadline(0);
+    Manifest manifest = null;
+    // More publishes than the mirror's thread can queue.
+    for (int id = 1; id <= 10; id++) {
+      SqliteFixture.executeSql(directory, "DELETE FROM letter WHERE id = " + id);
+      manifest = publishSnapshot();
+      assertThat(manifest.mirrors().holders()).isEmpty();
+      assertThat(workDeadline.isExpired()).isFalse();
+    }
+    network.reportPermission.complete(true);
+    awaitHolders("gotha");
+    assertThat(findCopy("gotha", manifest).getRowCount()).isEqualTo(1990);
   }
 
   @Test
