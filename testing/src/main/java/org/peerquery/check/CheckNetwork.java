@@ -28,8 +28,8 @@ import org.peerquery.reference.NetworkDirectory;
  *
  * <p>Every mapping copies {@code sender} and {@code reply_to}, so an answer about one sender
  * depends on that sender's rows alone, and the verifier chases only those. Every mapping shifts
- * {@code year}, and some overwrite {@code stamp} with the name of their revision, so a row shows
- * which version translated it.
+ * {@code year}, and some add a copy of the source's stored rows with their revision as {@code
+ * stamp}, so a row shows which version translated it.
  */
 public final class CheckNetwork {
   static final int SENDER_COUNT = 30;
@@ -249,11 +249,31 @@ public final class CheckNetwork {
     return "sender " + index;
   }
 
+  /** A revision that a cycle returns would contradict the stored stamp, so its rule has ONLY. */
   static String writeMapping(Link link, String revision, Random random) {
-    long shift = getYearOffset(link.target()) - getYearOffset(link.source());
+    boolean writesRevision = random.nextBoolean();
+    String condition =
+        random.nextInt(5) == 0
+            ? " WHERE l.year >= " + (getYearOffset(link.source()) + 1710 + 10L * random.nextInt(3))
+            : "";
     return "-- revision "
         + revision
-        + "\nINSERT INTO "
+        + "\n"
+        + writeLetterRule(link, "l.stamp", "FROM", condition)
+        + (writesRevision
+            ? writeLetterRule(link, "'" + revision + "'", "FROM ONLY", condition)
+            : "")
+        + "INSERT INTO "
+        + link.target()
+        + ".bundle (code, label) SELECT b.code, b.label FROM "
+        + link.source()
+        + ".bundle b;\n";
+  }
+
+  private static String writeLetterRule(
+      Link link, String stampSql, String fromKeywords, String condition) {
+    long shift = getYearOffset(link.target()) - getYearOffset(link.source());
+    return "INSERT INTO "
         + link.target()
         + ".letter ("
         + String.join(", ", COLUMNS)
@@ -261,18 +281,14 @@ public final class CheckNetwork {
         + (shift < 0 ? "- " : "+ ")
         + Math.abs(shift)
         + ", l.reply_to, "
-        + (random.nextInt(4) == 0 ? "'" + revision + "'" : "l.stamp")
-        + ", l.note, l.bundle_code FROM "
+        + stampSql
+        + ", l.note, l.bundle_code "
+        + fromKeywords
+        + " "
         + link.source()
         + ".letter l"
-        + (random.nextInt(5) == 0
-            ? " WHERE l.year >= " + (getYearOffset(link.source()) + 1710 + 10L * random.nextInt(3))
-            : "")
-        + ";\nINSERT INTO "
-        + link.target()
-        + ".bundle (code, label) SELECT b.code, b.label FROM "
-        + link.source()
-        + ".bundle b;\n";
+        + condition
+        + ";\n";
   }
 
   private static String formatPeer(int index) {

@@ -274,6 +274,11 @@ public final class Recorder {
           client.recordQuery(
               pickElement(client.cluster.peers(), random),
               CheckNetwork.QUERIES.getFirst(),
+              CheckNetwork.getStoredSender(CheckNetwork.Link.parseName(name).source()),
+              null);
+          client.recordQuery(
+              pickElement(client.cluster.peers(), random),
+              CheckNetwork.QUERIES.getFirst(),
               CheckNetwork.formatSender(pickSenderIndex(random)),
               null);
         });

@@ -60,6 +60,10 @@ class RecordedRunTest {
     System.out.println("seed " + SEED + ": " + report.counts());
     assertThat(report.violations()).isEmpty();
     assertThat(report.counts()).containsKeys("Answer complete", "Delete status 200");
+    assertThat(History.readOperations(history))
+        .filteredOn(operation -> operation.request() instanceof Request.Edit)
+        .isNotEmpty()
+        .noneMatch(edit -> edit.response().body().contains("round_trip"));
     assertThat(report.counts()).doesNotContainKey("Failed write, cause: none");
     assertThat(report.counts().keySet())
         .anyMatch(name -> name.startsWith("SetRole") && name.endsWith("status 200"))
