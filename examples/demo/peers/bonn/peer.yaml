@@ -10,6 +10,7 @@ searches:
       SELECT d.year, d.title, c.name AS author, d.institution FROM document d
       JOIN creator c ON c.document_id = d.id WHERE c.name ILIKE ? || '%' ORDER BY d.year
     parameters: ["Start of the name, as in: goethe"]
+    public: true
   - title: Letters of a period
     sql: >-
       SELECT d.year, d.title, c.name AS author, d.institution FROM document d

@@ -312,6 +312,58 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Object"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/public/searches:
+    get:
+      summary: Lists the `title` and the `parameters` of the saved searches that are open to the public.
+      x-access: public
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Object"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/public/answer:
+    get:
+      summary: Runs a saved search that is open to the public.
+      x-access: public
+      security: []
+      parameters:
+        - {name: search, in: query, required: true, description: Its title., schema: {type: string}}
+        - {name: param, in: query, description: One value for each parameter., schema: {type: array, items: {type: string}}}
+      responses:
+        "200":
+          description: A complete or partial answer, with the compact coverage.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Answer"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tokens:
+    get:
+      summary: Lists the personal `tokens`, each with `name` and `created_at`.
+      x-access: admin
+      responses:
+        "200": {$ref: "#/components/responses/Object"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Creates a personal `token`, which has the rights of the query token and is shown only here.
+      x-access: admin
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [name], properties: {name: {type: string}}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Object"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tokens/{name}:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    delete:
+      summary: Revokes a personal token.
+      x-access: admin
+      responses:
+        "200": {$ref: "#/components/responses/Object"}
+        default: {$ref: "#/components/responses/Error"}
+  /public:
+    get:
+      summary: Returns the page of the public searches.
+      x-access: public
+      security: []
+      responses:
+        "200": {description: The page., content: {text/html: {schema: {type: string}}}}
   /:
     get:
       summary: Returns the page of the web console, which holds no data.

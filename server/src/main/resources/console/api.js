@@ -114,8 +114,17 @@ export class ApiClient {
       signal,
       timeoutMillis,
     });
-    const answer = parseExactJson(json);
-    return { ...answer, version: Number(answer.version.digits) };
+    return parseAnswer(json);
+  }
+
+  /** @returns {Promise<{peer: string | null, searches: Omit<SavedSearch, "sql">[]}>} */
+  listPublicSearches() {
+    return this.#requestJson("v1/public/searches");
+  }
+
+  /** @param {URLSearchParams} parameters the `search` and each `param` */
+  async runPublicSearch(parameters) {
+    return parseAnswer(await this.#requestText(`v1/public/answer?${parameters}`));
   }
 
   /** @returns {Promise<Snapshot[]>} */
@@ -231,6 +240,12 @@ async function fetchText(path, options, timeoutMillis) {
   } finally {
     clearTimeout(timer);
   }
+}
+
+/** @param {string} json @returns {Answer} */
+function parseAnswer(json) {
+  const answer = parseExactJson(json);
+  return { ...answer, version: Number(answer.version.digits) };
 }
 
 /** @param {string} name */

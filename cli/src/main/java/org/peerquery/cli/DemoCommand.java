@@ -122,6 +122,7 @@ final class DemoCommand extends ReportingCommand {
     out.println(
         "Its token:      cat "
             + quoteForShell(Path.of(peer.stateDir()).resolve(StateDirectory.QUERY_TOKEN_FILE)));
+    out.println("Public search:  " + peer.url() + "/public");
     out.println(
         "Ask your own:   source "
             + quoteForShell(environmentFile)

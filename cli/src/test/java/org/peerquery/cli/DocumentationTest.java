@@ -74,6 +74,12 @@ class DocumentationTest {
   }
 
   @Test
+  void accessPageRuns() throws Exception {
+    assertThat(runPage("docs/access.md"))
+        .contains("reader@example.org is revoked", "[1811,\"On music for Egmont\"");
+  }
+
+  @Test
   void answersPageRuns() throws Exception {
     assertThat(runPage("docs/answers.md"))
         .contains("path: weimar_to_bonn < jena_to_weimar", "rewritings made: ");

@@ -211,7 +211,7 @@ final class Coordinator implements AutoCloseable {
   private CompletableFuture<QueryReply> runOnView(
       QueryCall call, NetworkView view, Deadline deadline) {
     return admission
-        .admitQuery(call.request().asker(), deadline)
+        .admitQuery(call.request().asker(), call.request().clientId(), deadline)
         .thenCompose(
             permit -> {
               try {

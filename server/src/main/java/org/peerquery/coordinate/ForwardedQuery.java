@@ -28,6 +28,7 @@ record ForwardedQuery(QueryCall call, boolean mayDecline, ByteString namesId) {
         new QueryRequest(
             KINDS.decodeConstant(query.getKind()),
             message.sender(),
+            query.getClientId(),
             query.getBody().toByteArray(),
             System.nanoTime(),
             /* acceptsGzip= */ false);
@@ -52,6 +53,7 @@ record ForwardedQuery(QueryCall call, boolean mayDecline, ByteString namesId) {
         .setQueryId(call.id())
         .setKind(KINDS.encodeConstant(call.request().kind()))
         .setBody(Messages.wrapBytes(call.request().body()))
+        .setClientId(call.request().clientId())
         .setNamesId(namesId)
         .setMayDecline(mayDecline)
         .build()

@@ -86,8 +86,8 @@ public final class QueryRouter implements QueryService, AutoCloseable {
   }
 
   @Override
-  public boolean shedRequest(long arrivalNanos) {
-    if (!backoff.isShedding()) {
+  public boolean shedRequest(long clientId, long arrivalNanos) {
+    if (!backoff.isShedding(clientId)) {
       return false;
     }
     counters.addCount(Counter.QUERIES_ASKED, 1);
@@ -102,8 +102,8 @@ public final class QueryRouter implements QueryService, AutoCloseable {
   public CompletableFuture<QueryResponse> submitRequest(QueryRequest request, long transferNanos) {
     counters.addCount(Counter.QUERIES_ASKED, 1);
     CompletableFuture<QueryResponse> response = new CompletableFuture<>();
-    backoff.recordStart();
-    var _ = response.whenComplete((_, failure) -> recordEnd(failure));
+    backoff.recordStart(request.clientId());
+    var _ = response.whenComplete((_, failure) -> recordEnd(request.clientId(), failure));
     try {
       RequestMemory.reserveRequest(MemoryPool.SHARED, request.body().length, response);
       QueryCall call =
@@ -165,9 +165,9 @@ public final class QueryRouter implements QueryService, AutoCloseable {
     prober.refreshDistances();
   }
 
-  private void recordEnd(@Nullable Throwable failure) {
+  private void recordEnd(long clientId, @Nullable Throwable failure) {
     boolean wasRefused = failure != null && getErrorCode(failure) == ErrorCode.OVERLOADED;
-    backoff.recordEnd(wasRefused);
+    backoff.recordEnd(clientId, wasRefused);
     if (failure != null) {
       counters.addCount(wasRefused ? Counter.QUERIES_REFUSED : Counter.QUERIES_FAILED, 1);
     }

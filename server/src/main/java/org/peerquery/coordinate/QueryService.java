@@ -17,7 +17,7 @@ public interface QueryService {
    * Returns true, and counts a refusal, if the caller must refuse the request that arrived at
    * {@code arrivalNanos} with {@code OVERLOADED} instead of submitting it.
    */
-  default boolean shedRequest(long arrivalNanos) {
+  default boolean shedRequest(long clientId, long arrivalNanos) {
     return false;
   }
 }

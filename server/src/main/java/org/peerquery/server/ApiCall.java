@@ -23,7 +23,7 @@ import org.peerquery.model.PeerQueryException;
 /**
  * An authorized HTTP request. Its accessors throw {@code INVALID_REQUEST} for malformed input.
  *
- * @param access the rights of the presented token
+ * @param client the holder of the presented token
  * @param arrivalNanos the {@link System#nanoTime} at which the request's last byte arrived
  * @param transferNanos how long the TLS handshake and the upload took before that
  * @param disconnection completes if the client disconnects before the response is written
@@ -31,7 +31,7 @@ import org.peerquery.model.PeerQueryException;
 @SuppressWarnings(
     "ArrayRecordComponent") // The body is passed on without a copy and never compared.
 public record ApiCall(
-    Access access,
+    Client client,
     Map<String, String> pathParameters,
     QueryStringDecoder uri,
     HttpHeaders headers,
@@ -41,6 +41,11 @@ public record ApiCall(
     CompletableFuture<Boolean> disconnection) {
   private static final long READ_TIMEOUT_MILLIS = 5000;
   private static final long CHANGE_TIMEOUT_MILLIS = 30_000;
+
+  /** Returns the rights of the presented token. */
+  public Access access() {
+    return client.access();
+  }
 
   public String getPathParameter(String name) {
     return Objects.requireNonNull(pathParameters.get(name), name);

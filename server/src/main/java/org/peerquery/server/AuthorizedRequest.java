@@ -18,21 +18,24 @@ final class AuthorizedRequest {
   static final int MAX_BODY_BYTES = 4 << 20;
 
   private final Routes.Match match;
-  private final Access access;
+  private final Client client;
   private final QueryStringDecoder uri;
   private final HttpHeaders headers;
   private final ByteArrayOutputStream body = new ByteArrayOutputStream();
 
   private AuthorizedRequest(
-      Routes.Match match, Access access, QueryStringDecoder uri, HttpHeaders headers) {
+      Routes.Match match, Client client, QueryStringDecoder uri, HttpHeaders headers) {
     this.match = match;
-    this.access = access;
+    this.client = client;
     this.uri = uri;
     this.headers = headers;
   }
 
-  /** Refuses a request without a route, with too little {@code access}, or with too long a body. */
-  static AuthorizedRequest authorizeRequest(HttpRequest request, Access access, Routes routes) {
+  /**
+   * Refuses a request without a route, beyond the rights of {@code client}, or with too long a
+   * body.
+   */
+  static AuthorizedRequest authorizeRequest(HttpRequest request, Client client, Routes routes) {
     // A server must accept a request target in absolute form too (RFC 9112, section 3.2.2).
     QueryStringDecoder uri =
         new QueryStringDecoder(
@@ -47,24 +50,25 @@ final class AuthorizedRequest {
       throw new PeerQueryException(
           ErrorCode.INVALID_REQUEST, "the URL is malformed: " + exception.getMessage(), exception);
     }
+    Access access = client.access();
     if (access.compareTo(match.route().access()) < 0) {
       throw access == Access.PUBLIC
           ? new PeerQueryException(
               ErrorCode.UNAUTHENTICATED,
-              "send this peer's query token or admin token in the header 'Authorization: Bearer TOKEN'")
+              "send one of this peer's tokens in the header 'Authorization: Bearer TOKEN'")
           : new PeerQueryException(
               ErrorCode.FORBIDDEN,
               request.method()
                   + " "
                   + uri.path()
-                  + " requires this peer's admin token, not its query token");
+                  + " requires this peer's admin token, not a query token");
     }
     checkBodySize(access, HttpUtil.getContentLength(request, 0L));
-    return new AuthorizedRequest(match, access, uri, request.headers());
+    return new AuthorizedRequest(match, client, uri, request.headers());
   }
 
   void appendBody(ByteBuf content) throws IOException {
-    checkBodySize(access, (long) body.size() + content.readableBytes());
+    checkBodySize(client.access(), (long) body.size() + content.readableBytes());
     content.readBytes(body, content.readableBytes());
   }
 
@@ -72,7 +76,7 @@ final class AuthorizedRequest {
       long arrivalNanos, long transferNanos, CompletableFuture<Boolean> disconnection) {
     ApiCall call =
         new ApiCall(
-            access,
+            client,
             match.pathParameters(),
             uri,
             headers,

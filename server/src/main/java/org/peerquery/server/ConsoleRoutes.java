@@ -46,6 +46,11 @@ final class ConsoleRoutes {
         Access.PUBLIC,
         call -> serveFile("console/index.html", "text/html" + CHARSET_SUFFIX));
     routes.addRoute(
+        "GET",
+        "/public",
+        Access.PUBLIC,
+        call -> serveFile("console/public.html", "text/html" + CHARSET_SUFFIX));
+    routes.addRoute(
         "GET", "/console/{file}", Access.PUBLIC, call -> serveAsset(call.getPathParameter("file")));
   }
 
@@ -104,6 +109,7 @@ final class ConsoleRoutes {
                   json.writeStringField("title", search.title());
                   json.writeStringField("sql", search.sql());
                   writeStrings(json, "parameters", search.parameterLabels());
+                  json.writeBooleanField("public", search.isPublic());
                 }));
   }
 }

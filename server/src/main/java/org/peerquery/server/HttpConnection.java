@@ -39,6 +39,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
           Runtime.getRuntime().maxMemory() / 16,
           AuthorizedRequest.MAX_BODY_BYTES + (1 << 20),
           32 << 20);
+  private static final int MAX_UNCOUNTED_RESPONSE_BYTES = 64 << 10;
   private static final int MAX_PIPELINED_REQUESTS = 32;
 
   /** One request, from its first line until its response is written. */
@@ -48,6 +49,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     final CompletableFuture<Boolean> disconnection = new CompletableFuture<>();
     boolean keepsAlive;
     int bodyByteCount;
+    int anonymousResponseByteCount;
     @Nullable ApiResponse response;
 
     Exchange(long arrivalNanos, long handshakeNanos) {
@@ -60,7 +62,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private record Upload(Exchange exchange, AuthorizedRequest request) {}
 
   private final Routes routes;
-  private final Tokens tokens;
+  private final Authenticator authenticator;
   private final HttpCounters counters;
   private final HandshakeTimer handshakeTimer;
   private final BooleanSupplier isDraining;
@@ -72,12 +74,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   HttpConnection(
       Routes routes,
-      Tokens tokens,
+      Authenticator authenticator,
       HttpCounters counters,
       HandshakeTimer handshakeTimer,
       BooleanSupplier isDraining) {
     this.routes = routes;
-    this.tokens = tokens;
+    this.authenticator = authenticator;
     this.counters = counters;
     this.handshakeTimer = handshakeTimer;
     this.isDraining = isDraining;
@@ -92,7 +94,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             .schedule(
                 () -> {
                   if (!isAuthenticated) {
-                    closeChannel(context);
+                    closeAfterRunningCall(context);
                   }
                 },
                 IDLE_INTERVAL_SECONDS,
@@ -121,6 +123,19 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         upload = null;
         completeExchange(context, current.exchange(), ApiResponse.ofFailure(failure));
       }
+    }
+  }
+
+  private void closeAfterRunningCall(ChannelHandlerContext context) {
+    Exchange first = exchanges.peek();
+    if (first == null || upload != null) {
+      closeChannel(context);
+    } else {
+      first.keepsAlive = false;
+      var _ =
+          context
+              .executor()
+              .schedule(() -> closeChannel(context), IDLE_INTERVAL_SECONDS, TimeUnit.SECONDS);
     }
   }
 
@@ -156,9 +171,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       throw new PeerQueryException(
           ErrorCode.UNAVAILABLE, "the peer is shutting down; retry once it has restarted");
     }
-    Access access = tokens.resolveAccess(request.headers().get(HttpHeaderNames.AUTHORIZATION));
-    isAuthenticated |= access != Access.PUBLIC;
-    return new Upload(exchange, AuthorizedRequest.authorizeRequest(request, access, routes));
+    Client client =
+        authenticator.authenticateHeader(request.headers().get(HttpHeaderNames.AUTHORIZATION));
+    isAuthenticated |= client.access() != Access.PUBLIC;
+    return new Upload(exchange, AuthorizedRequest.authorizeRequest(request, client, routes));
   }
 
   private static void checkDecoding(Exchange exchange, HttpObject message) {
@@ -214,8 +230,26 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void completeExchange(
       ChannelHandlerContext context, Exchange exchange, ApiResponse response) {
-    exchange.response = response;
+    exchange.response =
+        isAuthenticated || reserveAnonymousResponse(exchange, response.body().length)
+            ? response
+            : ApiResponse.ofError(
+                ErrorCode.OVERLOADED,
+                "too many large responses without a token are being sent; retry later");
     writeNextResponse(context);
+  }
+
+  /** Bounds the memory that clients without a token can hold by reading slowly. */
+  private boolean reserveAnonymousResponse(Exchange exchange, int byteCount) {
+    if (byteCount <= MAX_UNCOUNTED_RESPONSE_BYTES || exchange.disconnection.isDone()) {
+      return true;
+    }
+    if (counters.anonymousResponseBytes.addAndGet(byteCount) > MAX_BUFFERED_BODY_BYTES) {
+      counters.anonymousResponseBytes.addAndGet(-byteCount);
+      return false;
+    }
+    exchange.anonymousResponseByteCount = byteCount;
+    return true;
   }
 
   private void writeNextResponse(ChannelHandlerContext context) {
@@ -246,6 +280,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private void releaseExchange(Exchange exchange) {
     counters.activeRequests.decrementAndGet();
     counters.bufferedBodyBytes.addAndGet(-exchange.bodyByteCount);
+    counters.anonymousResponseBytes.addAndGet(-exchange.anonymousResponseByteCount);
   }
 
   @Override

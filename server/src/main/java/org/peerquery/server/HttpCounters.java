@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
 final class HttpCounters {
   final AtomicInteger activeRequests = new AtomicInteger();
   final AtomicLong bufferedBodyBytes = new AtomicLong();
+  final AtomicLong anonymousResponseBytes = new AtomicLong();
   final Counter responses =
       Counter.builder()
           .name(Metrics.PREFIX + "http_responses")

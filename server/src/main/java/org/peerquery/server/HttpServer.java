@@ -54,7 +54,7 @@ final class HttpServer implements AutoCloseable {
       InetSocketAddress address,
       @Nullable SslContext tlsContext,
       Routes routes,
-      Tokens tokens,
+      Authenticator authenticator,
       HttpCounters counters,
       EventLoopGroup eventLoops) {
     this.counters = counters;
@@ -90,7 +90,7 @@ final class HttpServer implements AutoCloseable {
                                 true, 0, 0, HttpConnection.IDLE_INTERVAL_SECONDS, TimeUnit.SECONDS),
                             new HttpServerCodec(),
                             new HttpConnection(
-                                routes, tokens, counters, handshakeTimer, () -> isDraining));
+                                routes, authenticator, counters, handshakeTimer, () -> isDraining));
                   }
                 })
             .bind(address)

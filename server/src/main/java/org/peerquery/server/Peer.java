@@ -151,6 +151,10 @@ public final class Peer implements AutoCloseable {
       new LayoutRoutes(catalog, publisher).addRoutes(routes);
       PublishRoutes.addRoutes(routes, snapshotPublisher);
       ConsoleRoutes.addRoutes(routes, catalog.getConfig().searches());
+      PublicSearchRoutes.addRoutes(routes, settings.name(), router, catalog.getConfig().searches());
+      PersonalTokens personalTokens = new PersonalTokens(state.getPersonalTokensFile());
+      TokenRoutes.addRoutes(routes, personalTokens);
+      Authenticator authenticator = state.readTokens().orElse(personalTokens);
       new StatusRoutes(registry, transport, this::getPhase, breaker, evaluatorCounters.getStalls())
           .addRoutes(
               routes,
@@ -179,7 +183,7 @@ public final class Peer implements AutoCloseable {
           addEventLoops(httpsContext == null ? 1 : HttpServer.HTTPS_THREAD_COUNT);
       components.add(
           new HttpServer(
-              httpAddress, httpsContext, routes, state.readTokens(), httpCounters, httpEventLoops));
+              httpAddress, httpsContext, routes, authenticator, httpCounters, httpEventLoops));
       var _ =
           publisher
               .getFirstPublication()

@@ -22,23 +22,25 @@ final class QueryRoutes {
         "POST",
         "/v1/query",
         Access.QUERY,
-        call -> submitCall(service, QueryRequest.Kind.QUERY, peer, call));
+        call -> submitCall(service, QueryRequest.Kind.QUERY, peer, call, call.body()));
     routes.addRoute(
         "POST",
         "/v1/explain",
         Access.QUERY,
-        call -> submitCall(service, QueryRequest.Kind.EXPLAIN, peer, call));
+        call -> submitCall(service, QueryRequest.Kind.EXPLAIN, peer, call, call.body()));
   }
 
-  private static CompletableFuture<ApiResponse> submitCall(
-      QueryService service, QueryRequest.Kind kind, String peer, ApiCall call) {
-    if (service.shedRequest(call.arrivalNanos())) {
+  /** Submits the query request {@code body} for the client of {@code call}. */
+  static CompletableFuture<ApiResponse> submitCall(
+      QueryService service, QueryRequest.Kind kind, String peer, ApiCall call, byte[] body) {
+    long clientId = call.client().id();
+    if (service.shedRequest(clientId, call.arrivalNanos())) {
       return CompletableFuture.completedFuture(REFUSAL);
     }
     boolean acceptsGzip = call.headers().containsValue("Accept-Encoding", "gzip", true);
     CompletableFuture<QueryResponse> future =
         service.submitRequest(
-            new QueryRequest(kind, peer, call.body(), call.arrivalNanos(), acceptsGzip),
+            new QueryRequest(kind, peer, clientId, body, call.arrivalNanos(), acceptsGzip),
             call.transferNanos());
     var _ = call.disconnection().thenRun(() -> future.cancel(false));
     return future.thenApply(

@@ -98,6 +98,10 @@ public record StateDirectory(Path path) {
     return new AcceptedLayoutFile(path.resolve("accepted-layout.json"));
   }
 
+  Path getPersonalTokensFile() {
+    return path.resolve("personal-tokens.tsv");
+  }
+
   Path getMirrorDirectory() {
     return path.resolve("mirrors");
   }

@@ -272,7 +272,7 @@ final class QueryRouterTest {
     }
     List<CompletableFuture<QueryResponse>> responses =
         Stream.generate(() -> submitBody(BODY)).limit(4).toList();
-    assertThat(asker.router.shedRequest(System.nanoTime())).isFalse();
+    assertThat(asker.router.shedRequest(0, System.nanoTime())).isFalse();
     asker.graphs.confirmation.complete(2L);
     assertThat(responses).allMatch(response -> response.join().body().length > 0);
   }

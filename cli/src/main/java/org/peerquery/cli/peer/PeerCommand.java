@@ -10,6 +10,7 @@ import picocli.CommandLine.Command;
       // Each class is on its own line.
       PeerInviteCommand.class,
       PeerInvitationCommand.class,
+      PeerTokenCommand.class,
       PeerJoinCommand.class,
       PeerListCommand.class,
       PeerRemoveCommand.class,

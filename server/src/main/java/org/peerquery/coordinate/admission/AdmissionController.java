@@ -54,11 +54,11 @@ public final class AdmissionController {
   }
 
   /** Returns a permit that must be closed, or fails with {@code OVERLOADED}. */
-  public CompletableFuture<Permit> admitQuery(String asker, Deadline deadline) {
+  public CompletableFuture<Permit> admitQuery(String asker, long clientId, Deadline deadline) {
     long arrivalNanos = System.nanoTime();
     return queries
-        .acquirePermit(asker, QueryBudget.computeQueueMillis(deadline))
-        .thenApply(_ -> new Permit(asker, deadline, arrivalNanos));
+        .acquirePermit(asker, clientId, QueryBudget.computeQueueMillis(deadline))
+        .thenApply(_ -> new Permit(asker, clientId, deadline, arrivalNanos));
   }
 
   /** Returns how long the queries of about the last 2 s have waited for a permit or a core. */
@@ -118,6 +118,7 @@ public final class AdmissionController {
   /** The right of one query to run. Confined to the query's thread. */
   public final class Permit implements SearchScheduler, ExecutionPermit, AutoCloseable {
     private final String asker;
+    private final long clientId;
     private final Deadline deadline;
     private final long grantNanos = System.nanoTime();
     private long waitNanos;
@@ -125,9 +126,10 @@ public final class AdmissionController {
     private boolean hasSearched;
     private boolean isLarge;
 
-    private Permit(String asker, Deadline deadline, long arrivalNanos) {
+    private Permit(String asker, long clientId, Deadline deadline, long arrivalNanos) {
       waitNanos = grantNanos - arrivalNanos;
       this.asker = asker;
+      this.clientId = clientId;
       this.deadline = deadline;
     }
 
@@ -199,7 +201,7 @@ public final class AdmissionController {
 
     private void awaitPermit(FairQueue queue, String refusalMessage) {
       try {
-        queue.acquirePermit(asker, QueryBudget.computeQueueMillis(deadline)).join();
+        queue.acquirePermit(asker, clientId, QueryBudget.computeQueueMillis(deadline)).join();
       } catch (CompletionException e) {
         throw new PeerQueryException(ErrorCode.OVERLOADED, refusalMessage, e);
       }

@@ -1,16 +1,22 @@
 package org.peerquery.coordinate.admission;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
  * Lets an asking peer repeat a coordinator's refusal without two more round trips. For {@link
  * #BACKOFF_NANOS} after a refusal, it has no more queries in progress than it had then. It keeps no
- * other history, so its refusals end with the coordinators'. Thread-safe.
+ * other history, so its refusals end with the coordinators'. A client that has less than an equal
+ * share of that limit is exempt. Thread-safe.
  */
 public final class AskerBackoff {
   /** Bounds the connections, request bodies and responses that one asking peer holds. */
   static final int MAX_ACTIVE_COUNT = 512;
+
+  /** The further queries that the clients below their share may have in progress. */
+  private static final int EXEMPT_COUNT = 128;
 
   static final int MIN_ACTIVE_COUNT = 2;
   static final long BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -19,6 +25,7 @@ public final class AskerBackoff {
   private static final int LATE_READ_ACTIVE_COUNT = 32;
 
   private final LongSupplier nanoClock;
+  private final Map<Long, Integer> activeCountsByClient = new HashMap<>();
   private int activeCount;
   private int backoffLimit;
   private long backoffEndNanos;
@@ -28,18 +35,26 @@ public final class AskerBackoff {
     backoffEndNanos = nanoClock.getAsLong();
   }
 
-  public synchronized boolean isShedding() {
-    return activeCount >= (isBackingOff() ? backoffLimit : MAX_ACTIVE_COUNT);
+  public synchronized boolean isShedding(long clientId) {
+    int limit = isBackingOff() ? backoffLimit : MAX_ACTIVE_COUNT;
+    if (activeCount < limit) {
+      return false;
+    }
+    int ownCount = activeCountsByClient.getOrDefault(clientId, 0);
+    int clientCount = activeCountsByClient.size() + (ownCount == 0 ? 1 : 0);
+    return ownCount >= limit / clientCount || activeCount >= MAX_ACTIVE_COUNT + EXEMPT_COUNT;
   }
 
-  public synchronized void recordStart() {
+  public synchronized void recordStart(long clientId) {
+    activeCountsByClient.merge(clientId, 1, Integer::sum);
     activeCount++;
   }
 
-  public synchronized void recordEnd(boolean wasRefused) {
+  public synchronized void recordEnd(long clientId, boolean wasRefused) {
+    activeCountsByClient.computeIfPresent(clientId, (_, count) -> count == 1 ? null : count - 1);
     activeCount--;
     if (wasRefused) {
-      startBackoff(Math.max(MIN_ACTIVE_COUNT, activeCount));
+      startBackoff(Math.clamp(activeCount, MIN_ACTIVE_COUNT, MAX_ACTIVE_COUNT));
     }
   }
 

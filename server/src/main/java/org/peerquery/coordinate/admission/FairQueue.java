@@ -26,7 +26,7 @@ import org.peerquery.model.PeerQueryException;
  * detected. A queue that has not emptied for a second means overload, and is then kept short until
  * a second has passed without a refusal, so that the excess is refused on arrival. A free slot goes
  * to the asker with the fewest running queries, and a full queue drops from the asker with the most
- * waiting.
+ * waiting. The clients of one asker take turns, so the one with the most waiting is dropped first.
  */
 final class FairQueue {
   static final int BURST_QUEUE_LENGTH = 512;
@@ -41,7 +41,9 @@ final class FairQueue {
               ErrorCode.OVERLOADED,
               "more queries are arriving than the network can answer; retry later"));
 
-  private record Waiter(CompletableFuture<Boolean> permit, long arrivalNanos) {}
+  /** An asker's queue is sorted by {@code round}, in which each client has at most one waiter. */
+  private record Waiter(
+      CompletableFuture<Boolean> permit, long arrivalNanos, long clientId, long round) {}
 
   private final IntSupplier limit;
   private final double askerShare;
@@ -73,18 +75,18 @@ final class FairQueue {
    * Completes once {@code asker} has a permit, or fails with {@code OVERLOADED} if none is free by
    * {@code maxWaitMillis}.
    */
-  CompletableFuture<Boolean> acquirePermit(String asker, long maxWaitMillis) {
-    Waiter waiter = new Waiter(new CompletableFuture<>(), System.nanoTime());
+  CompletableFuture<Boolean> acquirePermit(String asker, long clientId, long maxWaitMillis) {
+    Waiter waiter;
     List<Waiter> refused = new ArrayList<>();
     synchronized (this) {
       if (canRun(asker)) {
         forcePermit(asker);
         return CompletableFuture.completedFuture(true);
       }
+      waiter = addWaiter(queues.computeIfAbsent(asker, _ -> new ArrayDeque<>()), clientId);
       if (queuedCount == 0) {
         queueStartNanos = waiter.arrivalNanos();
       }
-      queues.computeIfAbsent(asker, _ -> new ArrayDeque<>()).addLast(waiter);
       queuedCount++;
       boolean isOverloaded =
           waiter.arrivalNanos() - queueStartNanos > BURST_NANOS
@@ -121,6 +123,25 @@ final class FairQueue {
     for (Runnable grant = takeGrant(); grant != null; grant = takeGrant()) {
       grant.run();
     }
+  }
+
+  /** Inserts a waiter in the round after the client's last one, or else after the current one. */
+  private static Waiter addWaiter(Deque<Waiter> queue, long clientId) {
+    long round = queue.isEmpty() ? 0 : queue.getFirst().round() + 1;
+    for (Waiter other : queue.reversed()) {
+      if (other.clientId() == clientId) {
+        round = other.round() + 1;
+        break;
+      }
+    }
+    Deque<Waiter> laterWaiters = new ArrayDeque<>(0);
+    while (!queue.isEmpty() && queue.getLast().round() > round) {
+      laterWaiters.addFirst(queue.removeLast());
+    }
+    Waiter waiter = new Waiter(new CompletableFuture<>(), System.nanoTime(), clientId, round);
+    queue.addLast(waiter);
+    queue.addAll(laterWaiters);
+    return waiter;
   }
 
   /** Returns the action that starts the next waiter, or null if none may start. */

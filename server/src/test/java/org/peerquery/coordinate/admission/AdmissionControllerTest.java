@@ -135,17 +135,48 @@ final class AdmissionControllerTest {
   void askerShedsOnlyBrieflyAfterARefusal() {
     AtomicLong nowNanos = new AtomicLong();
     AskerBackoff backoff = new AskerBackoff(nowNanos::get);
-    IntStream.range(0, 10).forEach(_ -> backoff.recordStart());
-    assertThat(backoff.isShedding()).isFalse();
-    backoff.recordEnd(/* wasRefused= */ true);
-    assertThat(backoff.isShedding()).isTrue();
-    backoff.recordEnd(/* wasRefused= */ false);
-    assertThat(backoff.isShedding()).isFalse();
-    backoff.recordStart();
+    IntStream.range(0, 10).forEach(_ -> backoff.recordStart(0));
+    assertThat(backoff.isShedding(0)).isFalse();
+    backoff.recordEnd(0, /* wasRefused= */ true);
+    assertThat(backoff.isShedding(0)).isTrue();
+    backoff.recordEnd(0, /* wasRefused= */ false);
+    assertThat(backoff.isShedding(0)).isFalse();
+    backoff.recordStart(0);
     nowNanos.addAndGet(AskerBackoff.BACKOFF_NANOS);
-    assertThat(backoff.isShedding()).isFalse();
-    IntStream.range(9, AskerBackoff.MAX_ACTIVE_COUNT).forEach(_ -> backoff.recordStart());
-    assertThat(backoff.isShedding()).isTrue();
+    assertThat(backoff.isShedding(0)).isFalse();
+    IntStream.range(9, AskerBackoff.MAX_ACTIVE_COUNT).forEach(_ -> backoff.recordStart(0));
+    assertThat(backoff.isShedding(0)).isTrue();
+  }
+
+  @Test
+  void clientsOfOneAskerTakeTurnsInAFullQueue() {
+    FairQueue queue = new FairQueue(() -> 1, 1);
+    var greedy =
+        Stream.generate(() -> queue.acquirePermit("bonn", 1, 600_000))
+            .limit(1 + FairQueue.BURST_QUEUE_LENGTH)
+            .toList();
+    var modest = queue.acquirePermit("bonn", 2, 600_000);
+    assertThat(greedy.getLast()).isCompletedExceptionally();
+    assertThat(modest).isNotDone();
+
+    IntStream.range(0, 3).forEach(_ -> queue.releasePermit("bonn"));
+    assertThat(modest).isCompletedWithValue(true);
+    assertThat(greedy.get(3)).isNotDone();
+    queue.releasePermit("bonn");
+    assertThat(greedy.get(3)).isCompletedWithValue(true);
+  }
+
+  @Test
+  void askerShedsOnlyTheClientsThatHaveTheirShare() {
+    AskerBackoff backoff = new AskerBackoff(() -> 0);
+    IntStream.range(0, 9).forEach(_ -> backoff.recordStart(1));
+    backoff.recordEnd(1, /* wasRefused= */ true);
+    assertThat(backoff.isShedding(1)).isTrue();
+    for (int index = 0; index < 4; index++) {
+      assertThat(backoff.isShedding(2)).isFalse();
+      backoff.recordStart(2);
+    }
+    assertThat(backoff.isShedding(2)).isTrue();
   }
 
   @Test
@@ -162,11 +193,11 @@ final class AdmissionControllerTest {
   }
 
   private Permit admitAtOnce(String asker) {
-    return admission.admitQuery(asker, Deadline.afterMillis(0)).join();
+    return admission.admitQuery(asker, 0, Deadline.afterMillis(0)).join();
   }
 
   private List<CompletableFuture<Permit>> admitQueries(String asker, int count) {
-    return Stream.generate(() -> admission.admitQuery(asker, Deadline.afterMillis(600_000)))
+    return Stream.generate(() -> admission.admitQuery(asker, 0, Deadline.afterMillis(600_000)))
         .limit(count)
         .toList();
   }

@@ -86,7 +86,8 @@ public record PeerConfig(
   }
 
   /** A query that the web console offers as a form, with one label for each {@code ?}. */
-  public record SavedSearch(String title, String sql, List<String> parameterLabels) {}
+  public record SavedSearch(
+      String title, String sql, List<String> parameterLabels, boolean isPublic) {}
 
   public static PeerQueryException createError(Path file, int line, String message) {
     return new PeerQueryException(

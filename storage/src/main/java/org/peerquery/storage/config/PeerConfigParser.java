@@ -332,14 +332,31 @@ final class PeerConfigParser {
   }
 
   private PeerConfig.SavedSearch parseSearch(Node node) {
-    Map<String, Node> settings = readSettings(node, List.of("title", "sql", "parameters"));
+    Map<String, Node> settings =
+        readSettings(node, List.of("title", "sql", "parameters", "public"));
     String title = readOptionalText(settings.get("title"));
     String sql = readOptionalText(settings.get("sql"));
     if (title == null || sql == null) {
       throw createError(node, "each entry of `searches` needs `title` and `sql`.");
     }
     return new PeerConfig.SavedSearch(
-        title, sql, readList(settings.get("parameters"), this::readText));
+        title,
+        sql,
+        readList(settings.get("parameters"), this::readText),
+        readFlag(settings, "public"));
+  }
+
+  private boolean readFlag(Map<String, Node> settings, String key) {
+    Node node = settings.get(key);
+    if (node == null) {
+      return false;
+    }
+    String text = readText(node);
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "true" -> true;
+      case "false" -> false;
+      default -> throw createError(node, "`%s` is `%s`. Use true or false.".formatted(key, text));
+    };
   }
 
   private int readInteger(

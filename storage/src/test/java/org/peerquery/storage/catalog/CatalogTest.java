@@ -146,7 +146,7 @@ class CatalogTest {
             .getConfig();
     assertThat(config.loadLimit()).isEqualTo(new PeerConfig.LoadLimit(3, 20));
     assertThat(config.searches())
-        .containsExactly(new PeerConfig.SavedSearch("By year", "SELECT ?", List.of("no")));
+        .containsExactly(new PeerConfig.SavedSearch("By year", "SELECT ?", List.of("no"), false));
   }
 
   @Test

@@ -1,0 +1,128 @@
+package org.peerquery.server;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.TextFiles;
+import org.peerquery.security.Secrets;
+
+/**
+ * The named query tokens of one peer. Only their digests are stored, and a change takes effect once
+ * it is on disk. A token has 192 random bits, so its digest needs no salt. Thread-safe.
+ */
+final class PersonalTokens implements Authenticator {
+  private static final int MAX_TOKEN_COUNT = 50_000;
+  private static final String NAME_REGEX = "[A-Za-z0-9][A-Za-z0-9._@+-]{0,99}";
+  private static final String HEADER = "name\tcreated_at\tsha256";
+
+  /** {@code createdAt} is an ISO 8601 instant. */
+  record Holder(String name, String createdAt, Client client) {
+    private Holder(String name, String createdAt) {
+      this(name, createdAt, new Client(Access.QUERY, ThreadLocalRandom.current().nextLong()));
+    }
+  }
+
+  private final Path file;
+  private volatile Map<String, Holder> holdersByDigest;
+
+  PersonalTokens(Path file) {
+    this.file = file;
+    holdersByDigest = Files.notExists(file) ? Map.of() : readFile(file);
+  }
+
+  @Override
+  public Client authenticateToken(String token) {
+    Holder holder = holdersByDigest.get(computeDigest(token));
+    return holder == null ? Client.ANONYMOUS : holder.client();
+  }
+
+  List<Holder> listHolders() {
+    return holdersByDigest.values().stream()
+        .sorted(Comparator.comparing(Holder::name, String.CASE_INSENSITIVE_ORDER))
+        .toList();
+  }
+
+  /** Returns a new token, which cannot be read again. */
+  synchronized String createToken(String name) {
+    if (!name.matches(NAME_REGEX)) {
+      throw new PeerQueryException(
+          ErrorCode.INVALID_REQUEST,
+          "name must start with an ASCII letter or digit, and have at most 100 of those and . _ @ + -, as an email address does");
+    }
+    if (holdersByDigest.values().stream().anyMatch(other -> other.name().equalsIgnoreCase(name))) {
+      throw new PeerQueryException(
+          ErrorCode.NAME_TAKEN,
+          "a token named '" + name + "' exists; revoke it first, or choose another name");
+    }
+    if (holdersByDigest.size() >= MAX_TOKEN_COUNT) {
+      throw new PeerQueryException(
+          ErrorCode.TOO_LARGE,
+          "this peer has reached the limit of " + MAX_TOKEN_COUNT + " tokens; revoke unused ones");
+    }
+    String token = Secrets.generateToken();
+    Map<String, Holder> changed = new HashMap<>(holdersByDigest);
+    changed.put(
+        computeDigest(token),
+        new Holder(name, Instant.now().truncatedTo(ChronoUnit.SECONDS).toString()));
+    saveHolders(changed);
+    return token;
+  }
+
+  synchronized void revokeToken(String name) {
+    Map<String, Holder> changed = new HashMap<>(holdersByDigest);
+    if (!changed.values().removeIf(holder -> holder.name().equalsIgnoreCase(name))) {
+      throw new PeerQueryException(
+          ErrorCode.NOT_FOUND,
+          "there is no token named '" + name + "'; 'peerquery peer token list' prints the names");
+    }
+    saveHolders(changed);
+  }
+
+  private void saveHolders(Map<String, Holder> changed) {
+    StringBuilder text = new StringBuilder(HEADER).append('\n');
+    changed.forEach(
+        (digest, holder) ->
+            text.append(String.join("\t", holder.name(), holder.createdAt(), digest)).append('\n'));
+    try {
+      Secrets.writeSecretFile(file, text.toString());
+    } catch (IOException exception) {
+      throw new PeerQueryException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "cannot write " + file + " (" + exception + "); repair that and repeat the request",
+          exception);
+    }
+    holdersByDigest = changed;
+  }
+
+  private static Map<String, Holder> readFile(Path file) {
+    List<String> lines = TextFiles.readText(file).replace("\uFEFF", "").lines().toList();
+    Map<String, Holder> holders = new HashMap<>();
+    for (int index = 0; index < lines.size(); index++) {
+      String line = lines.get(index).strip();
+      String[] fields = line.split("\t", -1);
+      if (fields.length == 3 && fields[2].matches("[\\w-]{43}")) {
+        holders.put(fields[2], new Holder(fields[0], fields[1]));
+      } else if (!line.isEmpty() && !line.equals(HEADER)) {
+        throw new PeerQueryException(
+            ErrorCode.INVALID_CONFIGURATION,
+            "%s:%d: expected a name, a time and a digest between tabs; delete the line, and create that token again"
+                .formatted(file, index + 1));
+      }
+    }
+    return holders;
+  }
+
+  private static String computeDigest(String token) {
+    return Secrets.computeDigest(token.getBytes(StandardCharsets.UTF_8));
+  }
+}

@@ -1,0 +1,55 @@
+package org.peerquery.server;
+
+import static org.peerquery.server.JsonArrays.writeObjects;
+
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.PeerQueryException;
+
+/** The endpoints that create, list and revoke {@link PersonalTokens}. */
+final class TokenRoutes {
+  private TokenRoutes() {}
+
+  static void addRoutes(Routes routes, PersonalTokens tokens) {
+    routes.addBlockingRoute("GET", "/v1/tokens", Access.ADMIN, call -> listTokens(tokens));
+    routes.addBlockingRoute("POST", "/v1/tokens", Access.ADMIN, call -> createToken(tokens, call));
+    routes.addBlockingRoute(
+        "DELETE",
+        "/v1/tokens/{name}",
+        Access.ADMIN,
+        call -> {
+          String name = call.getPathParameter("name");
+          tokens.revokeToken(name);
+          return ApiResponse.ofFields(200, json -> json.writeStringField("name", name));
+        });
+  }
+
+  private static ApiResponse createToken(PersonalTokens tokens, ApiCall call) {
+    var body = call.getBodyJson();
+    if (!body.path("name").isTextual() || body.size() != 1) {
+      throw new PeerQueryException(
+          ErrorCode.INVALID_REQUEST, "the body needs the string 'name', and has no other field");
+    }
+    String name = body.path("name").textValue();
+    String token = tokens.createToken(name);
+    return ApiResponse.ofFields(
+        200,
+        json -> {
+          json.writeStringField("name", name);
+          json.writeStringField("token", token);
+        });
+  }
+
+  private static ApiResponse listTokens(PersonalTokens tokens) {
+    return ApiResponse.ofFields(
+        200,
+        json ->
+            writeObjects(
+                json,
+                "tokens",
+                tokens.listHolders(),
+                holder -> {
+                  json.writeStringField("name", holder.name());
+                  json.writeStringField("created_at", holder.createdAt());
+                }));
+  }
+}

@@ -1,0 +1,57 @@
+package org.peerquery.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PersonalTokensTest {
+  private final Path file;
+  private final PersonalTokens tokens;
+
+  PersonalTokensTest(@TempDir Path directory) {
+    file = directory.resolve("tokens.tsv");
+    tokens = new PersonalTokens(file);
+  }
+
+  @Test
+  void keepsChangesAcrossARestartWithoutStoringTokens() {
+    String kept = tokens.createToken("a@example.org");
+    String revoked = tokens.createToken("b@example.org");
+    assertThat(tokens.authenticateToken(kept).id())
+        .isNotEqualTo(tokens.authenticateToken(revoked).id());
+    tokens.revokeToken("B@example.org");
+
+    for (PersonalTokens loaded : List.of(tokens, new PersonalTokens(file))) {
+      assertThat(loaded.authenticateToken(kept).access()).isEqualTo(Access.QUERY);
+      assertThat(loaded.authenticateToken(revoked)).isEqualTo(Client.ANONYMOUS);
+      assertThat(loaded.listHolders())
+          .extracting(PersonalTokens.Holder::name)
+          .containsExactly("a@example.org");
+    }
+    assertThat(file).content().doesNotContain(kept);
+  }
+
+  @Test
+  void refusesInvalidTakenAndUnknownNames() {
+    tokens.createToken("reader");
+    assertThatThrownBy(() -> tokens.createToken("Reader")).hasMessageContaining("exists");
+    assertThatThrownBy(() -> tokens.createToken("a\tb")).hasMessageContaining("ASCII");
+    assertThatThrownBy(() -> tokens.revokeToken("other")).hasMessageContaining("no token named");
+  }
+
+  @Test
+  void readsAnEditedFileAndNamesADamagedLine() throws IOException {
+    String token = tokens.createToken("reader");
+    String text = "\uFEFF" + Files.readString(file).replace("\n", "\r\n");
+    Files.writeString(file, text);
+    assertThat(new PersonalTokens(file).authenticateToken(token).access()).isEqualTo(Access.QUERY);
+    Files.writeString(file, text + "other\t\t\n");
+    assertThatThrownBy(() -> new PersonalTokens(file)).hasMessageContaining("tokens.tsv:3");
+  }
+}
