@@ -39,7 +39,8 @@ final class SqlErrors {
   }
 
   static String quoteExcerpt(Object value) {
-    String text = value.toString().replace(SqlLexer.DOT_MASK, ".");
+    String text =
+        value.toString().replace(SqlLexer.DOT_MASK, ".").replace(SqlLexer.BACKSLASH_MASK, '\\');
     return "'"
         + (text.codePointCount(0, text.length()) <= MAX_EXCERPT_LENGTH
             ? text

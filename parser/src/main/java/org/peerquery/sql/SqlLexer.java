@@ -55,6 +55,11 @@ final class SqlLexer {
     tokenManager = new CCJSqlParserTokenManager(characters);
   }
 
+  /** Returns the token of {@code image}, which is one keyword, name or symbol. */
+  static Token createToken(String image) {
+    return new SqlLexer(image).readToken();
+  }
+
   /** Returns the next statement that is not empty, or null at the end of the text. */
   @Nullable SqlStatement readStatement() {
     List<Token> tokens = new ArrayList<>();
@@ -89,6 +94,12 @@ final class SqlLexer {
             comment.beginLine,
             quoteExcerpt(comment.image) + " is not an SQL comment; start a comment with --");
       }
+    }
+    if (token.image.length() > 1 && token.image.startsWith("?")) {
+      // JSqlParser reads the start of ?||'%' as PostgreSQL's operator ?|.
+      characters.backup(token.image.length() - 1);
+      token.image = "?";
+      token.kind = createToken("?").kind;
     }
     // The parser would otherwise read some comments as hints.
     token.specialToken = null;

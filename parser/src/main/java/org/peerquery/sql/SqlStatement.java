@@ -1,8 +1,5 @@
 package org.peerquery.sql;
 
-import static org.peerquery.sql.SqlErrors.createInvalid;
-import static org.peerquery.sql.SqlErrors.quoteExcerpt;
-
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
@@ -16,7 +13,7 @@ import net.sf.jsqlparser.parser.Token;
 import net.sf.jsqlparser.parser.feature.Feature;
 import net.sf.jsqlparser.parser.feature.FeatureConfiguration;
 import net.sf.jsqlparser.statement.Statement;
-import org.peerquery.model.PeerQueryException;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Values;
 
 /** The tokens of one statement. */
@@ -75,43 +72,21 @@ final class SqlStatement {
   /** Parses the tokens, which it modifies. Call it once. */
   Parse parseStatement() {
     TokenScreen screen = new TokenScreen(this, tokens);
-    CCJSqlParser parser = new TokenParser(screen.getTokens());
-    try {
-      Statement statement = parser.Statement();
-      if (parser.getToken(1).kind != CCJSqlParserConstants.EOF) {
-        throw createSyntaxError(parser.getToken(1));
-      }
-      return new Parse(statement, screen);
-    } catch (ParseException e) {
-      throw createSyntaxError(
-          e.currentToken == null || e.currentToken.next == null
-              ? parser.getToken(1)
-              : e.currentToken.next);
-    } catch (IllegalArgumentException
-        | IllegalStateException
-        | IndexOutOfBoundsException
-        | ClassCastException
-        | NullPointerException e) {
-      // The grammar's actions throw these on some malformed input.
-      throw createSyntaxError(parser.token);
+    TokenParser parser = new TokenParser(screen.getTokens());
+    Statement statement = parser.parseTokens();
+    if (statement == null) {
+      throw new SyntaxDiagnosis(screen.getTokens(), parser.errorIndex, SqlStatement::findErrorIndex)
+          .createError();
     }
+    return new Parse(statement, screen);
   }
 
-  private PeerQueryException createSyntaxError(Token token) {
-    if (token.kind == CCJSqlParserConstants.EOF) {
-      return createInvalid(
-          tokens.getLast().beginLine,
-          "the statement ends early, after "
-              + quoteExcerpt(tokens.getLast().image)
-              + "; complete it");
-    }
-    return createInvalid(
-        token.beginLine,
-        "syntax error at or after "
-            + quoteExcerpt(token.image)
-            + " (column "
-            + token.beginColumn
-            + "); check commas and parentheses, end each statement with ';', and put a name that is a keyword in double quotes");
+  /** Parses copies of {@code tokens}, because a parser links each token to its successor. */
+  private static int findErrorIndex(List<Token> tokens) {
+    TokenParser parser =
+        new TokenParser(
+            tokens.stream().map(token -> Token.newToken(token.kind, token.image)).toList());
+    return parser.parseTokens() == null ? parser.errorIndex : Integer.MAX_VALUE;
   }
 
   /** JSqlParser keeps its configuration in the character stream, which a token parser lacks. */
@@ -120,8 +95,41 @@ final class SqlStatement {
     private static final FeatureConfiguration CONFIGURATION =
         new FeatureConfiguration().setValue(Feature.allowComplexParsing, false);
 
+    private final List<Token> tokens;
+
+    /** The index of the token at which parsing failed; the number of tokens means their end. */
+    private int errorIndex;
+
     TokenParser(List<Token> tokens) {
       super(new TokenReplay(tokens));
+      this.tokens = tokens;
+    }
+
+    /** Returns null after a syntax error. */
+    @Nullable Statement parseTokens() {
+      Token errorToken;
+      try {
+        Statement statement = Statement();
+        errorToken = getToken(1);
+        if (errorToken.kind == CCJSqlParserConstants.EOF) {
+          return statement;
+        }
+      } catch (ParseException e) {
+        errorToken =
+            e.currentToken == null || e.currentToken.next == null
+                ? getToken(1)
+                : e.currentToken.next;
+      } catch (IllegalArgumentException
+          | IllegalStateException
+          | IndexOutOfBoundsException
+          | ClassCastException
+          | NullPointerException e) {
+        // The grammar's actions throw these on some malformed input.
+        errorToken = token;
+      }
+      int index = tokens.indexOf(errorToken);
+      errorIndex = index < 0 ? tokens.size() : index;
+      return null;
     }
 
     @Override
