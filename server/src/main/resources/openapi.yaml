@@ -72,6 +72,16 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Change"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/peers/{name}/roles/{role}/approval:
+    parameters:
+      - {$ref: "#/components/parameters/Name"}
+      - {name: role, in: path, required: true, schema: {type: string, enum: [voter, relay, coordinator]}}
+    put:
+      summary: Lets the network give a role to a member that volunteers for it. Only a voter may ask. Revoking the role ends the approval.
+      x-access: admin
+      responses:
+        "200": {$ref: "#/components/responses/Change"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/members:
     get:
       summary: Lists the members with their addresses, roles and key fingerprints.

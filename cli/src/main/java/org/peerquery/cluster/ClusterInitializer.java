@@ -122,15 +122,16 @@ public final class ClusterInitializer {
             index -> {
               ClusterFile.Peer peer = peers.get(index);
               return new Member(
-                  peer.name(),
-                  peer.host(),
-                  peer.port(),
-                  roles.get(index),
-                  Identity.loadFile(directory.getPeerState(peer.name()).getIdentityFile())
-                      .getFingerprint(),
-                  // Otherwise each peer's first start would send all others a new directory.
-                  (layouts.isEmpty() ? getDefaults() : loadConfig(peer.name()).publishing())
-                      .mirrorCapacityBytes());
+                      peer.name(),
+                      peer.host(),
+                      peer.port(),
+                      roles.get(index),
+                      Identity.loadFile(directory.getPeerState(peer.name()).getIdentityFile())
+                          .getFingerprint())
+                  .replaceMirrorCapacity(
+                      // Otherwise each peer's first start would send all others a new directory.
+                      (layouts.isEmpty() ? getDefaults() : loadConfig(peer.name()).publishing())
+                          .mirrorCapacityBytes());
             });
     NetworkBootstrap bootstrap =
         NetworkBootstrap.createNetwork(

@@ -3,12 +3,16 @@ package org.peerquery.cluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.peerquery.model.PeerQueryException;
 import org.peerquery.server.PeerMain;
 import org.peerquery.server.StateDirectory;
+import org.peerquery.storage.config.PeerConfig;
 import org.peerquery.transport.AddressBook;
 import org.peerquery.transport.Member;
+import org.peerquery.transport.Offer;
 import org.peerquery.transport.Role;
 
 /** Builds the command line of a peer's JVM, for a cluster and for {@code peer run}. Thread-safe. */
@@ -35,10 +39,22 @@ public final class PeerLauncher {
     return member == null ? Set.of() : member.roles();
   }
 
+  /** A volunteer gets its roles while it runs, so it needs their memory from its start. */
+  private static Set<Role> readOfferedRoles(Path configFile) {
+    try {
+      return Offer.fromSettings(PeerConfig.loadFile(configFile).volunteering()).roles();
+    } catch (PeerQueryException _) {
+      // The peer reports the error in its log.
+      return Set.of();
+    }
+  }
+
   /** The class path is in the environment, which keeps the command short enough to read back. */
   public ProcessBuilder createProcessBuilder(
       String name, AddressBook members, StateDirectory state, Path configFile) {
-    JvmProfile profile = JvmProfile.selectProfile(getRoles(name, members), members.listMembers());
+    Set<Role> roles = new HashSet<>(getRoles(name, members));
+    roles.addAll(readOfferedRoles(configFile));
+    JvmProfile profile = JvmProfile.selectProfile(roles, members.listMembers());
     List<String> extras = profile.selectExtraOptions(extraOptions);
     List<String> command = new ArrayList<>(List.of(getJavaExecutable()));
     command.addAll(JvmProfile.COMMON_OPTIONS);

@@ -9,20 +9,13 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.registry.RoleTargets;
 import org.peerquery.transport.Role;
 
 /** The number of members that get each role. A null count is chosen by the size of the network. */
 public record RoleCounts(
     @Nullable Integer voters, @Nullable Integer relays, @Nullable Integer coordinators) {
   public static final RoleCounts AUTOMATIC = new RoleCounts(null, null, null);
-
-  /** Below this size, a peer's own fan-out is cheaper than the hop through a relay. */
-  static final int LARGE_NETWORK_SIZE = 24;
-
-  /** From this size, two warm coordinators spare every other peer the start of its own planner. */
-  private static final int MIN_COORDINATED_SIZE = 4;
-
-  private static final int MAX_VOTER_COUNT = 5;
 
   /**
    * On a shared host, further relays and coordinators add no capacity. Each compiles the same code,
@@ -49,17 +42,12 @@ public record RoleCounts(
             hostCount * Parallel.CORE_COUNT / CORES_PER_ROLE_HOLDER,
             memberCount / MEMBERS_PER_ROLE_HOLDER);
     int maxCount = Math.max(2, Math.max(hostCount / 2, maxCountOnSharedHosts));
-    int groupCount =
-        memberCount < LARGE_NETWORK_SIZE
-            ? 0
-            : Math.min(maxCount, (int) Math.round(Math.sqrt(memberCount)));
+    int groupCount = Math.min(maxCount, RoleTargets.getTargetCount(Role.RELAY, memberCount));
     int coordinatorCount =
-        memberCount < MIN_COORDINATED_SIZE
-            ? 0
-            : Math.max(
-                Math.max(2, groupCount), Math.min(hostCount, memberCount) / HOSTS_PER_COORDINATOR);
-    // An even number of voters tolerates no more failures than the odd number below it.
-    int oddCount = Math.min(MAX_VOTER_COUNT, memberCount - (memberCount + 1) % 2);
+        Math.max(
+            Math.min(maxCount, RoleTargets.getTargetCount(Role.COORDINATOR, memberCount)),
+            Math.min(hostCount, memberCount) / HOSTS_PER_COORDINATOR);
+    int oddCount = RoleTargets.getTargetCount(Role.VOTER, memberCount);
     List<Set<Role>> roles =
         Stream.<Set<Role>>generate(() -> EnumSet.noneOf(Role.class)).limit(memberCount).toList();
     int memberIndex = 0;

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.Layout;
 import org.peerquery.transport.AddressBook;
+import org.peerquery.transport.Offer;
 import org.peerquery.transport.Role;
 
 /**
@@ -114,6 +115,12 @@ public interface Registry extends GraphSource, ManifestRegistry {
    */
   CompletableFuture<SavedChange> setRole(
       String name, Role role, boolean granted, Deadline deadline);
+
+  /** Lets the network give {@code role} to the volunteer {@code name}. Only a voter may. */
+  CompletableFuture<SavedChange> approveRole(String name, Role role, Deadline deadline);
+
+  /** Saves the roles that this member volunteers for, and its contact address. */
+  CompletableFuture<SavedChange> publishOffer(Offer offer, Deadline deadline);
 
   /** Returns this process's own view, without any message. */
   RegistryStatus getStatus();

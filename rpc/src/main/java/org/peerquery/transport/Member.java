@@ -3,6 +3,7 @@ package org.peerquery.transport;
 import static org.peerquery.wire.Messages.checkIndex;
 import static org.peerquery.wire.Messages.convertAll;
 
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -17,6 +18,7 @@ import org.peerquery.wire.EnumCodec;
  * @param port the port of the peer-to-peer transport
  * @param fingerprint the fingerprint of the only public key that may act as {@code name}
  * @param mirrorCapacityBytes the disk space that it offers for the snapshots of others
+ * @param approvedRoles the roles that a voter lets the network give it while it offers them
  */
 public record Member(
     String name,
@@ -24,7 +26,9 @@ public record Member(
     int port,
     Set<Role> roles,
     String fingerprint,
-    long mirrorCapacityBytes) {
+    long mirrorCapacityBytes,
+    Offer offer,
+    Set<Role> approvedRoles) {
   public static final EnumCodec<Role, TransportProto.Role> ROLES =
       new EnumCodec<>(Role.class, TransportProto.Role.class);
 
@@ -32,11 +36,12 @@ public record Member(
 
   public Member {
     roles = Set.copyOf(roles);
+    approvedRoles = Set.copyOf(approvedRoles);
   }
 
-  /** Creates a member that offers no capacity. */
+  /** Creates a member that offers no capacity and no role. */
   public Member(String name, String host, int port, Set<Role> roles, String fingerprint) {
-    this(name, host, port, roles, fingerprint, 0);
+    this(name, host, port, roles, fingerprint, 0, Offer.NONE, Set.of());
   }
 
   public static Member fromProto(TransportProto.Member member) {
@@ -44,11 +49,21 @@ public record Member(
         member.getName(),
         member.getHost(),
         checkIndex(member.getPort(), PORT_COUNT),
-        member.getRolesList().stream()
-            .flatMap(role -> Stream.ofNullable(ROLES.findConstant(role)))
-            .collect(Collectors.toSet()),
+        decodeRoles(member.getRolesList()),
         member.getFingerprint(),
-        member.getMirrorCapacityBytes());
+        member.getMirrorCapacityBytes(),
+        Offer.fromProto(member.getOffer()),
+        decodeRoles(member.getApprovedRolesList()));
+  }
+
+  static Set<Role> decodeRoles(List<TransportProto.Role> roles) {
+    return roles.stream()
+        .flatMap(role -> Stream.ofNullable(ROLES.findConstant(role)))
+        .collect(Collectors.toSet());
+  }
+
+  static List<TransportProto.Role> encodeRoles(Set<Role> roles) {
+    return convertAll(new TreeSet<>(roles), ROLES::encodeConstant);
   }
 
   public TransportProto.Member toProto() {
@@ -56,9 +71,11 @@ public record Member(
         .setName(name)
         .setHost(host)
         .setPort(port)
-        .addAllRoles(convertAll(new TreeSet<>(roles), ROLES::encodeConstant))
+        .addAllRoles(encodeRoles(roles))
         .setFingerprint(fingerprint)
         .setMirrorCapacityBytes(mirrorCapacityBytes)
+        .setOffer(offer.toProto())
+        .addAllApprovedRoles(encodeRoles(approvedRoles))
         .build();
   }
 
@@ -71,7 +88,26 @@ public record Member(
   }
 
   public Member replaceMirrorCapacity(long byteCount) {
-    return new Member(name, host, port, roles, fingerprint, byteCount);
+    return new Member(name, host, port, roles, fingerprint, byteCount, offer, approvedRoles);
+  }
+
+  public Member replaceAddress(String otherHost, int otherPort) {
+    return new Member(
+        name, otherHost, otherPort, roles, fingerprint, mirrorCapacityBytes, offer, approvedRoles);
+  }
+
+  public Member replaceOffer(Offer other) {
+    return new Member(
+        name, host, port, roles, fingerprint, mirrorCapacityBytes, other, approvedRoles);
+  }
+
+  public Member replaceRoles(Set<Role> granted, Set<Role> approved) {
+    return new Member(name, host, port, granted, fingerprint, mirrorCapacityBytes, offer, approved);
+  }
+
+  /** Returns whether the network may give it {@code role} without an administrator's request. */
+  public boolean isEligible(Role role) {
+    return offer.roles().contains(role) && approvedRoles.contains(role);
   }
 
   public boolean hasRole(Role role) {

@@ -4,9 +4,7 @@ import static org.peerquery.server.JsonArrays.writeObjects;
 import static org.peerquery.server.JsonArrays.writeStrings;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
@@ -54,6 +52,17 @@ final class MembershipRoutes {
                 .thenApply(GraphRoutes::encodeChange));
     routes.addRoute("PUT", ROLE_PATH, Access.ADMIN, call -> setRole(registry, call, true));
     routes.addRoute("DELETE", ROLE_PATH, Access.ADMIN, call -> setRole(registry, call, false));
+    routes.addRoute(
+        "PUT",
+        ROLE_PATH + "/approval",
+        Access.ADMIN,
+        call ->
+            registry
+                .approveRole(
+                    call.getPathParameter("name"),
+                    Role.parseRole(call.getPathParameter("role")),
+                    call.createChangeDeadline())
+                .thenApply(GraphRoutes::encodeChange));
   }
 
   private static CompletableFuture<ApiResponse> invitePeer(Registry registry, ApiCall call) {
@@ -74,16 +83,7 @@ final class MembershipRoutes {
 
   private static CompletableFuture<ApiResponse> setRole(
       Registry registry, ApiCall call, boolean granted) {
-    String roleName = call.getPathParameter("role");
-    Role role =
-        Arrays.stream(Role.values())
-            .filter(candidate -> formatRole(candidate).equals(roleName))
-            .findAny()
-            .orElseThrow(
-                () ->
-                    new PeerQueryException(
-                        ErrorCode.INVALID_REQUEST,
-                        "role '" + roleName + "' does not exist; use voter, relay or coordinator"));
+    Role role = Role.parseRole(call.getPathParameter("role"));
     return registry
         .setRole(call.getPathParameter("name"), role, granted, call.createChangeDeadline())
         .thenApply(GraphRoutes::encodeChange);
@@ -119,17 +119,9 @@ final class MembershipRoutes {
                 json.writeStringField("name", member.name());
                 json.writeStringField("host", member.host());
                 json.writeNumberField("port", member.port());
-                writeStrings(json, "roles", listRoleNames(member));
+                writeStrings(json, "roles", Role.listWireNames(member.roles()));
                 json.writeStringField("fingerprint", member.fingerprint());
               });
         });
-  }
-
-  static List<String> listRoleNames(Member member) {
-    return member.roles().stream().sorted().map(MembershipRoutes::formatRole).toList();
-  }
-
-  private static String formatRole(Role role) {
-    return role.name().toLowerCase(Locale.ROOT);
   }
 }

@@ -14,12 +14,15 @@ import org.peerquery.registry.Registry;
 import org.peerquery.registry.SavedChange;
 import org.peerquery.registry.protocol.Tasks;
 import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.transport.Member;
+import org.peerquery.transport.Offer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps this peer's address and newest layout saved in the registry. One change is in flight at a
- * time, so that a retry cannot overwrite a newer layout. Its state is confined to {@code executor}.
+ * Keeps this peer's address, offer and newest layout saved in the registry. One change is in flight
+ * at a time, so that a retry cannot overwrite a newer layout. Its state is confined to {@code
+ * executor}.
  */
 final class RegistryPublisher {
   private static final Logger LOGGER = LoggerFactory.getLogger(RegistryPublisher.class);
@@ -90,6 +93,7 @@ final class RegistryPublisher {
     var _ =
         registry
             .publishAddress(settings.host(), settings.port(), deadline)
+            .thenCompose(change -> publishOffer(change, deadline))
             .thenCompose(
                 change ->
                     source
@@ -125,6 +129,15 @@ final class RegistryPublisher {
                   }
                 },
                 executor);
+  }
+
+  /** Returns {@code current} if this member neither has nor had an offer, as most do not. */
+  private CompletableFuture<SavedChange> publishOffer(SavedChange current, Deadline deadline) {
+    Offer offer = Offer.fromSettings(source.getCatalog().getConfig().volunteering());
+    Member saved = registry.getAddressBook().findMember(settings.name());
+    return offer.equals(Offer.NONE) && saved != null && saved.offer().equals(offer)
+        ? CompletableFuture.completedFuture(current)
+        : registry.publishOffer(offer, deadline);
   }
 
   /** Returns null until the database has been readable, and if each snapshot brings its layout. */

@@ -15,6 +15,7 @@ import org.peerquery.registry.Registry;
 import org.peerquery.registry.RegistryStatus;
 import org.peerquery.storage.scheduler.StallLog;
 import org.peerquery.transport.Member;
+import org.peerquery.transport.Role;
 import org.peerquery.transport.Transport;
 import org.peerquery.transport.TransportCounters;
 
@@ -85,7 +86,7 @@ final class StatusRoutes {
           json.writeBooleanField("ready", current == PeerPhase.READY);
           json.writeStringField("phase", current.getWireName());
           writeStrings(
-              json, "roles", member == null ? List.of() : MembershipRoutes.listRoleNames(member));
+              json, "roles", member == null ? List.of() : Role.listWireNames(member.roles()));
           json.writeNumberField("member_count", registry.getAddressBook().listMembers().size());
           json.writeNumberField("highest_version", status.highestVersion());
           json.writeStringField("voter_state", formatName(status.voterState()));

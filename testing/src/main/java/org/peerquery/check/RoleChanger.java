@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.peerquery.cluster.ClusterFile;
-import org.peerquery.registry.protocol.Configuration;
+import org.peerquery.registry.RoleTargets;
 
 /**
  * Replaces voters, and grants and revokes the other roles, while the other faults run.
@@ -49,11 +49,11 @@ final class RoleChanger {
   private void replaceVoter(ClusterFile.Peer author, List<String> voters, Random random) {
     List<String> nextVoters = new ArrayList<>(voters);
     List<String> others = listOtherPeers(voters);
-    if (voters.size() <= Configuration.TARGET_VOTER_COUNT && !others.isEmpty()) {
+    if (voters.size() <= RoleTargets.VOTER_COUNT && !others.isEmpty()) {
       nextVoters.add(Recorder.pickElement(others, random));
     }
     String oldVoter = Recorder.pickElement(voters, random);
-    boolean revokes = nextVoters.size() > Configuration.TARGET_VOTER_COUNT;
+    boolean revokes = nextVoters.size() > RoleTargets.VOTER_COUNT;
     if (revokes) {
       nextVoters.remove(oldVoter);
     }

@@ -1,6 +1,8 @@
 package org.peerquery.cli.peer;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import org.peerquery.cli.ClientCommand;
 import org.peerquery.cli.Main;
@@ -12,18 +14,24 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "role",
     description =
-        "Grants or revokes a role. Needs a voter's URL and admin token, except to revoke one's own role.")
+        "Grants or revokes a role, or approves a volunteer, whom the network then gives the role when it needs one. Needs a voter's URL and admin token, except to revoke one's own role.")
 final class PeerRoleCommand extends ClientCommand {
   enum Action {
     GRANT,
-    REVOKE
+    REVOKE,
+    APPROVE
   }
 
-  @Parameters(index = "0", paramLabel = "ACTION", description = "grant or revoke.")
+  @Parameters(index = "0", paramLabel = "ACTION", description = "grant, revoke or approve.")
   Action action = Action.GRANT;
 
-  @Parameters(index = "1", paramLabel = "ROLE", description = "voter, relay or coordinator.")
-  Role role = Role.VOTER;
+  @Parameters(
+      index = "1",
+      paramLabel = "ROLE",
+      arity = "1",
+      split = ",",
+      description = "voter, relay or coordinator, or several with commas.")
+  List<Role> roles = new ArrayList<>();
 
   @Parameters(index = "2", paramLabel = "NAME", description = "The member.")
   String name = "";
@@ -35,13 +43,21 @@ final class PeerRoleCommand extends ClientCommand {
     String version =
         client
             .requestJson(
-                action == Action.GRANT ? "PUT" : "DELETE",
-                "/v1/peers/" + PeerClient.encodeSegment(name) + "/roles/" + roleName,
+                action == Action.REVOKE ? "DELETE" : "PUT",
+                "/v1/peers/"
+                    + PeerClient.encodeSegment(name)
+                    + "/roles/"
+                    + roleName
+                    + (action == Action.APPROVE ? "/approval" : ""),
                 "")
             .path("version")
             .asText();
     return name
-        + (action == Action.GRANT ? " is a " : " is not a ")
+        + switch (action) {
+          case GRANT -> " is a ";
+          case REVOKE -> " is not a ";
+          case APPROVE -> " may become a ";
+        }
         + roleName
         + " as of version "
         + version;
@@ -49,7 +65,9 @@ final class PeerRoleCommand extends ClientCommand {
 
   @Override
   protected int callPeer(PeerClient client) throws IOException {
-    getOut().println(changeRole(client, action, role, name));
+    for (Role role : roles) {
+      getOut().println(changeRole(client, action, role, name));
+    }
     return Main.EXIT_SUCCESS;
   }
 }

@@ -6,9 +6,9 @@ import java.util.OptionalLong;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.registry.RemovalMode;
+import org.peerquery.registry.RoleTargets;
 import org.peerquery.registry.SavedChange;
 import org.peerquery.registry.protocol.ChangeCommand;
-import org.peerquery.registry.protocol.Configuration;
 import org.peerquery.registry.protocol.Invitation;
 import org.peerquery.registry.protocol.Tasks;
 import org.peerquery.security.Secrets;
@@ -48,7 +48,7 @@ final class MemberChanges {
     List<String> voters = directory.listVoterNames();
     if (voters.contains(name)
         && voters.contains(localName)
-        && voters.size() <= Configuration.TARGET_VOTER_COUNT) {
+        && voters.size() <= RoleTargets.VOTER_COUNT) {
       if (mode == RemovalMode.DELETE_UNLESS_NEEDED) {
         // The leader checks this too, but a refused removal must not add a voter.
         reads.listNetwork(OptionalLong.empty(), deadline).checkRemovable(name);
@@ -60,17 +60,26 @@ final class MemberChanges {
 
   SavedChange setRole(String name, Role role, boolean granted, Deadline deadline) {
     SavedChange saved =
-        sender.sendChange(new ChangeCommand.SetRole(name, role, granted), deadline).change();
+        sender
+            .sendChange(
+                new ChangeCommand.SetRole(name, role, granted, OptionalLong.empty()), deadline)
+            .change();
     Tasks.awaitResultOrNull(directory.refreshMembers());
     return saved;
   }
 
-  /** Prefers coordinators, which already have the memory for the whole graph. */
+  /**
+   * Prefers approved volunteers, then other volunteers, then coordinators, which already have the
+   * memory for the whole graph.
+   */
   private void addReplacementVoter(Deadline deadline) {
     List<Member> candidates =
         directory.listMembers().stream()
             .filter(member -> !member.hasRole(Role.VOTER))
-            .sorted(Comparator.comparing(member -> !member.hasRole(Role.COORDINATOR)))
+            .sorted(
+                Comparator.comparing((Member member) -> !member.isEligible(Role.VOTER))
+                    .thenComparing(member -> !member.offer().roles().contains(Role.VOTER))
+                    .thenComparing(member -> !member.hasRole(Role.COORDINATOR)))
             .limit(MAX_CANDIDATE_COUNT)
             .toList();
     for (Member candidate : candidates) {

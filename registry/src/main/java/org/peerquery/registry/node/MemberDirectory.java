@@ -140,9 +140,7 @@ public final class MemberDirectory implements AddressBook {
     if (saved == null || (earlier != null && earlier.isFirstHand && !isFirstHand)) {
       return;
     }
-    Member moved =
-        new Member(
-            name, host, port, saved.roles(), saved.fingerprint(), saved.mirrorCapacityBytes());
+    Member moved = saved.replaceAddress(host, port);
     boolean changesAddress = !moved.equals(findMember(name));
     if (moved.equals(saved)) {
       overrides.remove(name);

@@ -37,6 +37,7 @@ import org.peerquery.registry.state.RegistryState;
 import org.peerquery.registry.witness.MarkStore;
 import org.peerquery.security.Identity;
 import org.peerquery.transport.AddressBook;
+import org.peerquery.transport.Offer;
 import org.peerquery.transport.Role;
 import org.peerquery.transport.Transport;
 
@@ -65,6 +66,7 @@ public final class RegistryNode implements Registry, AutoCloseable {
   private final ChangeSender sender;
   private final MemberChanges memberChanges;
   private final SuspectedMappings suspectedMappings;
+  private final VoterDuties voterDuties;
   private final LocalManifests localManifests = new LocalManifests();
   private final AtomicReference<Versions> highestVersions =
       new AtomicReference<>(new Versions(0, 0));
@@ -113,6 +115,14 @@ public final class RegistryNode implements Registry, AutoCloseable {
     reads = new RemoteReads(transport, directory, confirmer, () -> highestVersions.get().version());
     sender = new ChangeSender(transport, directory, confirmer::checkQuorum);
     memberChanges = new MemberChanges(transport.getLocalName(), directory, sender, reads);
+    voterDuties =
+        new VoterDuties(
+            () -> {
+              RoleKeeper keeper =
+                  new RoleKeeper(transport.getLocalName(), directory, quorumReader, sender);
+              return () ->
+                  keeper.adjustRoles(getStatus().voterState() == RegistryStatus.VoterState.LEADER);
+            });
     markStore =
         new MarkStore(directory.getStateDirectory(), directory::getDirectory, highestVersions::get);
     transport.registerRequestHandler(Protocol.MARK, markStore::handleRequest);
@@ -134,6 +144,7 @@ public final class RegistryNode implements Registry, AutoCloseable {
   @Override
   public void close() throws IOException {
     watcher.close();
+    voterDuties.close();
     announcer.close();
     requestPool.shutdownNow();
     service.close();
@@ -347,6 +358,16 @@ public final class RegistryNode implements Registry, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<SavedChange> approveRole(String name, Role role, Deadline deadline) {
+    return submitChange(new ChangeCommand.ApproveRole(name, role), deadline);
+  }
+
+  @Override
+  public CompletableFuture<SavedChange> publishOffer(Offer offer, Deadline deadline) {
+    return submitChange(new ChangeCommand.PublishOffer(offer), deadline);
+  }
+
+  @Override
   public RegistryStatus getStatus() {
     return service.describeVoter(highestVersions.get().version());
   }
@@ -398,5 +419,6 @@ public final class RegistryNode implements Registry, AutoCloseable {
       graphLoader.startFollowing();
     }
     service.applyVoterRole();
+    voterDuties.setEnabled(directory.hasRole(transport.getLocalName(), Role.VOTER));
   }
 }

@@ -10,6 +10,7 @@ import java.util.TreeSet;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Manifest;
 import org.peerquery.registry.RemovalMode;
+import org.peerquery.transport.Offer;
 import org.peerquery.transport.Role;
 
 /** What a member asks the leader to change. The author is the authenticated sender. */
@@ -68,5 +69,16 @@ public sealed interface ChangeCommand {
 
   record RemoveMember(String peer, RemovalMode mode) implements ChangeCommand {}
 
-  record SetRole(String peer, Role role, boolean granted) implements ChangeCommand {}
+  /**
+   * Grants or revokes a role.
+   *
+   * @param baseDirectoryVersion present if the network chose this change: the version that it chose
+   *     from, which must still be current
+   */
+  record SetRole(String peer, Role role, boolean granted, OptionalLong baseDirectoryVersion)
+      implements ChangeCommand {}
+
+  record ApproveRole(String peer, Role role) implements ChangeCommand {}
+
+  record PublishOffer(Offer offer) implements ChangeCommand {}
 }

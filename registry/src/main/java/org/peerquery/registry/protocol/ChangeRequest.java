@@ -13,6 +13,7 @@ import org.peerquery.proto.RegistryProto;
 import org.peerquery.registry.RemovalMode;
 import org.peerquery.registry.state.ManifestDelta;
 import org.peerquery.transport.Member;
+import org.peerquery.transport.Offer;
 import org.peerquery.wire.LayoutCodec;
 import org.peerquery.wire.Messages;
 
@@ -119,12 +120,21 @@ public record ChangeRequest(long requestId, boolean hasPendingAttempt, ChangeCom
               .setPeer(remove.peer())
               .setKeepsMappings(remove.mode() == RemovalMode.KEEP)
               .setRefusesCut(remove.mode() == RemovalMode.DELETE_UNLESS_NEEDED);
-      case ChangeCommand.SetRole set ->
+      case ChangeCommand.PublishOffer publish -> request.setPublishOffer(publish.offer().toProto());
+      case ChangeCommand.ApproveRole approve ->
           request
-              .getSetRoleBuilder()
-              .setPeer(set.peer())
-              .setRole(Member.ROLES.encodeConstant(set.role()))
-              .setGranted(set.granted());
+              .getApproveRoleBuilder()
+              .setPeer(approve.peer())
+              .setRole(Member.ROLES.encodeConstant(approve.role()));
+      case ChangeCommand.SetRole set -> {
+        var encoded =
+            request
+                .getSetRoleBuilder()
+                .setPeer(set.peer())
+                .setRole(Member.ROLES.encodeConstant(set.role()))
+                .setGranted(set.granted());
+        set.baseDirectoryVersion().ifPresent(encoded::setBaseDirectoryVersion);
+      }
     }
     return request;
   }
@@ -198,8 +208,19 @@ public record ChangeRequest(long requestId, boolean hasPendingAttempt, ChangeCom
       case SET_ROLE -> {
         var set = request.getSetRole();
         yield new ChangeCommand.SetRole(
-            set.getPeer(), Member.ROLES.decodeConstant(set.getRole()), set.getGranted());
+            set.getPeer(),
+            Member.ROLES.decodeConstant(set.getRole()),
+            set.getGranted(),
+            set.hasBaseDirectoryVersion()
+                ? OptionalLong.of(set.getBaseDirectoryVersion())
+                : OptionalLong.empty());
       }
+      case APPROVE_ROLE ->
+          new ChangeCommand.ApproveRole(
+              request.getApproveRole().getPeer(),
+              Member.ROLES.decodeConstant(request.getApproveRole().getRole()));
+      case PUBLISH_OFFER ->
+          new ChangeCommand.PublishOffer(Offer.fromProto(request.getPublishOffer()));
       case COMMAND_NOT_SET -> throw Messages.createUnknownError("registry command");
     };
   }

@@ -6,8 +6,6 @@ import org.peerquery.proto.RegistryProto;
 
 /** The voting members of the Raft group, as set by the log entry at {@code logIndex}. */
 public record Configuration(long logIndex, List<String> voters) {
-  /** The size at which a network keeps its Raft group, if it has that many members. */
-  public static final int TARGET_VOTER_COUNT = 5;
 
   /** The registry promises to survive the loss of this many voters' disks. */
   public static final int MAX_LOST_DISK_COUNT = 2;

@@ -211,7 +211,11 @@ final class ChangeValidator {
           MemberValidator.validateRevocation(state, author, revoke.id());
       case ChangeCommand.RemoveMember remove ->
           MemberValidator.validateRemove(state, author, remove.peer(), remove.mode());
-      case ChangeCommand.SetRole set -> MemberValidator.validateRole(state, author, set);
+      case ChangeCommand.SetRole set -> RoleValidator.validateRole(state, author, set);
+      case ChangeCommand.ApproveRole approve ->
+          RoleValidator.validateApproval(state, author, approve);
+      case ChangeCommand.PublishOffer publish ->
+          RoleValidator.validateOffer(author, publish.offer());
       case ChangeCommand.Join _ -> throw new IllegalStateException("a join needs no membership");
     };
   }

@@ -94,7 +94,7 @@ public final class InitialLog {
     for (Revision revision : state.listRevisionsInForce(state.getVersion())) {
       if (revision.change() instanceof Change.MemberChange change && change.member() != null) {
         Member member =
-            MemberValidator.replaceRole(change.member(), Role.VOTER, change.name().equals(voter));
+            RoleValidator.replaceRole(change.member(), Role.VOTER, change.name().equals(voter));
         revisions.add(revision.replaceChange(new Change.MemberChange(change.name(), member)));
       } else {
         revisions.add(revision);

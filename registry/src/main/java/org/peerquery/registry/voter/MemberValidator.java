@@ -1,7 +1,6 @@
 package org.peerquery.registry.voter;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -45,11 +44,10 @@ final class MemberValidator {
   }
 
   static Proposal validateAddress(Member author, ChangeCommand.PublishAddress address) {
-    return proposeMember(
-        author,
+    Member checked =
         createMember(
-                author.name(), address.host(), address.port(), author.roles(), author.fingerprint())
-            .replaceMirrorCapacity(author.mirrorCapacityBytes()));
+            author.name(), address.host(), address.port(), author.roles(), author.fingerprint());
+    return proposeMember(author, author.replaceAddress(checked.host(), checked.port()));
   }
 
   static Proposal validateCapacity(Member author, long byteCount) {
@@ -153,15 +151,15 @@ final class MemberValidator {
       checkNameFree(state, sender);
     }
     List<Change> changes = deleteInvitationsOf(state, sender);
+    Member joined = createMember(sender, join.host(), join.port(), Set.of(), fingerprint);
     changes.add(
         new Change.MemberChange(
             sender,
-            createMember(
-                sender,
-                join.host(),
-                join.port(),
-                existing == null ? Set.of() : existing.roles(),
-                fingerprint)));
+            existing == null
+                ? joined
+                : joined
+                    .replaceRoles(existing.roles(), existing.approvedRoles())
+                    .replaceOffer(existing.offer())));
     return Proposal.createWithoutWarnings(changes);
   }
 
@@ -208,33 +206,6 @@ final class MemberValidator {
     return changes;
   }
 
-  static Proposal validateRole(RegistryState state, Member author, ChangeCommand.SetRole set) {
-    if (set.granted() || !author.name().equals(set.peer())) {
-      checkVoter(author, "change the roles of peer '" + set.peer() + "'");
-    }
-    Member member = getMember(state, set.peer());
-    if (set.role() == Role.VOTER && !set.granted()) {
-      checkNotLastVoter(state, member);
-    }
-    return proposeMember(member, replaceRole(member, set.role(), set.granted()));
-  }
-
-  static Member replaceRole(Member member, Role role, boolean granted) {
-    Set<Role> roles = new HashSet<>(member.roles());
-    if (granted) {
-      roles.add(role);
-    } else {
-      roles.remove(role);
-    }
-    return new Member(
-        member.name(),
-        member.host(),
-        member.port(),
-        roles,
-        member.fingerprint(),
-        member.mirrorCapacityBytes());
-  }
-
   static Member createMember(
       String name, String host, int port, Set<Role> roles, String fingerprint) {
     NameCheck.checkName("peer", name);
@@ -253,14 +224,14 @@ final class MemberValidator {
     return new Member(name, host, port, roles, fingerprint);
   }
 
-  private static Proposal proposeMember(Member saved, Member proposed) {
+  static Proposal proposeMember(Member saved, Member proposed) {
     return proposed.equals(saved)
         ? Proposal.NO_CHANGE
         : Proposal.createWithoutWarnings(
             List.of(new Change.MemberChange(proposed.name(), proposed)));
   }
 
-  private static Member getMember(RegistryState state, String name) {
+  static Member getMember(RegistryState state, String name) {
     Member member = state.findMember(name);
     if (member == null) {
       throw new PeerQueryException(ErrorCode.NOT_FOUND, "peer '" + name + "' is not a member");
@@ -283,7 +254,7 @@ final class MemberValidator {
     }
   }
 
-  private static void checkVoter(Member author, String action) {
+  static void checkVoter(Member author, String action) {
     if (!author.hasRole(Role.VOTER)) {
       throw new PeerQueryException(
           ErrorCode.FORBIDDEN,
@@ -295,7 +266,7 @@ final class MemberValidator {
     }
   }
 
-  private static void checkNotLastVoter(RegistryState state, Member member) {
+  static void checkNotLastVoter(RegistryState state, Member member) {
     if (member.hasRole(Role.VOTER) && state.getDirectory().listVoters().size() == 1) {
       throw new PeerQueryException(
           ErrorCode.INVALID_REQUEST,

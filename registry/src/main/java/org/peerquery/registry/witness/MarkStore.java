@@ -16,7 +16,7 @@ import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Versions;
 import org.peerquery.proto.WitnessProto;
-import org.peerquery.registry.protocol.Configuration;
+import org.peerquery.registry.RoleTargets;
 import org.peerquery.registry.protocol.Tasks;
 import org.peerquery.registry.state.Directory;
 import org.peerquery.registry.state.DurableFiles;
@@ -35,8 +35,7 @@ public final class MarkStore implements AutoCloseable {
 
   // All voters flush the same entry at once, and their syncs overlap.
   private final ExecutorService storePool =
-      Tasks.createPool(
-          "registry-marks", Configuration.TARGET_VOTER_COUNT, MAX_QUEUED_REQUEST_COUNT);
+      Tasks.createPool("registry-marks", RoleTargets.VOTER_COUNT, MAX_QUEUED_REQUEST_COUNT);
 
   /**
    * Creates a store whose {@code seenVersions} gives the highest versions that this process knows.

@@ -6,6 +6,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.Volunteering;
 
 /**
  * The contents of {@code peer.yaml}. Names are as written; {@code Catalog} resolves them against
@@ -22,6 +23,7 @@ public record PeerConfig(
     Declarations declarations,
     LoadLimit loadLimit,
     Publishing publishing,
+    Volunteering volunteering,
     List<SavedSearch> searches) {
   public static final String FILE_NAME = "peer.yaml";
   public static final String DEFAULT_DATABASE = "catalog.db";
@@ -46,6 +48,7 @@ public record PeerConfig(
         Declarations.NONE,
         LoadLimit.DEFAULT,
         Publishing.DEFAULT,
+        Volunteering.NONE,
         List.of());
   }
 

@@ -24,6 +24,7 @@ import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Table;
 import org.peerquery.model.ValueType;
 import org.peerquery.model.Values;
+import org.peerquery.model.Volunteering;
 import org.peerquery.storage.config.PeerConfig.Name;
 import org.yaml.snakeyaml.LoaderOptions;
 import org.yaml.snakeyaml.composer.Composer;
@@ -92,6 +93,8 @@ final class PeerConfigParser {
           "refresh",
           "mirrors",
           "mirror_capacity",
+          "volunteer",
+          "contact",
           "searches");
 
   private final Path file;
@@ -139,6 +142,7 @@ final class PeerConfigParser {
         parseDeclarations(settings),
         parseLoadLimit(settings.get("load_limit")),
         parsePublishing(settings),
+        parseVolunteering(settings),
         readList(settings.get("searches"), this::parseSearch));
   }
 
@@ -252,6 +256,24 @@ final class PeerConfigParser {
         refresh == null ? publishingDefaults.refreshInterval() : parseRefreshInterval(refresh),
         mirrors == null ? publishingDefaults.mirrors() : parseMirrors(settings, mirrors),
         capacity == null ? publishingDefaults.mirrorCapacityBytes() : parseCapacity(capacity));
+  }
+
+  private Volunteering parseVolunteering(Map<String, Node> settings) {
+    Node node = settings.get("contact");
+    String contact = node == null || isNull(node) ? "" : readText(node).strip();
+    if (node != null && !Volunteering.isValidContact(contact)) {
+      throw createError(node, Volunteering.CONTACT_RULE);
+    }
+    return new Volunteering(readList(settings.get("volunteer"), this::parseRoleName), contact);
+  }
+
+  private String parseRoleName(Node node) {
+    String name = readText(node).toLowerCase(Locale.ROOT);
+    if (!Volunteering.ROLE_NAMES.contains(name)) {
+      throw createError(
+          node, "`volunteer` lists `%s`. Use any of %s.".formatted(name, Volunteering.ROLE_NAMES));
+    }
+    return name;
   }
 
   private Publishing.Mode parseMode(Node node) {

@@ -1,0 +1,177 @@
+package org.peerquery.registry.node;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Deadline;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.PeerQueryException;
+import org.peerquery.registry.protocol.ChangeCommand;
+import org.peerquery.registry.protocol.NodeStatus;
+import org.peerquery.registry.protocol.QuorumReader;
+import org.peerquery.registry.protocol.Tasks;
+import org.peerquery.registry.state.Directory;
+import org.peerquery.transport.Member;
+import org.peerquery.transport.Role;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * At the leader, keeps each role filled from the approved volunteers. It sends the same commands as
+ * an administrator, one at a time, so the leader's checks of a change of the Raft group apply. It
+ * sends nothing for a role without an approval. Methods block. Not thread-safe.
+ */
+final class RoleKeeper {
+  /** The system property with the time for which a holder may be down before it is replaced. */
+  static final String DELAY_PROPERTY = "peerquery.registry.replaceAfterSeconds";
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(RoleKeeper.class);
+  private static final long PROBE_TIMEOUT_MILLIS = 2_000;
+  private static final long CHANGE_TIMEOUT_MILLIS = 15_000;
+
+  private final long delayMillis = TimeUnit.SECONDS.toMillis(Long.getLong(DELAY_PROPERTY, 60));
+  private final String localName;
+  private final MemberDirectory members;
+  private final QuorumReader quorumReader;
+  private final ChangeSender sender;
+
+  /** When each holder that has failed all its recent probes counts as lost. */
+  private final Map<Assignment, Deadline> outages = new HashMap<>();
+
+  /**
+   * Puts a member that answers but cannot serve, as with a full disk, behind the other candidates.
+   */
+  private final Map<Assignment, Integer> attemptCounts = new HashMap<>();
+
+  private String lastFailure = "";
+
+  private record Assignment(String member, Role role) {}
+
+  RoleKeeper(
+      String localName, MemberDirectory members, QuorumReader quorumReader, ChangeSender sender) {
+    this.localName = localName;
+    this.members = members;
+    this.quorumReader = quorumReader;
+    this.sender = sender;
+  }
+
+  /** Makes at most one change of each role. */
+  void adjustRoles(boolean isLeader) {
+    if (!isLeader) {
+      outages.clear();
+      return;
+    }
+    for (Role role : Role.values()) {
+      ChangeCommand.SetRole change = chooseChange(members.getDirectory(), role);
+      if (change != null && !Thread.currentThread().isInterrupted()) {
+        sendChange(change);
+      }
+    }
+  }
+
+  private ChangeCommand.@Nullable SetRole chooseChange(Directory directory, Role role) {
+    boolean hasApproval =
+        directory.members().stream().anyMatch(member -> member.approvedRoles().contains(role));
+    List<String> holders =
+        directory.members().stream()
+            .filter(member -> member.hasRole(role))
+            .map(Member::name)
+            .toList();
+    outages
+        .keySet()
+        .removeIf(
+            outage -> outage.role() == role && !(hasApproval && holders.contains(outage.member())));
+    NodeStatus local = hasApproval ? probeMembers(List.of(localName)).get(localName) : null;
+    if (local == null || !local.canConfirm()) {
+      return null;
+    }
+    Set<String> pendingHolders = new HashSet<>(role == Role.VOTER ? holders : List.of());
+    pendingHolders.removeAll(local.configuration().voters());
+    Set<String> lostHolders = findLostHolders(role, holders, pendingHolders);
+    List<String> candidates = listCandidates(directory, role);
+    // Hundreds of members may volunteer, so they are probed only if their answers could matter.
+    if (lostHolders.isEmpty()
+        && new RolePolicy(directory, role, lostHolders, pendingHolders, candidates).chooseChange()
+            == null) {
+      return null;
+    }
+    Map<String, NodeStatus> running = probeMembers(candidates);
+    // A former voter must first learn of its revocation, and retire its log.
+    running
+        .values()
+        .removeIf(
+            status ->
+                status.directoryVersion() < directory.version()
+                    || (role == Role.VOTER && status.term() > 0));
+    return new RolePolicy(
+            directory,
+            role,
+            lostHolders,
+            pendingHolders,
+            candidates.stream().filter(running::containsKey).toList())
+        .chooseChange();
+  }
+
+  private Set<String> findLostHolders(Role role, List<String> holders, Set<String> pendingHolders) {
+    Map<String, NodeStatus> statuses = probeMembers(holders);
+    Set<String> lostHolders = new HashSet<>();
+    for (String holder : holders) {
+      NodeStatus status = statuses.get(holder);
+      Assignment assignment = new Assignment(holder, role);
+      if (status != null
+          && !pendingHolders.contains(holder)
+          && (role != Role.VOTER || (status.canConfirm() && status.hasLeader()))) {
+        outages.remove(assignment);
+      } else if (outages
+          .computeIfAbsent(assignment, _ -> Deadline.afterMillis(delayMillis))
+          .isExpired()) {
+        lostHolders.add(holder);
+      }
+    }
+    return lostHolders;
+  }
+
+  /** Prefers members with few roles, so that one outage costs few. */
+  private List<String> listCandidates(Directory directory, Role role) {
+    return directory.members().stream()
+        .filter(member -> member.isEligible(role) && !member.hasRole(role))
+        .sorted(
+            Comparator.comparingInt(
+                    (Member member) ->
+                        attemptCounts.getOrDefault(new Assignment(member.name(), role), 0))
+                .thenComparingInt(member -> member.roles().size()))
+        .map(Member::name)
+        .toList();
+  }
+
+  private Map<String, NodeStatus> probeMembers(List<String> names) {
+    return Tasks.collectReplies(
+        names, name -> quorumReader.readStatus(name, Deadline.afterMillis(PROBE_TIMEOUT_MILLIS)));
+  }
+
+  private void sendChange(ChangeCommand.SetRole change) {
+    String description =
+        "%s of the role %s of peer '%s'"
+            .formatted(
+                change.granted() ? "grant" : "revocation",
+                change.role().getWireName(),
+                change.peer());
+    attemptCounts.merge(new Assignment(change.peer(), change.role()), 1, Integer::sum);
+    try {
+      long version =
+          sender.sendChange(change, Deadline.afterMillis(CHANGE_TIMEOUT_MILLIS)).change().version();
+      LOGGER.info("saved the automatic {} in version {}", description, version);
+      lastFailure = "";
+    } catch (PeerQueryException e) {
+      if (!description.equals(lastFailure) && e.getCode() != ErrorCode.PRECONDITION_FAILED) {
+        LOGGER.warn("the automatic {} is incomplete: {}", description, e.getMessage());
+        lastFailure = description;
+      }
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package org.peerquery.registry.node;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.registry.RoleTargets;
+import org.peerquery.registry.protocol.ChangeCommand;
+import org.peerquery.registry.state.Directory;
+import org.peerquery.transport.Member;
+import org.peerquery.transport.Role;
+
+/**
+ * Chooses the next change of one role. It does no I/O.
+ *
+ * <p>A holder is <i>outgoing</i> if it is lost or has withdrawn its offer. A volunteer gets the
+ * role before an outgoing holder loses it, so the number of voters that vote never falls below the
+ * target. Each step follows from the directory, so any leader continues what another began.
+ *
+ * @param lostHolders the holders that have not served for the replacement delay
+ * @param pendingHolders the holders of the voter role that are not voting members of the Raft group
+ * @param candidates the eligible members without the role that answer, the preferred one first
+ */
+record RolePolicy(
+    Directory directory,
+    Role role,
+    Set<String> lostHolders,
+    Set<String> pendingHolders,
+    List<String> candidates) {
+  /** Returns null if nothing should change. */
+  ChangeCommand.@Nullable SetRole chooseChange() {
+    List<Member> holders =
+        directory.members().stream().filter(member -> member.hasRole(role)).toList();
+    List<Member> outgoing =
+        holders.stream()
+            .filter(this::isOutgoing)
+            .sorted(Comparator.comparing(member -> !lostHolders.contains(member.name())))
+            .toList();
+    for (Member holder : holders) {
+      if (pendingHolders.contains(holder.name()) && holder.approvedRoles().contains(role)) {
+        return createChange(holder.name(), !isOutgoing(holder));
+      }
+    }
+    int holderCount = holders.size() - pendingHolders.size();
+    int targetCount =
+        RoleTargets.getTargetCount(
+            role,
+            role == Role.VOTER ? holderCount + candidates.size() : directory.members().size());
+    if (!outgoing.isEmpty()
+        && holderCount > targetCount
+        && holders.stream().anyMatch(holder -> holder.approvedRoles().contains(role))) {
+      return createChange(outgoing.getFirst().name(), false);
+    }
+    long stayingCount =
+        holders.stream()
+            .filter(holder -> !isOutgoing(holder) && !pendingHolders.contains(holder.name()))
+            .count();
+    return stayingCount < targetCount && !candidates.isEmpty()
+        ? createChange(candidates.getFirst(), true)
+        : null;
+  }
+
+  private boolean isOutgoing(Member holder) {
+    return lostHolders.contains(holder.name())
+        || (holder.approvedRoles().contains(role) && !holder.isEligible(role));
+  }
+
+  private ChangeCommand.SetRole createChange(String name, boolean granted) {
+    return new ChangeCommand.SetRole(name, role, granted, OptionalLong.of(directory.version()));
+  }
+}
