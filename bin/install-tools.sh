@@ -71,6 +71,8 @@ install_test_tools() {
   # Debian 12 packages Node.js 18, and Debian 13 packages 20.
   has_node_20 || has_program micromamba || packages+=(nodejs npm)
   install_system_packages "${packages[@]}"
+  # Ubuntu has no firefox-esr. The tests that need one of these programs are skipped without it.
+  has_program "${FIREFOX:-firefox-esr}" || (install_system_packages firefox-esr) || true
 
   if has_program micromamba; then
     has_node_20 || install_conda_package node nodejs=20

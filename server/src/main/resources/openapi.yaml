@@ -549,23 +549,23 @@ components:
         peers:
           type: array
           items: {type: object, required: [name], properties: {name: {type: string}}}
-        mappings:
-          type: array
-          items:
-            type: object
-            required: [name, source, target]
-            properties: {name: {type: string}, source: {type: string}, target: {type: string}}
+        mappings: {$ref: "#/components/schemas/MappingLinks"}
         departed_peers:
           description: Former members whose layouts and mappings remain as links. `peers` omits them.
           type: array
           items: {type: object, required: [name], properties: {name: {type: string}}}
         suspended_mappings:
           description: "`mappings` omits them."
-          type: array
-          items:
-            type: object
-            required: [name, source, target]
-            properties: {name: {type: string}, source: {type: string}, target: {type: string}}
+          $ref: "#/components/schemas/MappingLinks"
+        deleted_mappings:
+          description: Those whose history is retained.
+          $ref: "#/components/schemas/MappingLinks"
+    MappingLinks:
+      type: array
+      items:
+        type: object
+        required: [name, source, target]
+        properties: {name: {type: string}, source: {type: string}, target: {type: string}}
     Snapshot:
       type: object
       required: [peer, id, data_version, published_at, age_seconds, byte_count, mirrors, pending_mirrors, missing_mirror_count, suspended]

@@ -1,21 +1,30 @@
-/** Drives a headless Chromium from PATH, or the one that CHROMIUM names. */
+/** Drives a headless browser from PATH, or the one that CHROMIUM or FIREFOX names. */
 import assert from "node:assert/strict";
 import { existsSync } from "node:fs";
 import { readFile } from "node:fs/promises";
 import path from "node:path";
-import { chromium } from "playwright-core";
+import { chromium, firefox } from "playwright-core";
 
 /** @import { Browser, Page } from "playwright-core" @import { TestContext } from "node:test" */
 
 const TIMEOUT_MILLIS = 60_000;
 
+/** @param {string} name */
+export function findProgram(name) {
+  return (process.env.PATH ?? "")
+    .split(path.delimiter)
+    .map((directory) => path.join(directory, name))
+    .find(existsSync);
+}
+
+/** Drives an unpatched Firefox through WebDriver BiDi. Returns undefined if none is installed. */
+export function launchFirefox() {
+  const executablePath = process.env.FIREFOX ?? findProgram("firefox-esr");
+  return executablePath ? firefox.launch({ executablePath, channel: "moz-firefox" }) : undefined;
+}
+
 export function launchBrowser() {
-  const executablePath =
-    process.env.CHROMIUM ??
-    (process.env.PATH ?? "")
-      .split(path.delimiter)
-      .map((directory) => path.join(directory, "chromium"))
-      .find(existsSync);
+  const executablePath = process.env.CHROMIUM ?? findProgram("chromium");
   assert.ok(
     executablePath,
     "chromium is not on PATH; install it, or set CHROMIUM to its executable",
@@ -91,6 +100,7 @@ export async function downloadFile(page, format) {
 /** Saves a screenshot if SCREENSHOT_DIRECTORY is set. @param {Page} page @param {string} name */
 export async function saveScreenshot(page, name) {
   const directory = process.env.SCREENSHOT_DIRECTORY;
-  if (directory)
+  // In Firefox, a screenshot injects a style that violates the content security policy.
+  if (directory && page.context().browser()?.browserType().name() === "chromium")
     await page.screenshot({ path: path.join(directory, `${name}.png`), fullPage: true });
 }

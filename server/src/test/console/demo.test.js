@@ -210,10 +210,10 @@ test("an administrator edits a mapping, and a link keeps its version", async (co
   await page.getByText("Show version 1").press("Enter");
   await findButton(page, "Copy to the editor").press("Enter");
   await findButton(page, "Save").press("Enter");
-  await waitForText(page, "someone else changed this mapping in version 3");
+  await waitForText(page, "someone else deleted this mapping in version 3");
   assert.equal(await editor.inputValue(), originalSql);
   await saveScreenshot(page, "mapping-conflict");
-  await findButton(page, "Save").press("Enter");
+  await findButton(page, "Replace version 3 with my text").press("Enter");
   await waitForText(page, "Saved in version 4");
 });
 

@@ -10,10 +10,10 @@ import {
   createWarningBoxes,
 } from "./dom.js";
 import { downloadCsv, downloadJson } from "./downloads.js";
-import { formatLink, pushLink } from "./links.js";
+import { formatLink } from "./links.js";
 import { createResultTable } from "./result-table.js";
 
-/** @import { Answer } from "./api.js" @import { Link } from "./links.js" */
+/** @import { Answer, Query } from "./api.js" @import { Link } from "./links.js" */
 
 const TIMEOUT_MILLIS = 10_000;
 const RETRY_TIMEOUT_MILLIS = 60_000;
@@ -29,51 +29,55 @@ export function createAnswerPanel(session, errorView) {
     tabIndex: -1,
   });
   const content = createElement("div");
-  const element = createElement("div", {}, statusArea, content);
+  const staleNote = createElement(
+    "p",
+    { className: "message warning", hidden: true },
+    "You have changed the query. The answer below is that of the earlier one.",
+  );
+  const answerArea = createElement("div", {}, statusArea, content);
+  const element = createElement("div", {}, staleNote, answerArea);
+  let shownUrl = "";
   let controller = new AbortController();
 
   /** Also cancels the running query, so that a late answer cannot replace a newer one. */
   function clearAnswer() {
     controller.abort();
     controller = new AbortController();
+    shownUrl = "";
     errorView.clearError();
     // Removing the focused button would send a keyboard user back to the top of the page.
     if (element.contains(document.activeElement)) statusArea.focus();
     statusArea.replaceChildren();
     content.replaceChildren();
+    setStale(false);
   }
 
-  /** @param {string} sql @param {Link} link holds the parameters and the version */
-  async function runQuery(sql, link, timeoutMillis = TIMEOUT_MILLIS) {
+  /** @param {boolean} isStale whether the form differs from the query that was run */
+  function setStale(isStale) {
+    staleNote.hidden = !(isStale && statusArea.hasChildNodes());
+    answerArea.classList.toggle("stale", !staleNote.hidden);
+  }
+
+  /** @param {Query} query @param {Link} link reproduces it, and holds the version */
+  async function runQuery({ sql, params }, link, timeoutMillis = TIMEOUT_MILLIS) {
+    const query = { sql, params, version: link.version };
     clearAnswer();
+    shownUrl = formatLink(link);
     const { signal } = controller;
     statusArea.append(
       createNote("Asking the archives… ", createButton("Cancel", clearAnswer, "link")),
     );
-    if (link.version !== undefined) content.append(createVersionNote(sql, link));
+    if (link.version !== undefined) content.append(createVersionNote(link));
     try {
-      const query = { sql, params: link.params ?? [], version: link.version };
       const answer = await session.client.runQuery(query, timeoutMillis, signal);
       if (!signal.aborted)
-        showAnswer(answer, link, () => runQuery(sql, link, RETRY_TIMEOUT_MILLIS));
+        showAnswer(answer, link, () => runQuery(query, link, RETRY_TIMEOUT_MILLIS));
     } catch (error) {
       if (signal.aborted) return;
       statusArea.replaceChildren();
+      setStale(false);
       errorView.showError(error);
     }
-  }
-
-  /** @param {string} sql @param {Link} link */
-  function createVersionNote(sql, link) {
-    const currentLink = { ...link, version: undefined };
-    function runCurrentVersion() {
-      pushLink(currentLink);
-      runQuery(sql, currentLink);
-    }
-    return createNote(
-      `This link uses version ${link.version} of the mappings, with today's records. `,
-      createButton("Use the current mappings", runCurrentVersion, "link"),
-    );
   }
 
   /** @param {Answer} answer @param {Link} link @param {() => unknown} onRetry */
@@ -100,7 +104,21 @@ export function createAnswerPanel(session, errorView) {
     );
   }
 
-  return { element, runQuery, clearAnswer };
+  /** @param {Link} link */
+  function showsLink(link) {
+    return formatLink(link) === shownUrl;
+  }
+
+  return { element, runQuery, clearAnswer, setStale, showsLink };
+}
+
+/** @param {Link} link */
+function createVersionNote(link) {
+  const currentUrl = formatLink({ ...link, version: undefined });
+  return createNote(
+    `This link uses version ${link.version} of the mappings, with today's records. `,
+    createButton("Use the current mappings", () => location.assign(currentUrl), "link"),
+  );
 }
 
 /** Also shows `url`, since a browser may deny the clipboard. @param {string} url @param {HTMLElement} area */

@@ -12,7 +12,8 @@ import { parseExactJson } from "./cells.js";
  *   excluded?: Exclusion[], path_tree: PathTree}} Answer
  * @typedef {{name: string, source: string, target: string}} Mapping
  * @typedef {{version: number, peers: {name: string}[], mappings: Mapping[],
- *   departed_peers?: {name: string}[], suspended_mappings?: Mapping[]}} Network
+ *   departed_peers?: {name: string}[], suspended_mappings?: Mapping[],
+ *   deleted_mappings?: Mapping[]}} Network
  * @typedef {{title: string, sql: string, parameters: string[]}} SavedSearch
  * @typedef {{mapping: string, state: string, detail: string}} MappingProblem
  * @typedef {{name: string, access: "query" | "admin", mapping_problems?: MappingProblem[]}} Status
@@ -206,10 +207,19 @@ export class ApiClient {
     throw new ApiError(
       response.status,
       isJson
-        ? JSON.parse(text).error.message
+        ? describeError(response.status, JSON.parse(text).error.message)
         : `The server answered with HTTP status ${response.status}.`,
     );
   }
+}
+
+/** Replaces the advice that only a programmer can follow. @param {number} status @param {string} message */
+function describeError(status, message) {
+  if (status === 401)
+    return "This archive no longer accepts your token. Ask it for a new one, and reload this page.";
+  if (/within timeout_ms/.test(message))
+    return "The archives did not answer in time. Try again, or narrow the search.";
+  return message;
 }
 
 /**

@@ -54,12 +54,17 @@ export function createNote(...children) {
   return createElement("p", { className: "note" }, ...children);
 }
 
-/** @param {() => unknown} onSubmit @param {Child[]} children */
+/** @param {() => unknown} onSubmit also on Ctrl+Enter in any field @param {Child[]} children */
 export function createForm(onSubmit, ...children) {
   const form = createElement("form", { className: "card" }, ...children);
   form.addEventListener("submit", (event) => {
     event.preventDefault();
     onSubmit();
+  });
+  form.addEventListener("keydown", (event) => {
+    if (event.key !== "Enter" || !(event.ctrlKey || event.metaKey)) return;
+    event.preventDefault();
+    form.requestSubmit();
   });
   return form;
 }

@@ -34,8 +34,9 @@ export function readCurrentLink() {
   };
 }
 
-/** Adds a history entry without a `hashchange` event. @param {Link} link */
+/** Adds a history entry, with a `linkpush` event instead of `hashchange`. @param {Link} link */
 export function pushLink(link) {
   const url = formatLink(link);
   if (url !== location.href) history.pushState(null, "", url);
+  dispatchEvent(new Event("linkpush"));
 }

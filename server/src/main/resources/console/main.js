@@ -7,6 +7,7 @@ import { createSearchView } from "./search-view.js";
 import { signIn, signOut } from "./sign-in.js";
 import { createSnapshotView } from "./snapshot-view.js";
 import { createSqlView } from "./sql-view.js";
+import { readTabState, writeTabState } from "./tab-state.js";
 
 const session = await signIn();
 
@@ -34,24 +35,35 @@ document.body.replaceChildren(
   createElement("main", {}, errorArea, ...tabs.map((tab) => tab.view.element)),
 );
 addEventListener("hashchange", openCurrentLink);
+addEventListener("linkpush", selectCurrentTab);
 await openCurrentLink();
 
 /** @param {string} name @param {string} label @param {import("./links.js").View} view */
 function createTab(name, label, view) {
   view.element.hidden = true;
-  return { name, view, anchor: createElement("a", { href: formatLink({ view: name }) }, label) };
+  const href = readTabState(`link:${name}`) ?? formatLink({ view: name });
+  return { name, view, anchor: createElement("a", { href }, label) };
+}
+
+/** Shows the tab that the URL names, whose anchor from now on leads back to that URL. */
+function selectCurrentTab() {
+  const { view } = readCurrentLink();
+  const currentTab = tabs.find((tab) => tab.name === view) ?? tabs[0];
+  for (const tab of tabs) {
+    tab.view.element.hidden = tab !== currentTab;
+    tab.anchor.ariaCurrent = tab === currentTab ? "page" : null;
+  }
+  // Following a URL without a fragment would reload the page.
+  currentTab.anchor.href = location.hash || formatLink({ view: currentTab.name });
+  writeTabState(`link:${currentTab.name}`, currentTab.anchor.href);
+  return currentTab;
 }
 
 async function openCurrentLink() {
   errorArea.replaceChildren();
   try {
-    const link = readCurrentLink();
-    const currentTab = tabs.find((tab) => tab.name === link.view) ?? tabs[0];
-    for (const tab of tabs) {
-      tab.view.element.hidden = tab !== currentTab;
-      tab.anchor.ariaCurrent = tab === currentTab ? "page" : null;
-    }
-    await currentTab.view.openLink(link);
+    const { name, view } = selectCurrentTab();
+    await view.openLink({ ...readCurrentLink(), view: name });
   } catch (error) {
     errorArea.replaceChildren(createErrorBox(error));
   }

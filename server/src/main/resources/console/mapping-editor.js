@@ -3,34 +3,57 @@ import { ApiError } from "./api.js";
 import {
   createButton,
   createElement,
+  createErrorBox,
   createField,
   createForm,
   createNote,
-  createTable,
   createToolbar,
   createWarningBoxes,
 } from "./dom.js";
+import { createHistoryTable } from "./mapping-history.js";
 import { createMappingReport } from "./mapping-report.js";
 import { createSqlEditor } from "./sql-editor.js";
+import { readTabState, writeTabState } from "./tab-state.js";
 
 /**
  * @import { ApiClient, Revision } from "./api.js"
- * @typedef {{name: string, sql: string, baseVersion: number, revisions: Revision[]}} MappingDocument
- *   a draft has no revisions
+ * @typedef {{name: string, sql: string}} MappingText
+ * @typedef {MappingText & {baseVersion: number, editedSql?: string}} MappingEdit
+ *   `sql` is the text at `baseVersion`
+ * @typedef {MappingEdit & {revisions: Revision[]}} MappingDocument a draft has no revisions
  */
+
+const STATE_NAME = "mapping-edit";
+
+/** Returns the edit that a reload interrupted. @returns {(MappingEdit & {isDraft: boolean}) | null} */
+export function readUnsavedEdit() {
+  return readTabState(STATE_NAME);
+}
 
 /** @param {ApiClient} client @param {MappingDocument} mapping @param {() => Promise<void>} onChange */
 export function createMappingEditor(client, mapping, onChange) {
   let { baseVersion, revisions } = mapping;
-  let isBusy = false;
-  const editor = createSqlEditor("Mapping SQL", 14, () => runAction(checkMapping));
+  let actionQueue = Promise.resolve();
+  /** The text that `outcome` describes. @type {MappingText | undefined} */
+  let submittedText;
+  const editor = createSqlEditor("Mapping SQL", 14);
   const nameInput = createElement("input", { value: mapping.name, spellcheck: false });
-  const deleteButton = createButton("Delete", () => runAction(deleteMapping));
+  const deleteButton = createButton("Delete", confirmDeletion);
+  const staleNote = createElement(
+    "p",
+    { className: "message warning" },
+    "The text has changed since the last Check or Save.",
+  );
   const outcome = createElement("div", { role: "status" });
   const historyArea = createElement("div", { className: "card history" });
   editor.setText(mapping.sql);
   // Read back, because a text area normalizes line endings.
   let unmodifiedSql = editor.textArea.value;
+  editor.setText(mapping.editedSql ?? mapping.sql);
+
+  function readText() {
+    return { name: nameInput.value, sql: editor.textArea.value };
+  }
 
   function hasUnsavedChanges() {
     return editor.textArea.value !== unmodifiedSql;
@@ -40,83 +63,110 @@ export function createMappingEditor(client, mapping, onChange) {
     return !hasUnsavedChanges() || confirm(`Discard the unsaved changes to ${nameInput.value}?`);
   }
 
-  /** @param {() => Promise<void>} action */
-  async function runAction(action) {
-    if (isBusy) return;
-    isBusy = true;
-    editor.clearError();
-    outcome.replaceChildren(createNote("Working…"));
-    try {
-      if (!/^[a-z][a-z0-9_]*$/.test(nameInput.value)) {
+  function recordEdit() {
+    const { name, sql } = readText();
+    const isStale =
+      submittedText !== undefined && (submittedText.name !== name || submittedText.sql !== sql);
+    staleNote.hidden = !isStale;
+    outcome.classList.toggle("stale", isStale);
+    const isDraft = revisions.length === 0;
+    const edit = { name, sql: unmodifiedSql, editedSql: sql, baseVersion, isDraft };
+    writeTabState(STATE_NAME, hasUnsavedChanges() ? edit : null);
+  }
+
+  /**
+   * Runs `action` after the earlier ones, on the text as it is now.
+   * @param {(text: MappingText) => Promise<void>} action
+   */
+  function enqueueAction(action) {
+    const text = readText();
+    actionQueue = actionQueue.then(async () => {
+      submittedText = text;
+      recordEdit();
+      editor.clearError();
+      outcome.replaceChildren(createNote("Working…"));
+      try {
+        if (!/^[a-z][a-z0-9_]*$/.test(text.name)) {
+          throw new Error(
+            "A mapping's name starts with a letter and has only a to z, digits and underscores.",
+          );
+        }
+        await action(text);
+      } catch (error) {
+        outcome.querySelector(":scope > .note")?.remove();
+        editor.showError(error);
+      }
+      recordEdit();
+    });
+  }
+
+  /** @param {MappingText} text */
+  async function checkMapping({ name, sql }) {
+    outcome.replaceChildren(...createMappingReport(await client.checkMapping(name, sql)));
+  }
+
+  /** @param {MappingText} text */
+  async function saveMapping({ name, sql }) {
+    // If-Match does not protect a mapping that already existed at baseVersion.
+    if (revisions.length === 0) {
+      const { mappings, suspended_mappings = [] } = await client.getNetwork(baseVersion);
+      if ([...mappings, ...suspended_mappings].some((other) => other.name === name)) {
         throw new Error(
-          "A mapping's name starts with a letter and has only a to z, digits and underscores.",
+          `A mapping named ${name} exists. Choose another name, or open that mapping.`,
         );
       }
-      await action();
-    } catch (error) {
-      outcome.querySelector(":scope > .note")?.remove();
-      editor.showError(error);
-    } finally {
-      isBusy = false;
     }
+    await submitChange(name, sql, baseVersion);
   }
 
-  async function checkMapping() {
-    outcome.replaceChildren(
-      ...createMappingReport(await client.checkMapping(nameInput.value, editor.textArea.value)),
-    );
-  }
-
-  async function saveMapping() {
-    const sql = editor.textArea.value;
-    // If-Match does not protect a mapping that already existed at baseVersion.
-    if (
-      revisions.length === 0 &&
-      (await client.getNetwork(baseVersion)).mappings.some(({ name }) => name === nameInput.value)
-    ) {
-      throw new Error(
-        `A mapping named ${nameInput.value} exists. Choose another name, or open that mapping.`,
-      );
-    }
-    await submitChange(sql);
-  }
-
-  async function deleteMapping() {
+  function confirmDeletion() {
     if (confirm(`Delete ${nameInput.value}? Queries will lose the rows that come only through it.`))
-      await submitChange(null);
-    else outcome.replaceChildren();
+      enqueueAction(({ name }) => submitChange(name, null, baseVersion));
   }
 
-  /** @param {string | null} sql null deletes the mapping */
-  async function submitChange(sql) {
-    const change = await client
-      .changeMapping(nameInput.value, sql, baseVersion)
-      .catch(reportConflict);
-    baseVersion = change.version;
-    unmodifiedSql = sql ?? unmodifiedSql;
+  /** @param {string} name @param {string | null} sql null deletes the mapping @param {number} expectedVersion */
+  async function submitChange(name, sql, expectedVersion) {
+    try {
+      const change = await client.changeMapping(name, sql, expectedVersion);
+      baseVersion = change.version;
+      unmodifiedSql = sql ?? unmodifiedSql;
+      recordEdit();
+      outcome.replaceChildren(
+        createElement(
+          "p",
+          { className: "message success" },
+          `${sql === null ? "Deleted" : "Saved"} in version ${change.version}.`,
+        ),
+        ...createWarningBoxes(change.warnings),
+      );
+    } catch (error) {
+      if (error instanceof ApiError && error.status === 412)
+        return showConflict(name, sql === null);
+      throw error;
+    }
+    await Promise.all([refreshHistory(name), onChange()]);
+  }
+
+  /** Keeps `baseVersion`, so that Save is refused again. @param {string} name @param {boolean} isDeletion */
+  async function showConflict(name, isDeletion) {
+    await refreshHistory(name);
+    const { version, sql } = revisions[revisions.length - 1];
     outcome.replaceChildren(
-      createElement(
-        "p",
-        { className: "message success" },
-        `${sql === null ? "Deleted" : "Saved"} in version ${change.version}.`,
+      createErrorBox(
+        `Nothing was changed, because someone else ${sql === null ? "deleted" : "changed"} this mapping in version ${version}.`,
       ),
-      ...createWarningBoxes(change.warnings),
-    );
-    await Promise.all([refreshHistory(), onChange()]);
-  }
-
-  /** @param {unknown} error @returns {Promise<never>} */
-  async function reportConflict(error) {
-    if (!(error instanceof ApiError && error.status === 412)) throw error;
-    await refreshHistory();
-    baseVersion = revisions[revisions.length - 1].version;
-    throw new Error(
-      `Nothing was changed, because someone else changed this mapping in version ${baseVersion}. Read it in the history below. Repeating your change replaces it.`,
+      createElement("pre", {}, sql ?? ""),
+      createButton(
+        isDeletion ? `Delete version ${version}` : `Replace version ${version} with my text`,
+        () => enqueueAction((text) => submitChange(name, isDeletion ? null : text.sql, version)),
+      ),
     );
   }
 
-  async function refreshHistory() {
-    revisions = await client.listRevisions(nameInput.value);
+  /** @param {string} name */
+  async function refreshHistory(name) {
+    revisions = await client.listRevisions(name);
+    nameInput.value = name;
     showHistory();
   }
 
@@ -124,34 +174,18 @@ export function createMappingEditor(client, mapping, onChange) {
     nameInput.readOnly = revisions.length > 0;
     historyArea.hidden = revisions.length === 0;
     deleteButton.hidden = !revisions.at(-1)?.sql;
-    const rows = revisions
-      .toReversed()
-      .map(({ version, saved_at, author, sql, suspension_reason }) => [
-        String(version),
-        new Date(saved_at).toLocaleString(),
-        suspension_reason ? `${author} (suspended: ${suspension_reason})` : author,
-        sql === null ? "Deleted" : createRevisionDetails(version, sql),
-      ]);
     historyArea.replaceChildren(
       createElement("h2", {}, "History"),
-      createTable(["Version", "Saved", "By", "SQL"], rows),
+      createHistoryTable(revisions, copyRevision),
     );
   }
 
-  /** @param {number} version @param {string} sql */
-  function createRevisionDetails(version, sql) {
-    function restoreRevision() {
-      if (!confirmDiscard()) return;
-      editor.setText(sql);
-      editor.textArea.focus();
-    }
-    return createElement(
-      "details",
-      {},
-      createElement("summary", {}, `Show version ${version}`),
-      createElement("pre", {}, sql),
-      createButton("Copy to the editor", restoreRevision),
-    );
+  /** @param {string} sql */
+  function copyRevision(sql) {
+    if (!confirmDiscard()) return;
+    editor.setText(sql);
+    recordEdit();
+    editor.textArea.focus();
   }
 
   function focusText() {
@@ -160,18 +194,21 @@ export function createMappingEditor(client, mapping, onChange) {
   }
 
   showHistory();
+  recordEdit();
   // Enter only checks: saving changes the answers of the whole network.
   const form = createForm(
-    () => runAction(checkMapping),
+    () => enqueueAction(checkMapping),
     createField("Mapping name", nameInput),
     editor.element,
     createToolbar(
       createElement("button", {}, "Check"),
-      createButton("Save", () => runAction(saveMapping), "primary"),
+      createButton("Save", () => enqueueAction(saveMapping), "primary"),
       deleteButton,
     ),
+    staleNote,
     outcome,
   );
+  form.addEventListener("input", recordEdit);
   return {
     element: createElement("div", { className: "stack" }, form, historyArea),
     hasUnsavedChanges,

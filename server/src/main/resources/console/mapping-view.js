@@ -8,7 +8,7 @@ import {
   createToolbar,
   createWarningBoxes,
 } from "./dom.js";
-import { createMappingEditor } from "./mapping-editor.js";
+import { createMappingEditor, readUnsavedEdit } from "./mapping-editor.js";
 
 /** @param {import("./sign-in.js").Session} session @returns {import("./links.js").View} */
 export function createMappingView(session) {
@@ -17,6 +17,13 @@ export function createMappingView(session) {
   let editor;
   let lastRequestId = 0;
   const list = createElement("ul", { className: "mapping-list" });
+  const deletedList = createElement("ul", { className: "mapping-list" });
+  const deletedArea = createElement(
+    "details",
+    {},
+    createElement("summary", {}, "Deleted mappings"),
+    deletedList,
+  );
   const sourceSelector = createElement("select");
   const problemArea = createElement("div");
   const errorArea = createElement("div");
@@ -31,24 +38,31 @@ export function createMappingView(session) {
 
   async function refreshList() {
     const [network, status] = await Promise.all([client.getNetwork(), client.getStatus()]);
-    problemArea.replaceChildren(
-      ...createWarningBoxes(
-        (status.mapping_problems ?? []).map(
-          ({ mapping, state, detail }) => `${mapping} is ${state} (${detail})`,
-        ),
-      ),
-    );
-    list.replaceChildren(
-      ...[...network.mappings, ...(network.suspended_mappings ?? [])]
+    const problems = status.mapping_problems ?? [];
+    /** @param {import("./api.js").Mapping[]} mappings */
+    const createItems = (mappings) =>
+      mappings
         .filter((mapping) => mapping.target === session.name)
         .map(({ name }) =>
           createElement(
             "li",
             {},
             createButton(name, () => openEditor(() => loadMapping(name)), "link"),
+            ...problems
+              .filter((problem) => problem.mapping === name)
+              .map(({ state }) => createElement("b", { className: "badge error" }, state)),
           ),
-        ),
+        );
+    problemArea.replaceChildren(
+      ...createWarningBoxes(
+        problems.map(({ mapping, state, detail }) => `${mapping} is ${state} (${detail})`),
+      ),
     );
+    list.replaceChildren(
+      ...createItems([...network.mappings, ...(network.suspended_mappings ?? [])]),
+    );
+    deletedList.replaceChildren(...createItems(network.deleted_mappings ?? []));
+    deletedArea.hidden = !deletedList.hasChildNodes();
     const sources = network.peers
       .map((peer) => peer.name)
       .filter((name) => name !== session.name)
@@ -97,11 +111,22 @@ export function createMappingView(session) {
     }
   }
 
+  async function openLink() {
+    await refreshList();
+    const edit = readUnsavedEdit();
+    if (editor !== undefined || edit === null) return;
+    await openEditor(async () => ({
+      ...edit,
+      revisions: edit.isDraft ? [] : await client.listRevisions(edit.name),
+    }));
+  }
+
   const sidebar = createElement(
     "div",
     { className: "card" },
     createElement("h2", {}, `Mappings into ${session.name}`),
     list,
+    deletedArea,
     problemArea,
     createToolbar(
       createField("New mapping from", sourceSelector),
@@ -111,6 +136,6 @@ export function createMappingView(session) {
   );
   return {
     element: createElement("section", { className: "mappings" }, sidebar, editorArea),
-    openLink: refreshList,
+    openLink,
   };
 }

@@ -22,14 +22,14 @@ export function createResultTable(answer, onSelectPeers) {
   );
   const body = createElement("tbody");
   const range = createElement("span", { className: "note", ariaLive: "polite" });
-  const previousButton = createButton("Previous", () => showPage(pageIndex - 1));
-  const nextButton = createButton("Next", () => showPage(pageIndex + 1));
+  const previousButton = createButton("Previous", () => changePage(pageIndex - 1));
+  const nextButton = createButton("Next", () => changePage(pageIndex + 1));
   const pageInput = createElement("input", {
     type: "number",
     ariaLabel: "Page",
     min: "1",
     max: String(pageCount),
-    onchange: () => showPage(Math.trunc(Number(pageInput.value)) - 1),
+    onchange: () => changePage(Math.trunc(Number(pageInput.value)) - 1),
   });
 
   /** @param {number} columnIndex the index after the last column means the sources */
@@ -43,6 +43,13 @@ export function createResultTable(answer, onSelectPeers) {
         : answer.sources.map((peers) => peers.join());
     rowOrder.sort((left, right) => compareCells(keys[left], keys[right], direction));
     showPage(0);
+  }
+
+  /** @param {number} requestedIndex */
+  function changePage(requestedIndex) {
+    const previousIndex = pageIndex;
+    showPage(requestedIndex);
+    if (pageIndex !== previousIndex) element.scrollIntoView();
   }
 
   /** @param {number} requestedIndex */
@@ -76,6 +83,9 @@ export function createResultTable(answer, onSelectPeers) {
       ),
       createElement("td", {}, createButton(label, selectRow, "link")),
     );
+    // A narrow screen shows each cell on its own line, after this label.
+    for (const [index, header] of headers.entries())
+      row.cells[index].dataset.label = header.textContent;
     function selectRow() {
       selectedRowIndex = rowIndex;
       for (const sibling of body.children) sibling.classList.toggle("selected", sibling === row);

@@ -8,9 +8,9 @@ import {
   createNote,
   createSubmitButton,
   createToolbar,
-  getErrorMessage,
 } from "./dom.js";
 import { formatLink, pushLink } from "./links.js";
+import { countParameters, describeSearchError } from "./parameters.js";
 
 /** @import { SavedSearch } from "./api.js" @import { Link, View } from "./links.js" */
 
@@ -20,12 +20,17 @@ export function createSearchView(session) {
   let searches;
   /** @type {HTMLInputElement[]} */
   let inputs = [];
+  /** The URL of the search whose answer is shown. */
+  let answeredUrl = "";
+  /** What was typed into the fields of the other searches. @type {Map<string, string>} */
+  const valuesByLabel = new Map();
   const errorArea = createElement("div");
   const panel = createAnswerPanel(session, {
-    showError,
+    showError: (error) =>
+      errorArea.replaceChildren(createErrorBox(describeSearchError(error, inputs))),
     clearError: () => errorArea.replaceChildren(),
   });
-  const selector = createElement("select", { onchange: () => showFields([]) });
+  const selector = createElement("select", { onchange: switchSearch });
   const fields = createElement("div", { className: "fields" });
   const sqlAnchor = createElement("a", {}, "Edit as SQL");
   const form = createForm(
@@ -40,14 +45,13 @@ export function createSearchView(session) {
       sqlAnchor,
     ),
   );
-  form.addEventListener("input", updateSqlAnchor);
+  fields.addEventListener("input", recordEdit);
   const element = createElement("section");
 
   function getSearch() {
     return /** @type {SavedSearch[]} */ (searches)[selector.selectedIndex];
   }
 
-  /** @returns {Link} */
   function getLink() {
     return {
       view: "search",
@@ -56,33 +60,47 @@ export function createSearchView(session) {
     };
   }
 
-  /** Names a parameter by its label, since the user sees no SQL. @param {unknown} error */
-  function showError(error) {
-    const message = getErrorMessage(error).replace(/^line \d+: parameter (\d+)/, (_, number) => {
-      inputs[number - 1]?.focus();
-      return `${getSearch().parameters[number - 1] ?? `Parameter ${number}`}:`;
-    });
-    errorArea.replaceChildren(createErrorBox(message));
+  /** The SQL decides the number of fields, even if peer.yaml has too few or too many labels. */
+  function listLabels() {
+    const { sql, parameters } = getSearch();
+    return Array.from(
+      { length: countParameters(sql) },
+      (_, index) => parameters[index] ?? `Parameter ${index + 1}`,
+    );
   }
 
-  function updateSqlAnchor() {
+  function recordEdit() {
+    for (const [index, label] of listLabels().entries())
+      valuesByLabel.set(label, inputs[index].value);
     sqlAnchor.href = formatLink({ view: "sql", sql: getSearch().sql, params: getLink().params });
+    panel.setStale(formatLink(getLink()) !== answeredUrl);
+  }
+
+  /** A search with as many fields takes over the values. Another gets those that it last had. */
+  function switchSearch() {
+    const labels = listLabels();
+    showFields(
+      labels.length === inputs.length
+        ? inputs.map((input) => input.value)
+        : labels.map((label) => valuesByLabel.get(label) ?? ""),
+    );
   }
 
   /** @param {string[]} values */
   function showFields(values) {
-    const labels = getSearch().parameters;
+    const labels = listLabels();
     inputs = labels.map((_, index) =>
       createElement("input", { required: true, value: values[index] ?? "" }),
     );
     fields.replaceChildren(...labels.map((label, index) => createField(label, inputs[index])));
-    updateSqlAnchor();
     panel.clearAnswer();
+    recordEdit();
   }
 
   /** @param {Link} link */
   function runSearch(link) {
-    return panel.runQuery(getSearch().sql, link);
+    answeredUrl = formatLink(getLink());
+    return panel.runQuery({ sql: getSearch().sql, params: getLink().params }, link);
   }
 
   async function loadSearches() {
@@ -107,7 +125,7 @@ export function createSearchView(session) {
   /** @param {Link} link */
   async function openLink(link) {
     const titles = (searches ?? (await loadSearches())).map((search) => search.title);
-    if (link.search === undefined) return;
+    if (link.search === undefined || panel.showsLink(link)) return;
     if (!titles.includes(link.search)) {
       panel.clearAnswer();
       throw new Error(

@@ -9,6 +9,7 @@ import {
   createSubmitButton,
   createToolbar,
 } from "./dom.js";
+import { clearTabState } from "./tab-state.js";
 
 /** @typedef {import("./api.js").Status & {client: ApiClient}} Session */
 
@@ -33,6 +34,7 @@ export async function signIn() {
 /** Signs out all tabs of this console. */
 export function signOut() {
   removeToken();
+  clearTabState();
   localStorage.removeItem(SIGN_IN_ID_KEY);
   sessionStorage.removeItem(SIGN_IN_ID_KEY);
   location.replace(location.pathname);
@@ -54,6 +56,7 @@ function clearSignedOutTab() {
   if (id === null || id === localStorage.getItem(SIGN_IN_ID_KEY)) return false;
   sessionStorage.removeItem(STORAGE_KEY);
   sessionStorage.removeItem(SIGN_IN_ID_KEY);
+  clearTabState();
   return true;
 }
 

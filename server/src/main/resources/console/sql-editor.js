@@ -1,8 +1,8 @@
-/** A text area with line numbers that marks the line of an error. */
+/** A text area with line numbers that marks the line and selects the word of an error. */
 import { createElement, createErrorBox, getErrorMessage } from "./dom.js";
 
-/** @param {string} label @param {number} rowCount @param {() => unknown} onSubmit on Ctrl+Enter */
-export function createSqlEditor(label, rowCount, onSubmit) {
+/** @param {string} label @param {number} rowCount */
+export function createSqlEditor(label, rowCount) {
   const textArea = createElement("textarea", {
     ariaLabel: label,
     rows: rowCount,
@@ -15,9 +15,6 @@ export function createSqlEditor(label, rowCount, onSubmit) {
   textArea.addEventListener("input", updateGutter);
   textArea.addEventListener("scroll", () => {
     gutter.scrollTop = textArea.scrollTop;
-  });
-  textArea.addEventListener("keydown", (event) => {
-    if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) onSubmit();
   });
 
   function updateGutter() {
@@ -53,7 +50,10 @@ export function createSqlEditor(label, rowCount, onSubmit) {
     textArea.ariaInvalid = "true";
     textArea.classList.add("has-error-line");
     textArea.style.setProperty("--error-line-index", String(lineIndex));
-    textArea.setSelectionRange(offset, offset);
+    const [, word = "", columnNumber = 1] =
+      /syntax error at '(.*?)' \(column (\d+)\)/.exec(getErrorMessage(error)) ?? [];
+    const wordOffset = offset + Number(columnNumber) - 1;
+    textArea.setSelectionRange(wordOffset, wordOffset + word.length);
     textArea.focus();
     textArea.scrollTop =
       lineIndex * Number.parseFloat(getComputedStyle(textArea).lineHeight) -

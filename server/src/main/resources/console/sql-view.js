@@ -8,26 +8,31 @@ import {
   createSubmitButton,
   createToolbar,
 } from "./dom.js";
-import { pushLink } from "./links.js";
+import { formatLink, pushLink } from "./links.js";
+import { countParameters, locateParameterError } from "./parameters.js";
+import { createDraftList } from "./sql-drafts.js";
 import { createSqlEditor } from "./sql-editor.js";
 
 /** @import { Link, View } from "./links.js" */
-
-const QUOTED_TEXT_OR_COMMENT = /'[^']*'|"[^"]*"|--.*|\/\*[\s\S]*?\*\//g;
 
 /** @param {import("./sign-in.js").Session} session @returns {View} */
 export function createSqlView(session) {
   /** Outlives its fields, because an unclosed quote hides the later `?` while the user types. */
   const inputs = /** @type {HTMLInputElement[]} */ ([]);
-  const editor = createSqlEditor("SQL query", 6, submitQuery);
-  const panel = createAnswerPanel(session, editor);
+  /** The URL of the last query that was opened or run. */
+  let currentUrl = "";
+  const drafts = createDraftList();
+  const editor = createSqlEditor("SQL query", 6);
+  const panel = createAnswerPanel(session, {
+    showError: (error) => editor.showError(locateParameterError(error, inputs) ?? error),
+    clearError: editor.clearError,
+  });
   const fields = createElement("div", { className: "fields" });
   editor.textArea.placeholder = `SELECT … FROM one of ${session.name}'s tables`;
-  editor.textArea.addEventListener("input", updateFields);
 
   /** Returns the inputs that the SQL needs. */
   function updateFields() {
-    const count = editor.textArea.value.replace(QUOTED_TEXT_OR_COMMENT, "").split("?").length - 1;
+    const count = countParameters(editor.textArea.value);
     while (inputs.length < count) inputs.push(createElement("input"));
     const activeInputs = inputs.slice(0, count);
     if (fields.childElementCount !== count) {
@@ -38,28 +43,51 @@ export function createSqlView(session) {
     return activeInputs;
   }
 
+  function readForm() {
+    const params = updateFields().map((input) => input.value);
+    return { view: "sql", sql: editor.textArea.value, params };
+  }
+
+  function recordEdit() {
+    const link = readForm();
+    const isEdited = formatLink(link) !== currentUrl;
+    drafts.setDraft(currentUrl, isEdited ? link : undefined);
+    panel.setStale(isEdited);
+  }
+
   function submitQuery() {
-    const link = {
-      view: "sql",
-      sql: editor.textArea.value,
-      params: updateFields().map((input) => input.value),
-    };
+    const link = readForm();
+    drafts.setDraft(currentUrl, undefined);
+    currentUrl = formatLink(link);
     pushLink(link);
-    panel.runQuery(link.sql, link);
+    panel.runQuery(link, link);
   }
 
   /** @param {Link} link */
-  async function openLink(link) {
-    if (link.sql === undefined) return;
-    editor.setText(link.sql);
-    for (const [index, input] of updateFields().entries()) input.value = link.params?.[index] ?? "";
-    await panel.runQuery(link.sql, link);
+  function openLink(link) {
+    if (formatLink(link) === currentUrl) return;
+    currentUrl = formatLink(link);
+    const { sql = "" } = link;
+    const params = Array.from(
+      { length: countParameters(sql) },
+      (_, index) => link.params?.[index] ?? "",
+    );
+    const draft = drafts.getDraft(currentUrl);
+    drafts.showOtherDrafts(currentUrl);
+    editor.setText(draft?.sql ?? sql);
+    for (const [index, input] of updateFields().entries())
+      input.value = (draft?.params ?? params)[index];
+    if (sql === "") panel.clearAnswer();
+    else panel.runQuery({ sql, params }, link);
+    panel.setStale(draft !== undefined);
   }
 
   const form = createForm(
     submitQuery,
     editor.element,
     createToolbar(fields, createSubmitButton("Run"), createNote("Ctrl+Enter runs the query.")),
+    drafts.element,
   );
+  form.addEventListener("input", recordEdit);
   return { element: createElement("section", {}, form, panel.element), openLink };
 }

@@ -10,13 +10,15 @@ import org.peerquery.model.PeerQueryException;
  *
  * @param departedPeers former members whose layouts remain as links, which {@code peers} omits
  * @param suspendedMappings those that {@code mappings} omits
+ * @param deletedMappings the deleted mappings between these peers whose history is retained
  */
 public record NetworkListing(
     long version,
     List<String> peers,
     List<MappingLink> mappings,
     List<String> departedPeers,
-    List<MappingLink> suspendedMappings) {
+    List<MappingLink> suspendedMappings,
+    List<MappingLink> deletedMappings) {
   private static final int MAX_CUT_NAME_COUNT = 8_192;
 
   public NetworkListing {
@@ -24,10 +26,11 @@ public record NetworkListing(
     mappings = List.copyOf(mappings);
     departedPeers = List.copyOf(departedPeers);
     suspendedMappings = List.copyOf(suspendedMappings);
+    deletedMappings = List.copyOf(deletedMappings);
   }
 
   public NetworkListing(long version, List<String> peers, List<MappingLink> mappings) {
-    this(version, peers, mappings, List.of(), List.of());
+    this(version, peers, mappings, List.of(), List.of(), List.of());
   }
 
   /** The two ends of a mapping. */

@@ -205,6 +205,7 @@ final class GraphRoutes {
               network.departedPeers(),
               peer -> json.writeStringField("name", peer));
           writeLinks(json, "suspended_mappings", network.suspendedMappings());
+          writeLinks(json, "deleted_mappings", network.deletedMappings());
         });
   }
 

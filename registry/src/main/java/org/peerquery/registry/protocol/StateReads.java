@@ -178,6 +178,7 @@ public final class StateReads {
         .addAllMappings(convertAll(listing.mappings(), StateReads::encodeLink))
         .addAllDepartedPeers(listing.departedPeers())
         .addAllSuspendedMappings(convertAll(listing.suspendedMappings(), StateReads::encodeLink))
+        .addAllDeletedMappings(convertAll(listing.deletedMappings(), StateReads::encodeLink))
         .build()
         .toByteArray();
   }
@@ -189,7 +190,8 @@ public final class StateReads {
         listing.getPeersList(),
         convertAll(listing.getMappingsList(), StateReads::decodeLink),
         listing.getDepartedPeersList(),
-        convertAll(listing.getSuspendedMappingsList(), StateReads::decodeLink));
+        convertAll(listing.getSuspendedMappingsList(), StateReads::decodeLink),
+        convertAll(listing.getDeletedMappingsList(), StateReads::decodeLink));
   }
 
   private static RegistryProto.Listing.MappingLink encodeLink(NetworkListing.MappingLink link) {

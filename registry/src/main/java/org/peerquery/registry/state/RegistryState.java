@@ -312,7 +312,24 @@ public final class RegistryState {
         peers.stream().filter(members::contains).toList(),
         mappings,
         peers.stream().filter(peer -> !members.contains(peer)).toList(),
-        suspended);
+        suspended,
+        listDeletedMappings(atVersion, peers));
+  }
+
+  /** Lists the mappings between {@code peers} that have stayed deleted since {@code atVersion}. */
+  private List<NetworkListing.MappingLink> listDeletedMappings(long atVersion, Set<String> peers) {
+    List<NetworkListing.MappingLink> links = new ArrayList<>();
+    for (Revision revision : lastRevisions.values()) {
+      if (revision.version() <= atVersion
+          && revision.change() instanceof Change.MappingChange mapping
+          && mapping.isDeletion()
+          && peers.containsAll(List.of(mapping.source(), mapping.target()))) {
+        links.add(
+            new NetworkListing.MappingLink(mapping.name(), mapping.source(), mapping.target()));
+      }
+    }
+    links.sort(Comparator.comparing(NetworkListing.MappingLink::name));
+    return links;
   }
 
   /** Returns a revision that the request {@code requestId} of {@code author} created. */

@@ -1,0 +1,33 @@
+/** Relates the `?` of a query to the fields of a form. */
+import { getErrorMessage } from "./dom.js";
+
+const QUOTED_TEXT_OR_COMMENT = /'[^']*'|"[^"]*"|--.*|\/\*[\s\S]*?\*\//g;
+
+/** @param {string} sql */
+export function countParameters(sql) {
+  return sql.replace(QUOTED_TEXT_OR_COMMENT, "").split("?").length - 1;
+}
+
+/**
+ * If `error` is about a parameter, focuses its field and returns a message with the field's label.
+ * @param {unknown} error @param {HTMLInputElement[]} inputs
+ */
+export function locateParameterError(error, inputs) {
+  const [, number, detail] =
+    /^(?:line \d+: )?parameter (\d+)(.*)/s.exec(getErrorMessage(error)) ?? [];
+  const input = inputs[Number(number) - 1];
+  if (input === undefined) return undefined;
+  input.focus();
+  return `${input.labels?.[0].textContent}:${detail}`;
+}
+
+/** Describes `error` to a user who sees no SQL. @param {unknown} error @param {HTMLInputElement[]} inputs */
+export function describeSearchError(error, inputs) {
+  return (
+    locateParameterError(error, inputs) ??
+    getErrorMessage(error).replace(
+      /^line \d+:/,
+      "This search is set up wrongly. Send this to the archive's administrator: $&",
+    )
+  );
+}
