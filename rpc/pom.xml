@@ -21,6 +21,10 @@
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>
+      <artifactId>netty-handler-proxy</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
       <artifactId>netty-transport-native-epoll</artifactId>
       <classifier>linux-x86_64</classifier>
     </dependency>
@@ -65,7 +69,7 @@
                   <goal>test</goal>
                 </goals>
                 <configuration>
-                  <test>NettyTransportTest</test>
+                  <test>NettyTransportTest,GatewayTest</test>
                   <reportNameSuffix>without-epoll</reportNameSuffix>
                   <systemPropertyVariables>
                     <io.netty.transport.noNative>true</io.netty.transport.noNative>
@@ -78,7 +82,7 @@
                   <goal>test</goal>
                 </goals>
                 <configuration>
-                  <test>NettyTransportTest</test>
+                  <test>NettyTransportTest,GatewayTest</test>
                   <reportNameSuffix>without-boringssl</reportNameSuffix>
                   <systemPropertyVariables>
                     <io.netty.handler.ssl.noOpenSsl>true</io.netty.handler.ssl.noOpenSsl>

@@ -84,7 +84,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/members:
     get:
-      summary: Lists the members with their addresses, roles and key fingerprints.
+      summary: Lists the members with their addresses, roles and key fingerprints. A member with `gateways` has an empty `host` and the `port` 0.
       x-access: query
       responses:
         "200": {$ref: "#/components/responses/Object"}
@@ -132,7 +132,7 @@ paths:
             schema:
               type: object
               required: [name]
-              properties: {name: {type: string}, replace_key: {type: boolean}}
+              properties: {name: {type: string}, replace_key: {type: boolean}, gateways: {type: array, items: {type: string}}}
       responses:
         "200": {$ref: "#/components/responses/Object"}
         default: {$ref: "#/components/responses/Error"}
@@ -245,6 +245,23 @@ paths:
         "200":
           description: The status.
           content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/reachability:
+    get:
+      summary: Has another member connect to this peer's published address, and returns the result.
+      x-access: query
+      responses:
+        "200":
+          description: "`duplicate` means that another process with this member's key answered, and `unknown` that no member could be asked."
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [state, problem, gateways]
+                properties:
+                  state: {type: string, enum: [reachable, unreachable, duplicate, unknown]}
+                  problem: {type: [string, "null"]}
+                  gateways: {type: array, items: {type: object, properties: {name: {type: string}, connected: {type: boolean}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/layout/status:
     get:
@@ -709,7 +726,7 @@ components:
       properties:
         name: {type: string}
         ready: {type: boolean}
-        phase: {type: string, enum: [waiting_for_registry, warming_up, publishing, ready, not_member]}
+        phase: {type: string, enum: [waiting_for_registry, warming_up, publishing, ready, unreachable, not_member]}
         roles: {type: array, items: {type: string, enum: [voter, relay, coordinator]}}
         member_count: {type: integer}
         highest_version: {type: integer}

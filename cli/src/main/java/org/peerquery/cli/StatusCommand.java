@@ -1,6 +1,7 @@
 package org.peerquery.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,11 +16,12 @@ import picocli.CommandLine.Option;
 @Command(
     name = "status",
     description =
-        "Prints a peer's readiness, roles and view of the registry, why its subqueries stall, and what its database holds that is not published.",
+        "Prints a peer's readiness, reachability, roles and view of the registry, why its subqueries stall, and what its database holds that is not published.",
     footer =
         "%nExit status: 0 if the peer is ready, 3 if it runs but is not ready, 1 or 2 for an error.")
 final class StatusCommand extends ClientCommand {
   private static final long RESPONSE_MARGIN_SECONDS = 30;
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(60);
 
   @Option(
       names = "--scan-seconds",
@@ -35,6 +37,9 @@ final class StatusCommand extends ClientCommand {
 
   @Override
   protected int callPeer(PeerClient client) throws IOException {
+    // A hung peer fails within the short timeout, and the probe's result decides the phase.
+    client.getJson("/health");
+    JsonNode reachability = fetchReachability(client);
     JsonNode status = client.getJson("/v1/status");
     for (var field : status.properties()) {
       if (field.getKey().equals("snapshots")) {
@@ -56,6 +61,7 @@ final class StatusCommand extends ClientCommand {
         printField(field.getKey(), field.getValue());
       }
     }
+    printReachability(reachability);
     printPublishStatus(client);
     try {
       printLayoutStatus(
@@ -66,6 +72,32 @@ final class StatusCommand extends ClientCommand {
       printLine("lost_values", "unknown: " + e.getMessage());
     }
     return status.path("ready").asBoolean() ? Main.EXIT_SUCCESS : Main.EXIT_PARTIAL;
+  }
+
+  private static JsonNode fetchReachability(PeerClient client) throws IOException {
+    try {
+      return client.withTimeout(PROBE_TIMEOUT).getJson("/v1/reachability");
+    } catch (PeerQueryException e) {
+      // A peer of an earlier release lacks it.
+      return MissingNode.getInstance();
+    }
+  }
+
+  private void printReachability(JsonNode reachability) {
+    if (reachability.has("state")) {
+      printLine(
+          "reachability",
+          reachability.path("state").asText()
+              + (reachability.hasNonNull("problem")
+                  ? ": " + reachability.path("problem").asText()
+                  : ""));
+    }
+    for (JsonNode gateway : reachability.path("gateways")) {
+      printLine(
+          "gateway",
+          gateway.path("name").asText()
+              + (gateway.path("connected").asBoolean() ? ": connected" : ": not connected"));
+    }
   }
 
   private void printStall(JsonNode stall) {

@@ -23,6 +23,7 @@ import org.peerquery.server.PeerSettings;
 import org.peerquery.server.StateDirectory;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.config.PeerConfig;
+import org.peerquery.transport.Address;
 
 /** Starts and stops this host's peers of an initialized cluster. */
 public final class Cluster implements AutoCloseable {
@@ -280,8 +281,8 @@ public final class Cluster implements AutoCloseable {
     NetworkJoiner.joinNetwork(
         invitation,
         Identity.loadFile(state.getIdentityFile()),
-        peer.host(),
-        peer.port(),
+        new Address(peer.host(), peer.port()),
+        null,
         state.path());
     return true;
   }

@@ -66,7 +66,7 @@ record ClusterDirectory(Path root) {
         false,
         false,
         host,
-        settings.port(),
+        settings.address().port(),
         tokens.queryToken(),
         tokens.adminToken());
   }

@@ -5,8 +5,10 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.Layout;
+import org.peerquery.transport.Address;
 import org.peerquery.transport.AddressBook;
 import org.peerquery.transport.Offer;
 import org.peerquery.transport.Role;
@@ -82,16 +84,21 @@ public interface Registry extends GraphSource, ManifestRegistry {
   /**
    * Saves the address of this member's transport, unless it is already the saved one. Until then it
    * announces the address directly, so that moved voters can form a majority.
+   *
+   * @param replaced the only address that it may replace, or null for any
    */
-  CompletableFuture<SavedChange> publishAddress(String host, int port, Deadline deadline);
+  CompletableFuture<SavedChange> publishAddress(
+      Address address, @Nullable Address replaced, Deadline deadline);
 
   /**
    * Creates a one-time invitation for the member {@code name}.
    *
    * @param replacesKey whether {@code name} is a member that lost its key; only a voter may ask
+   * @param gateways the members besides the voters through which {@code name} can join
    * @return the secret text that {@code peer join} takes
    */
-  CompletableFuture<String> invitePeer(String name, boolean replacesKey, Deadline deadline);
+  CompletableFuture<String> invitePeer(
+      String name, boolean replacesKey, List<String> gateways, Deadline deadline);
 
   /** Lists this member's open invitations, or those of all members if it is a voter. */
   CompletableFuture<List<OpenInvitation>> listInvitations(Deadline deadline);

@@ -9,8 +9,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The handlers and the connections of the accepting side. Handlers are added from any thread. */
@@ -24,7 +24,8 @@ final class Acceptor {
 
   record ForMessages(Consumer<Message> handler) implements Handler {}
 
-  record ForStreams(Function<MessageStream, MessageStream.Listener> listenerFactory)
+  /** {@code listenerFactory} takes the sender's name and the stream. */
+  record ForStreams(BiFunction<String, MessageStream, MessageStream.Listener> listenerFactory)
       implements Handler {}
 
   private final Map<Integer, Handler> handlers = new ConcurrentHashMap<>();

@@ -41,6 +41,14 @@ abstract class Connection extends TlsChannelHandler implements FrameReader.Liste
   abstract void handleDisconnect();
 
   final void attachChannel(Channel channel, SslContext tlsContext) {
+    var _ =
+        context.scheduleTask(
+            () -> {
+              if (!isAuthenticated && isOpen()) {
+                closeChannel();
+              }
+            },
+            HANDSHAKE_TIMEOUT_MILLIS);
     attachEngine(channel, tlsContext.newEngine(channel.alloc()));
   }
 
@@ -71,19 +79,6 @@ abstract class Connection extends TlsChannelHandler implements FrameReader.Liste
   public final void handleFrame(Frame frame) {
     context.meter().recordReceivedFrame();
     routeFrame(frame);
-  }
-
-  @Override
-  public final void channelActive(ChannelHandlerContext handlerContext) throws IOException {
-    var _ =
-        context.scheduleTask(
-            () -> {
-              if (!isAuthenticated) {
-                closeChannel();
-              }
-            },
-            HANDSHAKE_TIMEOUT_MILLIS);
-    super.channelActive(handlerContext);
   }
 
   @Override

@@ -1,9 +1,7 @@
 package org.peerquery.transport;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
-import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.cert.X509Certificate;
@@ -32,7 +30,6 @@ final class EngineTlsSocket {
     this.buffers = buffers;
     this.channel = channel;
     this.engine = engine;
-    channel.config().setRecvByteBufAllocator(new SharedBufferAllocator());
   }
 
   SSLEngine getEngine() {
@@ -53,12 +50,24 @@ final class EngineTlsSocket {
     }
   }
 
-  /** Decrypts what the channel has read into the shared receive buffer. */
-  void readRecords() throws IOException {
-    ByteBuffer records =
-        buffers.inboundRecords.limit(buffers.receiveBuffer.writerIndex()).position(0);
-    buffers.receiveBuffer.release();
-    partialRecord = null;
+  /** Decrypts {@code bytes}, which continue the part of a record that the last read left. */
+  void readRecords(ByteBuf bytes) throws IOException {
+    while (bytes.isReadable() && handler.isOpen()) {
+      ByteBuffer records = buffers.inboundRecords.clear();
+      if (partialRecord != null) {
+        records.put(partialRecord);
+        partialRecord = null;
+      }
+      if (!records.hasRemaining()) {
+        throw new SSLException("a TLS record exceeds " + records.capacity() + " bytes");
+      }
+      bytes.readBytes(
+          records.limit(Math.min(records.capacity(), records.position() + bytes.readableBytes())));
+      decryptRecords(records.flip());
+    }
+  }
+
+  private void decryptRecords(ByteBuffer records) throws IOException {
     for (boolean hasProgress = true; hasProgress && handler.isOpen(); ) {
       SSLEngineResult result = checkResult(engine.unwrap(records, buffers.nativePlaintext.clear()));
       byte[] plaintext = buffers.readPlaintext(result.bytesProduced());
@@ -140,32 +149,5 @@ final class EngineTlsSocket {
               .addListener(_ -> handler.handleWriteCompletion());
     }
     records.clear();
-  }
-
-  /**
-   * Makes Netty read into the shared buffer, after the part of a record that the last read left.
-   */
-  private final class SharedBufferAllocator extends DefaultMaxMessagesRecvByteBufAllocator {
-    private static final int MAX_READS_PER_EVENT = 16;
-
-    SharedBufferAllocator() {
-      maxMessagesPerRead(MAX_READS_PER_EVENT);
-    }
-
-    @Override
-    public ExtendedHandle newHandle() {
-      return new MaxMessageHandle() {
-        @Override
-        public ByteBuf allocate(ByteBufAllocator allocator) {
-          ByteBuf buffer = buffers.receiveBuffer.retain().clear();
-          return partialRecord == null ? buffer : buffer.writeBytes(partialRecord);
-        }
-
-        @Override
-        public int guess() {
-          return buffers.receiveBuffer.capacity();
-        }
-      };
-    }
   }
 }

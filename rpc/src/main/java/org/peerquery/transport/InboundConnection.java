@@ -215,7 +215,7 @@ final class InboundConnection extends Connection {
   private MessageStream.Listener getStreamListener(int typeCode, Acceptor.ForStreams streams) {
     MessageStream.Listener listener = streamListeners.get(typeCode);
     if (listener == null) {
-      listener = streams.listenerFactory().apply(new ReplyStream(typeCode));
+      listener = streams.listenerFactory().apply(sender, new ReplyStream(typeCode));
       streamListeners.put(typeCode, listener);
     }
     lastStreamListener = listener;

@@ -15,15 +15,13 @@ import org.peerquery.wire.EnumCodec;
 /**
  * One entry of the member directory.
  *
- * @param port the port of the peer-to-peer transport
  * @param fingerprint the fingerprint of the only public key that may act as {@code name}
  * @param mirrorCapacityBytes the disk space that it offers for the snapshots of others
  * @param approvedRoles the roles that a voter lets the network give it while it offers them
  */
 public record Member(
     String name,
-    String host,
-    int port,
+    Address address,
     Set<Role> roles,
     String fingerprint,
     long mirrorCapacityBytes,
@@ -41,14 +39,14 @@ public record Member(
 
   /** Creates a member that offers no capacity and no role. */
   public Member(String name, String host, int port, Set<Role> roles, String fingerprint) {
-    this(name, host, port, roles, fingerprint, 0, Offer.NONE, Set.of());
+    this(name, new Address(host, port), roles, fingerprint, 0, Offer.NONE, Set.of());
   }
 
   public static Member fromProto(TransportProto.Member member) {
     return new Member(
         member.getName(),
-        member.getHost(),
-        checkIndex(member.getPort(), PORT_COUNT),
+        new Address(
+            member.getHost(), checkIndex(member.getPort(), PORT_COUNT), member.getGatewaysList()),
         decodeRoles(member.getRolesList()),
         member.getFingerprint(),
         member.getMirrorCapacityBytes(),
@@ -69,8 +67,9 @@ public record Member(
   public TransportProto.Member toProto() {
     return TransportProto.Member.newBuilder()
         .setName(name)
-        .setHost(host)
-        .setPort(port)
+        .setHost(address.host())
+        .setPort(address.port())
+        .addAllGateways(address.gateways())
         .addAllRoles(encodeRoles(roles))
         .setFingerprint(fingerprint)
         .setMirrorCapacityBytes(mirrorCapacityBytes)
@@ -81,28 +80,23 @@ public record Member(
 
   /** Returns whether {@code other} has the same address and key, whatever its roles. */
   boolean hasSameEndpoint(@Nullable Member other) {
-    return other != null
-        && host.equals(other.host)
-        && port == other.port
-        && fingerprint.equals(other.fingerprint);
+    return other != null && address.equals(other.address) && fingerprint.equals(other.fingerprint);
   }
 
   public Member replaceMirrorCapacity(long byteCount) {
-    return new Member(name, host, port, roles, fingerprint, byteCount, offer, approvedRoles);
+    return new Member(name, address, roles, fingerprint, byteCount, offer, approvedRoles);
   }
 
-  public Member replaceAddress(String otherHost, int otherPort) {
-    return new Member(
-        name, otherHost, otherPort, roles, fingerprint, mirrorCapacityBytes, offer, approvedRoles);
+  public Member replaceAddress(Address other) {
+    return new Member(name, other, roles, fingerprint, mirrorCapacityBytes, offer, approvedRoles);
   }
 
   public Member replaceOffer(Offer other) {
-    return new Member(
-        name, host, port, roles, fingerprint, mirrorCapacityBytes, other, approvedRoles);
+    return new Member(name, address, roles, fingerprint, mirrorCapacityBytes, other, approvedRoles);
   }
 
   public Member replaceRoles(Set<Role> granted, Set<Role> approved) {
-    return new Member(name, host, port, granted, fingerprint, mirrorCapacityBytes, offer, approved);
+    return new Member(name, address, granted, fingerprint, mirrorCapacityBytes, offer, approved);
   }
 
   /** Returns whether the network may give it {@code role} without an administrator's request. */

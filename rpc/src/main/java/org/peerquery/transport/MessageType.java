@@ -1,8 +1,9 @@
 package org.peerquery.transport;
 
 /**
- * A kind of message, declared as a constant by the package that handles it. Codes 1 to 15 belong to
- * {@code dispatch}, 16 to 47 to {@code registry}, and 48 to 63 to the packages above those.
+ * A kind of message, declared as a constant by the package that handles it. Codes 1 to 11 belong to
+ * {@code dispatch}, 12 to 15 to the transport, 16 to 47 to {@code registry}, and 48 to 63 to the
+ * packages above those.
  *
  * @param failsOnSilence whether a request fails as soon as its destination is suspected, so that
  *     the caller can fail over. While such a request waits, a silent destination is pinged several

@@ -2,6 +2,7 @@ package org.peerquery.transport;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -33,9 +35,18 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private final Map<String, PeerLink> linksByName = new ConcurrentHashMap<>();
   private final Map<Member, PeerLink> unlistedLinks = new HashMap<>();
   private final TransportServer server;
+  private final Dialer dialer;
+  private final AddressProber prober;
+  private final List<GatewayAttachment> attachments = new ArrayList<>();
+  private @Nullable Gateway gateway;
+
+  public NettyTransport(Identity identity, AddressBook addressBook, EventLoopGroup eventLoops) {
+    this(identity, addressBook, Egress.DIRECT, eventLoops);
+  }
 
   /** Creates a transport on one event loop of {@code eventLoops}, which the caller shuts down. */
-  public NettyTransport(Identity identity, AddressBook addressBook, EventLoopGroup eventLoops) {
+  public NettyTransport(
+      Identity identity, AddressBook addressBook, Egress egress, EventLoopGroup eventLoops) {
     context =
         new TransportContext(
             identity,
@@ -46,8 +57,24 @@ public final class NettyTransport implements Transport, AutoCloseable {
             new FragmentCodec(),
             new ReplyBudget(REPLY_BUDGET_BYTES),
             new MismatchLog());
-    server = new TransportServer(context, acceptor);
-    connector = new Connector(context);
+    server = new TransportServer(context, acceptor, this::getGateway);
+    dialer = new Dialer(context, this, egress);
+    connector = new Connector(context, dialer);
+    prober = new AddressProber(this, addressBook);
+    registerRequestHandler(TransportProtocol.PROBE, prober::handleProbeRequest);
+    registerRequestHandler(
+        TransportProtocol.IDENTIFY, _ -> CompletableFuture.completedFuture(prober.encodeProcess()));
+    for (String name : egress.gateways()) {
+      attachments.add(new GatewayAttachment(name, context, this, dialer, server::acceptChannel));
+    }
+    if (attachments.isEmpty()) {
+      registerJoinHandler(
+          TransportProtocol.TUNNEL, request -> getGateway().handleTunnelRequest(request));
+      acceptor.addHandler(
+          TransportProtocol.ATTACH,
+          new Acceptor.ForStreams(
+              (sender, stream) -> getGateway().acceptAttachment(sender, stream)));
+    }
     addressBook.addChangeListener(
         () -> {
           acceptor.recordMemberChange();
@@ -67,9 +94,57 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
   /**
    * Blocks until it listens on {@code port}, or on a free port if that is 0, and returns the port.
+   * From then on it also accepts connections through its gateways.
    */
   public int bindPort(String host, int port) {
-    return server.bindPort(host, port);
+    int boundPort = server.bindPort(host, port);
+    for (GatewayAttachment attachment : attachments) {
+      executeTask(attachment::sendHeartbeat);
+    }
+    return boundPort;
+  }
+
+  /** Lists the gateways of this process that have answered its latest heartbeat. */
+  public List<String> listConnectedGateways() {
+    return attachments.stream()
+        .filter(GatewayAttachment::isAttached)
+        .map(GatewayAttachment::getGateway)
+        .toList();
+  }
+
+  public AddressProber getAddressProber() {
+    return prober;
+  }
+
+  boolean hasLink(String peer) {
+    return linksByName.containsKey(peer);
+  }
+
+  @Nullable Member findLocalMember() {
+    return server.findLocalMember();
+  }
+
+  /** Creates the gateway at its first use. Call it on the event loop. */
+  Gateway getGateway() {
+    if (gateway == null) {
+      gateway = new Gateway(context, dialer);
+    }
+    return gateway;
+  }
+
+  /** Sends an empty request on a connection of its own, which closes with the response. */
+  CompletableFuture<byte[]> sendOnNewConnection(
+      Member destination, MessageType type, Deadline deadline) {
+    AtomicBoolean isFinished = new AtomicBoolean();
+    PeerLink link =
+        new PeerLink(
+            destination.name(), () -> isFinished.get() ? null : destination, context, connector);
+    return startRequest(() -> link, type, Frame.NO_PAYLOAD, deadline)
+        .whenComplete(
+            (_, _) -> {
+              isFinished.set(true);
+              executeTask(link::closeConnection);
+            });
   }
 
   /** Returns the thread that owns the streams. */
@@ -100,7 +175,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
   /** Calls {@code listenerFactory} for each stream of {@code type} that a member opens. */
   public void registerStreamHandler(
       MessageType type, Function<MessageStream, MessageStream.Listener> listenerFactory) {
-    acceptor.addHandler(type, new Acceptor.ForStreams(listenerFactory));
+    acceptor.addHandler(
+        type, new Acceptor.ForStreams((_, stream) -> listenerFactory.apply(stream)));
   }
 
   @Override
@@ -195,6 +271,12 @@ public final class NettyTransport implements Transport, AutoCloseable {
             .submit(
                 () -> {
                   connector.refuseConnections();
+                  for (GatewayAttachment attachment : attachments) {
+                    attachment.stopHeartbeats();
+                  }
+                  if (gateway != null) {
+                    gateway.closeTunnels();
+                  }
                   server.closeChannels();
                   linksByName.values().forEach(PeerLink::closeConnection);
                   List.copyOf(unlistedLinks.values()).forEach(PeerLink::closeConnection);

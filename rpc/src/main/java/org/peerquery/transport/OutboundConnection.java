@@ -150,7 +150,11 @@ final class OutboundConnection extends Connection {
    * state to lose. The other end may only be overloaded, and a new handshake would add to its load.
    */
   void handleSilence(String cause) {
-    if (isEstablished && (!streamListeners.isEmpty() || context.replyBudget().isAdmitted(this))) {
+    if (isEstablished && link.getLastGateway() != null) {
+      // The gateway may be the silent one. After a reset, callers retry through another.
+      closeConnection(CloseReason.RESET, cause);
+    } else if (isEstablished
+        && (!streamListeners.isEmpty() || context.replyBudget().isAdmitted(this))) {
       closeConnection(CloseReason.SILENT, cause);
     } else {
       queuedFrames.removeIf(frame -> frame.kind() == Frame.Kind.STREAM_DATA);

@@ -32,6 +32,7 @@ final class PeerLink {
   private final Connector connector;
   private final OutageHistory outages = new OutageHistory();
   private @Nullable OutboundConnection connection;
+  private @Nullable String lastGateway;
   private boolean isKeptConnected;
   private boolean isProbeScheduled;
   private volatile @Nullable CloseReason suspicion;
@@ -54,6 +55,15 @@ final class PeerLink {
 
   OutageHistory getOutages() {
     return outages;
+  }
+
+  /** Returns the gateway of the latest connection, if another one could replace it. */
+  @Nullable String getLastGateway() {
+    return lastGateway;
+  }
+
+  void setLastGateway(@Nullable String gateway) {
+    lastGateway = gateway;
   }
 
   @Nullable Member findDestination() {

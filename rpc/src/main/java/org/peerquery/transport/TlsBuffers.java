@@ -1,7 +1,5 @@
 package org.peerquery.transport;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 
 /**
@@ -21,7 +19,6 @@ final class TlsBuffers {
   private static final int MAX_LOOP_BYTES = 256;
 
   final ByteBuffer inboundRecords = ByteBuffer.allocateDirect(2 * MAX_RECORD_BYTES);
-  final ByteBuf receiveBuffer = Unpooled.wrappedBuffer(inboundRecords);
   final ByteBuffer outboundRecords = ByteBuffer.allocateDirect(CAPACITY_BYTES);
   final ByteBuffer nativePlaintext = ByteBuffer.allocateDirect(CAPACITY_BYTES);
   private final byte[] inboundPlaintext = new byte[CAPACITY_BYTES];

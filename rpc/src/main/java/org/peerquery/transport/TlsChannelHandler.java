@@ -1,6 +1,8 @@
 package org.peerquery.transport;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -64,10 +66,24 @@ abstract class TlsChannelHandler extends ChannelInboundHandlerAdapter {
   /** Called once, in a task of its own, after an active channel has closed. */
   abstract void handleClose();
 
+  /** Starts the handshake on {@code newChannel}, which is connected. */
   final void attachEngine(Channel newChannel, SSLEngine engine) {
     channel = newChannel;
     engineSocket = new EngineTlsSocket(this, buffers, newChannel, engine);
     newChannel.pipeline().addLast(this);
+    // A deregistered channel fires no channelInactive.
+    newChannel.closeFuture().addListener(_ -> newChannel.eventLoop().execute(this::finishClose));
+    try {
+      startHandshake();
+    } catch (IOException | ChannelException e) {
+      reportFailure(e);
+    }
+  }
+
+  /** Gives up the channel before the first TLS record, and leaves it open. */
+  final void detachEngine() {
+    isOpen = false;
+    getChannel().pipeline().remove(this);
   }
 
   final Channel getChannel() {
@@ -149,8 +165,7 @@ abstract class TlsChannelHandler extends ChannelInboundHandlerAdapter {
     }
   }
 
-  @Override
-  public void channelActive(ChannelHandlerContext handlerContext) throws IOException {
+  private void startHandshake() throws IOException {
     isOpen = true;
     compresses =
         COMPRESSES_ON_LOOPBACK
@@ -160,17 +175,17 @@ abstract class TlsChannelHandler extends ChannelInboundHandlerAdapter {
       // No frame can overtake what the kernel holds, which is megabytes by default.
       epollChannel.config().setTcpNotSentLowAt(Frame.FRAGMENT_BYTES);
     }
-    // A deregistered channel fires no channelInactive.
-    getChannel()
-        .closeFuture()
-        .addListener(_ -> getChannel().eventLoop().execute(this::finishClose));
     getEngineSocket().startHandshake();
   }
 
   @Override
   public final void channelRead(ChannelHandlerContext handlerContext, Object message)
       throws IOException {
-    getEngineSocket().readRecords();
+    try {
+      getEngineSocket().readRecords((ByteBuf) message);
+    } finally {
+      ReferenceCountUtil.release(message);
+    }
   }
 
   @Override

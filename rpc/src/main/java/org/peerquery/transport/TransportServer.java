@@ -1,8 +1,11 @@
 package org.peerquery.transport;
 
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.SslContext;
@@ -10,7 +13,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
@@ -22,11 +27,13 @@ final class TransportServer {
 
   private final TransportContext context;
   private final Acceptor acceptor;
+  private final Supplier<Gateway> gateway;
   private final SslContext serverTlsContext;
   private final List<Channel> serverChannels = new CopyOnWriteArrayList<>();
   private volatile @Nullable Member localMember;
 
-  TransportServer(TransportContext context, Acceptor acceptor) {
+  TransportServer(TransportContext context, Acceptor acceptor, Supplier<Gateway> gateway) {
+    this.gateway = gateway;
     this.context = context;
     this.acceptor = acceptor;
     this.serverTlsContext = TlsContexts.createPeerServerContext(context.identity());
@@ -84,6 +91,14 @@ final class TransportServer {
     acceptor.listConnections().forEach(Connection::closeChannel);
   }
 
+  /** Serves the process at the other end of {@code channel}, whichever end has opened it. */
+  InboundConnection acceptChannel(Channel channel) {
+    InboundConnection accepted = new InboundConnection(context, acceptor);
+    accepted.attachChannel(channel, serverTlsContext);
+    acceptor.addConnection(accepted);
+    return accepted;
+  }
+
   private ServerBootstrap createServer() {
     return new ServerBootstrap()
         .group(context.eventLoop())
@@ -92,10 +107,36 @@ final class TransportServer {
             new ChannelInitializer<>() {
               @Override
               protected void initChannel(Channel channel) {
-                InboundConnection connection = new InboundConnection(context, acceptor);
-                connection.attachChannel(channel, serverTlsContext);
-                acceptor.addConnection(connection);
+                channel.pipeline().addFirst(new PreambleDetector(acceptChannel(channel)));
               }
             });
+  }
+
+  /** Tells by the first byte whether a connection starts with TLS, or belongs to a tunnel. */
+  private final class PreambleDetector extends ChannelInboundHandlerAdapter {
+    private final InboundConnection connection;
+
+    PreambleDetector(InboundConnection connection) {
+      this.connection = connection;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext handlerContext, Object message) {
+      ByteBuf bytes = (ByteBuf) message;
+      if (bytes.getByte(bytes.readerIndex()) == Preamble.REQUEST_MAGIC >> 24) {
+        var _ = Preamble.readTicket(connection.getChannel()).thenAccept(this::routeChannel);
+      }
+      handlerContext.pipeline().remove(this).fireChannelRead(bytes);
+    }
+
+    private void routeChannel(UUID ticket) {
+      if (ticket.equals(Preamble.NO_TICKET)) {
+        Preamble.acceptTicket(connection.getChannel(), ticket);
+      } else {
+        connection.detachEngine();
+        acceptor.removeConnection(connection);
+        gateway.get().redeemTicket(ticket, connection.getChannel());
+      }
+    }
   }
 }

@@ -16,8 +16,12 @@ public final class TestPeer implements AutoCloseable {
   private int port;
 
   public TestPeer(Identity identity, AddressBook addressBook) {
+    this(identity, addressBook, Egress.DIRECT);
+  }
+
+  public TestPeer(Identity identity, AddressBook addressBook, Egress egress) {
     this.identity = identity;
-    this.transport = new NettyTransport(identity, addressBook, eventLoops);
+    this.transport = new NettyTransport(identity, addressBook, egress, eventLoops);
   }
 
   /** Listens on {@code requestedPort}, or on a free port if that is 0. */

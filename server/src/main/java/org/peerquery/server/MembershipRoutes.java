@@ -68,14 +68,20 @@ final class MembershipRoutes {
   private static CompletableFuture<ApiResponse> invitePeer(Registry registry, ApiCall call) {
     JsonNode body = call.getBodyJson();
     JsonNode replaceKey = body.path("replace_key");
-    if (!body.path("name").isTextual() || !(replaceKey.isMissingNode() || replaceKey.isBoolean())) {
+    JsonNode gateways = body.path("gateways");
+    if (!body.path("name").isTextual()
+        || !(gateways.isMissingNode() || gateways.isArray())
+        || !(replaceKey.isMissingNode() || replaceKey.isBoolean())) {
       throw new PeerQueryException(
           ErrorCode.INVALID_REQUEST,
-          "the body needs the string 'name', and may have the boolean 'replace_key'");
+          "the body needs the string 'name', and may have the boolean 'replace_key' and the array 'gateways'");
     }
     return registry
         .invitePeer(
-            body.path("name").textValue(), replaceKey.booleanValue(), call.createChangeDeadline())
+            body.path("name").textValue(),
+            replaceKey.booleanValue(),
+            gateways.valueStream().map(JsonNode::asText).toList(),
+            call.createChangeDeadline())
         .thenApply(
             invitation ->
                 ApiResponse.ofFields(200, json -> json.writeStringField("invitation", invitation)));
@@ -117,8 +123,9 @@ final class MembershipRoutes {
               members,
               member -> {
                 json.writeStringField("name", member.name());
-                json.writeStringField("host", member.host());
-                json.writeNumberField("port", member.port());
+                json.writeStringField("host", member.address().host());
+                json.writeNumberField("port", member.address().port());
+                writeStrings(json, "gateways", member.address().gateways());
                 writeStrings(json, "roles", Role.listWireNames(member.roles()));
                 json.writeStringField("fingerprint", member.fingerprint());
               });

@@ -37,6 +37,7 @@ import org.peerquery.storage.scheduler.EvaluatorCounters;
 import org.peerquery.storage.snapshot.SnapshotStore;
 import org.peerquery.transport.EventLoops;
 import org.peerquery.transport.NettyTransport;
+import org.peerquery.transport.Reachability;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,6 +58,7 @@ public final class Peer implements AutoCloseable {
   private final PeerSettings settings;
   private final MemberDirectory members;
   private final RegistryNode registry;
+  private final AddressKeeper addressKeeper;
   private final RegistryPublisher publisher;
   private final Publisher snapshotPublisher;
   private final Routes routes = new Routes();
@@ -81,7 +83,10 @@ public final class Peer implements AutoCloseable {
       members = MemberDirectory.loadDirectory(state.path());
       EventLoopGroup eventLoops = addEventLoops(1);
       Identity identity = Identity.loadFile(state.getIdentityFile());
-      NettyTransport transport = addComponent(new NettyTransport(identity, members, eventLoops));
+      NettyTransport transport =
+          addComponent(new NettyTransport(identity, members, settings.getEgress(), eventLoops));
+      CompletableFuture<Reachability> addressProbe =
+          transport.getAddressProber().probeListedAddress();
       // The registry checks edits with rows that it reads through the dispatcher.
       CompletableFuture<RowSource> sampleRows = new CompletableFuture<>();
       registry =
@@ -92,7 +97,10 @@ public final class Peer implements AutoCloseable {
                   new LintGraphValidator(sampleRows::join, this::reportSuspects),
                   transport,
                   eventLoops));
+      addressKeeper = new AddressKeeper(settings.address(), registry, members, transport);
       LayoutSource layoutSource = awaitCatalog(catalogOpening);
+      // A copy of the state directory must not vote, publish or answer beside the original.
+      addressProbe.join().checkNotDuplicate();
       Catalog catalog = layoutSource.getCatalog();
       EvaluatorCounters evaluatorCounters = new EvaluatorCounters();
       LiveEvaluator evaluator =
@@ -132,7 +140,8 @@ public final class Peer implements AutoCloseable {
       sampleRows.complete(new DispatchedRows(settings.name(), dispatcher, registry));
       QueryRouter router =
           addComponent(QueryRouter.startRouter(transport, members, registry, dispatcher));
-      publisher = new RegistryPublisher(registry, settings, layoutSource, eventLoops.next());
+      publisher =
+          new RegistryPublisher(registry, settings, addressKeeper, layoutSource, eventLoops.next());
 
       HttpCounters httpCounters = new HttpCounters();
       HeapTrimmer.scheduleChecks(eventLoops, httpCounters);
@@ -140,6 +149,7 @@ public final class Peer implements AutoCloseable {
       GraphRoutes.addRoutes(
           routes, registry, removed -> hasLeft |= removed.equals(settings.name()));
       MembershipRoutes.addRoutes(routes, registry);
+      addressKeeper.addRoutes(routes);
       SnapshotRoutes.addRoutes(routes, registry);
       CheckRoutes.addRoutes(
           routes,
@@ -171,7 +181,7 @@ public final class Peer implements AutoCloseable {
       SslContext httpsContext = settings.usesHttps() ? state.loadHttpsContext(settings) : null;
 
       // From here on every query of the network waits for this peer, so slow steps come before.
-      transport.bindPort(PeerSettings.getListenHost(settings.host()), settings.listenPort());
+      transport.bindPort(settings.getTransportHost(), settings.listenPort());
       registry.startRoles();
       mirrors.startFollowing();
       catalog.addLayoutListener(layout -> publisher.publishChanges());
@@ -189,6 +199,7 @@ public final class Peer implements AutoCloseable {
               .getFirstPublication()
               .thenRun(
                   () -> {
+                    addressKeeper.startChecks();
                     snapshotPublisher.startPublishing(publisher::publishChanges);
                     prepareRouter(router, eventLoops);
                   });
@@ -199,14 +210,19 @@ public final class Peer implements AutoCloseable {
   }
 
   public PeerPhase getPhase() {
-    return hasLeft
-            || registry.isLockedOut()
-            || publisher.isRefused()
-            || members.findMember(settings.name()) == null
-        ? PeerPhase.NOT_MEMBER
-        : phase == PeerPhase.READY && snapshotPublisher.isSwitchingMode()
-            ? PeerPhase.PUBLISHING
-            : phase;
+    if (hasLeft
+        || registry.isLockedOut()
+        || publisher.isRefused()
+        || members.findMember(settings.name()) == null) {
+      return PeerPhase.NOT_MEMBER;
+    }
+    if (phase != PeerPhase.READY) {
+      return phase;
+    }
+    if (addressKeeper.isUnreachable()) {
+      return PeerPhase.UNREACHABLE;
+    }
+    return snapshotPublisher.isSwitchingMode() ? PeerPhase.PUBLISHING : PeerPhase.READY;
   }
 
   /** Finishes the active HTTP requests, then stops. Other peers treat that like a crash. */

@@ -10,6 +10,8 @@ public enum PeerPhase {
   /** The peer answers queries, and has not yet published its first snapshot. */
   PUBLISHING,
   READY,
+  /** Other members cannot connect to this process, so their answers lack its rows. */
+  UNREACHABLE,
   /** The other members refuse this peer, because it has left or was expelled. */
   NOT_MEMBER;
 

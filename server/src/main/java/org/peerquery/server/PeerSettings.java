@@ -9,21 +9,30 @@ import java.util.List;
 import java.util.Properties;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.NameCheck;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.transport.Address;
+import org.peerquery.transport.Egress;
+import org.peerquery.transport.HttpProxy;
 
 /**
  * The name and the addresses of one peer, as stored in {@code peer.properties}.
  *
- * @param host the DNS name or IP address under which other members reach the peer
- * @param port the port of the peer-to-peer transport
- * @param listenPort the local port of that transport, which differs from {@code port} behind a
- *     gateway or a proxy
+ * @param address where other members reach the peer
+ * @param listenPort the local port of the transport, which differs from that of {@code address}
+ *     behind port forwarding; 0 with gateways
  * @param httpHost the DNS name or IP address under which clients reach the HTTP API
+ * @param proxy carries all connections to other members
  */
 public record PeerSettings(
-    String name, String host, int port, int listenPort, String httpHost, int httpPort) {
+    String name,
+    Address address,
+    int listenPort,
+    String httpHost,
+    int httpPort,
+    @Nullable HttpProxy proxy) {
   public static final String LOOPBACK_HOST = "127.0.0.1";
   private static final String FORMAT_VERSION = "1";
   private static final int MAX_PORT = 65_535;
@@ -36,36 +45,39 @@ public record PeerSettings(
     if (!NameCheck.NAME_PATTERN.matcher(name).matches()) {
       throw createError("peer name '" + name + "' does not match " + NameCheck.NAME_PATTERN);
     }
-    for (String address : List.of(host, httpHost)) {
-      if (!isValidHost(address)) {
+    for (String host :
+        address.usesGateways() ? List.of(httpHost) : List.of(address.host(), httpHost)) {
+      if (!isValidHost(host)) {
         throw createError(
-            "host '" + address + "' is not a DNS name or IP address that others can connect to");
+            "host '" + host + "' is not a DNS name or IP address that others can connect to");
       }
     }
-    if (Math.min(port, httpPort) < 1 || Math.max(port, httpPort) > MAX_PORT || port == httpPort) {
-      throw createError(
-          "port "
-              + port
-              + " and http_port "
-              + httpPort
-              + " must differ and lie between 1 and "
-              + MAX_PORT);
-    }
-    if (listenPort < 1 || listenPort > MAX_PORT || listenPort == httpPort) {
-      throw createError(
-          "listen_port "
-              + listenPort
-              + " must differ from http_port and lie between 1 and "
-              + MAX_PORT);
+    if (address.usesGateways()) {
+      checkGateways(name, address.gateways());
+      if (httpPort < 1 || httpPort > MAX_PORT) {
+        throw createError("http_port " + httpPort + " must lie between 1 and " + MAX_PORT);
+      }
+    } else {
+      checkPorts("port", address.port(), httpPort);
+      checkPorts("listen_port", listenPort, httpPort);
     }
   }
 
   public PeerSettings(String name, String host, int port, String httpHost, int httpPort) {
-    this(name, host, port, port, httpHost, httpPort);
+    this(name, new Address(host, port), port, httpHost, httpPort, null);
   }
 
   public PeerSettings withListenPort(int otherPort) {
-    return new PeerSettings(name, host, port, otherPort, httpHost, httpPort);
+    return new PeerSettings(name, address, otherPort, httpHost, httpPort, proxy);
+  }
+
+  public Egress getEgress() {
+    return new Egress(address.gateways(), proxy);
+  }
+
+  /** Returns the address that the transport binds. With gateways, only the peer itself connects. */
+  public String getTransportHost() {
+    return address.usesGateways() ? LOOPBACK_HOST : getListenHost(address.host());
   }
 
   public static boolean isValidHost(String host) {
@@ -94,9 +106,13 @@ public record PeerSettings(
   }
 
   String formatProperties() {
-    return "format_version=%s\nname=%s\nhost=%s\nport=%s\nhttp_host=%s\nhttp_port=%s\n"
-            .formatted(FORMAT_VERSION, name, host, port, httpHost, httpPort)
-        + (listenPort == port ? "" : "listen_port=" + listenPort + "\n");
+    return "format_version=%s\nname=%s\n".formatted(FORMAT_VERSION, name)
+        + (address.usesGateways()
+            ? "gateways=" + String.join(",", address.gateways()) + "\n"
+            : "host=%s\nport=%s\n".formatted(address.host(), address.port()))
+        + "http_host=%s\nhttp_port=%s\n".formatted(httpHost, httpPort)
+        + (listenPort == address.port() ? "" : "listen_port=" + listenPort + "\n")
+        + (proxy == null ? "" : "proxy=" + proxy.url().toASCIIString() + "\n");
   }
 
   static PeerSettings readFile(Path file) throws IOException {
@@ -110,18 +126,44 @@ public record PeerSettings(
                 + FORMAT_VERSION
                 + ", in ASCII without a byte order mark");
       }
+      String gateways = getValue.apply("gateways");
+      Address address =
+          gateways.isEmpty()
+              ? new Address(getValue.apply("host"), Integer.parseInt(getValue.apply("port")))
+              : Address.ofGateways(List.of(gateways.split("[,\\s]+")));
+      String proxy = getValue.apply("proxy");
       return new PeerSettings(
           getValue.apply("name"),
-          getValue.apply("host"),
-          Integer.parseInt(getValue.apply("port")),
-          Integer.parseInt(
-              getValue.apply(properties.containsKey("listen_port") ? "listen_port" : "port")),
+          address,
+          properties.containsKey("listen_port") && !address.usesGateways()
+              ? Integer.parseInt(getValue.apply("listen_port"))
+              : address.port(),
           getValue.apply("http_host"),
-          Integer.parseInt(getValue.apply("http_port")));
+          Integer.parseInt(getValue.apply("http_port")),
+          proxy.isEmpty() ? null : HttpProxy.parseUrl(proxy));
     } catch (NumberFormatException exception) {
       throw createError(file + ": listen_port, port and http_port must be integers");
     } catch (PeerQueryException | IllegalArgumentException exception) {
       throw createError(file + ": " + exception.getMessage());
+    }
+  }
+
+  private static void checkPorts(String key, int port, int httpPort) {
+    if (Math.min(port, httpPort) < 1 || Math.max(port, httpPort) > MAX_PORT || port == httpPort) {
+      throw createError(
+          "%s %s and http_port %s must differ and lie between 1 and %s"
+              .formatted(key, port, httpPort, MAX_PORT));
+    }
+  }
+
+  private static void checkGateways(String name, List<String> gateways) {
+    if (gateways.size() > Address.MAX_GATEWAY_COUNT
+        || gateways.contains(name)
+        || gateways.stream().distinct().filter(NameCheck.NAME_PATTERN.asMatchPredicate()).count()
+            < gateways.size()) {
+      throw createError(
+          "gateways '%s' must be up to %s distinct names of other members, in lower case"
+              .formatted(String.join(",", gateways), Address.MAX_GATEWAY_COUNT));
     }
   }
 

@@ -35,6 +35,7 @@ final class RegistryPublisher {
 
   private final Registry registry;
   private final PeerSettings settings;
+  private final AddressKeeper addressKeeper;
   private final LayoutSource source;
   private final ScheduledExecutorService executor;
   private final CompletableFuture<Boolean> firstPublication = new CompletableFuture<>();
@@ -47,10 +48,12 @@ final class RegistryPublisher {
   RegistryPublisher(
       Registry registry,
       PeerSettings settings,
+      AddressKeeper addressKeeper,
       LayoutSource source,
       ScheduledExecutorService executor) {
     this.registry = registry;
     this.settings = settings;
+    this.addressKeeper = addressKeeper;
     this.source = source;
     this.executor = executor;
   }
@@ -91,8 +94,8 @@ final class RegistryPublisher {
   private void sendChanges() {
     Deadline deadline = Deadline.afterMillis(CHANGE_TIMEOUT_MILLIS);
     var _ =
-        registry
-            .publishAddress(settings.host(), settings.port(), deadline)
+        addressKeeper
+            .publishAddress(CHANGE_TIMEOUT_MILLIS)
             .thenCompose(change -> publishOffer(change, deadline))
             .thenCompose(
                 change ->

@@ -172,7 +172,12 @@ final class QueryRouterTest {
     startCoordinators().forEach(Node::stopNode);
     for (int index = 0; index < 64; index++) {
       addressBook.putMember(
-          new Member("member" + index, asker.member.host(), asker.member.port(), Set.of(), ""));
+          new Member(
+              "member" + index,
+              asker.member.address().host(),
+              asker.member.address().port(),
+              Set.of(),
+              ""));
     }
     assertFailure(submitBody(BODY), ErrorCode.UNAVAILABLE);
     Node replacement = startNode("kassel");
@@ -395,8 +400,8 @@ final class QueryRouterTest {
       addressBook.putMember(
           new Member(
               member.name(),
-              member.host(),
-              member.port(),
+              member.address().host(),
+              member.address().port(),
               Set.of(Role.COORDINATOR),
               member.fingerprint()));
     }

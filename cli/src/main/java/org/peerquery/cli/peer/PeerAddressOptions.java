@@ -1,8 +1,14 @@
 package org.peerquery.cli.peer;
 
 import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.PeerQueryException;
 import org.peerquery.server.PeerSettings;
 import org.peerquery.server.StateDirectory;
+import org.peerquery.transport.Address;
+import org.peerquery.transport.HttpProxy;
 import picocli.CommandLine.Option;
 
 /** The mixin of the commands that create a peer's state directory. */
@@ -16,10 +22,10 @@ final class PeerAddressOptions {
 
   @Option(
       names = "--host",
-      required = true,
       paramLabel = "HOST",
-      description = "The DNS name or IP address under which other members reach this peer.")
-  String host = "";
+      description =
+          "The DNS name or IP address under which other members reach this peer. Required without --gateway.")
+  @Nullable String host;
 
   @Option(
       names = "--port",
@@ -40,11 +46,31 @@ final class PeerAddressOptions {
       description = "The port of the HTTP API. Default: ${DEFAULT-VALUE}.")
   int httpPort = 7400;
 
+  @Option(
+      names = "--proxy",
+      paramLabel = "URL",
+      defaultValue = "${env:PEERQUERY_PROXY}",
+      description =
+          "The HTTP proxy for all connections to other members, as http://[USER:PASSWORD@]HOST:PORT. Default: PEERQUERY_PROXY.")
+  @Nullable String proxyUrl;
+
   StateDirectory getState() {
     return new StateDirectory(stateDirectory);
   }
 
-  PeerSettings createSettings(String name) {
-    return new PeerSettings(name, host, port, httpHost, httpPort);
+  PeerSettings createSettings(String name, List<String> gateways) {
+    if ((host == null) == gateways.isEmpty()) {
+      throw new PeerQueryException(
+          ErrorCode.INVALID_CONFIGURATION,
+          "pass either --host, or --gateway to join without an inbound port");
+    }
+    Address address = host == null ? Address.ofGateways(gateways) : new Address(host, port);
+    return new PeerSettings(
+        name,
+        address,
+        address.port(),
+        httpHost,
+        httpPort,
+        proxyUrl == null || proxyUrl.isEmpty() ? null : HttpProxy.parseUrl(proxyUrl));
   }
 }

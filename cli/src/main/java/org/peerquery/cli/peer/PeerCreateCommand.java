@@ -38,11 +38,15 @@ final class PeerCreateCommand extends ReportingCommand {
           state.path()
               + " already belongs to a network; start it with 'peer run', or pass a new --state directory");
     }
-    PeerSettings settings = address.createSettings(name);
+    PeerSettings settings = address.createSettings(name, List.of());
     Identity identity = state.initializeFiles(settings);
     Member founder =
         new Member(
-            name, settings.host(), settings.port(), Set.of(Role.VOTER), identity.getFingerprint());
+            name,
+            settings.address().host(),
+            settings.address().port(),
+            Set.of(Role.VOTER),
+            identity.getFingerprint());
     NetworkBootstrap.createNetwork(new LintGraphValidator(), List.of(founder), Map.of(), Map.of())
         .writeState(name, state.path());
     getOut()

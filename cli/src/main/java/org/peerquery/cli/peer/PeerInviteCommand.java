@@ -1,6 +1,8 @@
 package org.peerquery.cli.peer;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.peerquery.cli.ClientCommand;
 import org.peerquery.cli.Main;
@@ -23,12 +25,22 @@ final class PeerInviteCommand extends ClientCommand {
           "Invites an existing member whose key is lost or has leaked. Needs a voter's URL and admin token.")
   boolean replacesKey;
 
+  @Option(
+      names = "--gateway",
+      split = ",",
+      paramLabel = "MEMBER",
+      description =
+          "Adds the addresses of members that 'peer join --gateway' will name. Those of the voters are always included.")
+  List<String> gateways = new ArrayList<>();
+
   @Override
   protected int callPeer(PeerClient client) throws IOException {
     getOut()
         .println(
             client
-                .postJson("/v1/invitations", Map.of("name", name, "replace_key", replacesKey))
+                .postJson(
+                    "/v1/invitations",
+                    Map.of("name", name, "replace_key", replacesKey, "gateways", gateways))
                 .path("invitation")
                 .asText());
     return Main.EXIT_SUCCESS;

@@ -5,14 +5,25 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import org.peerquery.cli.Main;
 import org.peerquery.cli.ReportingCommand;
+import org.peerquery.cli.TextTable;
+import org.peerquery.model.PeerQueryException;
+import org.peerquery.registry.node.MemberDirectory;
 import org.peerquery.registry.node.NetworkJoiner;
+import org.peerquery.registry.node.TemporaryTransport;
 import org.peerquery.registry.protocol.Invitation;
+import org.peerquery.security.Identity;
 import org.peerquery.server.PeerSettings;
 import org.peerquery.server.StateDirectory;
+import org.peerquery.transport.Member;
+import org.peerquery.transport.Reachability;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -28,6 +39,14 @@ final class PeerJoinCommand extends ReportingCommand {
           "The output of 'peer invite', a file that holds it, or - to read it from standard input.")
   String invitation = "";
 
+  @Option(
+      names = "--gateway",
+      split = ",",
+      paramLabel = "MEMBER",
+      description =
+          "Instead of --host: the only members that this peer connects to. They carry all its connections, so it needs no inbound port. Name two or more.")
+  List<String> gateways = new ArrayList<>();
+
   @Mixin PeerAddressOptions address = new PeerAddressOptions();
 
   @Override
@@ -35,12 +54,13 @@ final class PeerJoinCommand extends ReportingCommand {
     String text = readInvitation();
     String name = Invitation.parseInvitation(text).peer();
     StateDirectory state = address.getState();
-    PeerSettings settings = address.createSettings(name);
+    PeerSettings settings = address.createSettings(name, gateways);
     NetworkJoiner.checkSameNetwork(text, state.path());
+    checkNotRunningElsewhere(state, settings);
     state.initializeFiles(settings);
     long version =
         NetworkJoiner.joinWithKeyFile(
-            text, state.getIdentityFile(), settings.host(), settings.port(), state.path());
+            text, state.getIdentityFile(), settings.address(), settings.proxy(), state.path());
     getOut()
         .println(
             "joined as "
@@ -50,7 +70,62 @@ final class PeerJoinCommand extends ReportingCommand {
                 + "; start the peer with 'peerquery peer run --state "
                 + address.stateDirectory
                 + " --config peer.yaml'");
+    if (!settings.address().usesGateways()) {
+      testInboundPort(state, settings);
+    }
     return Main.EXIT_SUCCESS;
+  }
+
+  /** A repeated join saves a new address, which must not replace that of a running peer. */
+  private static void checkNotRunningElsewhere(StateDirectory state, PeerSettings settings)
+      throws IOException {
+    MemberDirectory members;
+    try {
+      members = MemberDirectory.loadDirectory(state.path());
+    } catch (PeerQueryException missingOrDamagedFile) {
+      return;
+    }
+    Member saved = members.findMember(settings.name());
+    if (saved != null
+        && !saved.address().equals(settings.address())
+        && Files.exists(state.getIdentityFile())) {
+      TemporaryTransport.runAction(
+              Identity.loadFile(state.getIdentityFile()),
+              members,
+              settings.getEgress(),
+              transport -> transport.getAddressProber().probeAddress(saved).join())
+          .checkNotDuplicate();
+    }
+  }
+
+  /** Listens in place of the peer, and has a member connect. */
+  private void testInboundPort(StateDirectory state, PeerSettings settings) throws IOException {
+    MemberDirectory members = MemberDirectory.loadDirectory(state.path());
+    Reachability result =
+        TemporaryTransport.runAction(
+            Identity.loadFile(state.getIdentityFile()),
+            members,
+            settings.getEgress(),
+            transport -> {
+              try {
+                transport.bindPort(settings.getTransportHost(), settings.listenPort());
+              } catch (PeerQueryException e) {
+                return new Reachability(Reachability.State.UNKNOWN, String.valueOf(e.getMessage()));
+              }
+              return transport
+                  .getAddressProber()
+                  .requestProbe(Objects.requireNonNull(members.findMember(settings.name())))
+                  .join();
+            });
+    if (result.state() != Reachability.State.REACHABLE) {
+      getErr()
+          .println(
+              "warning: "
+                  + (result.hasProblem()
+                      ? "this peer is unreachable: "
+                      : "the inbound port was not tested: ")
+                  + TextTable.escapeControls(result.problem()));
+    }
   }
 
   private String readInvitation() throws IOException {

@@ -17,11 +17,14 @@ final class PeerListCommand extends ClientCommand {
     JsonNode directory = client.getJson("/v1/members");
     TextTable table = new TextTable(List.of("name", "host", "port", "roles"));
     for (JsonNode member : directory.path("members")) {
+      List<String> gateways = AnswerPrinter.listTexts(member.path("gateways"));
       table.addRow(
           List.of(
               member.path("name").asText(),
-              member.path("host").asText(),
-              member.path("port").asText(),
+              gateways.isEmpty()
+                  ? member.path("host").asText()
+                  : "via " + String.join(", ", gateways),
+              gateways.isEmpty() ? member.path("port").asText() : "",
               String.join(", ", AnswerPrinter.listTexts(member.path("roles")))));
     }
     table.printTo(getOut());

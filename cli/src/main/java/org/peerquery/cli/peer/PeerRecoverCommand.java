@@ -52,6 +52,7 @@ final class PeerRecoverCommand extends ReportingCommand {
                     + " is the only voter as of version "
                     + NetworkRecovery.recoverNetwork(
                         Identity.loadFile(state.getIdentityFile()),
+                        state.readSettings().getEgress(),
                         state.path(),
                         !skipsFence,
                         Deadline.afterMillis(FENCE_TIMEOUT_MILLIS))

@@ -1,10 +1,12 @@
 package org.peerquery.cli.peer;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.cli.ClientCommand;
 import org.peerquery.cli.Main;
+import org.peerquery.cli.query.AnswerPrinter;
 import org.peerquery.client.PeerClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -35,22 +37,15 @@ final class PeerRemoveCommand extends ClientCommand {
 
   @Override
   protected int callPeer(PeerClient client) throws IOException {
-    getOut()
-        .println(
-            "removed "
-                + name
-                + " in version "
-                + client
-                    .requestJson(
-                        "DELETE",
-                        "/v1/peers/"
-                            + PeerClient.encodeSegment(name)
-                            + (mappings == null
-                                ? ""
-                                : "?mappings=" + mappings.name().toLowerCase(Locale.ROOT)),
-                        "")
-                    .path("version")
-                    .asText());
+    JsonNode change =
+        client.requestJson(
+            "DELETE",
+            "/v1/peers/"
+                + PeerClient.encodeSegment(name)
+                + (mappings == null ? "" : "?mappings=" + mappings.name().toLowerCase(Locale.ROOT)),
+            "");
+    AnswerPrinter.printWarnings(change, getErr());
+    getOut().println("removed " + name + " in version " + change.path("version").asText());
     return Main.EXIT_SUCCESS;
   }
 }

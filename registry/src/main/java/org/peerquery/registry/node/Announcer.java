@@ -9,10 +9,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.proto.RegistryProto;
 import org.peerquery.registry.protocol.Protocol;
 import org.peerquery.registry.protocol.Tasks;
+import org.peerquery.transport.Address;
 import org.peerquery.transport.Member;
 import org.peerquery.transport.Message;
 import org.peerquery.transport.Role;
@@ -47,22 +49,35 @@ final class Announcer implements AutoCloseable {
   }
 
   /**
-   * Starts to announce this process's address, if that is necessary. Only the first call counts.
+   * Starts to announce this process's address, if that is necessary. Only the first call counts. It
+   * stops if the directory lists another address than {@code replaced}, since a process with the
+   * same key may run there.
    */
-  void startAnnouncing(String host, int port) {
+  void startAnnouncing(Address address, @Nullable Address replaced) {
     if (hasStarted.compareAndSet(false, true)) {
       if (directory.listVoterNames().equals(List.of(transport.getLocalName()))) {
         directory.listMembers().forEach(member -> uninformedMembers.add(member.name()));
       }
-      sendRound(host, port);
+      sendRound(address, replaced);
     }
   }
 
   /** Replies with the addresses that others have announced, since two moved members share none. */
   CompletableFuture<byte[]> handleAnnouncement(Message message) {
     var announcement = parseMessage(RegistryProto.Announcement.parser(), message.payload());
-    directory.overrideAddress(
-        message.sender(), announcement.getHost(), announcement.getPort(), true);
+    Member saved = directory.findSavedMember(message.sender());
+    boolean isOutdated =
+        saved != null
+            && announcement.hasReplaced()
+            && announcement.getDirectoryVersion() < directory.getVersion()
+            && !Member.fromProto(announcement.getReplaced()).address().equals(saved.address());
+    if (!isOutdated) {
+      directory.overrideAddress(
+          message.sender(),
+          new Address(
+              announcement.getHost(), announcement.getPort(), announcement.getGatewaysList()),
+          true);
+    }
     CompletableFuture<?> fetch =
         directory.hasRole(message.sender(), Role.VOTER)
             ? follower.fetchVersion(message.sender(), announcement.getDirectoryVersion())
@@ -81,12 +96,17 @@ final class Announcer implements AutoCloseable {
     closed = true;
   }
 
-  private void sendRound(String host, int port) {
+  private void sendRound(Address address, @Nullable Address replaced) {
+    long version = directory.getVersion();
     Member saved = directory.findSavedMember(transport.getLocalName());
     if (saved == null || closed) {
       return;
     }
-    if (!saved.host().equals(host) || saved.port() != port) {
+    if (!saved.address().equals(address)) {
+      if (replaced != null && !saved.address().equals(replaced)) {
+        hasStarted.set(false);
+        return;
+      }
       (saved.hasRole(Role.VOTER) ? directory.listMembers() : directory.getDirectory().listVoters())
           .forEach(member -> uninformedMembers.add(member.name()));
     }
@@ -94,13 +114,15 @@ final class Announcer implements AutoCloseable {
     if (!uninformedMembers.isEmpty()) {
       var announcement =
           RegistryProto.Announcement.newBuilder()
-              .setHost(host)
-              .setPort(port)
-              .setDirectoryVersion(directory.getVersion())
+              .setHost(address.host())
+              .setPort(address.port())
+              .addAllGateways(address.gateways())
+              .setReplaced(saved.toProto())
+              .setDirectoryVersion(version)
               .build();
       uninformedMembers.forEach(member -> sendAnnouncement(member, announcement));
       Tasks.scheduleUnlessDone(
-          new CompletableFuture<>(), timer, INTERVAL_MILLIS, () -> sendRound(host, port));
+          new CompletableFuture<>(), timer, INTERVAL_MILLIS, () -> sendRound(address, replaced));
     }
   }
 
@@ -118,7 +140,7 @@ final class Announcer implements AutoCloseable {
                   for (Member moved : convertAll(reply.getMovedMembersList(), Member::fromProto)) {
                     if (directory.hasRole(moved.name(), Role.VOTER)
                         && !moved.name().equals(transport.getLocalName())) {
-                      directory.overrideAddress(moved.name(), moved.host(), moved.port(), false);
+                      directory.overrideAddress(moved.name(), moved.address(), false);
                     }
                   }
                   if (reply.getDirectoryVersion() >= announcement.getDirectoryVersion()

@@ -1,8 +1,10 @@
 package org.peerquery.registry.node;
 
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.registry.RemovalMode;
@@ -12,6 +14,7 @@ import org.peerquery.registry.protocol.ChangeCommand;
 import org.peerquery.registry.protocol.Invitation;
 import org.peerquery.registry.protocol.Tasks;
 import org.peerquery.security.Secrets;
+import org.peerquery.transport.Address;
 import org.peerquery.transport.Member;
 import org.peerquery.transport.Role;
 import org.slf4j.Logger;
@@ -36,11 +39,32 @@ final class MemberChanges {
   }
 
   /** The secret is generated here, and only its digest goes to the leader. */
-  String invitePeer(String name, boolean replacesKey, Deadline deadline) {
+  String invitePeer(String name, boolean replacesKey, List<String> gateways, Deadline deadline) {
+    if (!gateways.isEmpty()) {
+      Tasks.awaitResultOrNull(directory.refreshMembers());
+    }
+    for (String gateway : gateways) {
+      Member member = directory.findMember(gateway);
+      if (member == null || member.address().usesGateways()) {
+        throw Address.createGatewayError(gateway);
+      }
+    }
     String secret = Secrets.generateToken();
     sender.sendChange(
         new ChangeCommand.Invite(name, Invitation.computeDigest(secret), replacesKey), deadline);
-    return new Invitation(name, secret, directory.getDirectory().listVoters()).formatInvitation();
+    return new Invitation(name, secret, listContacts(gateways)).formatInvitation();
+  }
+
+  /** Lists the voters, their gateways and {@code gateways}. */
+  private List<Member> listContacts(List<String> gateways) {
+    Set<String> names = new HashSet<>(gateways);
+    directory
+        .getDirectory()
+        .listVoters()
+        .forEach(voter -> names.addAll(voter.address().gateways()));
+    return directory.listMembers().stream()
+        .filter(member -> member.hasRole(Role.VOTER) || names.contains(member.name()))
+        .toList();
   }
 
   SavedChange removePeer(String name, RemovalMode mode, Deadline deadline) {
@@ -79,6 +103,7 @@ final class MemberChanges {
             .sorted(
                 Comparator.comparing((Member member) -> !member.isEligible(Role.VOTER))
                     .thenComparing(member -> !member.offer().roles().contains(Role.VOTER))
+                    .thenComparing(member -> member.address().usesGateways())
                     .thenComparing(member -> !member.hasRole(Role.COORDINATOR)))
             .limit(MAX_CANDIDATE_COUNT)
             .toList();

@@ -19,6 +19,7 @@ import org.peerquery.registry.state.Directory;
 import org.peerquery.registry.state.DurableFiles;
 import org.peerquery.registry.state.RecordFile;
 import org.peerquery.registry.upgrade.Version1Files;
+import org.peerquery.transport.Address;
 import org.peerquery.transport.AddressBook;
 import org.peerquery.transport.Member;
 import org.peerquery.transport.Role;
@@ -119,7 +120,8 @@ public final class MemberDirectory implements AddressBook {
     return refresher.get();
   }
 
-  @Nullable Member findSavedMember(String name) {
+  /** Returns the entry that the voters have saved, whatever address the member has announced. */
+  public @Nullable Member findSavedMember(String name) {
     return index.membersByName.get(name);
   }
 
@@ -134,13 +136,13 @@ public final class MemberDirectory implements AddressBook {
   /**
    * Makes the transport reach {@code name} at another address. It still requires the pinned key.
    */
-  void overrideAddress(String name, String host, int port, boolean isFirstHand) {
+  void overrideAddress(String name, Address address, boolean isFirstHand) {
     Member saved = findSavedMember(name);
     AddressOverride earlier = findOverride(name);
     if (saved == null || (earlier != null && earlier.isFirstHand && !isFirstHand)) {
       return;
     }
-    Member moved = saved.replaceAddress(host, port);
+    Member moved = saved.replaceAddress(address);
     boolean changesAddress = !moved.equals(findMember(name));
     if (moved.equals(saved)) {
       overrides.remove(name);

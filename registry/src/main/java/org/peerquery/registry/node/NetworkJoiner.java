@@ -1,14 +1,14 @@
 package org.peerquery.registry.node;
 
-import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
@@ -17,9 +17,10 @@ import org.peerquery.registry.protocol.ChangeReply;
 import org.peerquery.registry.protocol.Invitation;
 import org.peerquery.registry.state.Directory;
 import org.peerquery.security.Identity;
-import org.peerquery.transport.EventLoops;
+import org.peerquery.transport.Address;
+import org.peerquery.transport.Egress;
+import org.peerquery.transport.HttpProxy;
 import org.peerquery.transport.Member;
-import org.peerquery.transport.NettyTransport;
 
 /** Joins a network with an invitation, before the peer's first start. */
 public final class NetworkJoiner {
@@ -31,28 +32,44 @@ public final class NetworkJoiner {
    * Blocks until the join is saved and {@code stateDirectory} holds the member directory. Repeating
    * the call with the same {@code identity} is harmless.
    *
-   * @param host with {@code port}, the address at which other members reach this peer's transport
+   * @param address where other members reach this peer's transport
    * @return the version of the join
    */
   public static long joinNetwork(
-      String invitationText, Identity identity, String host, int port, Path stateDirectory)
+      String invitationText,
+      Identity identity,
+      Address address,
+      @Nullable HttpProxy proxy,
+      Path stateDirectory)
       throws IOException {
     Invitation invitation = Invitation.parseInvitation(invitationText);
-    MemberDirectory voters =
-        new MemberDirectory(stateDirectory, new Directory(0, invitation.voters()));
+    MemberDirectory contacts =
+        new MemberDirectory(stateDirectory, new Directory(0, invitation.members()));
     checkSameNetwork(invitationText, stateDirectory);
-    EventLoopGroup eventLoops = EventLoops.createGroup(1);
-    try (NettyTransport transport = new NettyTransport(identity, voters, eventLoops)) {
-      ChangeReply.Saved saved =
-          new ChangeSender(transport, voters, _ -> CompletableFuture.completedFuture(true))
-              .sendChange(
-                  new ChangeCommand.Join(invitation.secret(), host, port),
-                  Deadline.afterMillis(TIMEOUT_MILLIS));
-      MemberDirectory.saveDirectory(stateDirectory, Objects.requireNonNull(saved.directory()));
-      return saved.change().version();
-    } finally {
-      var _ = eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    List<String> gateways =
+        address.gateways().stream().filter(name -> contacts.findMember(name) != null).toList();
+    if (address.usesGateways() && gateways.isEmpty()) {
+      throw new PeerQueryException(
+          ErrorCode.INVALID_REQUEST,
+          "the invitation has no address of %s; add one of %s to --gateway, or ask for an invitation from 'peerquery peer invite %s --gateway %s'"
+              .formatted(
+                  address,
+                  String.join(", ", invitation.members().stream().map(Member::name).toList()),
+                  invitation.peer(),
+                  String.join(",", address.gateways())));
     }
+    ChangeReply.Saved saved =
+        TemporaryTransport.runAction(
+            identity,
+            contacts,
+            new Egress(gateways, proxy),
+            transport ->
+                new ChangeSender(transport, contacts, _ -> CompletableFuture.completedFuture(true))
+                    .sendChange(
+                        new ChangeCommand.Join(invitation.secret(), address),
+                        Deadline.afterMillis(TIMEOUT_MILLIS)));
+    MemberDirectory.saveDirectory(stateDirectory, Objects.requireNonNull(saved.directory()));
+    return saved.change().version();
   }
 
   /**
@@ -60,12 +77,16 @@ public final class NetworkJoiner {
    * new key is durable before the voters pin it, so repeating an interrupted call completes it.
    */
   public static long joinWithKeyFile(
-      String invitationText, Path keyFile, String host, int port, Path stateDirectory)
+      String invitationText,
+      Path keyFile,
+      Address address,
+      @Nullable HttpProxy proxy,
+      Path stateDirectory)
       throws IOException {
     Identity identity = Identity.loadFile(keyFile);
     Path newKeyFile = keyFile.resolveSibling(keyFile.getFileName() + ".new");
     try {
-      return joinNetwork(invitationText, identity, host, port, stateDirectory);
+      return joinNetwork(invitationText, identity, address, proxy, stateDirectory);
     } catch (PeerQueryException e) {
       boolean mayBeReplaced = e.getCode() == ErrorCode.FORBIDDEN && Files.exists(newKeyFile);
       if (e.getCode() != ErrorCode.PRECONDITION_FAILED && !mayBeReplaced) {
@@ -73,7 +94,7 @@ public final class NetworkJoiner {
       }
     }
     Identity newIdentity = Identity.loadOrGenerate(newKeyFile, identity.getName());
-    long version = joinNetwork(invitationText, newIdentity, host, port, stateDirectory);
+    long version = joinNetwork(invitationText, newIdentity, address, proxy, stateDirectory);
     newIdentity.saveFile(keyFile);
     Files.delete(newKeyFile);
     return version;
@@ -94,7 +115,8 @@ public final class NetworkJoiner {
     } catch (PeerQueryException missingOrDamagedFile) {
       return;
     }
-    if (invitation.voters().stream().noneMatch(voter -> knownKeys.contains(voter.fingerprint()))) {
+    if (invitation.members().stream()
+        .noneMatch(member -> knownKeys.contains(member.fingerprint()))) {
       throw new PeerQueryException(
           ErrorCode.INVALID_CONFIGURATION,
           stateDirectory + " belongs to another network; join with a new state directory");

@@ -1,11 +1,9 @@
 package org.peerquery.registry.node;
 
-import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
@@ -16,9 +14,8 @@ import org.peerquery.registry.voter.InitialLog;
 import org.peerquery.registry.witness.Fence;
 import org.peerquery.registry.witness.MarkStore;
 import org.peerquery.security.Identity;
-import org.peerquery.transport.EventLoops;
+import org.peerquery.transport.Egress;
 import org.peerquery.transport.Member;
-import org.peerquery.transport.NettyTransport;
 import org.peerquery.transport.Transport;
 
 /**
@@ -39,26 +36,27 @@ public final class NetworkRecovery {
    * @return the version from which the network continues
    */
   public static long recoverNetwork(
-      Identity voter, Path stateDirectory, boolean requiresFence, Deadline deadline)
+      Identity voter, Egress egress, Path stateDirectory, boolean requiresFence, Deadline deadline)
       throws IOException {
     InitialLog log = InitialLog.createForSoleVoter(stateDirectory, voter.getName());
     Directory directory = log.getState().getDirectory();
     Fence fence = new Fence(InitialLog.listVoters(stateDirectory));
     fence.addReply(voter.getName(), MarkStore.encodeFenceReply(stateDirectory));
-    EventLoopGroup eventLoops = EventLoops.createGroup(1);
-    try (NettyTransport transport =
-        new NettyTransport(voter, new MemberDirectory(stateDirectory, directory), eventLoops)) {
-      informMembers(transport, directory, fence);
-      while (requiresFence && !fence.listAwaitedMembers().isEmpty()) {
-        if (deadline.isExpired()) {
-          throw createFenceError(fence.listAwaitedMembers());
-        }
-        Tasks.sleepMillis(RETRY_MILLIS);
-        informMembers(transport, directory, fence);
-      }
-    } finally {
-      var _ = eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
-    }
+    TemporaryTransport.runAction(
+        voter,
+        new MemberDirectory(stateDirectory, directory),
+        egress,
+        transport -> {
+          informMembers(transport, directory, fence);
+          while (requiresFence && !fence.listAwaitedMembers().isEmpty()) {
+            if (deadline.isExpired()) {
+              throw createFenceError(fence.listAwaitedMembers());
+            }
+            Tasks.sleepMillis(RETRY_MILLIS);
+            informMembers(transport, directory, fence);
+          }
+          return true;
+        });
     InitialLog.backUpLog(stateDirectory);
     log.writeLog(stateDirectory);
     MemberDirectory.saveDirectory(stateDirectory, directory);

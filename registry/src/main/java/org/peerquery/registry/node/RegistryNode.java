@@ -36,6 +36,7 @@ import org.peerquery.registry.protocol.Tasks;
 import org.peerquery.registry.state.RegistryState;
 import org.peerquery.registry.witness.MarkStore;
 import org.peerquery.security.Identity;
+import org.peerquery.transport.Address;
 import org.peerquery.transport.AddressBook;
 import org.peerquery.transport.Offer;
 import org.peerquery.transport.Role;
@@ -323,15 +324,17 @@ public final class RegistryNode implements Registry, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<SavedChange> publishAddress(String host, int port, Deadline deadline) {
-    announcer.startAnnouncing(host, port);
-    return submitChange(new ChangeCommand.PublishAddress(host, port), deadline);
+  public CompletableFuture<SavedChange> publishAddress(
+      Address address, @Nullable Address replaced, Deadline deadline) {
+    announcer.startAnnouncing(address, replaced);
+    return submitChange(new ChangeCommand.PublishAddress(address, replaced), deadline);
   }
 
   @Override
-  public CompletableFuture<String> invitePeer(String name, boolean replacesKey, Deadline deadline) {
+  public CompletableFuture<String> invitePeer(
+      String name, boolean replacesKey, List<String> gateways, Deadline deadline) {
     return Tasks.submitTask(
-        requestPool, () -> memberChanges.invitePeer(name, replacesKey, deadline));
+        requestPool, () -> memberChanges.invitePeer(name, replacesKey, gateways, deadline));
   }
 
   @Override

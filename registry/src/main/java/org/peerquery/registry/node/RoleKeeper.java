@@ -136,7 +136,9 @@ final class RoleKeeper {
     return lostHolders;
   }
 
-  /** Prefers members with few roles, so that one outage costs few. */
+  /**
+   * Prefers members with an inbound port, then those with few roles, so that one outage costs few.
+   */
   private List<String> listCandidates(Directory directory, Role role) {
     return directory.members().stream()
         .filter(member -> member.isEligible(role) && !member.hasRole(role))
@@ -144,6 +146,7 @@ final class RoleKeeper {
             Comparator.comparingInt(
                     (Member member) ->
                         attemptCounts.getOrDefault(new Assignment(member.name(), role), 0))
+                .thenComparing(member -> member.address().usesGateways())
                 .thenComparingInt(member -> member.roles().size()))
         .map(Member::name)
         .toList();

@@ -7,9 +7,11 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Manifest;
 import org.peerquery.registry.RemovalMode;
+import org.peerquery.transport.Address;
 import org.peerquery.transport.Offer;
 import org.peerquery.transport.Role;
 
@@ -54,16 +56,17 @@ public sealed interface ChangeCommand {
 
   record OfferCapacity(long byteCount) implements ChangeCommand {}
 
-  record PublishAddress(String host, int port) implements ChangeCommand {}
+  /** {@code replaced} is the only address that it may replace, or null for any. */
+  record PublishAddress(Address address, @Nullable Address replaced) implements ChangeCommand {}
 
   record Invite(String peer, String secretDigest, boolean replacesKey) implements ChangeCommand {}
 
   record RevokeInvitation(String id) implements ChangeCommand {}
 
-  record Join(String secret, String host, int port) implements ChangeCommand {
+  record Join(String secret, Address address) implements ChangeCommand {
     @Override
     public String toString() {
-      return "Join[host=" + host + ", port=" + port + "]";
+      return "Join[address=" + address + "]";
     }
   }
 

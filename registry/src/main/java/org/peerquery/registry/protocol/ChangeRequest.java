@@ -12,6 +12,7 @@ import org.peerquery.model.PeerQueryException;
 import org.peerquery.proto.RegistryProto;
 import org.peerquery.registry.RemovalMode;
 import org.peerquery.registry.state.ManifestDelta;
+import org.peerquery.transport.Address;
 import org.peerquery.transport.Member;
 import org.peerquery.transport.Offer;
 import org.peerquery.wire.LayoutCodec;
@@ -98,8 +99,13 @@ public record ChangeRequest(long requestId, boolean hasPendingAttempt, ChangeCom
               .setHoldsCopy(report.holdsCopy());
       case ChangeCommand.OfferCapacity offer ->
           request.getOfferCapacityBuilder().setByteCount(offer.byteCount());
-      case ChangeCommand.PublishAddress publish ->
-          request.getPublishAddressBuilder().setHost(publish.host()).setPort(publish.port());
+      case ChangeCommand.PublishAddress publish -> {
+        var encoded = encodeAddress(publish.address());
+        if (publish.replaced() != null) {
+          encoded.setReplaced(encodeAddress(publish.replaced()));
+        }
+        request.setPublishAddress(encoded);
+      }
       case ChangeCommand.Invite invite ->
           request
               .getInviteBuilder()
@@ -112,8 +118,9 @@ public record ChangeRequest(long requestId, boolean hasPendingAttempt, ChangeCom
           request
               .getJoinBuilder()
               .setSecret(join.secret())
-              .setHost(join.host())
-              .setPort(join.port());
+              .setHost(join.address().host())
+              .setPort(join.address().port())
+              .addAllGateways(join.address().gateways());
       case ChangeCommand.RemoveMember remove ->
           request
               .getRemoveMemberBuilder()
@@ -137,6 +144,17 @@ public record ChangeRequest(long requestId, boolean hasPendingAttempt, ChangeCom
       }
     }
     return request;
+  }
+
+  private static RegistryProto.PublishAddress.Builder encodeAddress(Address address) {
+    return RegistryProto.PublishAddress.newBuilder()
+        .setHost(address.host())
+        .setPort(address.port())
+        .addAllGateways(address.gateways());
+  }
+
+  private static Address decodeAddress(RegistryProto.PublishAddress address) {
+    return new Address(address.getHost(), address.getPort(), address.getGatewaysList());
   }
 
   private static ChangeCommand decodeCommand(RegistryProto.ChangeRequest request) {
@@ -183,9 +201,12 @@ public record ChangeRequest(long requestId, boolean hasPendingAttempt, ChangeCom
       }
       case OFFER_CAPACITY ->
           new ChangeCommand.OfferCapacity(request.getOfferCapacity().getByteCount());
-      case PUBLISH_ADDRESS ->
-          new ChangeCommand.PublishAddress(
-              request.getPublishAddress().getHost(), request.getPublishAddress().getPort());
+      case PUBLISH_ADDRESS -> {
+        var publish = request.getPublishAddress();
+        yield new ChangeCommand.PublishAddress(
+            decodeAddress(publish),
+            publish.hasReplaced() ? decodeAddress(publish.getReplaced()) : null);
+      }
       case INVITE -> {
         var invite = request.getInvite();
         yield new ChangeCommand.Invite(
@@ -195,7 +216,8 @@ public record ChangeRequest(long requestId, boolean hasPendingAttempt, ChangeCom
           new ChangeCommand.RevokeInvitation(request.getRevokeInvitation().getId());
       case JOIN -> {
         var join = request.getJoin();
-        yield new ChangeCommand.Join(join.getSecret(), join.getHost(), join.getPort());
+        yield new ChangeCommand.Join(
+            join.getSecret(), new Address(join.getHost(), join.getPort(), join.getGatewaysList()));
       }
       case REMOVE_MEMBER -> {
         var remove = request.getRemoveMember();

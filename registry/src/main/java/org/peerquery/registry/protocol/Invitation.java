@@ -21,15 +21,17 @@ import org.peerquery.transport.Role;
 /**
  * All that a process needs to join as {@code peer}. The voters' fingerprints in it authenticate the
  * network to the joining peer, and {@code secret} authenticates the joining peer to the network.
+ *
+ * @param members the voters, and the gateways through which they can be reached
  */
-public record Invitation(String peer, String secret, List<Member> voters) {
+public record Invitation(String peer, String secret, List<Member> members) {
   public static final Duration LIFETIME = Duration.ofDays(7);
 
   private static final String PREFIX = "pq_";
   private static final int ID_BYTES = 8;
 
   public Invitation {
-    voters = List.copyOf(voters);
+    members = List.copyOf(members);
   }
 
   public static String computeDigest(String secret) {
@@ -81,7 +83,7 @@ public record Invitation(String peer, String secret, List<Member> voters) {
         RegistryProto.Invitation.newBuilder()
             .setPeer(peer)
             .setSecret(secret)
-            .addAllVoters(convertAll(voters, Member::toProto))
+            .addAllVoters(convertAll(members, Member::toProto))
             .build()
             .toByteArray();
     return PREFIX

@@ -204,7 +204,8 @@ final class ChangeValidator {
           ManifestValidator.validateReport(state, sender, report);
       case ChangeCommand.OfferCapacity offer ->
           MemberValidator.validateCapacity(author, offer.byteCount());
-      case ChangeCommand.PublishAddress publish -> MemberValidator.validateAddress(author, publish);
+      case ChangeCommand.PublishAddress publish ->
+          MemberValidator.validateAddress(state, author, publish);
       case ChangeCommand.Invite invite ->
           MemberValidator.validateInvite(state, author, invite, nowMillis);
       case ChangeCommand.RevokeInvitation revoke ->

@@ -66,7 +66,11 @@ public final class InitialLog {
               new Change.MemberChange(
                   name,
                   MemberValidator.createMember(
-                          name, member.host(), member.port(), member.roles(), member.fingerprint())
+                          RegistryState.EMPTY,
+                          name,
+                          member.address(),
+                          member.roles(),
+                          member.fingerprint())
                       .replaceMirrorCapacity(member.mirrorCapacityBytes()))));
       if (layouts.containsKey(name)) {
         revisions.add(

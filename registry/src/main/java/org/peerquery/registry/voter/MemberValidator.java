@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.NameCheck;
 import org.peerquery.model.PeerQueryException;
@@ -15,7 +14,9 @@ import org.peerquery.registry.protocol.Invitation;
 import org.peerquery.registry.state.Change;
 import org.peerquery.registry.state.RegistryState;
 import org.peerquery.registry.state.Revision;
+import org.peerquery.transport.Address;
 import org.peerquery.transport.Member;
+import org.peerquery.transport.Offer;
 import org.peerquery.transport.Role;
 
 /**
@@ -26,9 +27,6 @@ final class MemberValidator {
 
   static final int MAX_MEMBER_COUNT = 4_096;
   static final int MAX_OPEN_INVITATION_COUNT = 1_024;
-
-  private static final Pattern HOST_PATTERN = Pattern.compile("[A-Za-z0-9_.:%-]{1,253}");
-  private static final int MAX_PORT = 65_535;
 
   private MemberValidator() {}
 
@@ -43,11 +41,19 @@ final class MemberValidator {
     return member;
   }
 
-  static Proposal validateAddress(Member author, ChangeCommand.PublishAddress address) {
-    Member checked =
-        createMember(
-            author.name(), address.host(), address.port(), author.roles(), author.fingerprint());
-    return proposeMember(author, author.replaceAddress(checked.host(), checked.port()));
+  static Proposal validateAddress(
+      RegistryState state, Member author, ChangeCommand.PublishAddress publish) {
+    if (publish.address().equals(author.address())) {
+      return Proposal.NO_CHANGE;
+    }
+    if (publish.replaced() != null && !publish.replaced().equals(author.address())) {
+      throw new PeerQueryException(
+          ErrorCode.PRECONDITION_FAILED,
+          "the saved address of peer '%s' is %s, not %s"
+              .formatted(author.name(), author.address(), publish.replaced()));
+    }
+    AddressValidator.checkAddress(state, author.name(), publish.address());
+    return proposeMember(author, author.replaceAddress(publish.address()));
   }
 
   static Proposal validateCapacity(Member author, long byteCount) {
@@ -133,7 +139,8 @@ final class MemberValidator {
                 + "', so the join needs a new key");
       }
       // A repeated join, or one that restores the directory of a member that kept its key.
-      return validateAddress(existing, new ChangeCommand.PublishAddress(join.host(), join.port()));
+      return validateAddress(
+          state, existing, new ChangeCommand.PublishAddress(join.address(), null));
     }
     if (revision == null
         || isExpired(revision, nowMillis)
@@ -151,7 +158,7 @@ final class MemberValidator {
       checkNameFree(state, sender);
     }
     List<Change> changes = deleteInvitationsOf(state, sender);
-    Member joined = createMember(sender, join.host(), join.port(), Set.of(), fingerprint);
+    Member joined = createMember(state, sender, join.address(), Set.of(), fingerprint);
     changes.add(
         new Change.MemberChange(
             sender,
@@ -176,11 +183,16 @@ final class MemberValidator {
       return Proposal.NO_CHANGE;
     }
     checkNotLastVoter(state, getMember(state, peer));
+    if (mode == RemovalMode.DELETE_UNLESS_NEEDED) {
+      AddressValidator.checkNotLastGateway(state, peer);
+    }
     List<Change> changes = deleteInvitationsOf(state, peer);
     changes.addAll(deleteLink(state, peer, mode));
     changes.add(new Change.MemberChange(peer, null));
     return new Proposal(
-        changes, ManifestValidator.removeMember(state.getManifests(), peer), List.of());
+        changes,
+        ManifestValidator.removeMember(state.getManifests(), peer),
+        AddressValidator.listRemovalWarnings(state, peer));
   }
 
   /**
@@ -207,21 +219,10 @@ final class MemberValidator {
   }
 
   static Member createMember(
-      String name, String host, int port, Set<Role> roles, String fingerprint) {
+      RegistryState state, String name, Address address, Set<Role> roles, String fingerprint) {
     NameCheck.checkName("peer", name);
-    if (!HOST_PATTERN.matcher(host).matches() || port < 1 || port > MAX_PORT) {
-      throw new PeerQueryException(
-          ErrorCode.INVALID_REQUEST,
-          "address '"
-              + host
-              + "' port "
-              + port
-              + " of peer '"
-              + name
-              + "' is invalid; give a host name or IP address, and a port from 1 to "
-              + MAX_PORT);
-    }
-    return new Member(name, host, port, roles, fingerprint);
+    AddressValidator.checkAddress(state, name, address);
+    return new Member(name, address, roles, fingerprint, 0, Offer.NONE, Set.of());
   }
 
   static Proposal proposeMember(Member saved, Member proposed) {

@@ -29,6 +29,7 @@ import org.peerquery.model.Versions;
 import org.peerquery.proto.RegistryProto;
 import org.peerquery.registry.SavedChange;
 import org.peerquery.registry.protocol.Protocol;
+import org.peerquery.transport.Address;
 import org.peerquery.transport.AddressBook;
 import org.peerquery.transport.Role;
 
@@ -195,7 +196,9 @@ final class ManifestTest {
     jena.offerMirrorCapacity(50_000, createDeadline()).join();
     network.getNode("bonn").setRole("jena", Role.RELAY, true, createDeadline()).join();
     jena.publishAddress(
-            "localhost", jena.getAddressBook().findMember("jena").port(), createDeadline())
+            new Address("localhost", jena.getAddressBook().findMember("jena").address().port()),
+            null,
+            createDeadline())
         .join();
     AddressBook members = network.getNode("halle").getAddressBook();
     members.refreshMembers().join();

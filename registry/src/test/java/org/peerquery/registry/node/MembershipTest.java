@@ -23,6 +23,7 @@ import org.peerquery.registry.OpenInvitation;
 import org.peerquery.registry.Registry;
 import org.peerquery.registry.protocol.Invitation;
 import org.peerquery.security.Identity;
+import org.peerquery.transport.Address;
 import org.peerquery.transport.Role;
 
 class MembershipTest {
@@ -33,8 +34,9 @@ class MembershipTest {
     try (RegistryNetwork network =
         new RegistryNetwork(directory, "voter", "bonn").startNodes("voter bonn")) {
       Registry bonn = network.getNode("bonn");
-      assertFails(bonn.invitePeer("voter", false, createDeadline()), ErrorCode.NAME_TAKEN);
-      String invitation = bonn.invitePeer("jena", false, createDeadline()).join();
+      assertFails(
+          bonn.invitePeer("voter", false, List.of(), createDeadline()), ErrorCode.NAME_TAKEN);
+      String invitation = bonn.invitePeer("jena", false, List.of(), createDeadline()).join();
       Identity identity = Identity.generateIdentity("jena");
 
       assertThatThrownBy(() -> network.joinPeer(invitation, Identity.generateIdentity("halle")))
@@ -68,7 +70,7 @@ class MembershipTest {
       Registry jena = network.getNode("jena");
       network.putEdit("bonn", "jena", 0);
       network.putEdit("jena", "bonn", 0);
-      String invitation = jena.invitePeer("halle", false, createDeadline()).join();
+      String invitation = jena.invitePeer("halle", false, List.of(), createDeadline()).join();
       assertFails(jena.removePeer("bonn", createDeadline()), ErrorCode.FORBIDDEN);
       assertFails(
           jena.setRole("jena", Role.COORDINATOR, true, createDeadline()), ErrorCode.FORBIDDEN);
@@ -99,8 +101,8 @@ class MembershipTest {
       Registry bonn = network.getNode("bonn");
       Registry jena = network.getNode("jena");
       Registry voter = network.getNode("voter");
-      String invitation = jena.invitePeer("halle", false, createDeadline()).join();
-      jena.invitePeer("ulm", false, createDeadline()).join();
+      String invitation = jena.invitePeer("halle", false, List.of(), createDeadline()).join();
+      jena.invitePeer("ulm", false, List.of(), createDeadline()).join();
       List<OpenInvitation> invitations = jena.listInvitations(createDeadline()).join();
       assertThat(invitations).extracting(OpenInvitation::peer).containsExactly("halle", "ulm");
       assertThat(voter.listInvitations(createDeadline()).join()).isEqualTo(invitations);
@@ -127,11 +129,11 @@ class MembershipTest {
       Files.move(network.resolveState(lostVoter), directory.resolve("lost"));
 
       assertFails(
-          network.getNode("jena").invitePeer(lostVoter, true, createDeadline()),
+          network.getNode("jena").invitePeer(lostVoter, true, List.of(), createDeadline()),
           ErrorCode.FORBIDDEN);
       long version =
           network.joinPeer(
-              network.getNode("a").invitePeer(lostVoter, true, createDeadline()).join(),
+              network.getNode("a").invitePeer(lostVoter, true, List.of(), createDeadline()).join(),
               Identity.generateIdentity(lostVoter));
 
       network.startNodes(lostVoter).awaitVersion(lostVoter, version);
@@ -145,10 +147,10 @@ class MembershipTest {
     try (RegistryNetwork network =
         new RegistryNetwork(directory, "voter", "jena").startNodes("voter jena")) {
       String guestInvitation =
-          network.getNode("jena").invitePeer("halle", false, createDeadline()).join();
+          network.getNode("jena").invitePeer("halle", false, List.of(), createDeadline()).join();
       network.stopNodes("jena");
       Registry voter = network.getNode("voter");
-      String invitation = voter.invitePeer("jena", true, createDeadline()).join();
+      String invitation = voter.invitePeer("jena", true, List.of(), createDeadline()).join();
       Path keyFile = network.resolveKeyFile("jena");
       Identity oldIdentity = Identity.loadFile(keyFile);
       // A join with the old key and another secret must not cancel the replacement.
@@ -157,7 +159,11 @@ class MembershipTest {
       int port = RegistryNetwork.findFreePort();
       for (int attempt = 0; attempt < 2; attempt++) {
         NetworkJoiner.joinWithKeyFile(
-            invitation, keyFile, RegistryNetwork.HOST, port, network.resolveState("jena"));
+            invitation,
+            keyFile,
+            new Address(RegistryNetwork.HOST, port),
+            null,
+            network.resolveState("jena"));
         assertThat(voter.getAddressBook().findMember("jena").fingerprint())
             .isEqualTo(Identity.loadFile(keyFile).getFingerprint())
             .isNotEqualTo(oldIdentity.getFingerprint());
@@ -177,7 +183,7 @@ class MembershipTest {
         new RegistryNetwork(directory, "a b c", "jena").startNodes("a b c")) {
       String follower = network.awaitLeader().equals("c") ? "b" : "c";
       String invitation =
-          network.getNode(follower).invitePeer("jena", true, createDeadline()).join();
+          network.getNode(follower).invitePeer("jena", true, List.of(), createDeadline()).join();
       network.getNode(follower).setRole(follower, Role.VOTER, false, createDeadline()).join();
 
       assertThatThrownBy(() -> network.joinPeer(invitation, Identity.generateIdentity("jena")))

@@ -37,7 +37,9 @@ import org.peerquery.registry.protocol.Protocol;
 import org.peerquery.registry.protocol.Tasks;
 import org.peerquery.registry.state.RecordFile;
 import org.peerquery.security.Identity;
+import org.peerquery.transport.Address;
 import org.peerquery.transport.AddressBook;
+import org.peerquery.transport.Egress;
 import org.peerquery.transport.Member;
 import org.peerquery.transport.Role;
 import org.peerquery.transport.Transport;
@@ -139,7 +141,7 @@ public final class RegistryNetwork implements AutoCloseable {
         name,
         RunningNode.startNode(
             resolveKeyFile(name), resolveState(name), cutLinks, OptionalInt.of(port)));
-    var _ = getNode(name).publishAddress(HOST, port, createDeadline());
+    var _ = getNode(name).publishAddress(new Address(HOST, port), null, createDeadline());
   }
 
   /** Publishes the unchanged address, as a peer does at each start. */
@@ -147,12 +149,13 @@ public final class RegistryNetwork implements AutoCloseable {
     var _ =
         getNode(name)
             .publishAddress(
-                HOST, getNode(name).getAddressBook().findMember(name).port(), createDeadline());
+                getNode(name).getAddressBook().findMember(name).address(), null, createDeadline());
   }
 
   long recoverNetwork(String voter, boolean requiresFence) throws IOException {
     return NetworkRecovery.recoverNetwork(
         Identity.loadFile(resolveKeyFile(voter)),
+        Egress.DIRECT,
         resolveState(voter),
         requiresFence,
         Deadline.afterMillis(3_000));
@@ -258,7 +261,11 @@ public final class RegistryNetwork implements AutoCloseable {
   long joinPeer(String invitation, Identity identity) throws IOException {
     long version =
         NetworkJoiner.joinNetwork(
-            invitation, identity, HOST, findFreePort(), resolveState(identity.getName()));
+            invitation,
+            identity,
+            new Address(HOST, findFreePort()),
+            null,
+            resolveState(identity.getName()));
     identity.saveFile(resolveKeyFile(identity.getName()));
     return version;
   }

@@ -43,7 +43,8 @@ public record RunningNode(
             new PartitionedTransport(transport, cutLinks),
             eventLoops);
     transport.bindPort(
-        RegistryNetwork.HOST, port.orElse(directory.findMember(identity.getName()).port()));
+        RegistryNetwork.HOST,
+        port.orElse(directory.findMember(identity.getName()).address().port()));
     registry.startRoles();
     return new RunningNode(registry, transport, eventLoops);
   }

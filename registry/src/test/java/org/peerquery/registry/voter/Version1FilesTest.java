@@ -17,7 +17,6 @@ import org.peerquery.registry.state.Change;
 import org.peerquery.registry.state.RecordFile;
 import org.peerquery.registry.state.RegistryState;
 import org.peerquery.registry.upgrade.Version1Files;
-import org.peerquery.transport.Member;
 import org.peerquery.wire.ByteFuzzer;
 
 final class Version1FilesTest {
@@ -107,7 +106,9 @@ final class Version1FilesTest {
     Invitation invitation =
         Invitation.parseInvitation(Files.readString(FIXTURE.resolve("invitation.txt")));
     assertThat(invitation.peer()).isEqualTo("leipzig");
-    assertThat(invitation.voters()).extracting(Member::port).containsExactly(19901, 19903, 19907);
+    assertThat(invitation.members())
+        .extracting(member -> member.address().port())
+        .containsExactly(19901, 19903, 19907);
     try (LogStore store = openStore(readOldLog())) {
       Change.Key key =
           new Change.Key(Change.Kind.INVITATION, Invitation.computeDigest(invitation.secret()));

@@ -1,0 +1,157 @@
+package org.peerquery.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.peerquery.Polling.waitUntil;
+import static org.peerquery.cli.CommandNetwork.checkSuccess;
+import static org.peerquery.cli.CommandNetwork.listTitles;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Members that others cannot reach, and copies of a member's state directory. */
+class AddressCommandTest {
+  private CommandNetwork network;
+  private String joinCommand;
+
+  @BeforeEach
+  void createNetwork(@TempDir Path directory) throws IOException {
+    network = new CommandNetwork(directory);
+    network.createNetwork("bonn");
+    network.createCatalog("gotha");
+    joinCommand = "join " + network.invitePeer("bonn", "gotha") + " ";
+  }
+
+  @AfterEach
+  void stopNetwork() {
+    network.close();
+  }
+
+  @Test
+  void unreachableMemberIsToldAndWorksThroughAGateway() throws IOException {
+    // The JVM refuses to look up an invalid IPv6 literal, so no DNS request is sent.
+    assertThat(checkSuccess(network.createState("gotha", joinCommand + "--host 1:2:3")).err())
+        .contains("warning: this peer is unreachable", "from peer bonn", "gateways=");
+    network.startPeer("gotha");
+    network.waitUntilPhase("gotha", "unreachable");
+    CommandResult status = network.callPeer("gotha", "status");
+    assertThat(status.exitStatus()).isEqualTo(Main.EXIT_PARTIAL);
+    assertThat(status.out()).containsPattern("reachability +unreachable: .*does not resolve");
+    assertThat(network.readLog("gotha")).contains("This peer is unreachable");
+
+    network.killPeer("gotha");
+    appendSettings("gotha", "gateways = bonn \r\n");
+    startAndLink("gotha");
+    assertThat(checkSuccess(network.callPeer("gotha", "status")).out())
+        .containsPattern("reachability +reachable\\s+gateway +bonn: connected");
+    assertThat(network.callPeer("bonn", "peer list").out()).containsPattern("gotha +via bonn");
+
+    network.killPeer("bonn");
+    network.waitUntilPhase("gotha", "unreachable");
+    assertThat(network.callPeer("gotha", "status").out())
+        .contains("bonn: not connected", "Connection refused");
+  }
+
+  @Test
+  void gatewaysAreCheckedAtAJoinAndAtARemoval() throws IOException {
+    assertThat(network.createState("gotha", joinCommand.strip()).err()).contains("either --host");
+    assertThat(network.createState("gotha", joinCommand + "--gateway bonn,ulm").err())
+        .contains("gateway 'ulm' is not another member");
+    network.createCatalog("jena");
+    String invitation = network.invitePeer("bonn", "jena");
+    assertThat(network.createState("jena", "join " + invitation + " --host 127.0.0.1").err())
+        .isEmpty();
+    network.startPeer("jena");
+    network.waitUntilReady("jena");
+    assertThat(network.createState("gotha", joinCommand + "--gateway jena").err())
+        .contains("peer invite gotha --gateway jena");
+    invitation = network.invitePeer("bonn", "gotha --gateway jena");
+    checkSuccess(network.createState("gotha", "join " + invitation + " --gateway jena"));
+
+    assertThat(network.callPeer("jena", "peer leave jena").err()).contains("last gateway of gotha");
+    assertThat(checkSuccess(network.callPeer("jena", "peer leave jena --mappings delete")).err())
+        .contains("warning: peer 'jena' was the last gateway of peer 'gotha'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--host 127.0.0.1", "--gateway bonn"})
+  void copyOfARunningMemberNeitherStartsNorJoins(String addressOption) throws Exception {
+    checkSuccess(network.createState("gotha", joinCommand + addressOption));
+    copyState();
+    startAndLink("gotha");
+    String refusal = "another process with the key of peer gotha runs at";
+    Process copy = network.startPeer("copy");
+    waitUntil("the copy has exited", () -> !copy.isAlive());
+    assertThat(network.readLog("copy")).contains(refusal);
+    assertThat(network.createState("copy", joinCommand + "--host 127.0.0.1").err())
+        .contains(refusal);
+    assertThat(listTitles(network.queryTitles("bonn", 1800))).containsExactly("bonn", "gotha");
+  }
+
+  @Test
+  void copyWithAnOutdatedDirectoryDoesNotReplaceTheAddress() throws Exception {
+    checkSuccess(network.createState("gotha", joinCommand + "--host 127.0.0.1"));
+    copyState();
+    appendSettings("gotha", "gateways=bonn\n");
+    startAndLink("gotha");
+    network.startPeer("copy");
+    waitUntil("the copy is refused", () -> network.readLog("copy").contains("another process"));
+    assertThat(network.callPeer("copy", "status").out()).containsPattern("reachability +duplicate");
+    assertThat(listTitles(network.queryTitles("bonn", 1800))).containsExactly("bonn", "gotha");
+  }
+
+  @Test
+  void pausedMemberRegainsItsAddressWhenTheCopyStops() throws Exception {
+    checkSuccess(network.createState("gotha", joinCommand + "--host 127.0.0.1"));
+    copyState();
+    startAndLink("gotha");
+    network.sendSignal("gotha", "STOP");
+    network.startPeer("copy");
+    network.waitUntilReady("copy");
+    network.sendSignal("gotha", "CONT");
+    network.waitUntilPhase("gotha", "unreachable");
+    network.killPeer("copy");
+    network.waitUntilReady("gotha");
+    waitUntilCovered("gotha");
+  }
+
+  private void startAndLink(String peer) throws IOException {
+    network.startPeer(peer);
+    network.waitUntilReady(peer);
+    network.linkPeers("bonn", peer);
+    waitUntilCovered(peer);
+  }
+
+  private void waitUntilCovered(String peer) throws IOException {
+    waitUntil(
+        peer + " is covered",
+        () -> listTitles(network.queryTitles("bonn", 1800)).equals(List.of("bonn", peer)));
+  }
+
+  /** Gives the peer "copy" the state of "gotha", with other ports and another row. */
+  private void copyState() throws IOException {
+    network.createCatalog("copy");
+    Path source = network.resolveFile("gotha", "state");
+    try (Stream<Path> files = Files.walk(source)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, network.resolveFile("copy", "state").resolve(source.relativize(file)));
+      }
+    }
+    int port = network.getPort("copy");
+    appendSettings("copy", "port=" + port + "\nhttp_port=" + (port + 1) + "\n");
+  }
+
+  private void appendSettings(String peer, String lines) throws IOException {
+    Files.writeString(
+        network.resolveFile(peer, "state/peer.properties"), lines, StandardOpenOption.APPEND);
+  }
+}
