@@ -68,6 +68,8 @@ install_test_tools() {
   has_program "${CHROMIUM:-chromium}" || packages+=(chromium)
   has_program mariadbd || packages+=(mariadb-server)
   has_program postgres || compgen -G '/usr/lib/postgresql/*/bin/postgres' >/dev/null || packages+=(postgresql)
+  has_program psql || packages+=(postgresql-client)
+  /usr/bin/python3 -c 'import psycopg' 2>/dev/null || packages+=(python3-psycopg)
   # Debian 12 packages Node.js 18, and Debian 13 packages 20.
   has_node_20 || has_program micromamba || packages+=(nodejs npm)
   install_system_packages "${packages[@]}"

@@ -16,6 +16,7 @@ import org.peerquery.cluster.Cluster;
 import org.peerquery.cluster.ClusterFile;
 import org.peerquery.cluster.ClusterInitializer;
 import org.peerquery.cluster.DemoNetwork;
+import org.peerquery.cluster.PortRange;
 import org.peerquery.cluster.RoleCounts;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
@@ -42,7 +43,7 @@ final class DemoCommand extends ReportingCommand {
   @Option(
       names = "--base-port",
       paramLabel = "N",
-      description = "Uses the ports N to N+15. Default: a free range.")
+      description = "Uses the ports N to N+16. Default: a free range.")
   @Nullable Integer basePort;
 
   @Override
@@ -57,9 +58,19 @@ final class DemoCommand extends ReportingCommand {
       DemoNetwork.deleteTree(directory.resolve("network"));
       NetworkDirectory network = DemoNetwork.createNetwork(directory.resolve("network"));
       getErr().println("starting " + network.peerConfigFiles().size() + " peers");
-      new ClusterInitializer(network, state, RoleCounts.AUTOMATIC).initializeLoopback(basePort);
+      int peerPortCount = 2 * network.peerConfigFiles().size();
+      int firstPort = basePort == null ? PortRange.findFreeRange(peerPortCount + 1) : basePort;
+      ClusterFile initial =
+          new ClusterInitializer(network, state, RoleCounts.AUTOMATIC)
+              .initializeLoopback(firstPort);
+      int postgresPort = firstPort + peerPortCount;
+      StateDirectory askerState =
+          new StateDirectory(Path.of(initial.getPeer(DemoNetwork.ASKING_PEER).stateDir()));
+      askerState.writeSettings(askerState.readSettings().withPostgresPort(postgresPort));
       return askQuery(
-          cluster.startAll(network, null, List.of()).getPeer(DemoNetwork.ASKING_PEER), state);
+          cluster.startAll(network, null, List.of()).getPeer(DemoNetwork.ASKING_PEER),
+          state,
+          postgresPort);
     }
   }
 
@@ -76,7 +87,7 @@ final class DemoCommand extends ReportingCommand {
     Files.writeString(marker, "");
   }
 
-  private int askQuery(ClusterFile.Peer peer, Path state) throws IOException {
+  private int askQuery(ClusterFile.Peer peer, Path state, int postgresPort) throws IOException {
     JsonNode answer;
     try (PeerClient client = new PeerClient(peer.url(), peer.queryToken(), null)) {
       answer =
@@ -94,6 +105,7 @@ final class DemoCommand extends ReportingCommand {
                       "timeout_ms",
                       30_000));
     }
+    String postgresUrl = "postgresql://%s:%s/%s".formatted(peer.host(), postgresPort, peer.name());
     Path environmentFile = directory.resolve("env");
     Secrets.writeSecretFile(
         environmentFile,
@@ -101,6 +113,8 @@ final class DemoCommand extends ReportingCommand {
             + peer.url()
             + "\nexport PEERQUERY_TOKEN="
             + peer.adminToken()
+            + "\nexport PEERQUERY_POSTGRES_URL="
+            + postgresUrl
             + "\n");
     PrintWriter out = getOut();
     out.println(
@@ -127,6 +141,7 @@ final class DemoCommand extends ReportingCommand {
         "Ask your own:   source "
             + quoteForShell(environmentFile)
             + " && bin/peerquery query 'SELECT title, year FROM document'");
+    out.println("Then with psql: PGPASSWORD=$PEERQUERY_TOKEN psql " + postgresUrl);
     out.println("Stop the peers: bin/peerquery cluster down --state " + quoteForShell(state));
     return AnswerPrinter.isComplete(answer) ? Main.EXIT_SUCCESS : Main.EXIT_PARTIAL;
   }

@@ -80,6 +80,13 @@ class DocumentationTest {
   }
 
   @Test
+  void postgresPageRuns() throws Exception {
+    assertThat(runPage("docs/postgres.md"))
+        .containsPattern("institution +\\| text")
+        .contains("On music for Egmont,1811", "\"status\":\"complete\"");
+  }
+
+  @Test
   void answersPageRuns() throws Exception {
     assertThat(runPage("docs/answers.md"))
         .contains("path: weimar_to_bonn < jena_to_weimar", "rewritings made: ");

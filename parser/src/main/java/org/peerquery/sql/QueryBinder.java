@@ -57,6 +57,15 @@ final class QueryBinder {
         offset == null ? 0 : bindRowCount(offset, "OFFSET"));
   }
 
+  /** Returns the type of the answer's column {@code index}, once the query is bound. */
+  ValueType getColumnType(int index) {
+    Operand typed = findTypedOutput(index);
+    boolean hasDecimal =
+        branches.stream()
+            .anyMatch(branch -> branch.outputs().get(index).type() == ValueType.DECIMAL);
+    return typed.isNumeric() && hasDecimal ? ValueType.DECIMAL : typed.type();
+  }
+
   private static BoundBranch bindBranch(SelectSyntax.Branch branch, BranchBinder binder) {
     List<Operand> outputs = new ArrayList<>();
     List<String> names = new ArrayList<>();

@@ -8,12 +8,14 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import net.sf.jsqlparser.statement.select.Select;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Layout;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Query;
+import org.peerquery.model.ValueType;
 import org.peerquery.model.Values;
 
 /**
@@ -22,6 +24,9 @@ import org.peerquery.model.Values;
  */
 public final class QueryParser {
   private static final int MAX_CACHED_CHARACTERS = 1 << 20;
+
+  /** A column of a query's answer. */
+  public record ResultColumn(String name, ValueType type) {}
 
   private record ParsedQuery(SelectSyntax select, int parameterCount) {}
 
@@ -39,6 +44,22 @@ public final class QueryParser {
    * @throws PeerQueryException with the line, the name at fault and the remedy
    */
   public Query parseQuery(String sql, List<@Nullable Object> params, String peer, Layout layout) {
+    SelectSyntax select = getSyntax(sql, params);
+    return new QueryBinder(normalizeParameters(params)).bindQuery(select, peer, layout);
+  }
+
+  /** Returns the columns of the answer, or throws what {@link #parseQuery} would. */
+  public List<ResultColumn> describeQuery(
+      String sql, List<@Nullable Object> params, String peer, Layout layout) {
+    SelectSyntax select = getSyntax(sql, params);
+    QueryBinder binder = new QueryBinder(normalizeParameters(params));
+    List<String> names = binder.bindQuery(select, peer, layout).columnNames();
+    return IntStream.range(0, names.size())
+        .mapToObj(index -> new ResultColumn(names.get(index), binder.getColumnType(index)))
+        .toList();
+  }
+
+  private SelectSyntax getSyntax(String sql, List<@Nullable Object> params) {
     ParsedQuery parsed = parsedQueries.get(sql, QueryParser::parseSyntax);
     if (params.size() != parsed.parameterCount()) {
       throw new PeerQueryException(
@@ -49,7 +70,7 @@ public final class QueryParser {
               + params.size()
               + " values; pass one value for each ?");
     }
-    return new QueryBinder(normalizeParameters(params)).bindQuery(parsed.select(), peer, layout);
+    return parsed.select();
   }
 
   private static List<@Nullable Object> normalizeParameters(List<@Nullable Object> params) {

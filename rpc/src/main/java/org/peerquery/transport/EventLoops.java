@@ -1,5 +1,9 @@
 package org.peerquery.transport;
 
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.RecvByteBufAllocator;
@@ -14,6 +18,9 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.PeerQueryException;
 
 /** Netty's epoll classes where the native library loads, and its NIO classes elsewhere. */
 public final class EventLoops {
@@ -32,6 +39,29 @@ public final class EventLoops {
     return new ServerChannelRecvByteBufAllocator()
         .respectMaybeMoreData(false)
         .maxMessagesPerRead(maxAcceptsPerPoll);
+  }
+
+  /** Listens on {@code address}, or throws an error that names {@code protocol}. */
+  public static Channel bindListener(
+      ServerBootstrap bootstrap, InetSocketAddress address, String protocol) {
+    ChannelFuture binding =
+        bootstrap
+            .channel(getServerChannelClass())
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new PeerQueryException(
+          ErrorCode.INVALID_CONFIGURATION,
+          "cannot listen for %s on %s:%s (%s); free the port or choose another"
+              .formatted(
+                  protocol,
+                  address.getHostString(),
+                  address.getPort(),
+                  binding.cause().getMessage()),
+          binding.cause());
+    }
+    return binding.channel();
   }
 
   public static Class<? extends ServerSocketChannel> getServerChannelClass() {

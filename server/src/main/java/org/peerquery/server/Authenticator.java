@@ -1,11 +1,18 @@
 package org.peerquery.server;
 
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves tokens to clients. Implementations are thread-safe and never block. */
 public interface Authenticator {
   /** Returns {@link Client#ANONYMOUS} for an unknown {@code token}. */
   Client authenticateToken(String token);
+
+  /** Returns the id of the client that holds {@code token}, if that is valid. */
+  default OptionalLong findClientId(String token) {
+    Client client = authenticateToken(token);
+    return client.access() == Access.PUBLIC ? OptionalLong.empty() : OptionalLong.of(client.id());
+  }
 
   /** Returns the client of the bearer token in an {@code Authorization} header. */
   default Client authenticateHeader(@Nullable String authorization) {

@@ -2,7 +2,6 @@ package org.peerquery.server;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -18,8 +17,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
-import org.peerquery.model.ErrorCode;
-import org.peerquery.model.PeerQueryException;
 import org.peerquery.transport.EventLoops;
 
 /**
@@ -59,11 +56,9 @@ final class HttpServer implements AutoCloseable {
       EventLoopGroup eventLoops) {
     this.counters = counters;
     connections = new DefaultChannelGroup(eventLoops.next());
-    ChannelFuture binding =
+    ServerBootstrap bootstrap =
         new ServerBootstrap()
             .group(eventLoops)
-            .channel(EventLoops.getServerChannelClass())
-            .option(ChannelOption.SO_REUSEADDR, true)
             .option(
                 ChannelOption.RECVBUF_ALLOCATOR, EventLoops.createAcceptLimit(MAX_ACCEPTS_PER_POLL))
             .handler(tlsContext == null ? new ChannelInboundHandlerAdapter() : new HandshakeLimit())
@@ -92,22 +87,8 @@ final class HttpServer implements AutoCloseable {
                             new HttpConnection(
                                 routes, authenticator, counters, handshakeTimer, () -> isDraining));
                   }
-                })
-            .bind(address)
-            .awaitUninterruptibly();
-    if (!binding.isSuccess()) {
-      throw new PeerQueryException(
-          ErrorCode.INVALID_CONFIGURATION,
-          "cannot listen for HTTP on "
-              + address.getHostString()
-              + ":"
-              + address.getPort()
-              + " ("
-              + binding.cause().getMessage()
-              + "); free the port or choose another",
-          binding.cause());
-    }
-    listener = binding.channel();
+                });
+    listener = EventLoops.bindListener(bootstrap, address, "HTTP");
   }
 
   int getPort() {

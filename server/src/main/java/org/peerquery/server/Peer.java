@@ -25,6 +25,8 @@ import org.peerquery.lint.sample.RowSource;
 import org.peerquery.mirror.MirrorService;
 import org.peerquery.mirror.MirrorSettings;
 import org.peerquery.model.Deadline;
+import org.peerquery.postgres.PostgresServer;
+import org.peerquery.postgres.statement.Backend;
 import org.peerquery.publish.LiveEvaluator;
 import org.peerquery.publish.Publisher;
 import org.peerquery.registry.node.MemberDirectory;
@@ -194,6 +196,18 @@ public final class Peer implements AutoCloseable {
       components.add(
           new HttpServer(
               httpAddress, httpsContext, routes, authenticator, httpCounters, httpEventLoops));
+      if (settings.postgresPort() != 0) {
+        components.add(
+            new PostgresServer(
+                new InetSocketAddress(httpAddress.getAddress(), settings.postgresPort()),
+                httpsContext,
+                authenticator::findClientId,
+                new Backend(
+                    settings.name(),
+                    router,
+                    (version, deadline) -> registry.getLayout(settings.name(), version, deadline)),
+                httpEventLoops));
+      }
       var _ =
           publisher
               .getFirstPublication()

@@ -24,6 +24,7 @@ import org.peerquery.transport.HttpProxy;
  * @param listenPort the local port of the transport, which differs from that of {@code address}
  *     behind port forwarding; 0 with gateways
  * @param httpHost the DNS name or IP address under which clients reach the HTTP API
+ * @param postgresPort the port of the PostgreSQL protocol on {@code httpHost}, or 0 for none
  * @param proxy carries all connections to other members
  */
 public record PeerSettings(
@@ -32,6 +33,7 @@ public record PeerSettings(
     int listenPort,
     String httpHost,
     int httpPort,
+    int postgresPort,
     @Nullable HttpProxy proxy) {
   public static final String LOOPBACK_HOST = "127.0.0.1";
   private static final String FORMAT_VERSION = "1";
@@ -61,14 +63,21 @@ public record PeerSettings(
       checkPorts("port", address.port(), httpPort);
       checkPorts("listen_port", listenPort, httpPort);
     }
+    if (postgresPort != 0) {
+      checkPorts("postgres_port", postgresPort, httpPort);
+    }
   }
 
   public PeerSettings(String name, String host, int port, String httpHost, int httpPort) {
-    this(name, new Address(host, port), port, httpHost, httpPort, null);
+    this(name, new Address(host, port), port, httpHost, httpPort, 0, null);
   }
 
   public PeerSettings withListenPort(int otherPort) {
-    return new PeerSettings(name, address, otherPort, httpHost, httpPort, proxy);
+    return new PeerSettings(name, address, otherPort, httpHost, httpPort, postgresPort, proxy);
+  }
+
+  public PeerSettings withPostgresPort(int otherPort) {
+    return new PeerSettings(name, address, listenPort, httpHost, httpPort, otherPort, proxy);
   }
 
   public Egress getEgress() {
@@ -112,6 +121,7 @@ public record PeerSettings(
             : "host=%s\nport=%s\n".formatted(address.host(), address.port()))
         + "http_host=%s\nhttp_port=%s\n".formatted(httpHost, httpPort)
         + (listenPort == address.port() ? "" : "listen_port=" + listenPort + "\n")
+        + (postgresPort == 0 ? "" : "postgres_port=" + postgresPort + "\n")
         + (proxy == null ? "" : "proxy=" + proxy.url().toASCIIString() + "\n");
   }
 
@@ -140,9 +150,12 @@ public record PeerSettings(
               : address.port(),
           getValue.apply("http_host"),
           Integer.parseInt(getValue.apply("http_port")),
+          getValue.apply("postgres_port").isEmpty()
+              ? 0
+              : Integer.parseInt(getValue.apply("postgres_port")),
           proxy.isEmpty() ? null : HttpProxy.parseUrl(proxy));
     } catch (NumberFormatException exception) {
-      throw createError(file + ": listen_port, port and http_port must be integers");
+      throw createError(file + ": postgres_port, listen_port, port and http_port must be integers");
     } catch (PeerQueryException | IllegalArgumentException exception) {
       throw createError(file + ": " + exception.getMessage());
     }

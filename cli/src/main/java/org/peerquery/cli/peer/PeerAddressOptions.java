@@ -47,6 +47,13 @@ final class PeerAddressOptions {
   int httpPort = 7400;
 
   @Option(
+      names = "--postgres-port",
+      paramLabel = "PORT",
+      description =
+          "Also answers psql and other PostgreSQL clients, on this port of --http-host. Default: off.")
+  int postgresPort;
+
+  @Option(
       names = "--proxy",
       paramLabel = "URL",
       defaultValue = "${env:PEERQUERY_PROXY}",
@@ -71,6 +78,7 @@ final class PeerAddressOptions {
         address.port(),
         httpHost,
         httpPort,
+        postgresPort,
         proxyUrl == null || proxyUrl.isEmpty() ? null : HttpProxy.parseUrl(proxyUrl));
   }
 }

@@ -1,0 +1,43 @@
+package org.peerquery.postgres;
+
+import java.util.concurrent.atomic.AtomicLong;
+import org.peerquery.postgres.protocol.SqlState;
+
+/** The memory that one connection holds in messages, statements and results. Thread-safe. */
+final class MemoryAccount implements AutoCloseable {
+  /** Each connection has this much, whatever the others hold. */
+  private static final long GUARANTEED_BYTES = 64 << 10;
+
+  private final AtomicLong totalBytes;
+  private final long maxTotalBytes;
+  private long ownBytes;
+  private boolean isClosed;
+
+  /** {@code totalBytes} counts the memory of all connections. */
+  MemoryAccount(AtomicLong totalBytes, long maxTotalBytes) {
+    this.totalBytes = totalBytes;
+    this.maxTotalBytes = maxTotalBytes;
+  }
+
+  synchronized void reserveBytes(long byteCount) {
+    if (ownBytes + byteCount > GUARANTEED_BYTES && totalBytes.get() + byteCount > maxTotalBytes) {
+      throw SqlState.INSUFFICIENT_RESOURCES.createError(
+          "the statements and unread results of this peer's connections exceed %d MiB; close some, or retry later"
+              .formatted(maxTotalBytes >> 20));
+    }
+    releaseBytes(-byteCount);
+  }
+
+  synchronized void releaseBytes(long byteCount) {
+    if (!isClosed) {
+      ownBytes -= byteCount;
+      totalBytes.addAndGet(-byteCount);
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    releaseBytes(ownBytes);
+    isClosed = true;
+  }
+}

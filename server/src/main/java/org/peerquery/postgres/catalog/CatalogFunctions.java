@@ -1,0 +1,218 @@
+package org.peerquery.postgres.catalog;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.function.BiPredicate;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.LikePattern;
+import org.peerquery.model.Column;
+import org.peerquery.model.Deadline;
+import org.peerquery.model.Json;
+import org.peerquery.model.Layout;
+import org.peerquery.postgres.protocol.PostgresType;
+import org.peerquery.postgres.syntax.Lexer;
+import org.peerquery.postgres.syntax.Token;
+
+/** PostgreSQL's functions and operators on one layout's catalogs. Not thread-safe. */
+final class CatalogFunctions {
+  static final int FIRST_TABLE_OID = 16_384;
+  private static final long CLASS_CATALOG_OID = 1259;
+
+  /** The first argument is never null. Any other is a string, a number or null. */
+  interface Body {
+    @Nullable Object computeValue(String first, List<@Nullable Object> arguments);
+  }
+
+  /** Ends the backtracking of a regular expression at {@code deadline}. */
+  private record TimedText(String text, Deadline deadline) implements CharSequence {
+    @Override
+    public char charAt(int index) {
+      if (deadline.isExpired()) {
+        throw new CancellationException();
+      }
+      return text.charAt(index);
+    }
+
+    @Override
+    public int length() {
+      return text.length();
+    }
+
+    @Override
+    public CharSequence subSequence(int startIndex, int endIndex) {
+      return text.substring(startIndex, endIndex);
+    }
+  }
+
+  private final Layout layout;
+  private final Map<String, Body> bodies = new HashMap<>();
+  private Map<String, String> settings = Map.of();
+  private Deadline deadline = Deadline.afterMillis(0);
+
+  CatalogFunctions(String peer, Layout layout) {
+    this.layout = layout;
+    addFunctions("current_database pg_get_userbyid", (_, _) -> peer);
+    addFunctions("current_schema", (_, _) -> "public");
+    addFunctions(
+        "current_schemas",
+        (implicit, _) -> implicit.equals("1") ? "[\"pg_catalog\",\"public\"]" : "[\"public\"]");
+    addFunctions("current_user session_user", (_, _) -> settings.get("session_authorization"));
+    addFunctions("current_setting", (name, _) -> settings.get(name));
+    addFunctions("list_settings", (_, _) -> Json.MAPPER.valueToTree(settings).toString());
+    addFunctions("version", (_, _) -> "PostgreSQL " + settings.get("server_version"));
+    addFunctions("pg_encoding_to_char", (_, _) -> "UTF8");
+    addFunctions("pg_table_is_visible pg_type_is_visible pg_collation_is_visible", (_, _) -> true);
+    addFunctions("pg_is_in_recovery", (_, _) -> false);
+    addFunctions(
+        "has_table_privilege has_schema_privilege has_database_privilege",
+        (_, arguments) ->
+            String.valueOf(arguments.getLast()).matches("(?i).*(select|usage|connect).*"));
+    // A peer has no sizes, defaults, options or privileges for these to describe.
+    addFunctions(
+        """
+        obj_description shobj_description pg_get_expr pg_get_partkeydef pg_get_serial_sequence
+        pg_table_size pg_relation_size pg_total_relation_size pg_database_size pg_size_pretty
+        pg_tablespace_location pg_get_constraintdef pg_get_indexdef""",
+        (_, _) -> null);
+    addFunctions("format_type", (oid, _) -> formatType(oid));
+    addFunctions("col_description", (oid, arguments) -> describeColumn(oid, arguments.get(1)));
+    addFunctions("to_regclass", (name, _) -> findTableOid(name));
+    addFunctions("to_regtype", (name, _) -> findTypeOid(name));
+    addFunctions("lower", (text, _) -> text.toLowerCase(Locale.ROOT));
+    addFunctions("upper", (text, _) -> text.toUpperCase(Locale.ROOT));
+    addFunctions("quote_ident", (name, _) -> quoteName(name));
+    addFunctions("array_to_json", (array, _) -> convertArray(array));
+    addFunctions(
+        "array_to_string",
+        (array, arguments) -> String.join(String.valueOf(arguments.get(1)), splitArray(array)));
+    addFunctions("array_length", (array, _) -> splitArray(array).size());
+    addFunctions("->", this::castValue);
+    addOperator("like", (pattern, text) -> new LikePattern(pattern, false, false).matches(text));
+    addOperator("glob", (pattern, text) -> new LikePattern(pattern, true, false).matches(text));
+    addOperator("regexp", this::containsMatch);
+  }
+
+  Set<String> getNames() {
+    return bodies.keySet();
+  }
+
+  /** Sets the session's settings and the deadline for the next query. */
+  void setContext(Map<String, String> settings, Deadline deadline) {
+    this.settings = settings;
+    this.deadline = deadline;
+  }
+
+  @Nullable Object callFunction(String name, List<@Nullable Object> arguments) {
+    Object first = arguments.isEmpty() ? "" : arguments.getFirst();
+    return first == null
+        ? null
+        : Objects.requireNonNull(bodies.get(name)).computeValue(first.toString(), arguments);
+  }
+
+  private void addFunctions(String names, Body body) {
+    CatalogTranslator.splitWords(names).forEach(name -> bodies.put(name, body));
+  }
+
+  private void addOperator(String name, BiPredicate<String, String> matcher) {
+    addFunctions(
+        name,
+        (pattern, arguments) -> {
+          if (deadline.isExpired()) {
+            throw new CancellationException();
+          }
+          if (arguments.size() > 2 && !"\\".equals(arguments.get(2))) {
+            throw new IllegalArgumentException("ESCAPE must be a backslash");
+          }
+          Object text = arguments.get(1);
+          return text == null ? null : matcher.test(pattern, text.toString());
+        });
+  }
+
+  private boolean containsMatch(String pattern, String text) {
+    return Pattern.compile(pattern).matcher(new TimedText(text, deadline)).find();
+  }
+
+  private @Nullable Object castValue(String text, List<@Nullable Object> arguments) {
+    Object value = arguments.getFirst();
+    return switch (String.valueOf(arguments.get(1))) {
+      case "regclass" -> value instanceof Number ? value : findTableOid(text);
+      case "regtype" -> value instanceof Number ? formatType(text) : findTypeOid(text);
+      case "regproc" -> value;
+      case "oid", "int", "int2", "int4", "int8", "smallint", "integer", "bigint" ->
+          Long.valueOf(text);
+      case "bool", "boolean" -> PostgresType.parseBoolean(text);
+      case "text", "name", "char", "varchar" -> text;
+      default -> throw new IllegalArgumentException("no such type: " + arguments.get(1));
+    };
+  }
+
+  private @Nullable Long findTableOid(String qualifiedName) {
+    Token name = Lexer.splitStatements(qualifiedName).getFirst().tokens().getLast();
+    for (int index = 0; index < layout.tables().size(); index++) {
+      if (layout.tables().get(index).name().equals(name.value())) {
+        return (long) FIRST_TABLE_OID + index;
+      }
+    }
+    if (name.kind() == Token.Kind.NUMBER) {
+      return Long.valueOf(name.value());
+    }
+    return name.value().equals("pg_class") ? CLASS_CATALOG_OID : null;
+  }
+
+  private @Nullable String describeColumn(String tableOid, @Nullable Object number) {
+    Column column =
+        layout
+            .tables()
+            .get(Integer.parseInt(tableOid) - FIRST_TABLE_OID)
+            .columns()
+            .get(Integer.parseInt(String.valueOf(number)) - 1);
+    String description =
+        (column.local() ? "Local key: NULL in the rows of other archives. " : "")
+            + (column.referencedTable() == null
+                ? ""
+                : "References " + column.referencedTable() + ".");
+    return description.isEmpty() ? null : description.strip();
+  }
+
+  private static @Nullable String formatType(String oid) {
+    PostgresType type = PostgresType.findType(Integer.parseInt(oid));
+    return type == null ? null : type.getSqlName();
+  }
+
+  private static @Nullable Integer findTypeOid(String name) {
+    return Arrays.stream(PostgresType.values())
+        .filter(
+            type -> name.equalsIgnoreCase(type.name()) || name.equalsIgnoreCase(type.getSqlName()))
+        .map(PostgresType::getOid)
+        .findAny()
+        .orElse(null);
+  }
+
+  private static String quoteName(String name) {
+    return name.matches("[a-z_][a-z0-9_]*") ? name : '"' + name.replace("\"", "\"\"") + '"';
+  }
+
+  /** An array is JSON, unless it comes from a literal or a parameter. */
+  private static String convertArray(String array) {
+    return array.startsWith("[") ? array : Json.MAPPER.valueToTree(splitArray(array)).toString();
+  }
+
+  private static List<String> splitArray(String array) {
+    return Pattern.compile("\"((?:[^\"\\\\]|\\\\.)*+)\"|[^,{}\\[\\]\"]+")
+        .matcher(array)
+        .results()
+        .map(
+            element ->
+                element.group(1) == null
+                    ? element.group().strip()
+                    : element.group(1).replaceAll("\\\\(.)", "$1"))
+        .toList();
+  }
+}

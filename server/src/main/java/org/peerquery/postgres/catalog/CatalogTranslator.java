@@ -1,0 +1,194 @@
+package org.peerquery.postgres.catalog;
+
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.peerquery.postgres.protocol.SqlState;
+import org.peerquery.postgres.syntax.Token;
+import org.peerquery.postgres.syntax.TokenList;
+
+/**
+ * Translates a query on the system catalogs to SQLite's SQL. It writes every token anew and admits
+ * only listed functions, so a client reaches no other feature of SQLite.
+ *
+ * <p>The operators that SQLite lacks become those that it lets {@link CatalogFunctions} define.
+ */
+final class CatalogTranslator {
+  private static final int MAX_DEPTH = 32;
+  private static final String ARRAY_ROWS_PREFIX = " FROM json_each(array_to_json(";
+  private static final Map<String, String> REPLACEMENTS =
+      Map.ofEntries(
+          Map.entry("~", "REGEXP"),
+          Map.entry("!~", "NOT REGEXP"),
+          Map.entry("~*", "REGEXP '(?iu)' ||"),
+          Map.entry("!~*", "NOT REGEXP '(?iu)' ||"),
+          Map.entry("~~", "LIKE"),
+          Map.entry("!~~", "NOT LIKE"),
+          Map.entry("ilike", "GLOB"),
+          // A subquery keeps its column's declared type, which a literal does not have.
+          Map.entry("true", "(SELECT value FROM pg_boolean WHERE value)"),
+          Map.entry("false", "(SELECT value FROM pg_boolean WHERE NOT value)"),
+          Map.entry("current_catalog", "current_database()"),
+          Map.entry("current_schema", "current_schema()"),
+          Map.entry("current_user", "current_user()"),
+          Map.entry("session_user", "session_user()"));
+  private static final Set<String> SYMBOLS = splitWords(", . * / % + - = < > <= >= <> != ||");
+  private static final Set<String> WORDS_BEFORE_PARENTHESIS =
+      splitWords(
+          """
+          select distinct from join on using where by having union all as and or not in exists like
+          case when then else over filter values between
+          abs coalesce count length max min nullif rank dense_rank replace row_number
+          string_agg substr substring sum trim""");
+
+  private final TokenList tokens;
+  private final Set<String> functionNames;
+  private int depth;
+
+  private CatalogTranslator(TokenList tokens, Set<String> functionNames) {
+    this.tokens = tokens;
+    this.functionNames = functionNames;
+  }
+
+  static String translateQuery(TokenList tokens, Set<String> functionNames) {
+    return new CatalogTranslator(tokens, functionNames).translateRange(0, tokens.tokens().size());
+  }
+
+  /** Removes each {@code pg_catalog.}, which is on every search path. */
+  static TokenList removeQualifiers(TokenList tokens) {
+    return new TokenList(
+        tokens.sql(),
+        IntStream.range(0, tokens.tokens().size())
+            .filter(index -> !isQualifier(tokens, index) && !isQualifier(tokens, index - 1))
+            .mapToObj(tokens::getToken)
+            .toList());
+  }
+
+  static Set<String> splitWords(String text) {
+    return Set.of(text.split("\\s+"));
+  }
+
+  private static boolean isQualifier(TokenList tokens, int index) {
+    return tokens.getToken(index).value().equals("pg_catalog")
+        && tokens.hasKeywords(index + 1, ".");
+  }
+
+  private String translateRange(int startIndex, int endIndex) {
+    if (EmptyCatalogs.isEmptySelect(tokens, startIndex, endIndex, 0)) {
+      return translateEmptySelect(startIndex);
+    }
+    if (++depth > MAX_DEPTH) {
+      throw SqlState.LIMIT_EXCEEDED.createError(
+          "parentheses are nested more than " + MAX_DEPTH + " deep");
+    }
+    StringBuilder sql = new StringBuilder();
+    for (int index = startIndex; index < endIndex; sql.append(' ')) {
+      index = translateConstruct(index, sql);
+    }
+    depth--;
+    return sql.toString();
+  }
+
+  /** Appends the construct at {@code index} to {@code sql}, and returns the index after it. */
+  private int translateConstruct(int index, StringBuilder sql) {
+    String keyword = tokens.getKeyword(index);
+    if (tokens.hasKeywords(index, "=", "any", "(") || tokens.hasKeywords(index, "<>", "all", "(")) {
+      sql.append(keyword.equals("=") ? "" : "NOT ");
+      return appendGroup(index + 2, "IN (SELECT value" + ARRAY_ROWS_PREFIX, ")))", sql);
+    }
+    if (tokens.hasKeywords(index, "array", "[")) {
+      return appendGroup(index + 1, "json_array(", ")", sql);
+    }
+    if (tokens.hasKeywords(index, "array", "(")) {
+      return appendGroup(
+          index + 1, "(WITH list(item) AS (", ") SELECT json_group_array(item) FROM list)", sql);
+    }
+    if (tokens.hasKeywords(index - 1, "from", "unnest", "(")) {
+      // The table's alias also names its column.
+      String alias = tokens.getToken(tokens.skipGroup(index + 1)).quoteValue("`");
+      return appendGroup(index + 1, "(SELECT value AS " + alias + ARRAY_ROWS_PREFIX, ")))", sql);
+    }
+    if (tokens.getToken(index).isName() && tokens.hasKeywords(index + 1, "(")) {
+      return translateCall(index, sql);
+    }
+    return switch (keyword) {
+      case "(" -> appendGroup(index, "(", ")", sql);
+      case "[" -> appendGroup(index, "->> (", " - 1)", sql);
+      case "collate" -> index + 2;
+      case "::" -> appendCast(index + 1, sql);
+      default -> {
+        sql.append(translateToken(index));
+        yield index + 1;
+      }
+    };
+  }
+
+  private int translateCall(int index, StringBuilder sql) {
+    String name = tokens.getToken(index).value();
+    int endIndex = tokens.skipGroup(index + 1);
+    if (name.equals("operator")) {
+      sql.append(translateToken(index + 2));
+    } else if (name.equals("pg_get_keywords")) {
+      sql.append(name);
+    } else if (name.equals("cast")) {
+      int asIndex = index + 2;
+      while (asIndex < endIndex && !tokens.hasKeywords(asIndex, "as")) {
+        asIndex = tokens.skipGroup(asIndex);
+      }
+      sql.append("((").append(translateRange(index + 2, asIndex)).append(')');
+      appendCast(asIndex + 1, sql);
+      sql.append(')');
+    } else if (WORDS_BEFORE_PARENTHESIS.contains(name) || functionNames.contains(name)) {
+      appendGroup(index + 1, name + "(", ")", sql);
+    } else {
+      throw SystemCatalog.createUnsupported("no such function: " + name);
+    }
+    return endIndex;
+  }
+
+  private int appendGroup(int index, String prefix, String suffix, StringBuilder sql) {
+    int endIndex = tokens.skipGroup(index);
+    if (!tokens.hasKeywords(endIndex - 1, tokens.hasKeywords(index, "(") ? ")" : "]")) {
+      throw SqlState.SYNTAX_ERROR.createError("a parenthesis or bracket is not closed");
+    }
+    sql.append(prefix).append(translateRange(index + 1, endIndex - 1)).append(suffix);
+    return endIndex;
+  }
+
+  private String translateEmptySelect(int startIndex) {
+    return EmptyCatalogs.listColumnNames(tokens, startIndex).stream()
+        .map(name -> "NULL AS " + name.quoteValue("`"))
+        .collect(Collectors.joining(", ", "SELECT ", " WHERE 0"));
+  }
+
+  private int appendCast(int typeIndex, StringBuilder sql) {
+    if (tokens.hasKeywords(typeIndex + 1, "[", "]")) {
+      return typeIndex + 3;
+    }
+    sql.append("-> ").append(tokens.getToken(typeIndex).quoteValue("'"));
+    return tokens.hasKeywords(typeIndex + 1, "(") ? tokens.skipGroup(typeIndex + 1) : typeIndex + 1;
+  }
+
+  private String translateToken(int index) {
+    Token token = tokens.getToken(index);
+    boolean followsNameIntroducer =
+        tokens.hasKeywords(index - 1, "as") || tokens.hasKeywords(index - 1, ".");
+    // SQLite would read an unknown name in double quotes as text.
+    if (token.kind() == Token.Kind.QUOTED_NAME || (token.isName() && followsNameIntroducer)) {
+      return token.quoteValue("`");
+    }
+    String replacement = REPLACEMENTS.get(token.getKeyword());
+    if (replacement != null) {
+      return replacement;
+    }
+    if (token.kind() == Token.Kind.SYMBOL && !SYMBOLS.contains(token.value())) {
+      throw SystemCatalog.createUnsupported("no such operator: " + token.value());
+    }
+    return switch (token.kind()) {
+      case STRING -> token.quoteValue("'");
+      case PARAMETER -> "?" + token.value();
+      default -> token.value();
+    };
+  }
+}

@@ -1,0 +1,206 @@
+package org.peerquery.postgres.catalog;
+
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Deadline;
+import org.peerquery.model.Layout;
+import org.peerquery.postgres.protocol.Field;
+import org.peerquery.postgres.protocol.PostgresException;
+import org.peerquery.postgres.protocol.PostgresType;
+import org.peerquery.postgres.protocol.SqlState;
+import org.peerquery.postgres.syntax.Token;
+import org.peerquery.postgres.syntax.TokenList;
+import org.sqlite.ProgressHandler;
+import org.sqlite.SQLiteConnection;
+
+/**
+ * Answers queries on {@code pg_catalog} and {@code information_schema}. Clients and their versions
+ * each send other SQL for one listing, so SQLite evaluates it; see journal/postgres-protocol.md.
+ * Thread-safe: it runs one query at a time.
+ */
+public final class SystemCatalog implements AutoCloseable {
+  static final String UNNAMED_FIELD = "?column?";
+  private static final long TIMEOUT_MILLIS = 2000;
+  private static final int MAX_TOKEN_COUNT = 4096;
+  private static final int MAX_RESULT_BYTES = 16 << 20;
+  private static final int CELL_OVERHEAD_BYTES = 48;
+  private static final int INSTRUCTIONS_PER_CHECK = 100;
+  private static final Pattern CALL = Pattern.compile("(\\w+)\\(.*\\)");
+
+  private final String peer;
+
+  /** Fair, so that one session's queries cannot starve another's. */
+  private final ReentrantLock lock = new ReentrantLock(true);
+
+  private @Nullable Instance instance;
+
+  private record Instance(Layout layout, CatalogFunctions functions, SQLiteConnection database) {}
+
+  public SystemCatalog(String peer) {
+    this.peer = peer;
+  }
+
+  /** Returns whether the query reads a system catalog. A table of {@code layout} hides one. */
+  public static boolean readsCatalog(TokenList tokens, Layout layout) {
+    return tokens.findTableIndexes().stream()
+        .map(index -> tokens.getToken(index).value())
+        .filter(name -> name.startsWith("pg_") || name.equals("information_schema"))
+        .anyMatch(
+            name ->
+                layout.tables().stream().noneMatch(table -> table.name().equalsIgnoreCase(name)));
+  }
+
+  /** Runs the {@code SELECT} in {@code query}, with the {@code settings} of its session. */
+  public CatalogResult runQuery(
+      TokenList query,
+      List<@Nullable Object> parameters,
+      Layout layout,
+      Map<String, String> settings) {
+    if (query.tokens().size() > MAX_TOKEN_COUNT) {
+      throw createLimitExceeded(MAX_TOKEN_COUNT + " tokens");
+    }
+    TokenList tokens = CatalogTranslator.removeQualifiers(query);
+    lock.lock();
+    try {
+      return evaluateQuery(getInstance(layout), tokens, parameters, settings);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  @Override
+  public void close() throws SQLException {
+    lock.lock();
+    try {
+      if (instance != null) {
+        instance.database().close();
+        instance = null;
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  static PostgresException createUnsupported(String cause) {
+    return SqlState.FEATURE_NOT_SUPPORTED.createError(
+        cause
+            + "; a peer has only the part of PostgreSQL's catalogs that lists tables and columns");
+  }
+
+  private Instance getInstance(Layout layout) {
+    if (instance != null && instance.layout().equals(layout)) {
+      return instance;
+    }
+    try {
+      close();
+      CatalogFunctions functions = new CatalogFunctions(peer, layout);
+      instance = new Instance(layout, functions, CatalogDatabase.openDatabase(layout, functions));
+      return instance;
+    } catch (SQLException exception) {
+      throw new IllegalStateException("cannot build the system catalogs", exception);
+    }
+  }
+
+  private static CatalogResult evaluateQuery(
+      Instance instance,
+      TokenList tokens,
+      List<@Nullable Object> parameters,
+      Map<String, String> settings) {
+    checkNames(tokens);
+    String sql = CatalogTranslator.translateQuery(tokens, instance.functions().getNames());
+    Deadline deadline = Deadline.afterMillis(TIMEOUT_MILLIS);
+    instance.functions().setContext(settings, deadline);
+    try {
+      ProgressHandler.setHandler(
+          instance.database(),
+          INSTRUCTIONS_PER_CHECK,
+          new ProgressHandler() {
+            @Override
+            protected int progress() {
+              return deadline.isExpired() ? 1 : 0;
+            }
+          });
+      try (PreparedStatement statement = instance.database().prepareStatement(sql)) {
+        for (int number = statement.getParameterMetaData().getParameterCount();
+            number > 0;
+            number--) {
+          statement.setObject(number, parameters.get(number - 1));
+        }
+        return readResult(statement.executeQuery(), tokens);
+      }
+    } catch (SQLException exception) {
+      throw deadline.isExpired()
+          ? createLimitExceeded(TIMEOUT_MILLIS + " ms")
+          : createUnsupported(
+              String.valueOf(exception.getMessage()).replaceFirst("(?s)^\\[.*?\\((.*)\\)$", "$1"));
+    }
+  }
+
+  /** Refuses SQLite's own tables, and {@code WITH}, whose expansion can take exponential memory. */
+  private static void checkNames(TokenList tokens) {
+    for (Token token : tokens.tokens()) {
+      if (token.getKeyword().equals("with")
+          || (token.isName() && token.value().matches("(?i)(sqlite|pragma)_.*"))) {
+        throw createUnsupported("'" + token.value() + "' is not available");
+      }
+    }
+  }
+
+  private static CatalogResult readResult(ResultSet results, TokenList tokens) throws SQLException {
+    boolean hasRow = results.next();
+    ResultSetMetaData metadata = results.getMetaData();
+    List<Field> fields = new ArrayList<>();
+    for (int number = 1; number <= metadata.getColumnCount(); number++) {
+      fields.add(
+          new Field(
+              getFieldName(metadata.getColumnLabel(number), tokens),
+              switch (metadata.getColumnTypeName(number)) {
+                case "BOOL" -> PostgresType.BOOL;
+                case "INT", "INTEGER" -> PostgresType.INT8;
+                default -> PostgresType.TEXT;
+              }));
+    }
+    List<List<@Nullable String>> rows = new ArrayList<>();
+    long byteCount = 0;
+    for (; hasRow; hasRow = results.next()) {
+      List<@Nullable String> row = new ArrayList<>(fields.size());
+      for (Field field : fields) {
+        String cell = results.getString(row.size() + 1);
+        byteCount += CELL_OVERHEAD_BYTES + (cell == null ? 0L : cell.length());
+        boolean isBoolean = cell != null && field.type() == PostgresType.BOOL;
+        row.add(isBoolean ? ("0".equals(cell) ? "f" : "t") : cell);
+      }
+      if (byteCount > MAX_RESULT_BYTES) {
+        throw createLimitExceeded((MAX_RESULT_BYTES >> 20) + " MiB");
+      }
+      rows.add(row);
+    }
+    return new CatalogResult(fields, rows, byteCount);
+  }
+
+  /** SQLite labels an expression with its text, and PostgreSQL with its function. */
+  private static String getFieldName(String label, TokenList tokens) {
+    if (label.matches("[a-z_]\\w*")
+        || tokens.tokens().stream()
+            .anyMatch(token -> token.isName() && token.value().equals(label))) {
+      return label;
+    }
+    Matcher call = CALL.matcher(label);
+    return call.matches() ? Objects.requireNonNull(call.group(1)) : UNNAMED_FIELD;
+  }
+
+  private static PostgresException createLimitExceeded(String limit) {
+    return SqlState.LIMIT_EXCEEDED.createError(
+        "a query on the system catalogs exceeds the limit of " + limit);
+  }
+}

@@ -1,0 +1,146 @@
+package org.peerquery.postgres.protocol;
+
+import java.math.BigDecimal;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.LocalDate;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.model.ValueType;
+
+/** The PostgreSQL types of results and parameters, with their text and binary formats. */
+public enum PostgresType {
+  BOOL(16, "boolean", 1, "B"),
+  INT8(20, "bigint", 8, "N"),
+  INT2(21, "smallint", 2, "N"),
+  INT4(23, "integer", 4, "N"),
+  TEXT(25, "text", -1, "S"),
+  FLOAT4(700, "real", 4, "N"),
+  FLOAT8(701, "double precision", 8, "N"),
+  BPCHAR(1042, "character", -1, "S"),
+  VARCHAR(1043, "character varying", -1, "S"),
+  DATE(1082, "date", 4, "D"),
+  NUMERIC(1700, "numeric", -1, "N");
+
+  private static final LocalDate EPOCH = LocalDate.of(2000, 1, 1);
+
+  private final int oid;
+  private final String sqlName;
+  private final int byteCount;
+  private final String category;
+
+  PostgresType(int oid, String sqlName, int byteCount, String category) {
+    this.oid = oid;
+    this.sqlName = sqlName;
+    this.byteCount = byteCount;
+    this.category = category;
+  }
+
+  public static PostgresType ofValueType(ValueType type) {
+    return switch (type) {
+      case INTEGER -> INT8;
+      case DECIMAL -> NUMERIC;
+      case DATE -> DATE;
+      case BOOLEAN -> BOOL;
+      case TEXT -> TEXT;
+    };
+  }
+
+  public static @Nullable PostgresType findType(int oid) {
+    return Arrays.stream(values()).filter(type -> type.oid == oid).findAny().orElse(null);
+  }
+
+  public int getOid() {
+    return oid;
+  }
+
+  public String getSqlName() {
+    return sqlName;
+  }
+
+  /** Returns the length of the binary format, or -1 if it varies. */
+  public int getByteCount() {
+    return byteCount;
+  }
+
+  /** Returns the value of {@code pg_type.typcategory}. */
+  public String getCategory() {
+    return category;
+  }
+
+  /**
+   * Returns a parameter as a string, number or boolean. One in the text format of an unknown {@code
+   * oid} stays a string, which the query converts to the type of its column.
+   */
+  public static Object decodeParameter(int oid, ByteBuffer bytes, boolean isBinary) {
+    PostgresType type = findType(oid);
+    if (type == null && isBinary) {
+      throw SqlState.FEATURE_NOT_SUPPORTED.createError(
+          "a binary parameter has the type with OID %d; pass text, a number, a date or a boolean"
+              .formatted(oid));
+    }
+    PostgresType knownType = Objects.requireNonNullElse(type, TEXT);
+    try {
+      return isBinary
+          ? knownType.decodeBinary(bytes)
+          : knownType.parseText(FrontendMessage.decodeText(bytes));
+    } catch (IllegalArgumentException | ArithmeticException | BufferUnderflowException _) {
+      throw SqlState.INVALID_PARAMETER_VALUE.createError(
+          "a parameter is not a finite value of its declared type " + knownType.sqlName);
+    }
+  }
+
+  /** Returns the binary format of the value whose text format is {@code text}. */
+  byte[] encodeBinary(String text) {
+    return switch (this) {
+      case BOOL -> new byte[] {(byte) (text.equals("t") ? 1 : 0)};
+      case INT8 -> ByteBuffer.allocate(byteCount).putLong(Long.parseLong(text)).array();
+      case DATE ->
+          ByteBuffer.allocate(byteCount)
+              .putInt((int) (LocalDate.parse(text).toEpochDay() - EPOCH.toEpochDay()))
+              .array();
+      case NUMERIC -> NumericCodec.encodeNumeric(new BigDecimal(text));
+      case TEXT -> text.getBytes(StandardCharsets.UTF_8);
+      case INT2, INT4, FLOAT4, FLOAT8, BPCHAR, VARCHAR ->
+          throw new IllegalStateException("no result has the type " + sqlName);
+    };
+  }
+
+  private Object parseText(String text) {
+    return switch (this) {
+      case BOOL -> parseBoolean(text);
+      case INT2, INT4, INT8 -> Long.parseLong(text.strip());
+      case FLOAT4, FLOAT8, NUMERIC -> NumericCodec.parseNumeric(text.strip());
+      case TEXT, BPCHAR, VARCHAR, DATE -> text;
+    };
+  }
+
+  /** Throws {@link IllegalArgumentException} for any but PostgreSQL's spellings. */
+  public static boolean parseBoolean(String text) {
+    return switch (text.strip().toLowerCase(Locale.ROOT)) {
+      case "t", "true", "on", "y", "yes", "1" -> true;
+      case "f", "false", "off", "n", "no", "0" -> false;
+      default -> throw new IllegalArgumentException("text is not a boolean");
+    };
+  }
+
+  private Object decodeBinary(ByteBuffer bytes) {
+    if (byteCount >= 0 && bytes.remaining() != byteCount) {
+      throw new IllegalArgumentException("expected " + byteCount + " bytes");
+    }
+    return switch (this) {
+      case BOOL -> bytes.get() != 0;
+      case INT2 -> (long) bytes.getShort();
+      case INT4 -> (long) bytes.getInt();
+      case INT8 -> bytes.getLong();
+      case FLOAT4 -> parseText(Float.toString(bytes.getFloat()));
+      case FLOAT8 -> parseText(Double.toString(bytes.getDouble()));
+      case DATE -> EPOCH.plusDays(bytes.getInt()).toString();
+      case NUMERIC -> NumericCodec.decodeNumeric(bytes);
+      case TEXT, BPCHAR, VARCHAR -> FrontendMessage.decodeText(bytes);
+    };
+  }
+}

@@ -1,0 +1,173 @@
+package org.peerquery.postgres.statement;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.coordinate.QueryRequest;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.Json;
+import org.peerquery.model.Layout;
+import org.peerquery.model.PeerQueryException;
+import org.peerquery.postgres.protocol.Field;
+import org.peerquery.postgres.protocol.PostgresType;
+import org.peerquery.postgres.protocol.SqlState;
+import org.peerquery.postgres.syntax.Token;
+import org.peerquery.postgres.syntax.TokenList;
+
+/** A query over the peer's layout, which takes the same path as {@code POST /v1/query}. */
+final class NetworkQuery implements Statement {
+  /** The JDBC driver sends a {@code java.sql.Date} in this form, without a type. */
+  private static final Pattern DATE_WITH_OFFSET =
+      Pattern.compile("^(\\d{4}-\\d\\d-\\d\\d) [+-]\\d\\d(:\\d\\d){0,2}$");
+
+  private record Binding(List<@Nullable Object> values, List<Field> fields) {}
+
+  private final Session session;
+  private final String sql;
+
+  /** The index of the client's parameter for each {@code ?} of {@code sql}. */
+  private final List<Integer> parameterIndexes = new ArrayList<>();
+
+  private final Set<Integer> rowCountIndexes = new HashSet<>();
+
+  NetworkQuery(Session session, TokenList tokens) {
+    this.session = session;
+    Set<Integer> tableIndexes = tokens.findTableIndexes();
+    StringBuilder text = new StringBuilder();
+    int endIndex = tokens.getToken(0).startIndex();
+    for (int index = 0; index < tokens.tokens().size(); index++) {
+      Token token = tokens.getToken(index);
+      if (isSchema(tokens, index, tableIndexes) || isSchema(tokens, index - 1, tableIndexes)) {
+        continue;
+      }
+      // Spaces replace what is omitted, so that messages give the client's lines and columns.
+      for (; endIndex < token.startIndex(); endIndex++) {
+        text.append(tokens.sql().charAt(endIndex) == '\n' ? '\n' : ' ');
+      }
+      endIndex = token.endIndex();
+      switch (token.kind()) {
+        case STRING -> text.append(token.quoteValue("'"));
+        case PARAMETER -> {
+          text.append('?');
+          parameterIndexes.add(Integer.parseInt(token.value()) - 1);
+          if (Set.of("limit", "offset").contains(tokens.getKeyword(index - 1))) {
+            rowCountIndexes.add(parameterIndexes.getLast());
+          }
+        }
+        default -> text.append(tokens.sql(), token.startIndex(), endIndex);
+      }
+    }
+    if (tokens.containsKeyword("?")) {
+      throw SqlState.SYNTAX_ERROR.createError(
+          "'?' is not a parameter in the PostgreSQL protocol; write $1, $2 and so on");
+    }
+    sql = text.toString();
+  }
+
+  @Override
+  public List<Field> describeFields(List<@Nullable Object> parameters) {
+    return bindParameters(parameters, session.getLayout()).fields();
+  }
+
+  /** No sample converts to every type. NULL does, but is no row count. */
+  @Override
+  public List<Field> predictFields(List<Integer> parameterOids) {
+    try {
+      return Statement.super.predictFields(parameterOids);
+    } catch (PeerQueryException failure) {
+      if (failure.getCode() != ErrorCode.INVALID_PARAMETER) {
+        throw failure;
+      }
+      List<@Nullable Object> samples = new ArrayList<>();
+      for (int index = 0; index < parameterOids.size(); index++) {
+        samples.add(rowCountIndexes.contains(index) ? "1" : null);
+      }
+      return describeFields(samples);
+    }
+  }
+
+  @Override
+  public Result executeStatement(List<@Nullable Object> parameters) {
+    Layout layout = session.getLayout();
+    Binding binding = bindParameters(parameters, layout);
+    AnswerJson answer = new AnswerJson(submitQuery(binding.values()));
+    session.getSettings().setLastAnswer(answer.formatSummary());
+    List<String> warnings = new ArrayList<>(answer.listWarnings());
+    if (!answer.isComplete()) {
+      warnings.addFirst("the answer is partial: " + answer.describeUnreached());
+      if (!session.getSettings().allowsPartial()) {
+        throw SqlState.PARTIAL_ANSWER.createError(
+            String.join("; ", warnings)
+                + "; retry, or accept partial answers with SET "
+                + Settings.ALLOW_PARTIAL
+                + " = on");
+      }
+    }
+    // The types are those of the version that produced the rows.
+    Layout answerLayout =
+        session.awaitResult(session.backend.getLayout(OptionalLong.of(answer.getVersion())));
+    List<Field> fields =
+        (answerLayout.equals(layout) ? binding : bindParameters(parameters, answerLayout)).fields();
+    return new Result(
+        Result.SELECT_COMMAND, fields, answer.readRows(), answer.getByteCount(), warnings);
+  }
+
+  private static boolean isSchema(TokenList tokens, int index, Set<Integer> tableIndexes) {
+    return tokens.getToken(index).value().equals("public")
+        && tokens.hasKeywords(index + 1, ".")
+        && (tableIndexes.contains(index) || tokens.hasKeywords(index + 3, "."));
+  }
+
+  private Binding bindParameters(List<@Nullable Object> parameters, Layout layout) {
+    List<@Nullable Object> values = new ArrayList<>();
+    parameterIndexes.forEach(index -> values.add(parameters.get(index)));
+    try {
+      return bindValues(values, layout);
+    } catch (PeerQueryException failure) {
+      if (failure.getCode() != ErrorCode.INVALID_PARAMETER) {
+        throw failure;
+      }
+      values.replaceAll(
+          value ->
+              value instanceof String text
+                  ? DATE_WITH_OFFSET.matcher(text).replaceFirst("$1")
+                  : value);
+      return bindValues(values, layout);
+    }
+  }
+
+  private Binding bindValues(List<@Nullable Object> values, Layout layout) {
+    return new Binding(
+        values,
+        session.backend.parser.describeQuery(sql, values, session.backend.peer, layout).stream()
+            .map(column -> new Field(column.name(), PostgresType.ofValueType(column.type())))
+            .toList());
+  }
+
+  private byte[] submitQuery(List<@Nullable Object> values) {
+    Map<String, Object> body = new HashMap<>();
+    body.put("sql", sql);
+    body.put("params", values);
+    body.put("coverage", "compact");
+    body.put("timeout_ms", session.getSettings().getTimeoutMillis());
+    session.getSettings().getVersion().ifPresent(version -> body.put("version", version));
+    byte[] json = Json.MAPPER.valueToTree(body).toString().getBytes(StandardCharsets.UTF_8);
+
+    Backend backend = session.backend;
+    long arrivalNanos = System.nanoTime();
+    if (backend.queries.shedRequest(session.clientId, arrivalNanos)) {
+      throw SqlState.INSUFFICIENT_RESOURCES.createError("the network is overloaded; retry later");
+    }
+    QueryRequest request =
+        new QueryRequest(
+            QueryRequest.Kind.QUERY, backend.peer, session.clientId, json, arrivalNanos, false);
+    return session.awaitResult(backend.queries.submitRequest(request, 0)).body();
+  }
+}

@@ -1,0 +1,96 @@
+package org.peerquery.postgres.statement;
+
+import java.util.Collections;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Layout;
+import org.peerquery.postgres.catalog.SystemCatalog;
+import org.peerquery.postgres.protocol.PostgresException;
+import org.peerquery.postgres.protocol.SqlState;
+import org.peerquery.postgres.syntax.TokenList;
+
+/** The state that one client's statements share. Only {@link #cancelStatement} is thread-safe. */
+public final class Session {
+  private static final Set<String> WRITE_COMMANDS =
+      Set.of(
+          "insert",
+          "update",
+          "delete",
+          "merge",
+          "truncate",
+          "create",
+          "alter",
+          "drop",
+          "grant",
+          "revoke");
+
+  final Backend backend;
+  final long clientId;
+  private final Settings settings;
+  private volatile CompletableFuture<Boolean> cancellation = new CompletableFuture<>();
+
+  public Session(Backend backend, long clientId, Settings settings) {
+    this.backend = backend;
+    this.clientId = clientId;
+    this.settings = settings;
+  }
+
+  public Settings getSettings() {
+    return settings;
+  }
+
+  /** {@code deallocator} closes the prepared statement of a name, or all of them for null. */
+  public Statement parseStatement(TokenList tokens, Consumer<@Nullable String> deallocator) {
+    String keyword = tokens.getKeyword(0);
+    if (keyword.equals("select") || keyword.equals("(") || keyword.equals("with")) {
+      return parseQuery(tokens);
+    }
+    if (WRITE_COMMANDS.contains(keyword)) {
+      throw SqlState.READ_ONLY.createError(
+          "a peer is read-only, so it cannot run " + keyword.toUpperCase(Locale.ROOT));
+    }
+    return new CommandParser(tokens, settings).parseCommand(deallocator);
+  }
+
+  /** Makes the running statement fail, and each later one until {@link #clearCancellation}. */
+  public void cancelStatement() {
+    cancellation.complete(true);
+  }
+
+  public void clearCancellation() {
+    cancellation = new CompletableFuture<>();
+  }
+
+  Layout getLayout() {
+    return awaitResult(backend.getLayout(settings.getVersion()));
+  }
+
+  /** Cancels {@code future} if the statement is cancelled. */
+  <T> T awaitResult(CompletableFuture<T> future) {
+    // Unlike a dependent action, anyOf leaves no reference to the result in the cancellation.
+    var _ = CompletableFuture.anyOf(future, cancellation).join();
+    future.cancel(false);
+    return future.join();
+  }
+
+  private Statement parseQuery(TokenList tokens) {
+    Statement catalogQuery = new CatalogQuery(this, tokens);
+    if (tokens.containsKeyword("from")) {
+      return SystemCatalog.readsCatalog(tokens, getLayout())
+          ? catalogQuery
+          : new NetworkQuery(this, tokens);
+    }
+    try {
+      var _ = catalogQuery.predictFields(Collections.nCopies(tokens.countParameters(), 0));
+      return catalogQuery;
+    } catch (PostgresException failure) {
+      // The query parser has the better message for a misspelled FROM.
+      return String.valueOf(failure.getMessage()).contains("syntax error")
+          ? new NetworkQuery(this, tokens)
+          : catalogQuery;
+    }
+  }
+}

@@ -1,0 +1,260 @@
+package org.peerquery.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.peerquery.Polling.waitUntil;
+
+import io.netty.channel.EventLoopGroup;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.peerquery.coordinate.QueryRequest;
+import org.peerquery.coordinate.QueryResponse;
+import org.peerquery.model.Column;
+import org.peerquery.model.Layout;
+import org.peerquery.model.Table;
+import org.peerquery.model.ValueType;
+import org.peerquery.postgres.statement.Backend;
+import org.peerquery.transport.EventLoops;
+
+/** The JDBC driver against a server whose answers the test supplies. */
+@Timeout(120)
+class PostgresServerTest {
+  private static final String QUERY = "SELECT title FROM letter";
+  private static final String PARTIAL_ANSWER =
+      """
+      {"status": "partial", "version": 1, "rows": [["Ode"]], "warnings": [],
+       "unreached": [{"peer": "jena", "paths": [1], "reason": "timeout"}]}
+      """;
+
+  private final EventLoopGroup eventLoops = EventLoops.createGroup(1);
+  private final Map<String, OptionalLong> clientIds =
+      new ConcurrentHashMap<>(Map.of("token", OptionalLong.of(7), "other", OptionalLong.of(8)));
+  private final BlockingQueue<QueryRequest> requests = new LinkedBlockingQueue<>();
+  private volatile CompletableFuture<QueryResponse> response = new CompletableFuture<>();
+  private PostgresServer server;
+  private Connection connection;
+  private Statement statement;
+
+  @BeforeEach
+  void startServer() throws SQLException {
+    Backend backend =
+        new Backend(
+            "bonn",
+            (request, _) -> {
+              requests.add(request);
+              return response;
+            },
+            (version, _) ->
+                CompletableFuture.completedFuture(
+                    createLayout(version.orElse(1) == 2 ? ValueType.INTEGER : ValueType.TEXT)));
+    server =
+        new PostgresServer(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            null,
+            token -> clientIds.getOrDefault(token, OptionalLong.empty()),
+            backend,
+            eventLoops);
+    connection = openConnection("token");
+    statement = connection.createStatement();
+  }
+
+  @AfterEach
+  void stopServerAndCheckForLeaks() throws Exception {
+    connection.close();
+    waitUntil("the connections' memory is released", () -> server.getUsedBytes() == 0);
+    server.close();
+    eventLoops.shutdownGracefully(0, 0, TimeUnit.SECONDS).sync();
+  }
+
+  @Test
+  void partialAnswerIsAnErrorUnlessAllowed() throws SQLException {
+    setAnswer(PARTIAL_ANSWER);
+    assertError(() -> statement.executeQuery(QUERY), "58Q01", "jena (timeout)");
+
+    statement.execute("SET peerquery.allow_partial = on");
+    assertThat(readCell(QUERY)).isEqualTo("Ode");
+    assertThat(statement.getWarnings().getMessage()).contains("partial", "jena (timeout)");
+    assertThat(readCell("SHOW peerquery.last_answer")).contains("\"status\":\"partial\"", "jena");
+
+    statement.execute("RESET ALL; BEGIN; SET LOCAL peerquery.allow_partial TO true");
+    assertThat(readCell(QUERY)).isEqualTo("Ode");
+    statement.execute("COMMIT; BEGIN; SET peerquery.allow_partial = on; ROLLBACK");
+    assertError(() -> statement.executeQuery(QUERY), "58Q01", "allow_partial");
+    statement.execute(
+        "BEGIN; SAVEPOINT s; SET peerquery.allow_partial = on; ROLLBACK TO s; RELEASE s");
+    assertThat(readCell("SHOW peerquery.allow_partial")).isEqualTo("off");
+  }
+
+  @Test
+  void passesTheClientAndTheStartupOptions() throws Exception {
+    setAnswer(PARTIAL_ANSWER);
+    try (Connection other =
+        openConnection(
+            "other&options=-c%20peerquery.allow_partial=on%20--statement-timeout=2s%20-cpeerquery.version=1")) {
+      other
+          .createStatement()
+          .execute("SELECT /* ; */ title FROM public.letter WHERE title = E'\\'$1'");
+    }
+    QueryRequest request = requests.take();
+    assertThat(request.clientId()).isEqualTo(8);
+    assertThat(new String(request.body(), UTF_8).replaceAll(" +", " "))
+        .contains(QUERY + " WHERE title = '''$1'", "\"timeout_ms\":2000", "\"version\":1");
+  }
+
+  @Test
+  void cancelRequestCancelsOnlyTheRunningQuery() throws Exception {
+    FutureTask<SQLException> query = startQuery();
+    statement.cancel();
+    assertThat(query.get().getSQLState()).isEqualTo("57014");
+    assertThat(response).isCancelled();
+    setAnswer(PARTIAL_ANSWER.replace("partial", "complete"));
+    assertThat(readCell(QUERY)).isEqualTo("Ode");
+  }
+
+  @Test
+  void disconnectCancelsTheQuery() throws Exception {
+    FutureTask<SQLException> query = startQuery();
+    connection.abort(Runnable::run);
+    waitUntil("the query is cancelled", response::isCancelled);
+    assertThat(query.get().getSQLState()).startsWith("08");
+  }
+
+  @Test
+  void refusesUnknownAndRevokedTokens() {
+    assertError(() -> openConnection("wrong"), "28P01", "not a token");
+    clientIds.remove("token");
+    assertError(() -> statement.executeQuery(QUERY), "28P01", "revoked");
+    assertThat(requests).isEmpty();
+  }
+
+  @Test
+  void oneTokenCannotTakeAllConnections() throws SQLException {
+    List<Connection> connections = new ArrayList<>(List.of(connection));
+    while (connections.size() < SessionTable.MAX_SESSIONS_PER_CLIENT) {
+      connections.add(openConnection("token"));
+    }
+    assertError(() -> openConnection("token"), "53300", "for each token");
+    connections.add(openConnection("other"));
+    for (Connection open : connections) {
+      open.close();
+    }
+  }
+
+  @Test
+  void sendsNoRowsOfAnotherTypeThanItDescribed() {
+    setAnswer("{\"status\": \"complete\", \"version\": 2, \"rows\": [[1]]}");
+    assertError(() -> statement.executeQuery(QUERY), "0A000", "columns have changed");
+  }
+
+  @Test
+  void sessionSurvivesEachRefusedStatement() throws SQLException {
+    String table =
+        """
+        25006 | read-only       | DELETE FROM letter
+        42601 | line 2          | SELECT title,\\n nothing FROM letter
+        0A000 | READ COMMITTED  | BEGIN ISOLATION LEVEL SERIALIZABLE
+        0A000 | 'copy'          | COPY letter TO STDOUT
+        42704 | no setting      | SET peerquery.partial = on
+        22023 | on or off       | SET peerquery.allow_partial = maybe
+        22023 | only 'UTF8'     | SET client_encoding = 'LATIN1'
+        0A000 | load_extension  | SELECT "load_extension"('x')
+        0A000 | not available   | SELECT * FROM pg_class, pragma_database_list
+        0A000 | not available   | WITH t AS (SELECT 1) DELETE FROM pg_class
+        0A000 | no such column  | SELECT "nothing" FROM pg_class
+        54000 | 2000 ms         | SELECT count(*) FROM pg_type%s
+        """
+            .formatted(", pg_type".repeat(16));
+    for (String line : table.lines().toList()) {
+      String[] cells = line.replace("\\n", "\n").split(" +\\| ", -1);
+      assertError(() -> statement.execute(cells[2]), cells[0], cells[1]);
+      assertThat(readCell("SELECT count(*) FROM pg_class")).isEqualTo("1");
+    }
+    assertThat(requests).isEmpty();
+  }
+
+  @Test
+  void catalogQueriesFollowPostgresSemantics() throws SQLException {
+    for (String condition :
+        List.of(
+            "relname ILIKE 'LET%' AND relname NOT LIKE 'LET%' AND relname NOT LIKE 'lette\\_'",
+            "relname OPERATOR(pg_catalog.~) '^(let.*)$' COLLATE pg_catalog.default AND relname ~* 'T'",
+            "oid = 'public.\"letter\"'::regclass AND relnatts = CAST('1' AS integer)",
+            "relkind = ANY (ARRAY['v', 'r']) AND relkind <> ALL ('{v,\"i\"}'::text[])",
+            "NOT EXISTS (SELECT 1 FROM pg_trigger) AND (SELECT count(*) FROM pg_index) = 0",
+            "EXISTS (SELECT 1 FROM pg_class LEFT JOIN pg_index ON false)",
+            "(current_schemas(true))[2] = 'public'")) {
+      assertThat(readCell("SELECT relname FROM pg_catalog.pg_class WHERE " + condition))
+          .isEqualTo("letter");
+    }
+  }
+
+  @Test
+  void refusesAnOversizedMessageBeforeItsBody() throws IOException {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
+      new DataOutputStream(socket.getOutputStream()).writeInt(1 << 20);
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .contains("08P01", "8192 bytes");
+    }
+  }
+
+  private FutureTask<SQLException> startQuery() throws InterruptedException {
+    FutureTask<SQLException> query =
+        new FutureTask<>(
+            () -> catchThrowableOfType(SQLException.class, () -> statement.executeQuery(QUERY)));
+    Thread.ofPlatform().start(query);
+    requests.take();
+    return query;
+  }
+
+  private void setAnswer(String json) {
+    response = CompletableFuture.completedFuture(new QueryResponse(json.getBytes(UTF_8), false));
+  }
+
+  private String readCell(String sql) throws SQLException {
+    ResultSet rows = statement.executeQuery(sql);
+    assertThat(rows.next()).as(sql).isTrue();
+    return rows.getString(1);
+  }
+
+  private Connection openConnection(String password) throws SQLException {
+    return DriverManager.getConnection(
+        "jdbc:postgresql://127.0.0.1:" + server.getPort() + "/bonn?password=" + password);
+  }
+
+  private static void assertError(ThrowingCallable call, String sqlState, String message) {
+    SQLException error = catchThrowableOfType(SQLException.class, call);
+    assertThat((Throwable) error).hasMessageContaining(message);
+    assertThat(error.getSQLState()).as(error.getMessage()).isEqualTo(sqlState);
+  }
+
+  private static Layout createLayout(ValueType titleType) {
+    return new Layout(
+        List.of(
+            new Table(
+                "letter", List.of(new Column("title", titleType, false, false, false, null)))));
+  }
+}
