@@ -54,7 +54,7 @@ public final class QueryBudget {
         Math.max(remainingMillis / 2, remainingMillis - FIRST_CONFIRMATION_MILLIS));
   }
 
-  /** Returns whether a query that has waited for its version still has the time to ask peers. */
+  /** Returns whether a query that has been delayed still has the time to ask peers. */
   public static boolean hasTimeToExecute(Deadline coordinator, long timeoutMillis) {
     return coordinator.getRemainingMillis() >= Math.min(MIN_EXECUTION_MILLIS, timeoutMillis / 5);
   }

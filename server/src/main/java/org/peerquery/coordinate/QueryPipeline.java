@@ -12,6 +12,8 @@ import org.peerquery.model.MappingGraph;
 import org.peerquery.model.NetworkView;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Query;
+import org.peerquery.model.QueryBudget;
+import org.peerquery.model.UnreachedReason;
 import org.peerquery.proto.ServiceProto.QueryReply;
 import org.peerquery.rewrite.Planner;
 import org.peerquery.rewrite.QueryPlan;
@@ -73,6 +75,7 @@ final class QueryPipeline {
     MappingGraph graph = view.graph();
     String asker = call.request().asker();
     long startNanos = System.nanoTime();
+    boolean startsInTime = QueryBudget.hasTimeToExecute(deadline, call.body().timeoutMillis());
     try {
       checkNotCancelled(deadline);
       Query query =
@@ -87,6 +90,12 @@ final class QueryPipeline {
       }
       Answer answer = executor.executeQuery(view, asker, query, plan, deadline, permit);
       checkNotCancelled(deadline);
+      if (!startsInTime && answer.unreached().containsValue(UnreachedReason.TIMEOUT)) {
+        // A partial answer would report healthy peers for the time that was lost before this call.
+        throw new PeerQueryException(
+            ErrorCode.DEADLINE_EXCEEDED,
+            "the query started too late to ask all peers within timeout_ms; retry, or raise timeout_ms");
+      }
       long executedNanos = counters.addElapsed(Counter.EXECUTION_MICROSECONDS, plannedNanos);
       QueryReply reply =
           answerWriter.writeAnswer(

@@ -29,6 +29,7 @@ import org.peerquery.model.Manifests;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Row;
+import org.peerquery.model.UnreachedReason;
 import org.peerquery.security.Identity;
 import org.peerquery.transport.Member;
 import org.peerquery.transport.Role;
@@ -115,6 +116,16 @@ final class QueryRouterTest {
         submitBody(BODY.replace("60000", "2000"), TimeUnit.MILLISECONDS.toNanos(1_350));
     asker.graphs.confirmation.complete(2L);
     assertFailure(response, ErrorCode.VERSION_UNCONFIRMED);
+  }
+
+  @Test
+  void queryThatStartsTooLateGivesARefusalInsteadOfTimeouts() throws Exception {
+    asker.failure = UnreachedReason.TIMEOUT;
+    assertThat(requestAnswer(BODY).path("unreached").findValuesAsText("reason"))
+        .containsExactly("timeout", "timeout");
+    assertFailure(
+        submitBody(BODY.replace("60000", "2000"), TimeUnit.MILLISECONDS.toNanos(1_350)),
+        ErrorCode.DEADLINE_EXCEEDED);
   }
 
   @Test
@@ -386,6 +397,7 @@ final class QueryRouterTest {
     final QueryRouter router;
     final Member member;
     volatile boolean repliesOnlyOnCancel;
+    volatile UnreachedReason failure;
     private boolean stopped;
 
     Node(String name, StaticAddressBook addressBook) {
@@ -433,7 +445,7 @@ final class QueryRouterTest {
               .map(
                   subquery ->
                       new SubqueryResult(
-                          List.of(new Row(new Object[] {subquery.peer()})), false, null))
+                          List.of(new Row(new Object[] {subquery.peer()})), false, failure))
               .toList();
       CompletableFuture<List<SubqueryResult>> reply = new CompletableFuture<>();
       deadline.addCancelListener(() -> reply.complete(results));
