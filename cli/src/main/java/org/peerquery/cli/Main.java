@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.ServiceLoader;
 import org.peerquery.cli.mapping.MappingCommand;
@@ -13,6 +12,7 @@ import org.peerquery.cli.peer.PeerCommand;
 import org.peerquery.cli.query.ExplainCommand;
 import org.peerquery.cli.query.QueryCommand;
 import org.peerquery.cli.query.ReferenceCommand;
+import org.peerquery.model.Release;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -121,11 +121,7 @@ public final class Main {
   static final class ManifestVersion implements CommandLine.IVersionProvider {
     @Override
     public String[] getVersion() {
-      return new String[] {
-        "peerquery "
-            + Objects.requireNonNullElse(
-                Main.class.getPackage().getImplementationVersion(), "development build")
-      };
+      return new String[] {"peerquery " + Release.VERSION};
     }
   }
 }

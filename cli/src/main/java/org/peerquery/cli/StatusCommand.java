@@ -2,6 +2,7 @@ package org.peerquery.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,6 +42,13 @@ final class StatusCommand extends ClientCommand {
     client.getJson("/health");
     JsonNode reachability = fetchReachability(client);
     JsonNode status = client.getJson("/v1/status");
+    if (status instanceof ObjectNode fields && status.path("ready").asBoolean()) {
+      try {
+        client.getJson("/ready");
+      } catch (PeerQueryException e) {
+        fields.put("ready", false).put("ready_problem", e.getMessage());
+      }
+    }
     for (var field : status.properties()) {
       if (field.getKey().equals("snapshots")) {
         field.getValue().forEach(snapshot -> printSnapshot(snapshot, status.path("name").asText()));

@@ -129,6 +129,12 @@ public interface Registry extends GraphSource, ManifestRegistry {
   /** Saves the roles that this member volunteers for, and its contact address. */
   CompletableFuture<SavedChange> publishOffer(Offer offer, Deadline deadline);
 
+  /** Asks all voters for the members' health. It succeeds even if none answers. */
+  CompletableFuture<NetworkStatus> readNetworkStatus();
+
+  /** Returns the status that this voter has recently read, or null at another member. */
+  @Nullable NetworkStatus findNetworkStatus();
+
   /** Returns this process's own view, without any message. */
   RegistryStatus getStatus();
 }

@@ -5,6 +5,7 @@ import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
@@ -13,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -24,9 +26,14 @@ final class Metrics {
   private static final Path MEMORY_FILE = Path.of("/proc/self/smaps_rollup");
 
   private final List<MetricSnapshot> snapshots = new ArrayList<>();
+  private final Map<String, Map<Labels, Long>> gauges = new HashMap<>();
 
   void addGauge(String name, long value) {
     addGaugeSample(PREFIX + name, value);
+  }
+
+  void addGauge(String name, Labels labels, long value) {
+    gauges.computeIfAbsent(PREFIX + name, _ -> new HashMap<>()).put(labels, value);
   }
 
   void addCounter(String name, long value) {
@@ -68,7 +75,7 @@ final class Metrics {
   ApiResponse toResponse() {
     ByteArrayOutputStream body = new ByteArrayOutputStream();
     try {
-      PrometheusTextFormatWriter.create().write(body, new MetricSnapshots(snapshots));
+      PrometheusTextFormatWriter.create().write(body, collectSnapshots());
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -77,11 +84,24 @@ final class Metrics {
   }
 
   private void addGaugeSample(String name, long value) {
-    snapshots.add(
-        GaugeSnapshot.builder()
-            .name(name)
-            .dataPoint(GaugeDataPointSnapshot.builder().value((double) value).build())
-            .build());
+    gauges.put(name, Map.of(Labels.EMPTY, value));
+  }
+
+  private MetricSnapshots collectSnapshots() {
+    List<MetricSnapshot> all = new ArrayList<>(snapshots);
+    gauges.forEach(
+        (name, values) -> {
+          GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name(name);
+          values.forEach(
+              (labels, value) ->
+                  gauge.dataPoint(
+                      GaugeDataPointSnapshot.builder()
+                          .labels(labels)
+                          .value(value.doubleValue())
+                          .build()));
+          all.add(gauge.build());
+        });
+    return new MetricSnapshots(all);
   }
 
   private void addCounterSample(String name, Number value) {

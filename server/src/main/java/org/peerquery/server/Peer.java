@@ -153,6 +153,7 @@ public final class Peer implements AutoCloseable {
       MembershipRoutes.addRoutes(routes, registry);
       addressKeeper.addRoutes(routes);
       SnapshotRoutes.addRoutes(routes, registry);
+      NetworkStatusRoutes.addRoutes(routes, registry);
       CheckRoutes.addRoutes(
           routes,
           registry,
@@ -170,6 +171,7 @@ public final class Peer implements AutoCloseable {
       new StatusRoutes(registry, transport, this::getPhase, breaker, evaluatorCounters.getStalls())
           .addRoutes(
               routes,
+              new DatabaseProbe(catalog),
               metrics -> {
                 metrics.addHttpMetrics(httpCounters);
                 metrics.addCounters(router.getCounters());

@@ -2,8 +2,11 @@ package org.peerquery.server;
 
 import static org.peerquery.server.JsonArrays.writeStrings;
 
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -11,6 +14,7 @@ import java.util.function.Supplier;
 import org.peerquery.dispatch.CircuitBreaker;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.registry.MappingProblem;
+import org.peerquery.registry.NetworkStatus;
 import org.peerquery.registry.Registry;
 import org.peerquery.registry.RegistryStatus;
 import org.peerquery.storage.scheduler.StallLog;
@@ -42,17 +46,13 @@ final class StatusRoutes {
   }
 
   /** {@code componentMetrics} adds the samples of the peer's other components. */
-  void addRoutes(Routes routes, Consumer<Metrics> componentMetrics) {
+  void addRoutes(Routes routes, DatabaseProbe database, Consumer<Metrics> componentMetrics) {
     routes.addRoute(
         "GET",
         "/health",
         Access.PUBLIC,
         call -> CompletableFuture.completedFuture(encodeProbe("running")));
-    routes.addRoute(
-        "GET",
-        "/ready",
-        Access.PUBLIC,
-        call -> CompletableFuture.completedFuture(encodeReadiness()));
+    routes.addRoute("GET", "/ready", Access.PUBLIC, call -> checkReadiness(database));
     routes.addRoute(
         "GET",
         "/v1/status",
@@ -60,19 +60,29 @@ final class StatusRoutes {
         call -> CompletableFuture.completedFuture(encodeStatus(call.access())));
     // Reading the PSS walks the page tables, which takes too long for the event loop.
     routes.addBlockingRoute(
-        "GET", "/metrics", Access.QUERY, call -> encodeMetrics(componentMetrics));
+        "GET", "/metrics", Access.QUERY, call -> encodeMetrics(database, componentMetrics));
   }
 
   private static ApiResponse encodeProbe(String status) {
     return ApiResponse.ofFields(200, json -> json.writeStringField("status", status));
   }
 
-  private ApiResponse encodeReadiness() {
+  private CompletableFuture<ApiResponse> checkReadiness(DatabaseProbe database) {
     PeerPhase current = phase.get();
     return current == PeerPhase.READY
-        ? encodeProbe(current.getWireName())
-        : ApiResponse.ofError(
-            ErrorCode.UNAVAILABLE, "the peer is not ready; its phase is " + current.getWireName());
+        ? database
+            .checkReadable()
+            .thenApply(
+                isReadable ->
+                    isReadable
+                        ? encodeProbe(current.getWireName())
+                        : ApiResponse.ofError(
+                            ErrorCode.UNAVAILABLE,
+                            "the peer is not ready; it cannot read its database, and its log has the cause"))
+        : CompletableFuture.completedFuture(
+            ApiResponse.ofError(
+                ErrorCode.UNAVAILABLE,
+                "the peer is not ready; its phase is " + current.getWireName()));
   }
 
   private ApiResponse encodeStatus(Access access) {
@@ -105,24 +115,22 @@ final class StatusRoutes {
             json.writeEndObject();
           }
           json.writeEndArray();
-          JsonArrays.writeObjects(
-              json,
-              "mapping_problems",
-              registry.listMappingProblems(),
-              problem -> {
-                json.writeStringField("mapping", problem.mapping());
-                json.writeStringField("state", formatName(problem.state()));
-                json.writeStringField("detail", problem.detail());
-              });
+          writeMappingProblems(json, registry.listMappingProblems());
+          String shortage =
+              NetworkStatus.findVoterShortage(registry.getAddressBook().listMembers());
+          if (shortage != null) {
+            json.writeStringField("voter_warning", shortage);
+          }
           SnapshotRoutes.writeSnapshots(json, registry.getLocalManifests());
         });
   }
 
-  private ApiResponse encodeMetrics(Consumer<Metrics> componentMetrics) {
+  private ApiResponse encodeMetrics(DatabaseProbe database, Consumer<Metrics> componentMetrics) {
     Metrics metrics = new Metrics();
     metrics.addProcessMetrics();
     RegistryStatus status = registry.getStatus();
-    metrics.addGauge("ready", phase.get() == PeerPhase.READY ? 1 : 0);
+    metrics.addGauge(
+        "ready", phase.get() == PeerPhase.READY && database.checkReadable().join() ? 1 : 0);
     metrics.addGauge(
         "registry_leader", status.voterState() == RegistryStatus.VoterState.LEADER ? 1 : 0);
     metrics.addGauge("registry_highest_version", status.highestVersion());
@@ -132,6 +140,8 @@ final class StatusRoutes {
           "mappings_" + formatName(state),
           problems.stream().filter(problem -> problem.state() == state).count());
     }
+    Optional.ofNullable(registry.findNetworkStatus())
+        .ifPresent(network -> NetworkStatusRoutes.addMetrics(metrics, network));
     TransportCounters counters = transport.getCounters();
     metrics.addGauge("transport_open_connections", counters.openConnections());
     metrics.addCounter("transport_frames_sent", counters.framesSent());
@@ -144,7 +154,20 @@ final class StatusRoutes {
     return metrics.toResponse();
   }
 
-  private static String formatName(Enum<?> constant) {
+  static void writeMappingProblems(JsonGenerator json, List<MappingProblem> problems)
+      throws IOException {
+    JsonArrays.writeObjects(
+        json,
+        "mapping_problems",
+        problems,
+        problem -> {
+          json.writeStringField("mapping", problem.mapping());
+          json.writeStringField("state", formatName(problem.state()));
+          json.writeStringField("detail", problem.detail());
+        });
+  }
+
+  static String formatName(Enum<?> constant) {
     return constant.name().toLowerCase(Locale.ROOT);
   }
 }

@@ -9,6 +9,7 @@ import org.peerquery.cli.Main;
 import org.peerquery.cli.TextTable;
 import org.peerquery.cli.query.ReachPrinter;
 import org.peerquery.client.PeerClient;
+import org.peerquery.lint.Finding;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -16,7 +17,8 @@ import picocli.CommandLine.Option;
 @Command(
     name = "check",
     description =
-        "Prints whose rows reach each table of one peer, the peers whose removal would split the network, and the warnings of all mappings in the current version.")
+        "Prints whose rows reach each table of one peer, the peers whose removal would split the network, and the warnings of all mappings in the current version.",
+    footer = "%nExit status: 0 unless a mapping is broken, 3 if one is, 1 or 2 for an error.")
 final class NetworkCheckCommand extends ClientCommand {
   @Mixin ReachPrinter reachPrinter = new ReachPrinter();
 
@@ -60,6 +62,11 @@ final class NetworkCheckCommand extends ClientCommand {
                 + report.path("mapping_count").asText()
                 + ", warnings: "
                 + report.path("findings").size());
-    return Main.EXIT_SUCCESS;
+    return report
+            .path("findings")
+            .findValuesAsText("kind")
+            .contains(Finding.Kind.BROKEN_MAPPING.getWireName())
+        ? Main.EXIT_PARTIAL
+        : Main.EXIT_SUCCESS;
   }
 }

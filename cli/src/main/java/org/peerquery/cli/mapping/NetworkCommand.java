@@ -2,9 +2,9 @@ package org.peerquery.cli.mapping;
 
 import picocli.CommandLine.Command;
 
-/** Groups the commands that concern the whole mapping graph. */
+/** Groups the commands that concern the whole network. */
 @Command(
     name = "network",
-    description = "Checks the whole mapping graph.",
-    subcommands = NetworkCheckCommand.class)
+    description = "Checks the members and the whole mapping graph.",
+    subcommands = {NetworkStatusCommand.class, NetworkCheckCommand.class})
 public final class NetworkCommand {}

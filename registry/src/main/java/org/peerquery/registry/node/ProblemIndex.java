@@ -8,9 +8,11 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.proto.RegistryProto;
+import org.peerquery.registry.MappingProblem;
 import org.peerquery.registry.state.Change;
 import org.peerquery.registry.state.RegistryState;
 import org.peerquery.registry.state.Revision;
+import org.peerquery.wire.Messages;
 
 /** The suspended and broken mappings of one version, by target. Immutable. */
 record ProblemIndex(
@@ -45,6 +47,18 @@ record ProblemIndex(
                 problems.sort(
                     Comparator.comparing(RegistryProto.MappingProblems.Problem::getMapping)));
     return new ProblemIndex(state.getVersion(), problemsByTarget);
+  }
+
+  static List<MappingProblem> decodeProblems(RegistryProto.MappingProblems problems) {
+    return Messages.convertAll(
+        problems.getProblemsList(),
+        problem ->
+            new MappingProblem(
+                problem.getMapping(),
+                problem.getIsSuspended()
+                    ? MappingProblem.State.SUSPENDED
+                    : MappingProblem.State.BROKEN,
+                problem.getDetail()));
   }
 
   private static void addProblem(

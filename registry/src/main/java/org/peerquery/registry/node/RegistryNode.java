@@ -23,6 +23,7 @@ import org.peerquery.model.Versions;
 import org.peerquery.registry.MappingProblem;
 import org.peerquery.registry.MappingRevision;
 import org.peerquery.registry.NetworkListing;
+import org.peerquery.registry.NetworkStatus;
 import org.peerquery.registry.OpenInvitation;
 import org.peerquery.registry.Registry;
 import org.peerquery.registry.RegistryStatus;
@@ -68,6 +69,7 @@ public final class RegistryNode implements Registry, AutoCloseable {
   private final MemberChanges memberChanges;
   private final SuspectedMappings suspectedMappings;
   private final VoterDuties voterDuties;
+  private final NetworkSurvey survey;
   private final LocalManifests localManifests = new LocalManifests();
   private final AtomicReference<Versions> highestVersions =
       new AtomicReference<>(new Versions(0, 0));
@@ -116,13 +118,16 @@ public final class RegistryNode implements Registry, AutoCloseable {
     reads = new RemoteReads(transport, directory, confirmer, () -> highestVersions.get().version());
     sender = new ChangeSender(transport, directory, confirmer::checkQuorum);
     memberChanges = new MemberChanges(transport.getLocalName(), directory, sender, reads);
+    survey = new NetworkSurvey(transport, directory, service.getContacts());
     voterDuties =
         new VoterDuties(
             () -> {
               RoleKeeper keeper =
                   new RoleKeeper(transport.getLocalName(), directory, quorumReader, sender);
-              return () ->
-                  keeper.adjustRoles(getStatus().voterState() == RegistryStatus.VoterState.LEADER);
+              return () -> {
+                survey.refreshIfDue();
+                keeper.adjustRoles(getStatus().voterState() == RegistryStatus.VoterState.LEADER);
+              };
             });
     markStore =
         new MarkStore(directory.getStateDirectory(), directory::getDirectory, highestVersions::get);
@@ -368,6 +373,16 @@ public final class RegistryNode implements Registry, AutoCloseable {
   @Override
   public CompletableFuture<SavedChange> publishOffer(Offer offer, Deadline deadline) {
     return submitChange(new ChangeCommand.PublishOffer(offer), deadline);
+  }
+
+  @Override
+  public CompletableFuture<NetworkStatus> readNetworkStatus() {
+    return survey.startRead(requestPool);
+  }
+
+  @Override
+  public @Nullable NetworkStatus findNetworkStatus() {
+    return directory.hasRole(transport.getLocalName(), Role.VOTER) ? survey.findLastStatus() : null;
   }
 
   @Override

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.GraphValidator;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.proto.RegistryProto;
 import org.peerquery.registry.RegistryStatus;
 import org.peerquery.registry.protocol.NodeStatus;
 import org.peerquery.registry.protocol.Protocol;
@@ -63,6 +64,8 @@ final class RegistryService implements AutoCloseable {
     transport.registerRequestHandler(
         Protocol.STATUS, _ -> CompletableFuture.completedFuture(getStatus().encodeStatus()));
     transport.registerRequestHandler(Protocol.WATCH, watches::handleWatch);
+    transport.registerRequestHandler(
+        Protocol.SURVEY, _ -> CompletableFuture.completedFuture(encodeSurveyReply()));
     transport.registerRequestHandler(
         Protocol.DIRECTORY,
         _ -> CompletableFuture.completedFuture(directory.getDirectory().toProto().toByteArray()));
@@ -152,6 +155,27 @@ final class RegistryService implements AutoCloseable {
   public synchronized void close() throws IOException {
     closed = true;
     stopVoter();
+  }
+
+  ContactLog getContacts() {
+    return watches.getContacts();
+  }
+
+  private byte[] encodeSurveyReply() {
+    var reply =
+        RegistryProto.SurveyReply.newBuilder()
+            .setStatus(getStatus().toProto())
+            .setIsLeader(describeVoter(0).voterState() == RegistryStatus.VoterState.LEADER)
+            .addAllContacts(getContacts().encodeContacts());
+    watches
+        .getProblemIndex()
+        .problemsByTarget()
+        .forEach(
+            (target, problems) ->
+                reply.putProblemsByTarget(
+                    target,
+                    RegistryProto.MappingProblems.newBuilder().addAllProblems(problems).build()));
+    return reply.build().toByteArray();
   }
 
   private void stopVoter() throws IOException {

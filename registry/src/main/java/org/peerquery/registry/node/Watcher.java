@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Manifests;
+import org.peerquery.model.Release;
 import org.peerquery.model.Versions;
 import org.peerquery.proto.RegistryProto;
 import org.peerquery.registry.MappingProblem;
@@ -86,15 +87,7 @@ final class Watcher implements AutoCloseable {
   }
 
   List<MappingProblem> listMappingProblems() {
-    return Messages.convertAll(
-        problems.getProblemsList(),
-        problem ->
-            new MappingProblem(
-                problem.getMapping(),
-                problem.getIsSuspended()
-                    ? MappingProblem.State.SUSPENDED
-                    : MappingProblem.State.BROKEN,
-                problem.getDetail()));
+    return ProblemIndex.decodeProblems(problems);
   }
 
   @Override
@@ -122,6 +115,7 @@ final class Watcher implements AutoCloseable {
             .setDirectoryVersion(directory.getVersion())
             .setVersion(Long.MAX_VALUE)
             .setKnownProblems(problems)
+            .setRelease(Release.VERSION)
             .setLocalDataVersion(local.dataVersion())
             .setLocalManifestCount(local.byMember().size());
     if (follower.isFollowing()) {

@@ -32,6 +32,7 @@ final class Watches {
   private final ScheduledExecutorService timer;
   private final Supplier<NodeStatus> statuses;
   private final Supplier<RegistryState> states;
+  private final ContactLog contacts = new ContactLog();
   private final Set<Watch> watches = ConcurrentHashMap.newKeySet();
   private volatile ManifestIndex index = new ManifestIndex(0, Map.of());
   private volatile ProblemIndex problemIndex = ProblemIndex.EMPTY;
@@ -72,6 +73,8 @@ final class Watches {
             request.sender(),
             parseMessage(RegistryProto.WatchRequest.parser(), request.payload()),
             new CompletableFuture<>());
+    contacts.recordContact(
+        watch.sender, new ContactLog.Contact(System.nanoTime(), watch.known.getRelease()));
     Runnable answer = () -> answerWatch(watch, statuses.get(), getIndex());
     watches.add(watch);
     var _ = watch.reply.whenComplete((reply, failure) -> watches.remove(watch));
@@ -83,6 +86,10 @@ final class Watches {
       Tasks.scheduleUnlessDone(watch.reply, timer, Protocol.WATCH_MILLIS, answer);
     }
     return watch.reply;
+  }
+
+  ContactLog getContacts() {
+    return contacts;
   }
 
   void answerOutdatedWatches() {
@@ -114,16 +121,19 @@ final class Watches {
   }
 
   private RegistryProto.@Nullable MappingProblems findChangedProblems(Watch watch) {
-    if (!watch.known.hasKnownProblems()) {
-      return null;
-    }
+    return watch.known.hasKnownProblems()
+        ? getProblemIndex().findChangedProblems(watch.sender, watch.known.getKnownProblems())
+        : null;
+  }
+
+  ProblemIndex getProblemIndex() {
     RegistryState state = states.get();
     ProblemIndex current = problemIndex;
     if (current.version() != state.getVersion()) {
       current = state.getVersion() == 0 ? ProblemIndex.EMPTY : ProblemIndex.ofState(state);
       problemIndex = current;
     }
-    return current.findChangedProblems(watch.sender, watch.known.getKnownProblems());
+    return current;
   }
 
   private ManifestIndex getIndex() {

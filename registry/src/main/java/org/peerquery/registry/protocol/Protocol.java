@@ -40,6 +40,9 @@ public final class Protocol {
   /** A voter tells a member that a refusal suspects one of its mappings. */
   public static final MessageType SUSPECT = new MessageType(46, "registry_suspect", true);
 
+  /** A voter answers with what it knows of the members' health. It needs no majority. */
+  public static final MessageType SURVEY = new MessageType(41, "registry_survey", true);
+
   /** The longest time for which a {@link #WATCH} request is held. */
   public static final long WATCH_MILLIS = 20_000;
 

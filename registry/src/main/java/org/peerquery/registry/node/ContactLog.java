@@ -1,0 +1,69 @@
+package org.peerquery.registry.node;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.proto.RegistryProto;
+
+/**
+ * When each member last polled a voter. Logs are exchanged as ages, so they need no common clock.
+ * They are kept only in memory. Thread-safe.
+ */
+final class ContactLog {
+  private static final int MAX_RELEASE_LENGTH = 64;
+
+  private final Map<String, Contact> contactsByMember = new ConcurrentHashMap<>();
+
+  record Contact(long nanoTime, String release) {
+    Contact {
+      release = release.substring(0, Math.min(release.length(), MAX_RELEASE_LENGTH));
+    }
+
+    Duration getAge() {
+      return Duration.ofNanos(System.nanoTime() - nanoTime);
+    }
+  }
+
+  void recordContact(String member, Contact contact) {
+    contactsByMember.merge(
+        member, contact, (known, other) -> other.nanoTime - known.nanoTime > 0 ? other : known);
+  }
+
+  /**
+   * Counts the ages from {@code requestNanos}, so that an exchange never makes a contact more
+   * recent.
+   */
+  void mergeContacts(List<RegistryProto.SurveyReply.Contact> contacts, long requestNanos) {
+    contacts.forEach(
+        contact ->
+            recordContact(
+                contact.getMember(),
+                new Contact(
+                    requestNanos - TimeUnit.MILLISECONDS.toNanos(contact.getAgeMillis()),
+                    contact.getRelease())));
+  }
+
+  @Nullable Contact findContact(String member) {
+    return contactsByMember.get(member);
+  }
+
+  void removeMembers(Predicate<String> condition) {
+    contactsByMember.keySet().removeIf(condition);
+  }
+
+  List<RegistryProto.SurveyReply.Contact> encodeContacts() {
+    return contactsByMember.entrySet().stream()
+        .map(
+            entry ->
+                RegistryProto.SurveyReply.Contact.newBuilder()
+                    .setMember(entry.getKey())
+                    .setAgeMillis(entry.getValue().getAge().toMillis())
+                    .setRelease(entry.getValue().release())
+                    .build())
+        .toList();
+  }
+}
