@@ -82,6 +82,13 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Change"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/network/status:
+    get:
+      summary: Reports the live role holders, each member's last contact, release and contact address, the broken and suspended mappings, and warnings. It needs no majority of the voters.
+      x-access: query
+      responses:
+        "200": {$ref: "#/components/responses/Object"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/members:
     get:
       summary: Lists the members with their addresses, roles and key fingerprints. A member with `gateways` has an empty `host` and the `port` 0.
@@ -326,7 +333,7 @@ paths:
         "200": {$ref: "#/components/responses/Object"}
   /ready:
     get:
-      summary: Answers 200 once the peer has reached the registry and has warmed up, and 503 before.
+      summary: Answers 200 once the peer has reached the registry and has warmed up. Answers 503 before that, and while a live member cannot read its database.
       x-access: public
       security: []
       responses:
@@ -735,6 +742,7 @@ components:
         open_connections: {type: integer}
         uptime_seconds: {type: integer}
         circuit_breaker: {type: string, enum: [closed, open]}
+        voter_warning: {type: string, description: Present if the network has too few voters.}
         mapping_problems:
           description: The suspended, broken and suspected mappings whose target is this peer.
           type: array

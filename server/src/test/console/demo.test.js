@@ -169,6 +169,13 @@ test("stored text stays text, and 64-bit integers stay exact", async (context) =
   assert.equal(text.slice(1).replace(/(,"[^"]*"){3}\r\n/g, "\r\n"), commandCsv);
 });
 
+test("the health page lists the live voters and each member", async (context) => {
+  const page = await openBonn(context, { view: "health" }, "admin_token");
+  await waitForText(page, "5 of 5 voters");
+  assert.equal(await page.getByRole("cell", { name: /seconds? ago/ }).count(), 8);
+  await saveScreenshot(page, "health");
+});
+
 test("an administrator edits a mapping, and a link keeps its version", async (context) => {
   const page = await openBonn(context, GOETHE_SEARCH, "admin_token");
   await findButton(page, "Copy link").press("Enter");

@@ -128,6 +128,11 @@ export class ApiClient {
     return parseAnswer(await this.#requestText(`v1/public/answer?${parameters}`));
   }
 
+  /** @returns {Promise<import("./health-view.js").NetworkStatus>} */
+  getNetworkStatus() {
+    return this.#requestJson("v1/network/status");
+  }
+
   /** @returns {Promise<Snapshot[]>} */
   async listSnapshots() {
     return (await this.#requestJson("v1/snapshots")).snapshots;

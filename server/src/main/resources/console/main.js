@@ -1,5 +1,6 @@
 /** Signs in, builds the navigation, and shows the view that the URL names. */
 import { createButton, createElement, createErrorBox } from "./dom.js";
+import { createHealthView } from "./health-view.js";
 import { createLayoutView } from "./layout-view.js";
 import { formatLink, readCurrentLink } from "./links.js";
 import { createMappingView } from "./mapping-view.js";
@@ -18,7 +19,10 @@ const tabs = [
   createTab("tables", "Tables", createLayoutView(session)),
   createTab("snapshots", "Snapshots", createSnapshotView(session)),
   ...(session.access === "admin"
-    ? [createTab("mappings", "Mappings", createMappingView(session))]
+    ? [
+        createTab("mappings", "Mappings", createMappingView(session)),
+        createTab("health", "Health", createHealthView(session)),
+      ]
     : []),
 ];
 const errorArea = createElement("div");

@@ -1,12 +1,6 @@
 /** Lists the age and the copies of each member's snapshot, this peer's first. */
+import { formatAge } from "./age.js";
 import { createElement, createNote, createTable, formatCount } from "./dom.js";
-
-/** @type {[Intl.RelativeTimeFormatUnit, number][]} */
-const AGE_UNITS = [
-  ["day", 86_400],
-  ["hour", 3600],
-  ["minute", 60],
-];
 
 /** @param {import("./sign-in.js").Session} session @returns {import("./links.js").View} */
 export function createSnapshotView(session) {
@@ -31,14 +25,7 @@ export function createSnapshotView(session) {
 
 /** @param {import("./api.js").Snapshot} snapshot */
 function createRow(snapshot) {
-  const [unit, unitSeconds] = AGE_UNITS.find(([, seconds]) => snapshot.age_seconds >= seconds) ?? [
-    "second",
-    1,
-  ];
-  const age = new Intl.RelativeTimeFormat("en").format(
-    -Math.floor(snapshot.age_seconds / unitSeconds),
-    unit,
-  );
+  const age = formatAge(snapshot.age_seconds);
   const time = snapshot.published_at;
   return [
     snapshot.peer,

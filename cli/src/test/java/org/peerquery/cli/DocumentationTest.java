@@ -27,7 +27,8 @@ import picocli.CommandLine;
  */
 class DocumentationTest {
   private static final Pattern CODE_BLOCK = Pattern.compile("(?ms)^```(sh|python)\n(.*?)^```$");
-  private static final Pattern RELATIVE_LINK = Pattern.compile("]\\((?!http|#)([^)#]+)");
+  private static final Pattern RELATIVE_LINK =
+      Pattern.compile("(?:]\\(|(?:src|href)=\")(?!http|#)([^)#\"]+)");
 
   /** Disables the optimizing compiler in short-lived JVMs. The README runs with the defaults. */
   private static final String C1_ONLY_EXPORT = "export JAVA_TOOL_OPTIONS=-XX:TieredStopAtLevel=1\n";

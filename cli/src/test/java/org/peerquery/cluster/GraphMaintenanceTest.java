@@ -242,6 +242,15 @@ class GraphMaintenanceTest {
 
     executeSql(database, rename);
     waitForMetric("hub", "mappings_broken 1");
+    assertThat(runAtPeer("hub", "network", "check").exitStatus()).isEqualTo(3);
+    CommandResult status = runAtPeer("museum", "network", "status");
+    assertThat(status.exitStatus()).isEqualTo(3);
+    assertThat(status.out())
+        .containsPattern("hub +up +\\d+ s ago")
+        .contains("live voters: 1 of 1", "has 1 of 3 voters", "broken: museum_to_hub of hub");
+    waitForMetric(
+        "founder",
+        "network_mapping_broken{contact=\"\",mapping=\"museum_to_hub\",member=\"hub\"} 1");
     assertAnswer(PERSONS, "founder hub museum");
     assertThat(assertAnswer(ITEMS, "founder hub", "museum").toString())
         .contains("layout_changed", "no longer fits");
@@ -252,6 +261,7 @@ class GraphMaintenanceTest {
 
     executeSql(database, "ALTER TABLE item RENAME made TO year");
     waitForMetric("hub", "mappings_broken 0");
+    assertThat(runAtPeer("hub", "network", "check").exitStatus()).isZero();
     assertAnswer(ITEMS, "founder hub museum");
   }
 

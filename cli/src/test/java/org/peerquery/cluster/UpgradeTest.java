@@ -72,6 +72,33 @@ final class UpgradeTest {
                   .at("/revisions/0/version")
                   .asLong())
           .isEqualTo(version);
+      checkCredentials(cluster, members);
+    }
+  }
+
+  /**
+   * The settings, keys and tokens are unchanged, and the earlier cluster.json still gives access.
+   */
+  private static void checkCredentials(TestCluster cluster, List<String> members)
+      throws IOException {
+    for (JsonNode peer :
+        Json.MAPPER.readTree(FIXTURE.resolve("state/cluster.json").toFile()).path("peers")) {
+      String name = peer.path("name").asText();
+      if (!members.contains(name)) {
+        continue;
+      }
+      for (String file : List.of("peer.properties", "identity.pem", "query.token", "admin.token")) {
+        Path path = Path.of("peers", name, file);
+        assertThat(cluster.getStateDirectory().resolve(path))
+            .hasSameBinaryContentAs(FIXTURE.resolve("state").resolve(path));
+      }
+      for (String access : List.of("query", "admin")) {
+        PeerClient client =
+            cluster
+                .getClient(name)
+                .withPeer(peer.path("url").asText(), peer.path(access + "_token").asText());
+        assertThat(client.getJson("/v1/status").path("access").asText()).isEqualTo(access);
+      }
     }
   }
 
@@ -81,6 +108,10 @@ final class UpgradeTest {
     for (var response :
         Json.MAPPER.readTree(FIXTURE.resolve("responses.json").toFile()).properties()) {
       checkContains(response.getKey(), client.getJson(response.getKey()), response.getValue());
+    }
+    for (long version = 1; version <= LAST_VERSION; version++) {
+      assertThat(client.getJson("/v1/network?version=" + version).path("version").asLong())
+          .isEqualTo(version);
     }
     // The edit of version 142 excluded this letter.
     JsonNode oldAnswer =

@@ -6,7 +6,9 @@ import static org.peerquery.Polling.waitUntil;
 import static org.peerquery.cli.CommandResult.runCommand;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -14,6 +16,9 @@ import org.peerquery.TestPorts;
 import org.peerquery.client.PeerClient;
 import org.peerquery.cluster.DemoNetwork;
 import org.peerquery.dispatch.DispatchMode;
+import org.peerquery.model.PeerQueryException;
+import org.peerquery.security.CertificateAuthority;
+import org.peerquery.security.Identity;
 
 class PeerTest {
   @TempDir Path directory;
@@ -61,6 +66,42 @@ class PeerTest {
           .isInstanceOf(IOException.class);
       assertThatThrownBy(() -> new Peer(state, configFile, DispatchMode.AUTO))
           .hasMessageContaining("already runs");
+      checkReadinessFollowsDatabase(client, configFile.resolveSibling("catalog.db"));
+      checkCertificateRenewal(state.path(), url);
+    }
+  }
+
+  private void checkReadinessFollowsDatabase(PeerClient client, Path database) throws IOException {
+    Path moved = Files.move(database, directory.resolve("moved.db"));
+    waitUntil("/ready fails", () -> client.sendRequest("GET", "/ready", "").statusCode() == 503);
+    assertThat(client.requestText("GET", "/metrics", "")).contains("peerquery_ready 0");
+    Files.move(moved, database);
+    waitUntil("/ready succeeds", () -> client.sendRequest("GET", "/ready", "").statusCode() == 200);
+  }
+
+  private void checkCertificateRenewal(Path state, String url) throws Exception {
+    Path oldAuthorityFile = state.resolve("ca.pem");
+    for (String name : List.of("first.pem", "second.pem")) {
+      Path authorityFile = directory.resolve(name);
+      CertificateAuthority authority = new CertificateAuthority();
+      authority.writeCertificate(authorityFile);
+      Identity renewed = authority.issueServerIdentity("jena", List.of("localhost"));
+      Files.writeString(state.resolve("https-chain.pem"), renewed.formatCertificate());
+      // The next connection must find the new certificate without its key.
+      Thread.sleep(RenewableTlsContext.CHECK_INTERVAL_MILLIS);
+      assertThat(isTrusted(url, oldAuthorityFile)).isTrue();
+      renewed.saveFile(state.resolve("https-key.pem"));
+      waitUntil("the peer uses the certificate of " + name, () -> isTrusted(url, authorityFile));
+      assertThat(isTrusted(url, oldAuthorityFile)).isFalse();
+      oldAuthorityFile = authorityFile;
+    }
+  }
+
+  private static boolean isTrusted(String url, Path authorityFile) {
+    try (PeerClient client = new PeerClient(url, "unused", authorityFile)) {
+      return client.sendRequest("GET", "/health", "").statusCode() == 200;
+    } catch (IOException | PeerQueryException _) {
+      return false;
     }
   }
 }

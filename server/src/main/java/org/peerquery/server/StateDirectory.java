@@ -1,7 +1,6 @@
 package org.peerquery.server;
 
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -139,20 +138,13 @@ public record StateDirectory(Path path) {
 
   /** Prefers the member's own certificate. With none, it creates one, and {@code ca.pem}. */
   SslContext loadHttpsContext(PeerSettings settings) throws IOException {
-    Path chainFile = path.resolve("https-chain.pem");
-    if (Files.exists(chainFile)) {
-      try {
-        return SslContextBuilder.forServer(
-                chainFile.toFile(), path.resolve("https-key.pem").toFile())
-            .build();
-      } catch (IllegalArgumentException exception) {
-        throw new PeerQueryException(
-            ErrorCode.INVALID_CONFIGURATION,
-            exception.getMessage()
-                + "; expected a PEM chain in https-chain.pem and its PKCS#8 key in https-key.pem",
-            exception);
-      }
-    }
+    return new RenewableTlsContext(
+        path.resolve("https-chain.pem"),
+        path.resolve("https-key.pem"),
+        () -> loadGeneratedContext(settings));
+  }
+
+  private SslContext loadGeneratedContext(PeerSettings settings) throws IOException {
     if (!Files.exists(getHttpsIdentityFile())) {
       CertificateAuthority authority = new CertificateAuthority();
       authority.writeCertificate(path.resolve("ca.pem"));

@@ -17,6 +17,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerquery.model.ErrorCode;
+import org.peerquery.model.Release;
+import org.peerquery.registry.NetworkStatus;
 import org.peerquery.transport.Member;
 import org.peerquery.transport.Offer;
 import org.peerquery.transport.Role;
@@ -104,6 +106,35 @@ class VolunteerTest {
       assertFails(
           volunteer.publishOffer(new Offer(Set.of(), "two\nlines"), createDeadline()),
           ErrorCode.INVALID_REQUEST);
+    }
+  }
+
+  @Test
+  void reportsTheMembersWithoutAMajority() throws IOException {
+    try (RegistryNetwork network = new RegistryNetwork(directory, "a b c", "d e")) {
+      network.startNodes("a b c d");
+      RegistryNode member = network.getNode("d");
+      member.publishOffer(OFFER, createDeadline()).join();
+      member.getAddressBook().refreshMembers().join();
+      waitUntil(
+          "only e is down",
+          () ->
+              member
+                  .readNetworkStatus()
+                  .join()
+                  .listWarnings()
+                  .contains("members that are down: e"));
+      NetworkStatus.MemberStatus own = member.readNetworkStatus().join().members().get(3);
+      assertThat(own.release()).isEqualTo(Release.VERSION);
+      assertThat(own.member().offer()).isEqualTo(OFFER);
+      assertThat(own.listUnapprovedRoles()).hasSameElementsAs(OFFER.roles());
+
+      network.stopNodes("a b");
+      assertThat(member.readNetworkStatus().join().listWarnings().getFirst())
+          .startsWith("1 of 3 voters are live");
+      network.stopNodes("c");
+      assertThat(member.readNetworkStatus().join().members().getLast().liveness())
+          .isEqualTo(NetworkStatus.Liveness.UNKNOWN);
     }
   }
 

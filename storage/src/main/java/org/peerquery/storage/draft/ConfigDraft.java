@@ -162,6 +162,10 @@ public final class ConfigDraft {
         # mirrors: 2
         # The disk space that you offer for other members' copies:
         # mirror_capacity: 50GB
+
+        # The roles that this machine can take for the network once a voter approves, and whom to tell if it is down:
+        # volunteer: [voter, relay, coordinator]
+        # contact: it@archive.example.org
         """
             .formatted(Catalog.isEmbedded(config) ? "# " : ""));
     notes.forEach(note -> draft.append("\n# NOTE ").append(escapeControls(note)).append('\n'));

@@ -57,6 +57,9 @@ class PublishingTest {
         "mirrors: jena",
         "mirrors: [jena bonn]",
         "mirror_capacity: 50",
+        "volunteer: [voters]",
+        "volunteer: voter",
+        "contact: \"two\\nlines\"",
         "mirror_capacity: 1.000GB"
       })
   void namesTheLineOfAnInvalidValue(String line) {

@@ -1,0 +1,156 @@
+package org.peerquery.server;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.Signature;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.List;
+import java.util.Map;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLSessionContext;
+import org.peerquery.model.Deadline;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.PeerQueryException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves the certificate that two files hold now, or else the peer's generated one. A new
+ * connection checks the files' attributes, at most once a second. Thread-safe.
+ */
+final class RenewableTlsContext extends SslContext {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RenewableTlsContext.class);
+  static final long CHECK_INTERVAL_MILLIS = 1_000;
+
+  private final Path chainFile;
+  private final Path keyFile;
+  private List<Map<String, Object>> loadedAttributes;
+  private SslContext current;
+  private Deadline nextCheck = Deadline.afterMillis(0);
+
+  /** Creates the context of the generated certificate. */
+  interface Fallback {
+    SslContext loadContext() throws IOException;
+  }
+
+  RenewableTlsContext(Path chainFile, Path keyFile, Fallback fallback) throws IOException {
+    this.chainFile = chainFile;
+    this.keyFile = keyFile;
+    loadedAttributes = List.of(readAttributes(chainFile), readAttributes(keyFile));
+    current = Files.exists(chainFile) ? loadFiles(chainFile, keyFile) : fallback.loadContext();
+  }
+
+  @Override
+  public boolean isClient() {
+    return false;
+  }
+
+  @Override
+  public List<String> cipherSuites() {
+    return getCurrent().cipherSuites();
+  }
+
+  @Override
+  @SuppressWarnings("deprecation")
+  public io.netty.handler.ssl.ApplicationProtocolNegotiator applicationProtocolNegotiator() {
+    return getCurrent().applicationProtocolNegotiator();
+  }
+
+  @Override
+  public SSLEngine newEngine(ByteBufAllocator allocator) {
+    return getCurrent().newEngine(allocator);
+  }
+
+  @Override
+  public SSLEngine newEngine(ByteBufAllocator allocator, String peerHost, int peerPort) {
+    return getCurrent().newEngine(allocator, peerHost, peerPort);
+  }
+
+  @Override
+  public SSLSessionContext sessionContext() {
+    return getCurrent().sessionContext();
+  }
+
+  /** The OpenSSL context gives its own handlers a faster engine than {@link #newEngine} returns. */
+  @Override
+  protected SslHandler newHandler(ByteBufAllocator allocator, boolean startTls) {
+    return startTls ? super.newHandler(allocator, true) : getCurrent().newHandler(allocator);
+  }
+
+  private synchronized SslContext getCurrent() {
+    if (nextCheck.isExpired()) {
+      nextCheck = Deadline.afterMillis(CHECK_INTERVAL_MILLIS);
+      var attributes = List.of(readAttributes(chainFile), readAttributes(keyFile));
+      if (!attributes.equals(loadedAttributes)) {
+        loadedAttributes = attributes;
+        try {
+          current = loadFiles(chainFile, keyFile);
+          LOGGER.info("New connections use the certificate in {}", chainFile);
+        } catch (PeerQueryException exception) {
+          LOGGER.warn("The earlier certificate stays in use: {}", exception.getMessage());
+        }
+      }
+    }
+    return current;
+  }
+
+  /** The change time also reveals corrected permissions. An inaccessible file has no attributes. */
+  private static Map<String, Object> readAttributes(Path file) {
+    try {
+      return Files.readAttributes(file, "unix:ino,size,ctime");
+    } catch (IOException _) {
+      return Map.of();
+    }
+  }
+
+  private static SslContext loadFiles(Path chainFile, Path keyFile) {
+    try {
+      X509Certificate[] chain = toX509Certificates(chainFile.toFile());
+      // Netty may parse the key with Bouncy Castle, whose EC keys the JDK's signatures refuse.
+      PrivateKey key =
+          KeyFactory.getInstance(chain[0].getPublicKey().getAlgorithm())
+              .generatePrivate(
+                  new PKCS8EncodedKeySpec(toPrivateKey(keyFile.toFile(), null).getEncoded()));
+      checkKeyPair(key, chain[0]);
+      return SslContextBuilder.forServer(key, chain).build();
+    } catch (GeneralSecurityException | IOException | IllegalArgumentException exception) {
+      throw new PeerQueryException(
+          ErrorCode.INVALID_CONFIGURATION,
+          exception.getMessage()
+              + "; expected a PEM chain in "
+              + chainFile
+              + " and its PKCS#8 key in "
+              + keyFile,
+          exception);
+    }
+  }
+
+  /**
+   * A renewal replaces the two files one after the other, and a mixed pair fails every handshake.
+   */
+  private static void checkKeyPair(PrivateKey key, X509Certificate certificate)
+      throws GeneralSecurityException {
+    Signature signature =
+        Signature.getInstance(
+            switch (key.getAlgorithm()) {
+              case "RSA" -> "SHA256withRSA";
+              case "EC" -> "SHA256withECDSA";
+              default -> key.getAlgorithm();
+            });
+    signature.initSign(key);
+    byte[] signed = signature.sign();
+    signature.initVerify(certificate.getPublicKey());
+    if (!signature.verify(signed)) {
+      throw new GeneralSecurityException("the key does not belong to the first certificate");
+    }
+  }
+}

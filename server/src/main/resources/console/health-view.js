@@ -1,0 +1,90 @@
+/** Shows the network's warnings, its live role holders, and each member, those that are down first. */
+import { formatAge } from "./age.js";
+import {
+  createButton,
+  createElement,
+  createErrorBox,
+  createNote,
+  createTable,
+  createToolbar,
+  createWarningBoxes,
+} from "./dom.js";
+
+/**
+ * @typedef {object} MemberStatus
+ * @property {string} name
+ * @property {"up" | "down" | "unknown"} state
+ * @property {string} voter_state
+ * @property {number | null} last_contact_seconds
+ * @property {string} release
+ * @property {string} contact
+ * @property {string[]} roles
+ * @property {string[]} unapproved_roles
+ * @property {{mapping: string, state: string, detail: string}[]} mapping_problems
+ *
+ * @typedef {object} NetworkStatus
+ * @property {string[]} warnings
+ * @property {{role: string, holders: number, live: number}[]} roles
+ * @property {MemberStatus[]} members
+ */
+
+const MEMBER_HEADINGS = [
+  "Member",
+  "State",
+  "Last contact",
+  "Roles",
+  "Awaits approval as",
+  "Release",
+  "Contact",
+];
+
+/** @param {import("./sign-in.js").Session} session @returns {import("./links.js").View} */
+export function createHealthView(session) {
+  const report = createElement("div");
+  async function openLink() {
+    try {
+      report.replaceChildren(...createReport(await session.client.getNetworkStatus()));
+    } catch (error) {
+      report.replaceChildren(createErrorBox(error));
+    }
+  }
+  return {
+    element: createElement("section", {}, createToolbar(createButton("Refresh", openLink)), report),
+    openLink,
+  };
+}
+
+/** @param {NetworkStatus} network */
+function createReport({ warnings, roles, members }) {
+  members.sort((a, b) => Number(a.state === "up") - Number(b.state === "up"));
+  const counts = roles.map(({ role, live, holders }) => `${live} of ${holders} ${role}s`);
+  const problems = members.flatMap((member) =>
+    member.mapping_problems.map(({ mapping, state, detail }) => [
+      mapping,
+      member.name,
+      state,
+      detail,
+    ]),
+  );
+  return [
+    ...createWarningBoxes(warnings),
+    createNote(`Live at ${new Date().toLocaleTimeString()}: ${counts.join(", ")}.`),
+    problems.length > 0
+      ? createTable(["Mapping", "Owner", "State", "Cause"], problems)
+      : createNote("No mapping is known to be broken or suspended."),
+    createTable(MEMBER_HEADINGS, members.map(createRow)),
+  ];
+}
+
+/** @param {MemberStatus} member */
+function createRow(member) {
+  return [
+    member.name,
+    member.voter_state === "none" ? member.state : `${member.state}, ${member.voter_state}`,
+    member.last_contact_seconds === null ? "unknown" : formatAge(member.last_contact_seconds),
+    member.roles.join(", "),
+    member.unapproved_roles.join(", "),
+    member.release,
+    member.contact,
+  ];
+}
