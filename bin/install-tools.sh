@@ -75,6 +75,7 @@ install_test_tools() {
   install_system_packages "${packages[@]}"
   # Ubuntu has no firefox-esr. The tests that need one of these programs are skipped without it.
   has_program "${FIREFOX:-firefox-esr}" || (install_system_packages firefox-esr) || true
+  has_program soffice || (install_system_packages libreoffice-calc-nogui) || true
 
   if has_program micromamba; then
     has_node_20 || install_conda_package node nodejs=20

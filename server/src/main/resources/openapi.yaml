@@ -25,6 +25,16 @@ paths:
           description: The plan, and whose rows it reaches.
           content: {application/json: {schema: {$ref: "#/components/schemas/Explanation"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/trace:
+    post:
+      summary: Finds the path and the stored values that produced `row`. 404 if the answer has no such row, 503 if its source is unreached.
+      x-access: query
+      requestBody: {$ref: "#/components/requestBodies/Query"}
+      responses:
+        "200":
+          description: One derivation of the row.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Trace"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/network:
     get:
       summary: Lists the peers and the mappings.
@@ -437,6 +447,7 @@ components:
             properties:
               sql: {type: string}
               params: {type: array}
+              row: {type: array, description: "Only for /v1/trace, where it is required: the cells of one row of the answer."}
               timeout_ms: {type: integer, default: 5000}
               version: {type: integer}
               coverage: {type: string, enum: [full, compact], default: full}
@@ -484,6 +495,7 @@ components:
         data_version: {type: integer, description: Fixes the snapshot of every snapshot member.}
         columns: {$ref: "#/components/schemas/Strings"}
         rows: {type: array, items: {type: array}}
+        limit_reached: {type: boolean, description: "True if the answer has as many rows as its LIMIT, so that more may match. Otherwise absent."}
         sources: {$ref: "#/components/schemas/StringLists"}
         warnings: {$ref: "#/components/schemas/Strings"}
         covered:
@@ -551,6 +563,35 @@ components:
           reached: {$ref: "#/components/schemas/ReachedGroups"}
           unplanned: {$ref: "#/components/schemas/UnplannedPeers"}
           excluded: {$ref: "#/components/schemas/Exclusions"}
+    Trace:
+      type: object
+      required: [version, paths, records, stored_rows, warnings]
+      properties:
+        version: {type: integer}
+        paths:
+          description: Each has the peer that stores the rows, and the mappings from the asking peer outward.
+          type: array
+          items:
+            type: object
+            required: [peer, mappings]
+            properties: {peer: {type: string}, mappings: {$ref: "#/components/schemas/Strings"}}
+        records:
+          type: array
+          items:
+            type: object
+            required: [id, url]
+            properties: {id: {type: string}, url: {type: [string, "null"]}}
+        stored_rows:
+          type: array
+          items:
+            type: object
+            required: [peer, table, columns, rows]
+            properties:
+              peer: {type: string}
+              table: {type: string}
+              columns: {$ref: "#/components/schemas/Strings"}
+              rows: {type: array, items: {type: array}}
+        warnings: {$ref: "#/components/schemas/Strings"}
     Explanation:
       type: object
       required: [version, columns, rewritings_made, rewritings_pruned, goals, reached, unplanned, excluded, missing_indexes, warnings]

@@ -82,7 +82,9 @@ export function waitForText(page, text) {
 
 /** Returns one column of the current page of rows. @param {Page} page @param {number} index */
 export function readColumn(page, index) {
-  return page.locator(`.results:visible td:nth-child(${index + 1})`).allTextContents();
+  return page
+    .locator(`.results:visible [data-label]:nth-child(${index + 1}) > :first-child`)
+    .allTextContents();
 }
 
 /** @param {Page} page @param {"CSV" | "JSON"} format */

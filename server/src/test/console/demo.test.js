@@ -5,6 +5,7 @@ import { after, before, test } from "node:test";
 import {
   downloadFile,
   findButton,
+  findProgram,
   launchBrowser,
   openConsole,
   readColumn,
@@ -12,10 +13,12 @@ import {
   waitForText,
 } from "./browser.js";
 import { DemoNetwork, runPeerquery } from "./demo-network.js";
+import { importCsv } from "./spreadsheet.js";
 
 /** @import { TestContext } from "node:test" */
 
 const GOETHE_SEARCH = { search: "Letters by a person", param: "Goethe, Johann Wolfgang von" };
+const PARTIAL_EXIT_STATUS = 3;
 const demo = new DemoNetwork();
 const browser = await launchBrowser();
 before(() => demo.startPeers());
@@ -29,6 +32,15 @@ function openBonn(context, fragment, tokenField = "query_token") {
     browser,
     `${peer.url}/#${new URLSearchParams(fragment)}`,
     peer[tokenField],
+  );
+}
+
+/** @param {string} format @param {string} sql @param {string} param @returns {Promise<string>} */
+function downloadByCommand(format, sql, param) {
+  const { url, query_token } = demo.getPeer("bonn");
+  const options = [`--url=${url}`, `--token=${query_token}`, `--format=${format}`, "--provenance"];
+  return runPeerquery("query", ...options, "--params", JSON.stringify([param]), sql).catch(
+    (error) => (error.code === PARTIAL_EXIT_STATUS ? error.stdout : Promise.reject(error)),
   );
 }
 
@@ -151,22 +163,47 @@ test("stored text stays text, and 64-bit integers stay exact", async (context) =
   assert.equal((await readColumn(page, 1))[2], "9007199254740993");
   assert.match((await downloadFile(page, "JSON")).text, /,9223372036854775807]/);
 
-  const { url, query_token } = demo.getPeer("bonn");
-  const commandCsv = await runPeerquery(
-    "query",
-    "--url",
-    url,
-    "--token",
-    query_token,
-    "--format",
-    "csv",
-    "--params",
-    `[${param}]`,
-    sql,
-  );
   const { text } = await downloadFile(page, "CSV");
   assert.match(text, /^\uFEFF"title".*"'=1\+1","9007199254740992","jena","complete"/s);
-  assert.equal(text.slice(1).replace(/(,"[^"]*"){3}\r\n/g, "\r\n"), commandCsv);
+  assert.equal(text.slice(1), await downloadByCommand("csv", sql, param));
+
+  const skip = !findProgram("soffice") && "soffice is not on PATH";
+  await context.test("LibreOffice Calc evaluates no cell of the download", { skip }, async () => {
+    // The added line shows that the import evaluates formulas.
+    const csv = `${text}=2+2\r\n`;
+    for (const sheet of await Promise.all([importCsv(csv, ","), importCsv(csv, ";")])) {
+      assert.deepEqual(sheet.match(/table:formula="[^"]*"/g), ['table:formula="of:=2+2"']);
+      assert.match(sheet, /SELECT title, year FROM document.*@Jäger/s);
+    }
+  });
+});
+
+test("Why this row? shows the stored values and the path", async (context) => {
+  const page = await openBonn(context, GOETHE_SEARCH, "admin_token");
+  const row = page.getByRole("row").filter({ hasText: "On music for Egmont" }).first();
+  await row.getByText("Why this row?").press("Enter");
+  await waitForText(
+    page,
+    /Stored at vienna, and translated by vienna_to_prague → .* → weimar_to_bonn/,
+  );
+  await waitForText(page, /As stored in vienna.*On music for Egmont/);
+  assert.equal(await page.locator(".arrow.selected").count(), 6);
+  assert.equal(await page.getByLabel("Wrong mapping").locator("option").count(), 6);
+  await row.getByText("Why this row?").press("Enter");
+  assert.equal(await page.locator(".trace").count(), 0);
+});
+
+test("an answer says when it has reached its LIMIT", async (context) => {
+  const sql = "SELECT title FROM document LIMIT ?";
+  const page = await openBonn(context, { view: "sql", sql, param: "3" });
+  await waitForText(page, "ends at its LIMIT of 3 rows");
+  const csv = (await downloadFile(page, "CSV")).text;
+  assert.equal(csv.match(/,"true",/g)?.length, 3);
+  assert.equal(csv.slice(1), await downloadByCommand("csv", sql, "3"));
+  await page.getByLabel("Parameter 1").fill("300");
+  await page.keyboard.press("Enter");
+  await waitForText(page, /Complete answer\d\d rows/);
+  assert.equal(await page.getByText("ends at its LIMIT").count(), 0);
 });
 
 test("the health page lists the live voters and each member", async (context) => {
@@ -274,4 +311,19 @@ test("a partial answer says so in the page, the picture and the downloads", asyn
   assert.match(csv.name, /^answer-partial-version-\d+\.csv$/);
   assert.equal(csv.text.match(/,"partial",/g)?.length, 7);
   assert.equal(JSON.parse((await downloadFile(page, "JSON")).text).status, "partial");
+
+  const [sql, param] = ["SELECT title FROM document WHERE year = ?", "1"];
+  const emptyPage = await openBonn(context, { view: "sql", sql, param });
+  const emptyCsv = (await downloadFile(emptyPage, "CSV")).text.slice(1);
+  assert.match(
+    emptyCsv,
+    /\n,"","partial","\d+","\d+","false","vienna \(unreachable\)","SELECT.*","\[""1""]"\r\n$/,
+  );
+  assert.equal(emptyCsv, await downloadByCommand("csv", sql, param));
+  for (const json of [
+    (await downloadFile(emptyPage, "JSON")).text,
+    await downloadByCommand("json", sql, param),
+  ]) {
+    assert.deepEqual(JSON.parse(json).query, { sql, params: [param] });
+  }
 });

@@ -72,6 +72,7 @@ function generateAnswer(mappings, askingPeer, rowCount) {
   return {
     status: "partial",
     version: VERSION,
+    data_version: 7,
     columns: ["year", "title"],
     rows,
     sources: rows.map((_, index) => [covered[index % covered.length].peer]),

@@ -12,6 +12,7 @@ import {
 import { downloadCsv, downloadJson } from "./downloads.js";
 import { formatLink } from "./links.js";
 import { createResultTable } from "./result-table.js";
+import { createTraceDescription } from "./row-trace.js";
 
 /** @import { Answer, Query } from "./api.js" @import { Link } from "./links.js" */
 
@@ -71,7 +72,7 @@ export function createAnswerPanel(session, errorView) {
     try {
       const answer = await session.client.runQuery(query, timeoutMillis, signal);
       if (!signal.aborted)
-        showAnswer(answer, link, () => runQuery(query, link, RETRY_TIMEOUT_MILLIS));
+        showAnswer(query, answer, link, () => runQuery(query, link, RETRY_TIMEOUT_MILLIS));
     } catch (error) {
       if (signal.aborted) return;
       statusArea.replaceChildren();
@@ -80,14 +81,18 @@ export function createAnswerPanel(session, errorView) {
     }
   }
 
-  /** @param {Answer} answer @param {Link} link @param {() => unknown} onRetry */
-  function showAnswer(answer, link, onRetry) {
+  /** @param {Query} query @param {Answer} answer @param {Link} link @param {() => unknown} onRetry */
+  function showAnswer(query, answer, link, onRetry) {
     const coverage = createCoveragePanel(session, answer);
-    const table = createResultTable(answer, coverage.selectPeers);
+    const table = createResultTable(answer, coverage.selectPeers, async (row) => {
+      const trace = await session.client.traceRow({ ...query, version: answer.version }, row);
+      coverage.selectPaths(trace.paths);
+      return createTraceDescription(session, trace);
+    });
     const linkArea = createElement("div");
     const toolbar = createToolbar(
-      createButton("Download CSV", () => downloadCsv(answer, table.getRowOrder())),
-      createButton("Download JSON", () => downloadJson(answer)),
+      createButton("Download CSV", () => downloadCsv(query, answer, table.getRowOrder())),
+      createButton("Download JSON", () => downloadJson(query, answer)),
       createButton("Copy link", () =>
         copyLink(formatLink({ ...link, version: answer.version }), linkArea),
       ),

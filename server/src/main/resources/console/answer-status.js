@@ -40,6 +40,15 @@ export function createStatusBanner(answer, onSelectPeers, onRetry) {
     ),
     createElement("b", { className: "version" }, `Mappings version ${answer.version}`),
   );
+  if (answer.limit_reached) {
+    banner.append(
+      createElement(
+        "b",
+        { className: "limit" },
+        `The list ends at its LIMIT of ${formatCount(answer.rows.length, "row")}. More may match.`,
+      ),
+    );
+  }
   if (isComplete) return banner;
 
   const reasons = new Set(answer.unreached.map((entry) => entry.reason ?? ""));

@@ -1,5 +1,5 @@
 /** The client of the peer's HTTP API. The types mirror openapi.yaml. */
-import { parseExactJson } from "./cells.js";
+import { formatExactJson, parseExactJson } from "./cells.js";
 
 /**
  * @import { Cell } from "./cells.js"
@@ -9,7 +9,11 @@ import { parseExactJson } from "./cells.js";
  * @typedef {{reason: string, mapping: string | null, detail: string, peers: string[]}} Exclusion
  * @typedef {{status: "complete" | "partial", version: number, columns: string[], rows: Cell[][],
  *   sources: string[][], warnings: string[], covered: PeerCoverage[], unreached: PeerCoverage[],
- *   excluded?: Exclusion[], path_tree: PathTree}} Answer
+ *   excluded?: Exclusion[], path_tree: PathTree, data_version: {digits: string},
+ *   limit_reached?: boolean}} Answer
+ * @typedef {{peer: string, mappings: string[]}} TracedPath
+ * @typedef {{paths: TracedPath[], records: {id: string, url: string | null}[], warnings: string[],
+ *   stored_rows: {peer: string, table: string, columns: string[], rows: Cell[][]}[]}} Trace
  * @typedef {{name: string, source: string, target: string}} Mapping
  * @typedef {{version: number, peers: {name: string}[], mappings: Mapping[],
  *   departed_peers?: {name: string}[], suspended_mappings?: Mapping[],
@@ -36,7 +40,7 @@ import { parseExactJson } from "./cells.js";
  *   tables: TableReach[]}} MappingReport
  */
 
-// The longest that a peer works on a read, a change, and a check of a mapping.
+// The longest that a peer works on a read, a change, and a check of a mapping or a row.
 const READ_TIMEOUT_MILLIS = 5000;
 const CHANGE_TIMEOUT_MILLIS = 30_000;
 const CHECK_TIMEOUT_MILLIS = 60_000;
@@ -131,6 +135,15 @@ export class ApiClient {
   /** @returns {Promise<import("./health-view.js").NetworkStatus>} */
   getNetworkStatus() {
     return this.#requestJson("v1/network/status");
+  }
+
+  /** @param {Query} query @param {Cell[]} row @returns {Promise<Trace>} */
+  async traceRow(query, row) {
+    const timeoutMillis = CHECK_TIMEOUT_MILLIS;
+    const body = formatExactJson({ ...query, row, timeout_ms: timeoutMillis });
+    return parseExactJson(
+      await this.#requestText("v1/trace", { method: "POST", body, timeoutMillis }),
+    );
   }
 
   /** @returns {Promise<Snapshot[]>} */

@@ -6,7 +6,7 @@ import { createElement, createErrorBox, createNote, formatCount } from "./dom.js
 import { drawGraph } from "./graph-picture.js";
 import { createSuspensionForm } from "./suspension-form.js";
 
-/** @import { Answer, Exclusion, Mapping, Network } from "./api.js" @import { PeerState } from "./graph-picture.js" */
+/** @import { Answer, Exclusion, Mapping, Network, TracedPath } from "./api.js" @import { PeerState } from "./graph-picture.js" */
 
 const MAX_SHOWN_PEERS = 4;
 const MAX_SHOWN_PATHS_PER_PEER = 3;
@@ -38,6 +38,8 @@ export function createCoveragePanel(session, answer) {
   let network;
   /** @type {string[]} */
   let selectedPeers = [];
+  /** Replaces the paths by which the selected peers were asked. @type {TracedPath[] | undefined} */
+  let tracedPaths;
 
   /** @param {string} peer @returns {PeerState} */
   function getPeerState(peer) {
@@ -49,8 +51,25 @@ export function createCoveragePanel(session, answer) {
   /** @param {string[]} peers */
   function selectPeers(peers) {
     selectedPeers = peers;
+    tracedPaths = undefined;
     showSelection();
     description.scrollIntoView({ block: "nearest" });
+  }
+
+  /** @param {TracedPath[]} paths */
+  function selectPaths(paths) {
+    selectedPeers = [...new Set(paths.map((path) => path.peer))];
+    tracedPaths = paths;
+    showSelection();
+  }
+
+  /** Returns the mapping names of each path. @param {string} peer */
+  function listPaths(peer) {
+    return tracedPaths
+      ? tracedPaths.filter((path) => path.peer === peer).map((path) => path.mappings)
+      : (coverageByPeer.get(peer)?.paths ?? []).map((path) =>
+          listPathMappings(answer.path_tree, path),
+        );
   }
 
   function showSelection() {
@@ -58,9 +77,8 @@ export function createCoveragePanel(session, answer) {
     const mappingsByName = new Map(network.mappings.map((mapping) => [mapping.name, mapping]));
     const shownPeers = selectedPeers.slice(0, MAX_SHOWN_PEERS);
     const pathsByPeer = shownPeers.map((peer) =>
-      (coverageByPeer.get(peer)?.paths ?? [])
+      listPaths(peer)
         .slice(0, MAX_SHOWN_PATHS_PER_PEER)
-        .map((path) => listPathMappings(answer.path_tree, path))
         .map((path) => path.flatMap((name) => mappingsByName.get(name) ?? [])),
     );
     const selection = { peers: shownPeers, mappings: pathsByPeer.flat(2) };
@@ -70,8 +88,11 @@ export function createCoveragePanel(session, answer) {
     description.replaceChildren(
       ...shownPeers.flatMap((peer, index) => describePeer(peer, pathsByPeer[index])),
     );
-    if (session.access === "admin" && selection.mappings.length > 0) {
-      description.append(createSuspensionForm(session.client, listPathMappingNames(selectedPeers)));
+    if (session.access === "admin" && selection.mappings.length > 0 && !tracedPaths) {
+      // The form covers all paths, also those that are not shown.
+      description.append(
+        createSuspensionForm(session.client, [...new Set(selectedPeers.flatMap(listPaths).flat())]),
+      );
     }
     if (selectedPeers.length === 0)
       description.append(createNote("Choose a row's source to see its path."));
@@ -82,12 +103,6 @@ export function createCoveragePanel(session, answer) {
     }
   }
 
-  /** Covers all paths from `peers`, also those that are not shown. @param {string[]} peers */
-  function listPathMappingNames(peers) {
-    const paths = peers.flatMap((peer) => coverageByPeer.get(peer)?.paths ?? []);
-    return [...new Set(paths.flatMap((path) => listPathMappings(answer.path_tree, path)))];
-  }
-
   /** @param {string} peer @param {Mapping[][]} paths */
   function describePeer(peer, paths) {
     const coverage = coverageByPeer.get(peer);
@@ -96,7 +111,7 @@ export function createCoveragePanel(session, answer) {
     const state = coverage?.reason
       ? describeReason(coverage.reason).toLowerCase()
       : STATE_LABELS[getPeerState(peer)];
-    const omittedCount = (coverage?.paths.length ?? 0) - paths.length;
+    const omittedCount = listPaths(peer).length - paths.length;
     return [
       createElement("p", {}, createElement("b", {}, peer), `: ${state}`),
       ...paths.map((path) =>
@@ -151,7 +166,7 @@ export function createCoveragePanel(session, answer) {
   session.client
     .getNetwork(answer.version)
     .then(showNetwork, (error) => element.append(createErrorBox(error)));
-  return { element, selectPeers };
+  return { element, selectPeers, selectPaths };
 }
 
 /** @param {string} peerNames @param {Exclusion} exclusion */

@@ -1,9 +1,9 @@
-/** Saves an answer as a file whose name and content both state its status and version. */
+/** Saves an answer as a file whose name and content both state its status and version, with its query. */
 import { listPathMappings } from "./api.js";
 import { formatCell, formatExactJson } from "./cells.js";
 import { createElement } from "./dom.js";
 
-/** @import { Answer, PeerCoverage } from "./api.js" @import { Cell } from "./cells.js" */
+/** @import { Answer, PeerCoverage, Query } from "./api.js" @import { Cell } from "./cells.js" */
 
 /** Without it, Excel reads a CSV file in a legacy code page. */
 const BYTE_ORDER_MARK = "\uFEFF";
@@ -11,23 +11,46 @@ const CELL_PART = /[^;\t\r\n]+/g;
 const ORDINARY_TEXT = /^[\p{L}\p{N}][^;\t\r\n]*$/u;
 const OBJECT_URL_LIFETIME_MILLIS = 60_000;
 
-/** @param {Answer} answer @param {number[]} rowOrder the row indexes in the table's order */
-export function downloadCsv(answer, rowOrder) {
+const PROVENANCE_COLUMNS = [
+  "(source)",
+  "(status)",
+  "(version)",
+  "(data version)",
+  "(limit reached)",
+  "(unreached)",
+  "(query)",
+  "(parameters)",
+];
+
+/**
+ * Only the first row gets the long cells. An empty answer gets one row without a source.
+ * @param {Query} query @param {Answer} answer @param {number[]} rowOrder the row indexes in the table's order
+ */
+export function downloadCsv(query, answer, rowOrder) {
+  const rows = rowOrder.map((index) => [...answer.rows[index], answer.sources[index].join(", ")]);
+  if (rows.length === 0) rows.push([...answer.columns.map(() => null), ""]);
+  const shortCells = [
+    answer.status,
+    String(answer.version),
+    answer.data_version,
+    answer.limit_reached ?? false,
+  ];
+  const longCells = [
+    answer.unreached.map(({ peer, reason }) => `${peer} (${reason})`).join(", "),
+    query.sql,
+    JSON.stringify(query.params),
+  ];
+  const emptyCells = longCells.map(() => null);
   const records = [
-    [...answer.columns, "(source)", "(status)", "(version)"],
-    ...rowOrder.map((index) => [
-      ...answer.rows[index],
-      answer.sources[index].join(", "),
-      answer.status,
-      String(answer.version),
-    ]),
+    [...answer.columns, ...PROVENANCE_COLUMNS],
+    ...rows.map((row, index) => [...row, ...shortCells, ...(index === 0 ? longCells : emptyCells)]),
   ];
   const lines = records.map((record) => `${record.map(formatCsvCell).join(",")}\r\n`);
   saveFile(answer, "csv", new Blob([BYTE_ORDER_MARK, lines.join("")], { type: "text/csv" }));
 }
 
-/** Saves the response with its paths in full. @param {Answer} answer */
-export function downloadJson(answer) {
+/** Saves the response with its paths in full. @param {Query} query @param {Answer} answer */
+export function downloadJson({ sql, params }, answer) {
   const { path_tree: tree, ...fields } = answer;
   /** @param {PeerCoverage} entry */
   const expandPaths = (entry) => ({
@@ -35,6 +58,7 @@ export function downloadJson(answer) {
     paths: entry.paths.map((path) => listPathMappings(tree, path)),
   });
   const json = formatExactJson({
+    query: { sql, params },
     ...fields,
     unreached: answer.unreached.map(expandPaths),
     covered: answer.covered.map(expandPaths),

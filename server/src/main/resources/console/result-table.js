@@ -1,19 +1,33 @@
 /** A sortable, paged table of an answer's rows. Only the current page has elements. */
 import { compareCells, formatCell, isNumber } from "./cells.js";
-import { createButton, createElement, createNote, createScrollArea, createToolbar } from "./dom.js";
+import {
+  createButton,
+  createElement,
+  createErrorBox,
+  createNote,
+  createScrollArea,
+  createToolbar,
+} from "./dom.js";
 
 /** @import { Cell } from "./cells.js" */
 
 const PAGE_SIZE = 25;
 const MAX_NAMED_SOURCES = 3;
 
-/** @param {import("./api.js").Answer} answer @param {(peers: string[]) => void} onSelectPeers */
-export function createResultTable(answer, onSelectPeers) {
+/**
+ * A last column `record_url` is not shown, but makes a link of a column `record` before it.
+ * @param {import("./api.js").Answer} answer @param {(peers: string[]) => void} onSelectPeers
+ * @param {(row: Cell[]) => Promise<HTMLElement>} [explainRow] answers "Why this row?"
+ */
+export function createResultTable(answer, onSelectPeers, explainRow) {
+  const hasRecordLinks =
+    answer.columns.at(-2) === "record" && answer.columns.at(-1) === "record_url";
+  const columns = hasRecordLinks ? answer.columns.slice(0, -1) : answer.columns;
   const rowOrder = answer.rows.map((_, index) => index);
   const pageCount = Math.ceil(rowOrder.length / PAGE_SIZE);
   let pageIndex = 0;
   let selectedRowIndex = -1;
-  const headers = [...answer.columns, "Source"].map((name, columnIndex) =>
+  const headers = [...columns, "Source"].map((name, columnIndex) =>
     createElement(
       "th",
       { scope: "col" },
@@ -38,7 +52,7 @@ export function createResultTable(answer, onSelectPeers) {
     for (const header of headers) header.ariaSort = null;
     headers[columnIndex].ariaSort = direction === 1 ? "ascending" : "descending";
     const keys =
-      columnIndex < answer.columns.length
+      columnIndex < columns.length
         ? answer.rows.map((row) => row[columnIndex])
         : answer.sources.map((peers) => peers.join());
     rowOrder.sort((left, right) => compareCells(keys[left], keys[right], direction));
@@ -70,6 +84,7 @@ export function createResultTable(answer, onSelectPeers) {
 
   /** @param {number} rowIndex */
   function createRow(rowIndex) {
+    const cells = answer.rows[rowIndex];
     const peers = answer.sources[rowIndex];
     const omittedCount = peers.length - MAX_NAMED_SOURCES;
     const label =
@@ -78,11 +93,20 @@ export function createResultTable(answer, onSelectPeers) {
     const row = createElement(
       "tr",
       { className: rowIndex === selectedRowIndex ? "selected" : "" },
-      ...answer.rows[rowIndex].map((cell) =>
-        createElement("td", { className: isNumber(cell) ? "number" : "" }, createCellContent(cell)),
-      ),
+      ...cells
+        .slice(0, columns.length)
+        .map((cell, index) =>
+          createElement(
+            "td",
+            { className: isNumber(cell) ? "number" : "" },
+            hasRecordLinks && index === columns.length - 1 && cell !== null
+              ? createRecordLink(formatCell(cell), cells[index + 1])
+              : createCellContent(cell),
+          ),
+        ),
       createElement("td", {}, createButton(label, selectRow, "link")),
     );
+    if (explainRow) row.cells[columns.length].append(createWhyButton(row, () => explainRow(cells)));
     // A narrow screen shows each cell on its own line, after this label.
     for (const [index, header] of headers.entries())
       row.cells[index].dataset.label = header.textContent;
@@ -114,7 +138,7 @@ export function createResultTable(answer, onSelectPeers) {
       createScrollArea(
         createElement(
           "table",
-          {},
+          { className: "rows" },
           createElement("thead", {}, createElement("tr", {}, ...headers)),
           body,
         ),
@@ -125,9 +149,33 @@ export function createResultTable(answer, onSelectPeers) {
   return { element, getRowOrder: () => rowOrder };
 }
 
+/** Toggles an explanation below `row`. @param {HTMLTableRowElement} row @param {() => Promise<HTMLElement>} loadExplanation */
+function createWhyButton(row, loadExplanation) {
+  const cell = createElement("td", { colSpan: row.cells.length, ariaLive: "polite" });
+  const explanationRow = createElement("tr", { className: "trace" }, cell);
+  const button = createButton("Why this row?", toggleExplanation, "link why");
+  button.ariaExpanded = "false";
+  async function toggleExplanation() {
+    button.ariaExpanded = String(!explanationRow.isConnected);
+    if (explanationRow.isConnected) return explanationRow.remove();
+    cell.replaceChildren(createNote("Tracing the row…"));
+    row.after(explanationRow);
+    cell.replaceChildren(await loadExplanation().catch(createErrorBox));
+  }
+  return button;
+}
+
+/** Another member supplies `url`, so only a web address becomes a link. @param {string} text @param {Cell} url */
+export function createRecordLink(text, url) {
+  const label = createElement("bdi", {}, text);
+  return typeof url === "string" && /^https?:\/\/\S+$/i.test(url)
+    ? createElement("a", { href: url, target: "_blank", rel: "noreferrer" }, label)
+    : label;
+}
+
 /** Keeps null apart from empty text and from the text "unknown". @param {Cell} cell */
 export function createCellContent(cell) {
   return cell === null
     ? createElement("i", { className: "note" }, "unknown")
-    : createElement("bdi", {}, formatCell(cell));
+    : createRecordLink(formatCell(cell), cell);
 }

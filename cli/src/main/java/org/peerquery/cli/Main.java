@@ -12,6 +12,7 @@ import org.peerquery.cli.peer.PeerCommand;
 import org.peerquery.cli.query.ExplainCommand;
 import org.peerquery.cli.query.QueryCommand;
 import org.peerquery.cli.query.ReferenceCommand;
+import org.peerquery.cli.query.TraceCommand;
 import org.peerquery.model.Release;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -40,6 +41,7 @@ public final class Main {
           QueryCommand.class,
           ReferenceCommand.class,
           ExplainCommand.class,
+          TraceCommand.class,
           LayoutCommand.class,
           StatusCommand.class,
           PeerCommand.class,

@@ -10,6 +10,7 @@ import org.peerquery.coordinate.coverage.CoverageEncoder;
 import org.peerquery.coordinate.coverage.NameIndex;
 import org.peerquery.execute.Answer;
 import org.peerquery.model.MappingGraph;
+import org.peerquery.model.Query;
 import org.peerquery.model.Row;
 import org.peerquery.model.Values;
 import org.peerquery.proto.ServiceProto;
@@ -27,7 +28,7 @@ final class AnswerWriter {
       QueryCall call,
       MappingGraph graph,
       long dataVersion,
-      List<String> columnNames,
+      Query query,
       QueryPlan plan,
       Answer answer,
       List<String> warnings) {
@@ -39,9 +40,12 @@ final class AnswerWriter {
               json.writeNumberField("version", graph.version());
               json.writeNumberField("data_version", dataVersion);
               json.writeStringField("query_id", call.formatId());
-              JsonFragment.writeStrings(json, "columns", columnNames);
+              JsonFragment.writeStrings(json, "columns", query.columnNames());
               writeRows(json, answer.rows());
               JsonFragment.writeStringLists(json, "sources", answer.sources());
+              if (query.limit().orElse(-1) == answer.rows().size()) {
+                json.writeBooleanField("limit_reached", true);
+              }
               JsonFragment.writeStrings(json, "warnings", warnings);
               JsonFragment.writeExclusions(json, plan.exclusions().get());
             });
@@ -53,7 +57,7 @@ final class AnswerWriter {
         .build();
   }
 
-  private static void writeRows(JsonGenerator json, List<Row> rows) throws IOException {
+  static void writeRows(JsonGenerator json, List<Row> rows) throws IOException {
     json.writeArrayFieldStart("rows");
     for (Row row : rows) {
       json.writeStartArray();

@@ -15,13 +15,18 @@ import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Values;
 import org.peerquery.sql.SqlLimits;
 
-/** The fields of a query request. They are streamed, so an asking peer loads no object mapper. */
+/**
+ * The fields of a query request. They are streamed, so an asking peer loads no object mapper.
+ *
+ * @param row the cells of the row to trace
+ */
 record QueryBody(
     String sql,
     List<@Nullable Object> params,
     long timeoutMillis,
     OptionalLong version,
-    boolean hasCompactCoverage) {
+    boolean hasCompactCoverage,
+    List<@Nullable Object> row) {
   static final long DEFAULT_TIMEOUT_MILLIS = 5_000;
   static final long MAX_TIMEOUT_MILLIS = 600_000;
 
@@ -31,10 +36,20 @@ record QueryBody(
   private static final JsonFactory JSON_FACTORY =
       JsonFactory.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
 
+  QueryBody(
+      String sql,
+      List<@Nullable Object> params,
+      long timeoutMillis,
+      OptionalLong version,
+      boolean hasCompactCoverage) {
+    this(sql, params, timeoutMillis, version, hasCompactCoverage, List.of());
+  }
+
   /** Reads a field whose value is null as absent. */
   static QueryBody parseBody(byte[] body) {
     String sql = null;
     List<@Nullable Object> params = List.of();
+    List<@Nullable Object> row = List.of();
     long timeoutMillis = DEFAULT_TIMEOUT_MILLIS;
     OptionalLong version = OptionalLong.empty();
     boolean hasCompactCoverage = false;
@@ -48,6 +63,7 @@ record QueryBody(
         switch (field) {
           case "sql" -> sql = readSql(json);
           case "params" -> params = readParams(json);
+          case "row" -> row = readRow(json);
           case "timeout_ms" -> timeoutMillis = readInteger(json, 1, MAX_TIMEOUT_MILLIS);
           case "version" -> version = OptionalLong.of(readInteger(json, 0, Long.MAX_VALUE));
           case "coverage" -> hasCompactCoverage = readCoverage(json);
@@ -55,14 +71,14 @@ record QueryBody(
               throw createError(
                   "unknown field '"
                       + field
-                      + "'; the fields are sql, params, timeout_ms, version and coverage");
+                      + "'; the fields are sql, params, timeout_ms, version, coverage and, for a trace, row");
         }
       }
       if (sql == null || json.nextToken() != null) {
         throw createError(
             "the body must be one JSON object with the field sql, such as {\"sql\": \"SELECT ...\"}");
       }
-      return new QueryBody(sql, params, timeoutMillis, version, hasCompactCoverage);
+      return new QueryBody(sql, params, timeoutMillis, version, hasCompactCoverage, row);
     } catch (IOException | NumberFormatException | ArithmeticException e) {
       throw createError(
           "the body is not valid JSON: "
@@ -96,6 +112,17 @@ record QueryBody(
       return value;
     }
     throw createError(json.currentName() + " must be an integer between " + min + " and " + max);
+  }
+
+  private static List<@Nullable Object> readRow(JsonParser json) throws IOException {
+    try {
+      return readParams(json);
+    } catch (PeerQueryException e) {
+      throw new PeerQueryException(
+          ErrorCode.INVALID_REQUEST,
+          "row must be an array with the cells of one row of the answer",
+          e);
+    }
   }
 
   private static List<@Nullable Object> readParams(JsonParser json) throws IOException {

@@ -19,6 +19,8 @@ import org.peerquery.rewrite.Planner;
 import org.peerquery.rewrite.QueryPlan;
 import org.peerquery.rewrite.SearchScheduler;
 import org.peerquery.sql.QueryParser;
+import org.peerquery.trace.QueryRunner;
+import org.peerquery.trace.RowTracer;
 
 /**
  * The path of one query on one graph version, from its SQL to the reply for its asking peer.
@@ -81,6 +83,7 @@ final class QueryPipeline {
       Query query =
           parser.parseQuery(
               call.body().sql(), call.body().params(), asker, graph.getMemberLayout(asker));
+      checkRowSize(call, query);
       QueryPlan plan = planner.planQuery(graph, asker, query, deadline, searches);
       permit.setSuspended(false);
       List<String> warnings = listWarnings(plan);
@@ -96,16 +99,25 @@ final class QueryPipeline {
             ErrorCode.DEADLINE_EXCEEDED,
             "the query started too late to ask all peers within timeout_ms; retry, or raise timeout_ms");
       }
+      if (call.request().kind() == QueryRequest.Kind.TRACE) {
+        // Each subgraph has its own planner, since it would evict the shared one's compiled graph.
+        QueryRunner runner =
+            (subgraph, peer, probe) ->
+                executor.executeQuery(
+                    view,
+                    asker,
+                    probe,
+                    new Planner().planQuery(subgraph, peer, probe, deadline),
+                    deadline,
+                    permit);
+        return TraceWriter.writeTrace(
+            graph.version(),
+            new RowTracer(graph, asker, query, runner).traceRow(plan, answer, call.body().row()));
+      }
       long executedNanos = counters.addElapsed(Counter.EXECUTION_MICROSECONDS, plannedNanos);
       QueryReply reply =
           answerWriter.writeAnswer(
-              call,
-              graph,
-              view.getVersions().dataVersion(),
-              query.columnNames(),
-              plan,
-              answer,
-              warnings);
+              call, graph, view.getVersions().dataVersion(), query, plan, answer, warnings);
       counters.addElapsed(Counter.SERIALIZATION_MICROSECONDS, executedNanos);
       recordAnswer(call, graph, answer);
       hasAnswered = true;
@@ -118,6 +130,21 @@ final class QueryPipeline {
           ErrorCode.INTERNAL_ERROR,
           "internal error; the coordinator's log has the details under query " + call.formatId(),
           e);
+    }
+  }
+
+  private static void checkRowSize(QueryCall call, Query query) {
+    int cellCount = call.body().row().size();
+    boolean isTrace = call.request().kind() == QueryRequest.Kind.TRACE;
+    if (cellCount != (isTrace ? query.columnNames().size() : 0)) {
+      throw new PeerQueryException(
+          ErrorCode.INVALID_REQUEST,
+          isTrace
+              ? "row has "
+                  + cellCount
+                  + " cells; pass one for each of the columns "
+                  + query.columnNames()
+              : "only POST /v1/trace takes the field row");
     }
   }
 

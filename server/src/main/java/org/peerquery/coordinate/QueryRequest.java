@@ -21,9 +21,10 @@ public record QueryRequest(
     this(kind, asker, DEFAULT_CLIENT_ID, body, arrivalNanos, acceptsGzip);
   }
 
-  /** {@code POST /v1/query} or {@code POST /v1/explain}, which take the same body. */
+  /** {@code POST /v1/query}, {@code /v1/explain} or {@code /v1/trace}, which take the same body. */
   public enum Kind {
     QUERY,
-    EXPLAIN
+    EXPLAIN,
+    TRACE
   }
 }

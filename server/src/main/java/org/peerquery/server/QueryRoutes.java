@@ -28,6 +28,11 @@ final class QueryRoutes {
         "/v1/explain",
         Access.QUERY,
         call -> submitCall(service, QueryRequest.Kind.EXPLAIN, peer, call, call.body()));
+    routes.addRoute(
+        "POST",
+        "/v1/trace",
+        Access.QUERY,
+        call -> submitCall(service, QueryRequest.Kind.TRACE, peer, call, call.body()));
   }
 
   /** Submits the query request {@code body} for the client of {@code call}. */

@@ -38,6 +38,7 @@ import org.peerquery.model.Layout;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.model.MappingPath;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.Query;
 import org.peerquery.model.Row;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.proto.ServiceProto.QueryReply;
@@ -262,7 +263,14 @@ final class AnswerWriterTest {
               List.of(ROW), List.of(List.of(ASKER)), Coverage.collectCoverage(plan), unreached);
       QueryReply reply =
           answerWriter.writeAnswer(
-              call, graph, 0, List.of("a", "b", "c", "d", "e"), plan, answer, List.of());
+              call,
+              graph,
+              0,
+              new Query(
+                  List.of("a", "b", "c", "d", "e"), List.of(), List.of(), OptionalLong.empty(), 0),
+              plan,
+              answer,
+              List.of());
       return Messages.parseMessage(
           QueryReply.parser(),
           new ForwardedQuery(call, false, responseWriter.getNames().getId()).encodeReply(reply));

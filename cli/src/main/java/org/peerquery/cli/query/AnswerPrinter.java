@@ -41,12 +41,14 @@ public final class AnswerPrinter {
         answer.path("unreached").size(),
         excludedCount > 0 ? ", excluded: " + excludedCount : "");
     for (JsonNode peer : answer.path("unreached")) {
-      out.println(
-          "unreached: " + peer.path("peer").asText() + " (" + peer.path("reason").asText() + ")");
+      out.println("unreached: " + describeUnreached(peer));
     }
     if (answer.path("unreached").findValuesAsText("reason").contains("timeout")) {
       out.println(
           "hint: raise --timeout-ms, or run 'peerquery explain' with the same SQL to find missing indexes");
+    }
+    if (answer.path("limit_reached").asBoolean()) {
+      out.println("note: the answer has reached its LIMIT, so more rows may match");
     }
     printWarnings(answer, out);
   }
@@ -77,6 +79,10 @@ public final class AnswerPrinter {
       names.add(tree.path("names").path(tree.path("mappings").path(number - 1).asInt()).asText());
     }
     return names.reversed();
+  }
+
+  static String describeUnreached(JsonNode entry) {
+    return entry.path("peer").asText() + " (" + entry.path("reason").asText() + ")";
   }
 
   static String describeExclusion(JsonNode group) {

@@ -1,11 +1,15 @@
 package org.peerquery.cli.query;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.QuoteStrategy;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.peerquery.model.Json;
 
 /** Prints the JSON answer of {@code POST /v1/query} for a spreadsheet. */
 final class CsvPrinter {
@@ -31,6 +35,17 @@ final class CsvPrinter {
   private static final Pattern CELL_PART = Pattern.compile("[^" + CELL_SEPARATORS + "]+");
   private static final Pattern FORMULA_START = Pattern.compile("[\\p{Z}\\p{Cc}\\uFEFF\"]*[=+\\-@]");
 
+  private static final List<String> PROVENANCE_COLUMNS =
+      List.of(
+          "(source)",
+          "(status)",
+          "(version)",
+          "(data version)",
+          "(limit reached)",
+          "(unreached)",
+          "(query)",
+          "(parameters)");
+
   private CsvPrinter() {}
 
   static void printCsv(JsonNode answer, PrintWriter out) throws IOException {
@@ -40,6 +55,39 @@ final class CsvPrinter {
       printCsvRecord(writer, row);
     }
     writer.flush();
+  }
+
+  /**
+   * Returns a copy of an answer with more columns; {@code statement} has its sql and params. Only
+   * the first row gets the long cells. An empty answer gets one row without a source.
+   */
+  static JsonNode addProvenance(JsonNode original, JsonNode statement) throws IOException {
+    JsonNode answer = original.deepCopy();
+    ArrayNode rows = answer.withArrayProperty("rows");
+    if (rows.isEmpty()) {
+      ArrayNode placeholder = rows.addArray();
+      answer.path("columns").forEach(_ -> placeholder.addNull());
+    }
+    PROVENANCE_COLUMNS.forEach(answer.withArrayProperty("columns")::add);
+    String unreached =
+        answer
+            .path("unreached")
+            .valueStream()
+            .map(AnswerPrinter::describeUnreached)
+            .collect(Collectors.joining(", "));
+    for (int index = 0; index < rows.size(); index++) {
+      ArrayNode row = (ArrayNode) rows.get(index);
+      row.add(String.join(", ", AnswerPrinter.listTexts(answer.path("sources").path(index))));
+      row.add(answer.get("status")).add(answer.get("version")).add(answer.get("data_version"));
+      row.add(answer.path("limit_reached").asBoolean());
+      if (index == 0) {
+        row.add(unreached).add(statement.get("sql"));
+        row.add(Json.MAPPER.writeValueAsString(statement.get("params")));
+      } else {
+        row.addNull().addNull().addNull();
+      }
+    }
+    return answer;
   }
 
   private static void printCsvRecord(CsvWriter writer, JsonNode cells) {

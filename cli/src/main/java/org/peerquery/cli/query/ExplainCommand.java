@@ -98,13 +98,14 @@ public final class ExplainCommand extends ClientCommand {
   private static void printPeer(PrintWriter out, JsonNode peer) {
     printLine(out, "  " + peer.path("peer").asText());
     for (JsonNode path : peer.path("paths")) {
-      printLine(
-          out,
-          "    path: "
-              + (path.isEmpty()
-                  ? "(stored rows)"
-                  : String.join(" < ", AnswerPrinter.listTexts(path))));
+      printLine(out, "    path: " + formatPath(path));
     }
+  }
+
+  static String formatPath(JsonNode mappings) {
+    return mappings.isEmpty()
+        ? "(stored rows)"
+        : String.join(" < ", AnswerPrinter.listTexts(mappings));
   }
 
   private static String formatCounts(JsonNode node) {

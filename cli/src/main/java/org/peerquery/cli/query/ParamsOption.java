@@ -16,9 +16,13 @@ final class ParamsOption {
   String params = "[]";
 
   JsonNode parseValues() {
-    String remedy = "--params must be a JSON array, such as '[\"Goethe\", 1790]'";
+    return parseArray("--params", params);
+  }
+
+  static JsonNode parseArray(String optionName, String json) {
+    String remedy = optionName + " must be a JSON array, such as '[\"Goethe\", 1790]'";
     try {
-      JsonNode values = Json.MAPPER.readTree(params);
+      JsonNode values = Json.MAPPER.readTree(json);
       if (!values.isArray()) {
         throw new PeerQueryException(ErrorCode.INVALID_PARAMETER, remedy);
       }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.cli.ClientCommand;
 import org.peerquery.cli.Main;
 import org.peerquery.client.PeerClient;
@@ -38,6 +39,12 @@ public final class QueryCommand extends ClientCommand {
           "Lists the covered peers with their paths, and the excluded ones with the reason.")
   boolean printsCoverage;
 
+  @Option(
+      names = "--provenance",
+      description =
+          "Adds the query to json. Adds columns to csv: the sources, the status, both versions, the query and the unreached peers.")
+  boolean printsProvenance;
+
   @Override
   protected Duration getPeerTimeout() {
     return query.getTimeout();
@@ -51,9 +58,13 @@ public final class QueryCommand extends ClientCommand {
     }
     String response = client.postForText("/v1/query", request);
     boolean isComplete = readStatus(response).equals("complete");
+    JsonNode statement = printsProvenance ? request.retain("sql", "params") : null;
     switch (format) {
-      case JSON -> getOut().println(response.stripTrailing());
-      case CSV -> printCsv(Json.MAPPER.readTree(response));
+      case JSON ->
+          getOut()
+              .println(
+                  statement == null ? response.stripTrailing() : addQuery(response, statement));
+      case CSV -> printCsv(Json.MAPPER.readTree(response), statement);
       case TABLE -> printTable(Json.MAPPER.readTree(response));
     }
     return isComplete ? Main.EXIT_SUCCESS : Main.EXIT_PARTIAL;
@@ -69,8 +80,17 @@ public final class QueryCommand extends ClientCommand {
         .asText();
   }
 
-  private void printCsv(JsonNode answer) throws IOException {
-    CsvPrinter.printCsv(answer, getOut());
+  /** Inserts the field without parsing {@code response}, which is a JSON object. */
+  private static String addQuery(String response, JsonNode statement) throws IOException {
+    return "{\"query\":"
+        + Json.MAPPER.writeValueAsString(statement)
+        + ","
+        + response.strip().substring(1);
+  }
+
+  private void printCsv(JsonNode answer, @Nullable JsonNode statement) throws IOException {
+    CsvPrinter.printCsv(
+        statement == null ? answer : CsvPrinter.addProvenance(answer, statement), getOut());
     AnswerPrinter.printStatus(answer, getErr());
   }
 
