@@ -158,7 +158,8 @@ class ClusterLifecycleTest {
     OpenApiChecker checker = new OpenApiChecker(cluster.getClient("bonn"));
     String query = "{\"sql\": \"SELECT title FROM document\", \"timeout_ms\": 60000}";
     checker.checkCall("POST", "/v1/query", "", query, 200);
-    checker.checkCall("POST", "/v1/query", "", "{\"sql\": \"SELECT COUNT(*) FROM document\"}", 400);
+    checker.checkCall(
+        "POST", "/v1/query", "", "{\"sql\": \"SELECT SUM(year) FROM document\"}", 400);
     checker.checkCall("POST", "/v1/explain", "", query, 200);
     checker.checkCall("GET", "/v1/peers/{name}", "leipzig", "", 200);
     checker.checkCall("GET", "/v1/peers/{name}", "nobody", "", 404);

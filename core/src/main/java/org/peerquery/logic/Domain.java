@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param intervals sorted, disjoint ranges, one of which holds each member value
  * @param patterns the tests that each member value also passes
  */
-public record Domain(boolean allowsKeys, List<Interval> intervals, List<LikePattern> patterns) {
+public record Domain(boolean allowsKeys, List<Interval> intervals, List<TextPattern> patterns) {
   public static final Domain NOT_NULL = new Domain(true, List.of(Interval.ALL), List.of());
   public static final Domain VALUES = new Domain(false, List.of(Interval.ALL), List.of());
   public static final Domain KEYS = new Domain(true, List.of(), List.of());
@@ -48,8 +48,36 @@ public record Domain(boolean allowsKeys, List<Interval> intervals, List<LikePatt
     return new Domain(false, merged, List.of());
   }
 
-  public static Domain ofPattern(LikePattern pattern) {
+  public static Domain ofPattern(TextPattern pattern) {
     return new Domain(false, VALUES.intervals, List.of(pattern));
+  }
+
+  /** Lists the {@code LIKE} patterns that are not negated. */
+  public List<LikePattern> listRequiredLikes() {
+    return listRequiredPatterns(LikePattern.class);
+  }
+
+  /** Lists the words that each member has. */
+  public List<WordPattern.Word> listRequiredWords() {
+    List<WordPattern> required = listRequiredPatterns(WordPattern.class);
+    return switch (required.size()) {
+      case 0 -> List.of();
+      case 1 -> required.getFirst().words();
+      default -> required.stream().flatMap(pattern -> pattern.words().stream()).toList();
+    };
+  }
+
+  private <T extends TextPattern> List<T> listRequiredPatterns(Class<T> kind) {
+    if (patterns.isEmpty()) {
+      return List.of();
+    }
+    List<T> required = new ArrayList<>(patterns.size());
+    for (TextPattern pattern : patterns) {
+      if (kind.isInstance(pattern) && !pattern.negated()) {
+        required.add(kind.cast(pattern));
+      }
+    }
+    return required;
   }
 
   /** Returns false for some unsatisfiable domains, such as one with contradictory patterns. */
@@ -117,7 +145,7 @@ public record Domain(boolean allowsKeys, List<Interval> intervals, List<LikePatt
         right++;
       }
     }
-    Set<LikePattern> allPatterns = new LinkedHashSet<>(patterns);
+    Set<TextPattern> allPatterns = new LinkedHashSet<>(patterns);
     allPatterns.addAll(other.patterns);
     Domain result = new Domain(allowsKeys && other.allowsKeys, common, List.copyOf(allPatterns));
     List<Object> points = allPatterns.isEmpty() ? null : result.getPoints();

@@ -8,6 +8,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Row;
 import org.peerquery.proto.SubqueryProto;
+import org.peerquery.wire.Messages;
 import org.peerquery.wire.PackedValues;
 
 /** Converts a {@link Domain} to and from subquery.proto. */
@@ -37,14 +38,32 @@ public final class DomainCodec {
     } else {
       encoded.addAllIntervals(convertAll(intervals, DomainCodec::encodeInterval));
     }
-    for (LikePattern pattern : domain.patterns()) {
-      encoded.addPatterns(
-          SubqueryProto.Domain.LikePattern.newBuilder()
-              .setPattern(pattern.pattern())
-              .setIgnoreCase(pattern.ignoreCase())
-              .setNegated(pattern.negated()));
+    for (TextPattern pattern : domain.patterns()) {
+      switch (pattern) {
+        case LikePattern like ->
+            encoded
+                .addPatternsBuilder()
+                .setPattern(like.pattern())
+                .setIgnoreCase(like.ignoreCase())
+                .setNegated(like.negated());
+        case WordPattern match ->
+            encoded
+                .addWordPatternsBuilder()
+                .addAllWords(convertAll(match.words(), DomainCodec::encodeWord))
+                .setNegated(match.negated());
+      }
     }
     return encoded.build();
+  }
+
+  /** Returns the revision that a reader of {@code domain} needs. */
+  static int findRequiredRevision(Domain domain) {
+    for (int index = 0; index < domain.patterns().size(); index++) {
+      if (domain.patterns().get(index) instanceof WordPattern) {
+        return Messages.SEARCH_REVISION;
+      }
+    }
+    return 0;
   }
 
   static Domain decodeDomain(SubqueryProto.Domain domain) {
@@ -54,16 +73,35 @@ public final class DomainCodec {
     if (domain.getAllowsKeys()) {
       return Domain.KEYS;
     }
+    List<TextPattern> patterns =
+        convertAll(
+            domain.getPatternsList(),
+            like -> new LikePattern(like.getPattern(), like.getIgnoreCase(), like.getNegated()));
+    for (SubqueryProto.Domain.WordPattern match : domain.getWordPatternsList()) {
+      patterns.add(
+          new WordPattern(
+              convertAll(match.getWordsList(), DomainCodec::decodeWord), match.getNegated()));
+    }
     return new Domain(
         false,
         domain.getPoints().isEmpty()
             ? convertAll(domain.getIntervalsList(), DomainCodec::decodeInterval)
             : decodePoints(PackedValues.unpackRow(domain.getPoints())),
-        convertAll(
-            domain.getPatternsList(),
-            pattern ->
-                new LikePattern(
-                    pattern.getPattern(), pattern.getIgnoreCase(), pattern.getNegated())));
+        patterns);
+  }
+
+  private static SubqueryProto.Domain.WordPattern.Word encodeWord(WordPattern.Word word) {
+    return SubqueryProto.Domain.WordPattern.Word.newBuilder()
+        .addAllSpellings(word.spellings())
+        .setIsPrefix(word.isPrefix())
+        .build();
+  }
+
+  private static WordPattern.Word decodeWord(SubqueryProto.Domain.WordPattern.Word word) {
+    if (word.getSpellingsCount() == 0 || word.getSpellingsList().contains("")) {
+      throw Messages.createError("a word of a pattern has no spelling");
+    }
+    return new WordPattern.Word(word.getSpellingsList(), word.getIsPrefix());
   }
 
   private static SubqueryProto.Domain.Interval encodeInterval(Interval interval) {

@@ -19,6 +19,7 @@ import org.peerquery.model.Values;
  */
 public final class DomainPushdown {
   private static final int YEAR_LENGTH = 4;
+  private static final int MAX_YEAR = 9999;
   private static final Term ONE = new Term.Constant(1L);
 
   /** A text that {@code PARSE_TEXT} calls read parts of. */
@@ -153,6 +154,9 @@ public final class DomainPushdown {
           cast.from() == ValueType.DATE ? mapPrefixes(domain, DomainPushdown::findYear) : null;
       return years != null ? years : castDateRanges(cast.from(), domain);
     }
+    if (function == ValueFunction.OneWay.YEAR) {
+      return findDates(domain);
+    }
     if (function instanceof ValueFunction.OneWay) {
       return argumentIndex == 0 && returnsPrefix(call)
           ? mapPrefixes(domain, Prefixes::toInterval)
@@ -195,6 +199,27 @@ public final class DomainPushdown {
     return first == null
         ? null
         : new Interval(first, true, Values.parseCanonical(ValueType.DATE, year + "-12-31"), true);
+  }
+
+  private static Domain findDates(Domain years) {
+    List<Interval> ranges = new ArrayList<>();
+    for (Interval range : years.intervals()) {
+      ranges.add(
+          new Interval(
+              range.low() instanceof Long low ? getYearBound(low, range.lowInclusive()) : null,
+                  true,
+              range.high() instanceof Long high ? getYearBound(high, !range.highInclusive()) : null,
+                  true));
+    }
+    return Domain.ofIntervals(ranges);
+  }
+
+  /** Returns the first or last day of {@code year}, or the nearest valid date. */
+  private static LocalDate getYearBound(long year, boolean isFirstDay) {
+    int validYear = Math.clamp(year, 1, MAX_YEAR);
+    return (year == validYear ? isFirstDay : year < validYear)
+        ? LocalDate.of(validYear, 1, 1)
+        : LocalDate.of(validYear, 12, 31);
   }
 
   /** Dates and their canonical spellings have the same order. */

@@ -21,6 +21,11 @@ final class ExpressionEncoder {
   private final IndexedSet<ByteString> constants = new IndexedSet<>();
   private final IndexedSet<ByteString> functions = new IndexedSet<>();
   private final IndexedSet<ByteString> domains = new IndexedSet<>();
+  private int requiredRevision;
+
+  int getRequiredRevision() {
+    return requiredRevision;
+  }
 
   int addVariable() {
     return expressions.addTuple(VARIABLE_VALUE, expressions.size());
@@ -78,6 +83,7 @@ final class ExpressionEncoder {
   }
 
   int findDomainIndex(Domain domain) {
+    requiredRevision = Math.max(requiredRevision, DomainCodec.findRequiredRevision(domain));
     return domains.addElement(DefinitionCache.DOMAINS.encodeDefinition(domain));
   }
 

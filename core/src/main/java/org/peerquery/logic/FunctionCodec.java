@@ -122,7 +122,7 @@ final class FunctionCodec {
       case OneWay oneWay ->
           switch (oneWay) {
             case CONCAT -> true;
-            case LOWER, UPPER, TRIM -> argumentCount == 1;
+            case LOWER, UPPER, TRIM, YEAR -> argumentCount == 1;
             case SUBSTR -> argumentCount == 2 || argumentCount == 3;
             case SPLIT_PART, REPLACE -> argumentCount == 3;
           };

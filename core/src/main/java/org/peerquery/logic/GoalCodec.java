@@ -22,7 +22,7 @@ public final class GoalCodec {
   public static EncodedSubquery encodeSubquery(Subquery subquery) {
     return new EncodedSubquery(
         GoalMerger.encodeGoals(subquery.goals())
-            .setHeader(OutputSources.createHeader(subquery))
+            .mergeHeader(OutputSources.createHeader(subquery))
             .build()
             .toByteArray());
   }

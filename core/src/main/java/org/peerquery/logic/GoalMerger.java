@@ -231,6 +231,7 @@ final class GoalMerger {
   private SubqueryProto.Subquery.Builder buildMessage() {
     SubqueryProto.Subquery.Builder encoded =
         SubqueryProto.Subquery.newBuilder().setExpressions(expressions.buildMessage());
+    encoded.getHeaderBuilder().setRequiredRevision(expressions.getRequiredRevision());
     for (SharedAtom atom : atoms) {
       encoded.addAtoms(1 + atom.variables.length).addAtoms(atom.tableIndex);
       for (int variable : atom.variables) {

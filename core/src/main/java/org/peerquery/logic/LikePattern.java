@@ -8,8 +8,10 @@ import java.util.List;
  *
  * @param pattern text with the wildcards {@code %} and {@code _}, escaped by a backslash
  */
-public record LikePattern(String pattern, boolean ignoreCase, boolean negated) {
+public record LikePattern(String pattern, boolean ignoreCase, boolean negated)
+    implements TextPattern {
   /** Matches in O(pattern length x text length) by backtracking only to the last {@code %}. */
+  @Override
   public boolean matches(String text) {
     int patternIndex = 0;
     int textIndex = 0;

@@ -1,5 +1,6 @@
 package org.peerquery.logic;
 
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
@@ -7,19 +8,21 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ValueFunction.OneWay;
 import org.peerquery.model.Values;
 
-/** Evaluates the irreversible text functions. */
+/** Evaluates the irreversible functions. */
 final class OneWayFunctions {
   /** A longer result of {@code REPLACE} counts as an overflow, so nested calls cannot explode. */
   private static final int MAX_REPLACED_LENGTH = 1 << 22;
 
   private OneWayFunctions() {}
 
-  static @Nullable String applyFunction(OneWay function, List<Object> arguments) {
+  static @Nullable Object applyFunction(OneWay function, List<Object> arguments) {
     String text = Values.formatValue(arguments.getFirst());
     return switch (function) {
       case CONCAT -> arguments.stream().map(Values::formatValue).collect(Collectors.joining());
       case LOWER -> text.toLowerCase(Locale.ROOT);
       case UPPER -> text.toUpperCase(Locale.ROOT);
+      case YEAR ->
+          arguments.getFirst() instanceof LocalDate date ? Long.valueOf(date.getYear()) : null;
       case TRIM -> trimSpaces(text);
       case SUBSTR -> extractSubstring(text, arguments);
       case SPLIT_PART ->

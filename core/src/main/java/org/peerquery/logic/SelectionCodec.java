@@ -28,6 +28,9 @@ public final class SelectionCodec {
             .setRowLimit(selection.rowLimit())
             .setIsProbe(selection.isProbe());
     for (Selection.Filter filter : selection.filters()) {
+      encoded.setRequiredRevision(
+          Math.max(
+              encoded.getRequiredRevision(), DomainCodec.findRequiredRevision(filter.domain())));
       encoded.addFilters(
           SubqueryProto.Selection.Filter.newBuilder()
               .setColumn(filter.column())

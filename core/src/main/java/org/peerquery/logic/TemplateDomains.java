@@ -35,11 +35,8 @@ final class TemplateDomains {
       }
     }
     Domain result = Domain.ofIntervals(intervals);
-    for (LikePattern pattern : domain.patterns()) {
-      Part part =
-          pattern.negated()
-              ? null
-              : findPart(segments, partIndex, pattern.getPrefix(), pattern.ignoreCase());
+    for (LikePattern pattern : domain.listRequiredLikes()) {
+      Part part = findPart(segments, partIndex, pattern.getPrefix(), pattern.ignoreCase());
       if (part != null) {
         String partPattern = LikePattern.escapeText(part.text()) + (part.isComplete() ? "" : "%");
         result =
@@ -128,7 +125,7 @@ final class TemplateDomains {
   /**
    * Returns the template filled with a pattern for each part, unless all of those are wildcards.
    */
-  private static List<LikePattern> listPatterns(List<String> segments, @Nullable Domain[] parts) {
+  private static List<TextPattern> listPatterns(List<String> segments, @Nullable Domain[] parts) {
     StringBuilder text = new StringBuilder(LikePattern.escapeText(segments.getFirst()));
     boolean ignoreCase = false;
     boolean isRestricted = false;
@@ -150,9 +147,9 @@ final class TemplateDomains {
     if (interval.isPoint() && interval.low() instanceof String text) {
       return new LikePattern(LikePattern.escapeText(text), false, false);
     }
-    for (LikePattern pattern : domain.patterns()) {
+    for (LikePattern pattern : domain.listRequiredLikes()) {
       // A final backslash is a literal, but would escape the text that is appended to it.
-      if (!pattern.negated() && !pattern.pattern().endsWith("\\")) {
+      if (!pattern.pattern().endsWith("\\")) {
         return pattern;
       }
     }

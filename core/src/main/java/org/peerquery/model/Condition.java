@@ -41,6 +41,9 @@ public sealed interface Condition {
   /** {@code LIKE} or {@code ILIKE}, with {@code pattern} rewritten to escape with a backslash. */
   record Like(Expression operand, String pattern, boolean ignoreCase) implements Condition {}
 
+  /** {@code MATCH}: the operand has each word of {@code pattern}. */
+  record Match(Expression operand, String pattern) implements Condition {}
+
   enum ComparisonOperator {
     EQUAL,
     NOT_EQUAL,

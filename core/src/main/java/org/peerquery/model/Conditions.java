@@ -60,6 +60,8 @@ public final class Conditions {
           new Condition.Compare(
               function.apply(compare.operand()), compare.operator(), compare.value());
       case Condition.In in -> new Condition.In(function.apply(in.operand()), in.values());
+      case Condition.Match match ->
+          new Condition.Match(function.apply(match.operand()), match.pattern());
       case Condition.Like like ->
           new Condition.Like(function.apply(like.operand()), like.pattern(), like.ignoreCase());
     };

@@ -35,6 +35,14 @@ public final class Records {
   }
 
   /**
+   * Returns the peer and table with which {@code recordId} begins, such as {@code weimar/letter}.
+   */
+  public static String getOrigin(String recordId) {
+    int end = recordId.indexOf('/', recordId.indexOf('/') + 1);
+    return end < 0 ? recordId : recordId.substring(0, end);
+  }
+
+  /**
    * Returns the primary key of another table that the {@code records} entry of a table references,
    * or null. The rows of a code table are known without other tables, and so have their own
    * records.

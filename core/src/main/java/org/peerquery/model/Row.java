@@ -22,6 +22,11 @@ public final class Row {
     return cells[column];
   }
 
+  /** Returns the first {@code columnCount} cells. */
+  public Row getPrefix(int columnCount) {
+    return columnCount == cells.length ? this : new Row(Arrays.copyOf(cells, columnCount));
+  }
+
   public List<@Nullable Object> toList() {
     return Collections.<@Nullable Object>unmodifiableList(Arrays.<@Nullable Object>asList(cells));
   }

@@ -55,8 +55,8 @@ public sealed interface ValueFunction {
   }
 
   /**
-   * The irreversible text functions. Their literal operands are ordinary arguments, and positions
-   * count code points from 1.
+   * The irreversible functions. Their literal operands are ordinary arguments, and positions count
+   * code points from 1.
    */
   enum OneWay implements ValueFunction {
     CONCAT,
@@ -65,6 +65,7 @@ public sealed interface ValueFunction {
     TRIM,
     SUBSTR,
     SPLIT_PART,
-    REPLACE
+    REPLACE,
+    YEAR
   }
 }

@@ -22,8 +22,11 @@ import org.peerquery.model.PeerQueryException;
  * ErrorCode#MALFORMED_MESSAGE}. docs/wire-format.md has the rules for changing a message.
  */
 public final class Messages {
+  /** The revision that added word patterns. */
+  public static final int SEARCH_REVISION = 1;
+
   /** The newest revision of subqueries and selections that this release understands. */
-  private static final int REVISION = 0;
+  private static final int REVISION = SEARCH_REVISION;
 
   /** Bounds the stack. */
   private static final int MAX_NESTING_DEPTH = 160;

@@ -104,14 +104,14 @@ final class CodecTest {
                 GoalCodec.decodeSubquery(new EncodedSubquery(newer.build().toByteArray()))))
         .isEqualTo(original);
 
-    newer.getHeaderBuilder().setRequiredRevision(1);
+    newer.getHeaderBuilder().setRequiredRevision(99);
     assertThatThrownBy(
             () -> GoalCodec.decodeSubquery(new EncodedSubquery(newer.build().toByteArray())))
-        .hasMessageContaining("unknown revision 1");
+        .hasMessageContaining("unknown revision 99");
     byte[] selection =
-        SubqueryProto.Selection.newBuilder().setRequiredRevision(1).build().toByteArray();
+        SubqueryProto.Selection.newBuilder().setRequiredRevision(99).build().toByteArray();
     assertThatThrownBy(() -> SelectionCodec.decodeSelection(selection))
-        .hasMessageContaining("unknown revision 1");
+        .hasMessageContaining("unknown revision 99");
   }
 
   @Test

@@ -26,6 +26,9 @@ final class BranchBinder {
       List<@Nullable Object> parameters,
       boolean isQuery) {
     expressions = new ExpressionBinder(scope, parameters, isQuery);
+    if (!branch.groupBy().isEmpty()) {
+      expressions.requireQuery("GROUP BY", branch.line(), "use a view in peer.yaml");
+    }
     ConditionBinder conditions = new ConditionBinder(expressions);
     for (SelectSyntax.Source source : branch.from()) {
       SelectSyntax.TableName name = source.table();

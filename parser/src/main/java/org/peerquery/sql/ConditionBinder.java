@@ -8,6 +8,7 @@ import static org.peerquery.sql.SqlErrors.quoteExcerpt;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.peerquery.logic.WordPattern;
 import org.peerquery.model.Condition;
 import org.peerquery.model.Condition.ComparisonOperator;
 import org.peerquery.model.ValueType;
@@ -46,6 +47,7 @@ final class ConditionBinder {
               List.of(
                   bindComparison(arguments.getFirst(), ">=", arguments.get(1)),
                   bindComparison(arguments.getFirst(), "<=", arguments.getLast())));
+      case "MATCH" -> bindMatch(call);
       case "IN" -> bindIn(arguments);
       case "LIKE", "ILIKE" -> bindLike(call);
       default -> bindBooleanValue(call);
@@ -188,6 +190,34 @@ final class ConditionBinder {
     return hasNull && (values.isEmpty() || negationDepth % 2 == 1)
         ? createUnknown()
         : new Condition.In(operand.expression(), List.copyOf(values));
+  }
+
+  private Condition bindMatch(Syntax.Call call) {
+    expressions.requireQuery("MATCH", call.line(), "use LIKE or ILIKE");
+    call.requireArgumentCount(2, "(column, 'words')");
+    Operand operand = expressions.bindValue(call.arguments().getFirst());
+    String pattern =
+        (String)
+            expressions
+                .bindValue(call.arguments().getLast())
+                .convertConstant(ValueType.TEXT, "the pattern of MATCH");
+    if (pattern == null || operand.isNull()) {
+      return createUnknown();
+    }
+    if (operand.isConstant()) {
+      throw createUnsupported(
+          call.line(), "MATCH needs a column as its first argument; write MATCH(column, 'words')");
+    }
+    if (WordPattern.parsePattern(pattern, /* negated= */ false).words().size()
+        > SqlLimits.MAX_PATTERN_WORDS) {
+      throw SqlErrors.createLimitExceeded(
+          call.line(),
+          "the number of words in the pattern of MATCH",
+          SqlLimits.MAX_PATTERN_WORDS,
+          "search for fewer");
+    }
+    return new Condition.Match(
+        operand.convertTo(ValueType.TEXT, "the first argument of MATCH"), pattern);
   }
 
   private Condition bindLike(Syntax.Call call) {

@@ -39,7 +39,8 @@ final class Disjuncts {
           Condition.NotNull _,
           Condition.Compare _,
           Condition.In _,
-          Condition.Like _ ->
+          Condition.Like _,
+          Condition.Match _ ->
           1;
     };
   }
@@ -68,7 +69,7 @@ final class Disjuncts {
       case Condition.Not not -> findBoundedExpression(not.operand());
       case Condition.And and -> findCommonExpression(and.operands());
       case Condition.Or or -> findCommonExpression(or.operands());
-      case Condition.Equal _, Condition.NotNull _, Condition.Like _ -> null;
+      case Condition.Equal _, Condition.NotNull _, Condition.Like _, Condition.Match _ -> null;
     };
   }
 

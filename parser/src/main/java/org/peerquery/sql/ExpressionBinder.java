@@ -93,14 +93,19 @@ final class ExpressionBinder {
           textFunctions.bindOneWay(
               call, OneWay.REPLACE, List.of(text, text, text), "(text, search, replacement)");
       case "RECORD_ID", "RECORD_PEER", "RECORD_URL" -> {
-        if (!isQuery) {
-          throw createUnsupported(
-              call.line(),
-              call.name()
-                  + " is allowed only in queries; a rule passes each row's record on by itself");
-        }
+        requireQuery(call.name(), call.line(), "a rule passes each row's record on by itself");
         yield RecordFunctionBinder.bindCall(call, scope);
       }
+      case "YEAR" -> bindYear(call);
+      case "COUNT", AggregationBinder.COUNT_DISTINCT, "MIN", "MAX" -> {
+        requireQuery(call.name(), call.line(), "use a view in peer.yaml");
+        throw createUnsupported(
+            call.line(),
+            call.name() + " is allowed only as a whole output or in ORDER BY; select it by itself");
+      }
+      case "MATCH" ->
+          throw createUnsupported(
+              call.line(), "MATCH is a condition, not a value; write WHERE MATCH(column, 'words')");
       case "MAKE_KEY" ->
           throw createUnsupported(
               call.line(),
@@ -109,8 +114,26 @@ final class ExpressionBinder {
           throw createUnsupported(
               call.line(),
               quoteExcerpt(call.name())
-                  + " is not a value function; use CASE, NULLIF, FORMAT_TEXT, PARSE_TEXT, CAST, ||, + - * /, LOWER, UPPER, TRIM, SUBSTR, SPLIT_PART or REPLACE, or a view in peer.yaml");
+                  + " is not a value function; use CASE, NULLIF, FORMAT_TEXT, PARSE_TEXT, CAST, ||, + - * /, LOWER, UPPER, TRIM, SUBSTR, SPLIT_PART, REPLACE or YEAR, or a view in peer.yaml");
     };
+  }
+
+  /** Refuses {@code construct} in a mapping's rule. */
+  void requireQuery(String construct, int line, String remedy) {
+    if (!isQuery) {
+      throw createUnsupported(line, construct + " is allowed only in queries; " + remedy);
+    }
+  }
+
+  private Operand bindYear(Syntax.Call call) {
+    requireQuery(
+        "YEAR",
+        call.line(),
+        "write CAST(PARSE_TEXT('{}-{}-{}', CAST(date AS TEXT), 1) AS INTEGER)");
+    call.requireArgumentCount(1, "(date)");
+    Expression date =
+        bindValue(call.arguments().getFirst()).convertTo(ValueType.DATE, "the argument of YEAR");
+    return createCall(call, OneWay.YEAR, List.of(date), ValueType.INTEGER);
   }
 
   private Operand bindCodeList(Syntax.Call call, @Nullable ValueType expectedType) {

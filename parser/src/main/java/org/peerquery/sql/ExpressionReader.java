@@ -44,11 +44,8 @@ final class ExpressionReader {
           "IFNULL",
           "NVL",
           "ISNULL",
-          "COUNT",
           "SUM",
           "AVG",
-          "MIN",
-          "MAX",
           "TOTAL",
           "GROUP_CONCAT",
           "STRING_AGG",
@@ -168,12 +165,16 @@ final class ExpressionReader {
     }
     List<? extends Expression> arguments =
         function.getParameters() == null ? List.of() : function.getParameters();
+    boolean countsDistinct = name.equals("COUNT") && function.isDistinct();
     requireSameSql(
         function,
-        new Function().withName(function.getName()).withParameters(function.getParameters()),
+        new Function()
+            .withName(function.getName())
+            .withParameters(function.getParameters())
+            .withDistinct(countsDistinct),
         line,
         name + "(argument, ...)");
-    return createCall(name, arguments, line);
+    return createCall(countsDistinct ? AggregationBinder.COUNT_DISTINCT : name, arguments, line);
   }
 
   private Syntax readCast(CastExpression cast, int line) {

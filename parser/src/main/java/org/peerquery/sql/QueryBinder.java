@@ -6,18 +6,27 @@ import static org.peerquery.sql.SqlErrors.createLimitExceeded;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Aggregation;
 import org.peerquery.model.Expression;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Query;
 import org.peerquery.model.Select;
 import org.peerquery.model.SortKey;
 import org.peerquery.model.ValueType;
+import org.peerquery.sql.AggregationBinder.Selected;
 
 /** Binds the outputs, ordering and limits of one query. */
 final class QueryBinder {
-  private record BoundBranch(BranchBinder binder, List<Operand> outputs, List<String> names) {}
+  private record BoundBranch(
+      BranchBinder binder,
+      AggregationBinder aggregates,
+      List<Selected> outputs,
+      List<String> names) {
+    SelectList createSelectList() {
+      return new SelectList(names, outputs.stream().map(Selected::getIdentity).toList());
+    }
+  }
 
   private final List<@Nullable Object> parameters;
   private final List<BoundBranch> branches = new ArrayList<>();
@@ -27,11 +36,21 @@ final class QueryBinder {
   }
 
   Query bindQuery(SelectSyntax syntax, String peer, Layout layout) {
+    Aggregation aggregation = null;
     for (SelectSyntax.Branch branch : syntax.branches()) {
       BoundBranch bound =
           bindBranch(
               branch, new BranchBinder(branch, peer, layout, parameters, /* isQuery= */ true));
       branches.add(bound);
+      if (!branch.groupBy().isEmpty() || bound.outputs().stream().anyMatch(Selected::isAggregate)) {
+        if (syntax.branches().size() > 1) {
+          throw SqlErrors.createUnsupported(
+              branch.line(),
+              "aggregates and GROUP BY cannot be combined with UNION; write one SELECT with OR");
+        }
+        aggregation =
+            bound.aggregates().bindAggregation(branch, bound.outputs(), bound.createSelectList());
+      }
       int expectedCount = branches.getFirst().outputs().size();
       if (bound.outputs().size() != expectedCount) {
         throw createInvalid(
@@ -51,35 +70,46 @@ final class QueryBinder {
     Syntax offset = syntax.offset();
     return new Query(
         branches.getFirst().names(),
-        branches.stream().map(this::createSelect).toList(),
+        aggregation == null
+            ? branches.stream().map(this::createSelect).toList()
+            : List.of(branches.getFirst().aggregates().createInputSelect()),
         orderBy,
         limit == null ? OptionalLong.empty() : OptionalLong.of(bindRowCount(limit, "LIMIT")),
-        offset == null ? 0 : bindRowCount(offset, "OFFSET"));
+        offset == null ? 0 : bindRowCount(offset, "OFFSET"),
+        aggregation);
   }
 
   /** Returns the type of the answer's column {@code index}, once the query is bound. */
   ValueType getColumnType(int index) {
+    if (branches.getFirst().outputs().get(index).function()
+        == Aggregation.Function.COUNT_DISTINCT) {
+      return ValueType.INTEGER;
+    }
     Operand typed = findTypedOutput(index);
     boolean hasDecimal =
         branches.stream()
-            .anyMatch(branch -> branch.outputs().get(index).type() == ValueType.DECIMAL);
+            .anyMatch(branch -> branch.outputs().get(index).operand().type() == ValueType.DECIMAL);
     return typed.isNumeric() && hasDecimal ? ValueType.DECIMAL : typed.type();
   }
 
   private static BoundBranch bindBranch(SelectSyntax.Branch branch, BranchBinder binder) {
-    List<Operand> outputs = new ArrayList<>();
+    AggregationBinder aggregates = new AggregationBinder(binder);
+    List<Selected> outputs = new ArrayList<>();
     List<String> names = new ArrayList<>();
     for (SelectSyntax.Item item : branch.items()) {
       Identifier alias = item.alias();
-      for (Operand output :
+      for (Selected output :
           item.expression() instanceof Syntax.Star star
-              ? binder.getScope().expandStar(star)
-              : List.of(binder.getExpressionBinder().bindValue(item.expression()))) {
+              ? binder.getScope().expandStar(star).stream()
+                  .map(column -> new Selected(Aggregation.Function.GROUP_VALUE, column))
+                  .toList()
+              : List.of(aggregates.bindSelected(item.expression()))) {
         outputs.add(output);
         names.add(
             alias != null
                 ? alias.text()
-                : output.expression() instanceof Expression.ColumnRef column
+                : !output.isAggregate()
+                        && output.operand().expression() instanceof Expression.ColumnRef column
                     ? binder
                         .getScope()
                         .getTable(column.fromIndex())
@@ -93,12 +123,13 @@ final class QueryBinder {
             branch.line(), "the number of selected columns", SqlLimits.MAX_OUTPUTS, "select fewer");
       }
     }
-    return new BoundBranch(binder, outputs, names);
+    return new BoundBranch(binder, aggregates, outputs, names);
   }
 
   private Select createSelect(BoundBranch branch) {
     List<Expression> outputs = new ArrayList<>();
-    for (Operand output : branch.outputs()) {
+    for (Selected selected : branch.outputs()) {
+      Operand output = selected.operand();
       Operand typed = findTypedOutput(outputs.size());
       outputs.add(
           output.isComparableWith(typed)
@@ -113,9 +144,9 @@ final class QueryBinder {
    * else the first that is not NULL.
    */
   private Operand findTypedOutput(int index) {
-    Operand typed = branches.getFirst().outputs().get(index);
+    Operand typed = branches.getFirst().outputs().get(index).operand();
     for (BoundBranch branch : branches) {
-      Operand output = branch.outputs().get(index);
+      Operand output = branch.outputs().get(index).operand();
       if (!output.isConstant()) {
         return output;
       }
@@ -126,42 +157,19 @@ final class QueryBinder {
 
   private int findSortColumn(Syntax key) {
     BoundBranch first = branches.getFirst();
-    if (key instanceof Syntax.Constant(Long position, var _, int line)) {
-      if (position < 1 || position > first.outputs().size()) {
-        throw createInvalid(
-            line,
-            "ORDER BY "
-                + position
-                + " names no selected column; use 1 to "
-                + first.outputs().size());
-      }
-      return position.intValue() - 1;
+    SelectList selectList = first.createSelectList();
+    int namedIndex = selectList.findOutput(key, "ORDER BY");
+    if (namedIndex >= 0) {
+      return namedIndex;
     }
-    if (key instanceof Syntax.ColumnName name && name.table() == null) {
-      List<Integer> matches =
-          IntStream.range(0, first.names().size())
-              .filter(index -> name.column().matchesName(first.names().get(index)))
-              .boxed()
-              .toList();
-      if (matches.stream().map(index -> first.outputs().get(index).expression()).distinct().count()
-          > 1) {
-        throw createInvalid(
-            key.line(),
-            "ORDER BY "
-                + name.column().text()
-                + " matches several selected columns; write alias.column, or the column's number");
-      }
-      if (!matches.isEmpty()) {
-        return matches.getFirst();
-      }
-    }
-    Operand operand = first.binder().getExpressionBinder().bindValue(key);
-    int index =
-        first.outputs().stream().map(Operand::expression).toList().indexOf(operand.expression());
+    Selected value = first.aggregates().bindSelected(key);
+    int index = selectList.outputs().indexOf(value.getIdentity());
     if (index < 0) {
       throw createInvalid(
           key.line(),
-          "ORDER BY uses " + operand.name() + ", which is not selected; add it to the SELECT list");
+          "ORDER BY uses "
+              + (value.isAggregate() ? "an aggregate" : value.operand().name())
+              + ", which is not selected; add it to the SELECT list");
     }
     return index;
   }

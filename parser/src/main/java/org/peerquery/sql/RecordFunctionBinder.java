@@ -11,6 +11,7 @@ import org.peerquery.model.ValueType;
  */
 final class RecordFunctionBinder {
   private static final List<String> SEGMENTS = List.of("", Records.SEPARATOR, "");
+  private static final ValueFunction ID_PART = new ValueFunction.ParseText(SEGMENTS, 0);
 
   private RecordFunctionBinder() {}
 
@@ -26,11 +27,9 @@ final class RecordFunctionBinder {
               + "(alias)");
     }
     int fromIndex = scope.findFromIndex(alias.column(), call.line());
-    Expression record =
-        new Expression.ColumnRef(fromIndex, scope.getTable(fromIndex).columns().size());
+    Expression record = createRecordColumn(scope, fromIndex);
     return switch (call.name()) {
-      case "RECORD_ID" ->
-          createCall(call, new ValueFunction.ParseText(SEGMENTS, 0), List.of(record));
+      case "RECORD_ID" -> createCall(call, ID_PART, List.of(record));
       case "RECORD_PEER" ->
           createCall(
               call,
@@ -43,6 +42,14 @@ final class RecordFunctionBinder {
               List.of(
                   new Expression.Call(new ValueFunction.ParseText(SEGMENTS, 1), List.of(record))));
     };
+  }
+
+  static Expression createRecordId(Scope scope, int fromIndex) {
+    return new Expression.Call(ID_PART, List.of(createRecordColumn(scope, fromIndex)));
+  }
+
+  private static Expression createRecordColumn(Scope scope, int fromIndex) {
+    return new Expression.ColumnRef(fromIndex, scope.getTable(fromIndex).columns().size());
   }
 
   private static Operand createCall(

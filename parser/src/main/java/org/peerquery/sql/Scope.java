@@ -60,6 +60,10 @@ final class Scope {
     tables.add(table);
   }
 
+  int getTableCount() {
+    return tables.size();
+  }
+
   Table getTable(int fromIndex) {
     return tables.get(fromIndex);
   }

@@ -14,9 +14,11 @@ import java.util.List;
 import java.util.Objects;
 import net.sf.jsqlparser.expression.Alias;
 import net.sf.jsqlparser.expression.Expression;
+import net.sf.jsqlparser.expression.operators.relational.ExpressionList;
 import net.sf.jsqlparser.schema.Table;
 import net.sf.jsqlparser.statement.select.Distinct;
 import net.sf.jsqlparser.statement.select.FromItem;
+import net.sf.jsqlparser.statement.select.GroupByElement;
 import net.sf.jsqlparser.statement.select.Join;
 import net.sf.jsqlparser.statement.select.Limit;
 import net.sf.jsqlparser.statement.select.Offset;
@@ -34,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SelectReader {
   private static final String SELECT_FORM =
-      "SELECT ... FROM ... [WHERE ...] [UNION ...], and in a query [ORDER BY ...] [LIMIT n] [OFFSET n] once, at the end";
+      "SELECT ... FROM ... [WHERE ...] [UNION ...], and in a query [GROUP BY ...] [ORDER BY ...] [LIMIT n] [OFFSET n] once, at the end";
 
   private final TokenScreen screen;
   private final List<SelectSyntax.Branch> branches = new ArrayList<>();
@@ -188,6 +190,8 @@ final class SelectReader {
     Syntax where = select.getWhere() == null ? null : readExpression(select.getWhere(), line);
     // The condition is checked already, and printing it would recurse once for each operator.
     select.setWhere(null);
+    List<Syntax> groupBy = readGroupBy(select.getGroupBy(), line);
+    select.setGroupByElement(null);
     PlainSelect supportedCopy =
         new PlainSelect()
             .withSelectItems(select.getSelectItems())
@@ -196,7 +200,29 @@ final class SelectReader {
             .withDistinct(select.getDistinct() == null ? null : new Distinct());
     requireSameSql(select, supportedCopy, line, SELECT_FORM);
     return new SelectSyntax.Branch(
-        List.copyOf(items), List.copyOf(from), where, screen.isStoredOnly(branches.size()), line);
+        List.copyOf(items),
+        List.copyOf(from),
+        where,
+        groupBy,
+        select.getDistinct() != null,
+        screen.isStoredOnly(branches.size()),
+        line);
+  }
+
+  private static List<Syntax> readGroupBy(@Nullable GroupByElement clause, int line) {
+    if (clause == null) {
+      return List.of();
+    }
+    ExpressionList<?> values = clause.getGroupByExpressionList();
+    requireSameSql(clause, "GROUP BY " + values, line, "GROUP BY value, ...");
+    if (values.size() > SqlLimits.MAX_OUTPUTS) {
+      throw createLimitExceeded(
+          line, "the number of GROUP BY values", SqlLimits.MAX_OUTPUTS, "list each value once");
+    }
+    if (values.isEmpty()) {
+      throw createInvalid(line, "GROUP BY has no value; name one, or remove the clause");
+    }
+    return values.stream().map(value -> readExpression(value, line)).toList();
   }
 
   private static SelectSyntax.Source readJoin(Join join, int enclosingLine) {

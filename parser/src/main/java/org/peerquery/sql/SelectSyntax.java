@@ -7,7 +7,13 @@ import org.jspecify.annotations.Nullable;
 record SelectSyntax(
     List<Branch> branches, List<Order> orderBy, @Nullable Syntax limit, @Nullable Syntax offset) {
   record Branch(
-      List<Item> items, List<Source> from, @Nullable Syntax where, boolean storedOnly, int line) {}
+      List<Item> items,
+      List<Source> from,
+      @Nullable Syntax where,
+      List<Syntax> groupBy,
+      boolean distinct,
+      boolean storedOnly,
+      int line) {}
 
   record Item(Syntax expression, @Nullable Identifier alias) {}
 

@@ -17,6 +17,7 @@ public final class SqlLimits {
   public static final int MAX_BRANCHES = 32;
   public static final int MAX_OUTPUTS = 512;
   public static final int MAX_RULES = 256;
+  public static final int MAX_PATTERN_WORDS = 32;
 
   /** The alternatives of one rule's conditions in disjunctive normal form. */
   public static final int MAX_DISJUNCTS = 256;

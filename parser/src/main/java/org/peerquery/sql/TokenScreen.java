@@ -103,8 +103,11 @@ final class TokenScreen {
   private void checkSupported(Token token, String image, int index) {
     int line = token.beginLine;
     switch (image) {
-      case "EXCEPT", "MINUS", "HAVING" -> throw createUncertain(line, image);
-      case "GROUP" -> throw createUncertain(line, "GROUP BY");
+      case "EXCEPT", "MINUS" -> throw createUncertain(line, image);
+      case "HAVING" ->
+          throw createUnsupported(
+              line,
+              "HAVING is not supported; sort the groups with ORDER BY, and cut them off with LIMIT");
       case "EXISTS" ->
           throw statement.getUpperCaseImage(index - 1).equals("NOT")
               ? createUncertain(line, "NOT EXISTS")
@@ -139,7 +142,7 @@ final class TokenScreen {
   private void checkClauseOrder(Token token, String image) {
     boolean isMisplaced =
         switch (image) {
-          case "SELECT" -> !finalClauses.isEmpty();
+          case "SELECT", "GROUP" -> !finalClauses.isEmpty();
           case "ORDER" -> !finalClauses.add(image) || finalClauses.size() > 1;
           case "LIMIT", "OFFSET" -> !finalClauses.add(image);
           default -> false;

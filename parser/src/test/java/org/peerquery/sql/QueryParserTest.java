@@ -136,8 +136,25 @@ class QueryParserTest {
       SELECT title FROM letter WHERE NOT (year = price OR year = 1)       ~ NOT around letter.year = letter.price
       SELECT COALESCE(title, 'x') FROM letter                             ~ COALESCE has no certain answer
       SELECT RECORD_ID(l.title) FROM letter l ~ write RECORD_ID(alias)
-      SELECT COUNT(*) FROM letter                                         ~ COUNT has no certain answer
-      SELECT title FROM letter GROUP BY title                             ~ GROUP BY has no certain answer
+      SELECT SUM(year) FROM letter                                        ~ SUM has no certain answer
+      SELECT COUNT(*) FROM letter, person                                 ~ write COUNT(alias.*)
+      SELECT COUNT(title) FROM letter                                     ~ or COUNT(DISTINCT value)
+      SELECT COUNT(DISTINCT title, year) FROM letter                      ~ give it one value
+      SELECT COUNT(l.*), COUNT(p.*) FROM letter l, person p               ~ names two tables
+      SELECT COUNT(*) + 1 FROM letter                                     ~ only as a whole output
+      SELECT title FROM letter WHERE MIN(year) = 1                        ~ only as a whole output
+      SELECT MAX(id + 1) FROM letter                                      ~ local column letter.id
+      SELECT COUNT(*) FROM letter GROUP BY sender_id                      ~ local column letter.sender_id
+      SELECT title, COUNT(*) FROM letter                                  ~ add it to GROUP BY
+      SELECT COUNT(*) FROM letter GROUP BY 1                              ~ names an aggregate
+      SELECT title FROM letter GROUP BY 2                                 ~ GROUP BY 2 names no selected column
+      SELECT title FROM letter GROUP BY title ORDER BY COUNT(*)           ~ not selected
+      SELECT title FROM letter GROUP BY title HAVING COUNT(*) > 1         ~ HAVING is not supported
+      SELECT title FROM letter GROUP BY title WITH ROLLUP                 ~ line 1
+      SELECT COUNT(*) FROM letter UNION SELECT year FROM letter           ~ cannot be combined with UNION
+      SELECT YEAR(title) FROM letter                                      ~ write CAST(letter.title AS DATE)
+      SELECT title FROM letter WHERE MATCH(year, 'a')                     ~ write CAST(letter.year AS TEXT)
+      SELECT title FROM letter WHERE MATCH('a', title)                    ~ needs a literal or a parameter
       SELECT title FROM letter WHERE NOT EXISTS (SELECT 1 FROM person)    ~ NOT EXISTS has no certain answer
       SELECT title FROM letter EXCEPT SELECT name FROM person             ~ EXCEPT has no certain answer
       SELECT title FROM letter INTERSECT SELECT name FROM person          ~ INTERSECT is not supported

@@ -73,7 +73,7 @@ final class GoalSplitter {
 
   /** Returns the goals whose union is {@code query}, before any split. */
   static Unfolder.Unfolding unfoldQuery(Query query, CompiledPeer peer, Workspace workspace) {
-    int columnCount = query.columnNames().size();
+    int columnCount = query.withoutAggregation().columnNames().size();
     Atom resultRow = new Atom(0, IntStream.range(0, columnCount).toArray(), false);
     List<Output> outputs =
         IntStream.range(0, columnCount)

@@ -20,6 +20,8 @@ import org.peerquery.logic.Interval;
 import org.peerquery.logic.LikePattern;
 import org.peerquery.logic.Output;
 import org.peerquery.logic.Term;
+import org.peerquery.logic.TextPattern;
+import org.peerquery.logic.WordPattern;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Table;
 import org.peerquery.model.ValueFunction;
@@ -159,12 +161,19 @@ public final class PlanPrinter {
               .collect(Collectors.joining(" OR "));
       tests.add(domain.intervals().size() > 1 ? "(" + ranges + ")" : ranges);
     }
-    for (LikePattern pattern : domain.patterns()) {
+    for (TextPattern pattern : domain.patterns()) {
+      String negation = pattern.negated() ? "NOT " : "";
       tests.add(
-          operand
-              + (pattern.negated() ? " NOT" : "")
-              + (pattern.ignoreCase() ? " ILIKE " : " LIKE ")
-              + formatLiteral(pattern.pattern()));
+          switch (pattern) {
+            case LikePattern like ->
+                operand
+                    + " "
+                    + negation
+                    + (like.ignoreCase() ? "ILIKE " : "LIKE ")
+                    + formatLiteral(like.pattern());
+            case WordPattern match ->
+                negation + "MATCH(" + operand + ", " + formatLiteral(match.formatWords()) + ")";
+          });
     }
     return String.join(" AND ", tests);
   }

@@ -106,6 +106,9 @@ public final class Binding {
         yield left == null || right == null ? Truth.UNKNOWN : toTruth(left.equals(right));
       }
       case Condition.In in -> testValue(in.operand(), in.values()::contains);
+      case Condition.Match match ->
+          testValue(
+              match.operand(), value -> WordMatcher.matchWords((String) value, match.pattern()));
       case Condition.Like like ->
           testValue(
               like.operand(),

@@ -55,7 +55,7 @@ final class Scalars {
               ? null
               : Values.parseCanonical(cast.to(), Values.formatValue(first));
       case Arithmetic arithmetic -> calculateNumber(arithmetic, first);
-      case OneWay oneWay -> transformText(oneWay, (String) first, arguments);
+      case OneWay oneWay -> transformText(oneWay, Values.formatValue(first), arguments);
     };
   }
 
@@ -128,10 +128,11 @@ final class Scalars {
     return Fraction.getNumerator(number).multiply(Fraction.getDenominator(other));
   }
 
-  private static @Nullable String transformText(
+  private static @Nullable Object transformText(
       OneWay function, String text, List<Object> arguments) {
     return switch (function) {
       case CONCAT -> arguments.stream().map(String.class::cast).collect(Collectors.joining());
+      case YEAR -> Long.valueOf(splitText(text, "-").getFirst());
       case LOWER -> text.toLowerCase(Locale.ROOT);
       case UPPER -> text.toUpperCase(Locale.ROOT);
       case TRIM -> text.replaceAll("\\A +| +\\z", "");

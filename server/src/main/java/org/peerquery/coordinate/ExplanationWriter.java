@@ -42,14 +42,14 @@ final class ExplanationWriter {
                 writeGoal(json, graph, use);
               }
               json.writeEndArray();
-              Reach reach = Reach.describePlan(plan, query.columnNames());
+              Reach reach = Reach.describePlan(plan, query.withoutAggregation().columnNames());
               json.writeFieldName("reached");
               Json.MAPPER.writeValue(json, reach.reached());
               JsonFragment.writeStrings(json, "unplanned", reach.unplanned());
               JsonFragment.writeExclusions(json, reach.excluded());
               json.writeArrayFieldStart("missing_indexes");
               for (IndexAdvisor.MissingIndex index :
-                  IndexAdvisor.findMissingIndexes(graph, query, plan)) {
+                  IndexAdvisor.findMissingIndexes(graph, query.withoutAggregation(), plan)) {
                 json.writeStartObject();
                 json.writeStringField("peer", index.peer());
                 json.writeStringField("table", index.table());

@@ -22,6 +22,7 @@ import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.Prefixes;
 import org.peerquery.logic.Term;
 import org.peerquery.logic.Terms;
+import org.peerquery.logic.TextPattern;
 import org.peerquery.model.Column;
 import org.peerquery.model.IndexUse;
 import org.peerquery.model.Layout;
@@ -131,8 +132,7 @@ final class IndexAdvisor {
     if (domain.getPoints() != null) {
       return IndexUse.EQUALITY;
     }
-    if (domain.patterns().stream()
-            .anyMatch(pattern -> !pattern.negated() && !pattern.getPrefix().isEmpty())
+    if (domain.patterns().stream().anyMatch(TextPattern::hasPrefix)
         || domain.intervals().stream()
             .allMatch(interval -> Prefixes.findPrefix(interval) != null)) {
       return IndexUse.PREFIX;

@@ -1,6 +1,7 @@
 package org.peerquery.coordinate;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.peerquery.coordinate.QueryCounters.Counter;
 import org.peerquery.dispatch.Dispatcher;
 import org.peerquery.execute.Answer;
@@ -117,7 +118,15 @@ final class QueryPipeline {
       long executedNanos = counters.addElapsed(Counter.EXECUTION_MICROSECONDS, plannedNanos);
       QueryReply reply =
           answerWriter.writeAnswer(
-              call, graph, view.getVersions().dataVersion(), query, plan, answer, warnings);
+              call,
+              graph,
+              view.getVersions().dataVersion(),
+              query,
+              plan,
+              answer,
+              answer.warnings().isEmpty()
+                  ? warnings
+                  : Stream.concat(warnings.stream(), answer.warnings().stream()).toList());
       counters.addElapsed(Counter.SERIALIZATION_MICROSECONDS, executedNanos);
       recordAnswer(call, graph, answer);
       hasAnswered = true;

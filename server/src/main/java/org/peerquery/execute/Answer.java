@@ -13,12 +13,14 @@ import org.peerquery.model.UnreachedReason;
  * @param sources for each row, the sorted names of the peers whose stored rows derive it
  * @param coverage the peers that the plan involves
  * @param unreached the peers of {@code coverage} whose rows may be missing
+ * @param warnings those that depend on the rows; the plan has the others
  */
 public record Answer(
     List<Row> rows,
     List<List<String>> sources,
     Coverage coverage,
-    SortedMap<String, UnreachedReason> unreached) {
+    SortedMap<String, UnreachedReason> unreached,
+    List<String> warnings) {
   public boolean isComplete() {
     return unreached.isEmpty();
   }

@@ -7,6 +7,7 @@ import org.peerquery.dispatch.Dispatcher;
 import org.peerquery.dispatch.MemoryPool;
 import org.peerquery.dispatch.PinnedDispatcher;
 import org.peerquery.logic.RowOrder;
+import org.peerquery.model.Aggregation;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.NetworkView;
 import org.peerquery.model.Query;
@@ -84,9 +85,8 @@ public final class QueryExecutor {
       ReadLog readLog,
       Deadline deadline,
       ExecutionPermit permit) {
-    long limit = query.limit().orElse(Long.MAX_VALUE);
-    long neededRowCount = limit == 0 ? 0 : limit + Math.min(query.offset(), Long.MAX_VALUE - limit);
-    try (MemoryAccount memory = new MemoryAccount(MemoryPool.SHARED, query.columnNames().size())) {
+    Query input = query.withoutAggregation();
+    try (MemoryAccount memory = new MemoryAccount(MemoryPool.SHARED, input.columnNames().size())) {
       ChaseFallback fallback = new ChaseFallback(plan, chases, deadline);
       Execution execution =
           new Execution(
@@ -98,16 +98,16 @@ public final class QueryExecutor {
               memory,
               permit,
               deadline,
-              fallback.hasOrigins() || hasSeveralRounds(query, plan));
+              fallback.hasOrigins() || hasSeveralRounds(input, plan));
       QueryPlan remaining = fallback.chaseOrigins(execution, deadline);
       RootTables tables = new RootTables(execution, remaining, statistics);
       fallback.addRows(execution, tables, deadline);
       RowMerger merger =
-          new RowMerger(execution, tables, new RowOrder(query.orderBy()), neededRowCount);
+          new RowMerger(execution, tables, new RowOrder(input.orderBy()), countNeededRows(input));
       List<Row> merged =
           merger.mergeJoins(
               plan.joins(),
-              !query.orderBy().isEmpty() || query.limit().isPresent() || query.offset() > 0);
+              !input.orderBy().isEmpty() || input.limit().isPresent() || input.offset() > 0);
       execution.confirmSkippedPeers(remaining);
       if (!readLog.confirmAttempt(execution)) {
         return null;
@@ -115,14 +115,38 @@ public final class QueryExecutor {
       for (GoalPlan goalPlan : remaining.goalPlans().values()) {
         goalPlan.unplanned().forEach(peer -> execution.markUnreached(peer.peer(), peer.reason()));
       }
-      int end = (int) Math.min(merged.size(), neededRowCount);
-      List<Row> rows = merged.subList((int) Math.min(end, query.offset()), end);
+      Aggregation aggregation = query.aggregation();
+      if (aggregation == null) {
+        List<Row> rows = selectPage(merged, query);
+        return new Answer(
+            rows,
+            rows.stream().map(row -> execution.listPeers(merger.getSources(row))).toList(),
+            coverage,
+            execution.getUnreached(),
+            List.of());
+      }
+      Aggregator aggregator = new Aggregator(aggregation);
+      aggregator.addRows(merged, merger::getSources);
+      List<Aggregator.ResultRow> groups =
+          selectPage(aggregator.listResultRows(new RowOrder(query.orderBy())), query);
       return new Answer(
-          rows,
-          rows.stream().map(merger::listSources).toList(),
+          groups.stream().map(Aggregator.ResultRow::row).toList(),
+          groups.stream().map(group -> execution.listPeers(group.sources())).toList(),
           coverage,
-          execution.getUnreached());
+          execution.getUnreached(),
+          aggregator.listWarnings());
     }
+  }
+
+  /** Returns the sum of {@code OFFSET} and {@code LIMIT}. */
+  private static long countNeededRows(Query query) {
+    long limit = query.limit().orElse(Long.MAX_VALUE);
+    return limit == 0 ? 0 : limit + Math.min(query.offset(), Long.MAX_VALUE - limit);
+  }
+
+  private static <T> List<T> selectPage(List<T> rows, Query query) {
+    int end = (int) Math.min(rows.size(), countNeededRows(query));
+    return rows.subList((int) Math.min(end, query.offset()), end);
   }
 
   private static boolean hasSeveralRounds(Query query, QueryPlan plan) {

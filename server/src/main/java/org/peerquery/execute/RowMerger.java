@@ -1,6 +1,7 @@
 package org.peerquery.execute;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.peerquery.logic.Constraint;
@@ -99,8 +100,8 @@ final class RowMerger {
     }
   }
 
-  List<String> listSources(Row row) {
-    return execution.listPeers(rows.getSources(row));
+  BitSet getSources(Row row) {
+    return rows.getSources(row);
   }
 
   private CompletableFuture<Void> startJoin(JoinPlan join, Filters demand) {

@@ -3,6 +3,7 @@ package org.peerquery.execute;
 import java.util.Comparator;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Interval;
+import org.peerquery.logic.TextPattern;
 
 /**
  * A guess at how few rows a component has, from the form of its filters. The most selective is
@@ -12,7 +13,7 @@ enum Selectivity {
   /** The rows were requested already, so they cost no round trip. */
   REQUESTED,
   POINTS,
-  /** Bounded ranges or a pattern with a prefix, which an index can serve. */
+  /** Bounded ranges, words or a pattern with a prefix, which an index can serve. */
   RANGE,
   SCAN,
   UNFILTERED;
@@ -35,9 +36,7 @@ enum Selectivity {
     boolean bounded =
         domain.intervals().stream()
             .allMatch(interval -> interval.low() != null && interval.high() != null);
-    boolean hasPrefix =
-        domain.patterns().stream()
-            .anyMatch(pattern -> !pattern.negated() && !pattern.getPrefix().isEmpty());
-    return bounded || hasPrefix ? RANGE : SCAN;
+    boolean hasPrefix = domain.patterns().stream().anyMatch(TextPattern::hasPrefix);
+    return bounded || hasPrefix || !domain.listRequiredWords().isEmpty() ? RANGE : SCAN;
   }
 }

@@ -56,6 +56,11 @@ public final class RowTracer {
    * a row, and {@code UNAVAILABLE} if it may be at an unreached peer.
    */
   public Trace traceRow(QueryPlan plan, Answer answer, List<@Nullable Object> cells) {
+    if (query.aggregation() != null) {
+      throw new PeerQueryException(
+          ErrorCode.UNSUPPORTED_SQL,
+          "a group has no single path; select its rows without aggregates and GROUP BY, and trace one of them");
+    }
     int rowIndex = findRowIndex(answer, cells);
     Row row = answer.rows().get(rowIndex);
     List<Trace.Path> candidates = listCandidates(plan, answer.sources().get(rowIndex));

@@ -260,7 +260,11 @@ final class AnswerWriterTest {
       QueryCall call = createCall(false, false);
       Answer answer =
           new Answer(
-              List.of(ROW), List.of(List.of(ASKER)), Coverage.collectCoverage(plan), unreached);
+              List.of(ROW),
+              List.of(List.of(ASKER)),
+              Coverage.collectCoverage(plan),
+              unreached,
+              List.of());
       QueryReply reply =
           answerWriter.writeAnswer(
               call,

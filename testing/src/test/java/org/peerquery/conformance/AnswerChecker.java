@@ -22,6 +22,9 @@ public record AnswerChecker(ReferenceEvaluator reference, String peer, Query que
   public @Nullable String findViolation(Answer answer, Set<String> failingPeers) {
     ReferenceAnswer expected = reference.evaluateQuery(peer, query);
     List<Row> rows = answer.rows();
+    if (query.aggregation() != null) {
+      return findWrongAggregates(answer, expected, failingPeers);
+    }
     List<Row> invented =
         expected.isFinal() ? Rows.findUncovered(rows, expected.unlimitedRows()) : List.of();
     if (!invented.isEmpty()) {
@@ -33,11 +36,9 @@ public record AnswerChecker(ReferenceEvaluator reference, String peer, Query que
     if (!Rows.removeSubsumed(rows).stream().sorted(createComparator()).toList().equals(rows)) {
       return "unsorted or subsumed rows: " + rows;
     }
-    for (Map.Entry<String, UnreachedReason> unreached : answer.unreached().entrySet()) {
-      if (unreached.getValue() != UnreachedReason.REWRITING_LIMIT
-          && !failingPeers.contains(unreached.getKey())) {
-        return "unreached without a failure: " + unreached;
-      }
+    String needlessFailure = findNeedlessFailure(answer, failingPeers);
+    if (needlessFailure != null) {
+      return needlessFailure;
     }
     // Each peer that can contribute is listed, so an unlisted one counts as covered.
     Set<String> covered = new TreeSet<>(reference.getOrigins());
@@ -47,6 +48,24 @@ public record AnswerChecker(ReferenceEvaluator reference, String peer, Query que
       return "missing rows of covered peers: " + missing + " of " + covered + " are not in " + rows;
     }
     return findWrongSources(answer);
+  }
+
+  private static @Nullable String findNeedlessFailure(Answer answer, Set<String> failingPeers) {
+    for (Map.Entry<String, UnreachedReason> unreached : answer.unreached().entrySet()) {
+      if (unreached.getValue() != UnreachedReason.REWRITING_LIMIT
+          && !failingPeers.contains(unreached.getKey())) {
+        return "unreached without a failure: " + unreached;
+      }
+    }
+    return null;
+  }
+
+  /** A partial answer aggregates the rows that arrived, which the reference cannot know. */
+  private static @Nullable String findWrongAggregates(
+      Answer answer, ReferenceAnswer expected, Set<String> failingPeers) {
+    return answer.isComplete() && expected.isFinal() && !answer.rows().equals(expected.rows())
+        ? "wrong aggregates: " + answer.rows() + " instead of " + expected.rows()
+        : findNeedlessFailure(answer, failingPeers);
   }
 
   /**

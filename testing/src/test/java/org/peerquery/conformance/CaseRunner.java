@@ -174,7 +174,7 @@ final class CaseRunner {
           + " at "
           + Arrays.stream(e.getStackTrace()).limit(8).toList();
     }
-    if (failures.isEmpty()) {
+    if (failures.isEmpty() && checker.query().aggregation() == null) {
       countIf(Counter.QUERY, true);
       countIf(Counter.COMPLETE, answer.isComplete());
       countIf(Counter.REFERENCE_FINAL, isFinal);

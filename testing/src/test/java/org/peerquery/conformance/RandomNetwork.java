@@ -13,6 +13,7 @@ import org.peerquery.reference.CaseFile.CaseQuery;
 /** Generates a small cyclic network with queries, mapping edits and failing peers. */
 final class RandomNetwork {
   private static final int QUERY_COUNT = 5;
+  private static final int SEARCH_COUNT = Integer.getInteger("searchCount", 2);
 
   private final Choices choices;
   private final SortedMap<String, List<RandomTable>> layouts = new TreeMap<>();
@@ -107,6 +108,17 @@ final class RandomNetwork {
               repeated.params(),
               List.of(),
               generateEdit(),
+              generateFailures()));
+    }
+    for (int index = 0; index < SEARCH_COUNT; index++) {
+      String peer = drawPeer();
+      queries.add(
+          new CaseQuery(
+              peer,
+              RandomSearch.generateSql(choices, layouts.get(peer)),
+              List.of(),
+              List.of(),
+              null,
               generateFailures()));
     }
     return queries;

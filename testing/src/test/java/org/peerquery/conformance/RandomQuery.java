@@ -75,7 +75,7 @@ record RandomQuery(String sql, List<Object> params) {
     }
   }
 
-  private static RandomBody generateBody(Choices choices, List<RandomTable> tables) {
+  static RandomBody generateBody(Choices choices, List<RandomTable> tables) {
     int joinCount =
         choices.drawOne(
             tables.size() == 1 ? List.of(0, 0, 0, 1, 1, 2) : List.of(0, 0, 1, 1, 1, 1, 2, 2));

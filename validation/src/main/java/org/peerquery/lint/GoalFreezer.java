@@ -20,6 +20,7 @@ import org.peerquery.logic.Output;
 import org.peerquery.logic.Templates;
 import org.peerquery.logic.Term;
 import org.peerquery.logic.Terms;
+import org.peerquery.logic.TextPattern;
 import org.peerquery.model.Column;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Row;
@@ -138,10 +139,9 @@ final class GoalFreezer {
 
   /** Returns null if a marker is likely to be in {@code domain}. */
   private @Nullable Object chooseMember(Domain domain) {
-    for (LikePattern pattern : domain.patterns()) {
-      if (!pattern.negated()) {
-        return pattern
-            .pattern()
+    for (TextPattern pattern : domain.patterns()) {
+      if (pattern instanceof LikePattern like && !like.negated()) {
+        return like.pattern()
             .replace("\\", "")
             .replace("%", (String) createMarker(ValueType.TEXT, "text"));
       }

@@ -17,6 +17,7 @@ import org.peerquery.logic.Interval;
 import org.peerquery.logic.LikePattern;
 import org.peerquery.logic.Term;
 import org.peerquery.logic.Terms;
+import org.peerquery.logic.WordPattern;
 import org.peerquery.model.Condition;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Expression;
@@ -195,6 +196,11 @@ public final class RuleCompiler {
       case Condition.Compare compare ->
           convertTest(compare.operand(), convertComparison(compare), negated);
       case Condition.In in -> convertTest(in.operand(), Domain.ofPoints(in.values()), negated);
+      case Condition.Match match ->
+          convertTest(
+              match.operand(),
+              Domain.ofPattern(WordPattern.parsePattern(match.pattern(), negated)),
+              false);
       case Condition.Like like ->
           convertTest(
               like.operand(),

@@ -55,8 +55,8 @@ public final class PatternProbes {
       return domain.intervals();
     }
     Domain narrowed = new Domain(false, domain.intervals(), List.of());
-    for (LikePattern pattern : domain.patterns()) {
-      String prefix = pattern.negated() ? "" : pattern.getPrefix();
+    for (LikePattern pattern : domain.listRequiredLikes()) {
+      String prefix = pattern.getPrefix();
       if (prefix.isEmpty()) {
         continue;
       }
@@ -98,10 +98,10 @@ public final class PatternProbes {
    * so every other character becomes a wildcard.
    */
   static @Nullable String formatSqlitePattern(Domain domain) {
-    for (LikePattern pattern : domain.patterns()) {
+    for (LikePattern pattern : domain.listRequiredLikes()) {
       StringBuilder text = new StringBuilder();
       boolean hasLiteral = false;
-      for (String literal : pattern.negated() ? List.<String>of() : pattern.listLiterals()) {
+      for (String literal : pattern.listLiterals()) {
         for (int index = 0;
             index < literal.length() && text.length() < MAX_PATTERN_LENGTH;
             index++) {
@@ -128,9 +128,9 @@ public final class PatternProbes {
    * pattern.
    */
   static @Nullable Probe planServerPattern(int columnIndex, Domain domain) {
-    for (LikePattern pattern : domain.patterns()) {
+    for (LikePattern pattern : domain.listRequiredLikes()) {
       StringBuilder text = new StringBuilder();
-      for (String literal : pattern.negated() ? List.<String>of() : pattern.listLiterals()) {
+      for (String literal : pattern.listLiterals()) {
         for (int codePoint : literal.codePoints().toArray()) {
           if (text.length() < MAX_PATTERN_LENGTH
               && hasOneSpelling(codePoint, pattern.ignoreCase())) {

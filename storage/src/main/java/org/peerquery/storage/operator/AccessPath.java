@@ -4,8 +4,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Interval;
-import org.peerquery.logic.LikePattern;
 import org.peerquery.logic.Prefixes;
+import org.peerquery.logic.TextPattern;
 import org.peerquery.storage.lookup.ColumnAccess;
 
 /**
@@ -35,9 +35,9 @@ record AccessPath(int atomIndex, int column, Domain domain, int cost) {
     boolean uniqueKeys = column.isUnique();
     boolean hasPattern = false;
     boolean hasPrefix = false;
-    for (LikePattern pattern : domain.patterns()) {
+    for (TextPattern pattern : domain.patterns()) {
       hasPattern |= !pattern.negated();
-      hasPrefix |= !pattern.negated() && !pattern.getPrefix().isEmpty();
+      hasPrefix |= pattern.hasPrefix();
     }
     List<Interval> intervals = domain.intervals();
     for (int index = 0; index < intervals.size() && cost < OPEN_RANGE_COST; index++) {

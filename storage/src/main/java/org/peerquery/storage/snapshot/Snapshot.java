@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.Words;
 import org.peerquery.model.Layout;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.proto.LayoutProto;
@@ -172,7 +173,7 @@ public final class Snapshot implements SubqueryEvaluator {
 
   /** Returns whether the file is damaged, or another tokenizer built its word indexes. */
   boolean isOutdated() {
-    return isDamaged || !metadata.getTokenizerVersion().equals(WordTokenizer.VERSION);
+    return isDamaged || !metadata.getTokenizerVersion().equals(Words.VERSION);
   }
 
   void loadRowHashes(int tableIndex, RowHashSet hashes) throws IOException {

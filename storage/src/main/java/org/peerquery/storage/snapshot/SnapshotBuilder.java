@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.Words;
 import org.peerquery.model.Column;
 import org.peerquery.model.ColumnId;
 import org.peerquery.proto.SnapshotProto;
@@ -56,7 +57,7 @@ final class SnapshotBuilder {
       SnapshotProto.SnapshotMetadata.Builder metadata =
           SnapshotProto.SnapshotMetadata.newBuilder()
               .setFormatVersion(StoreSchema.FORMAT_VERSION)
-              .setTokenizerVersion(WordTokenizer.VERSION)
+              .setTokenizerVersion(Words.VERSION)
               .setSnapshotId(diff.getSnapshotId())
               .setLayout(LayoutCodec.encodeLayout(diff.getLayout()));
       for (TableWriter writer : writers) {

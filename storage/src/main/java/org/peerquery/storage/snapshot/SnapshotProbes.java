@@ -110,15 +110,15 @@ public final class SnapshotProbes {
         .allMatch(interval -> interval.isPoint() || Prefixes.findPrefix(interval) != null)) {
       return null;
     }
-    for (LikePattern pattern : domain.patterns()) {
-      if (!pattern.negated() && pattern.getPrefix().length() >= MIN_SELECTIVE_PREFIX_LENGTH) {
+    for (LikePattern pattern : domain.listRequiredLikes()) {
+      if (pattern.getPrefix().length() >= MIN_SELECTIVE_PREFIX_LENGTH) {
         return pattern.ignoreCase()
             ? CasePrefixProbes.planProbe(columnIndex, pattern.getPrefix())
             : null;
       }
     }
     return column.probeMethod().supportsPatterns()
-        ? WordProbes.planProbe(columnIndex, domain.patterns())
+        ? WordProbes.planProbe(columnIndex, domain)
         : null;
   }
 }

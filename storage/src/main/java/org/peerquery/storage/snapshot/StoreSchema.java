@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.peerquery.logic.Words;
 import org.peerquery.model.Column;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Table;
@@ -66,7 +67,7 @@ final class StoreSchema {
 
   /** The schema lists no code table, since its rows cannot change. */
   static Schema createSchema(Layout layout, SnapshotProto.SnapshotMetadata metadata) {
-    boolean hasWordIndexes = metadata.getTokenizerVersion().equals(WordTokenizer.VERSION);
+    boolean hasWordIndexes = metadata.getTokenizerVersion().equals(Words.VERSION);
     List<PublishedTable> tables = new ArrayList<>();
     for (Table table : layout.tables()) {
       List<Integer> longTextColumns = metadata.getTables(tables.size()).getLongTextColumnsList();

@@ -2,35 +2,33 @@ package org.peerquery.storage.snapshot;
 
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
-import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.peerquery.logic.Words;
 import org.peerquery.storage.connector.Cursor;
 
 /**
  * Writes the word index of one table: an FTS5 table of the rows by word, and a vocabulary, whose
  * scan finds the words that contain a substring (journal/snapshot-store.md). Used by one thread.
  *
- * <p>Each word is stored after its column's tag. A word above {@link #MAX_WORD_BYTES} is stored as
+ * <p>Each word is stored after its column's tag. A word above {@link #MAX_WORD_LENGTH} is stored as
  * the tag alone, which every probe includes.
  */
 final class WordIndex {
-  static final int MAX_WORD_BYTES = 256;
+  static final int MAX_WORD_LENGTH = 256;
   private static final int BUFFER_BYTES = 8 << 20;
 
   private final StoreConnection connection;
   private final String postings;
   private final String vocabulary;
   private final List<Integer> textColumns;
-  private final byte[][] columnTags;
+  private final List<String> columnTags;
   private final String selectSql;
-  private final WordTokenizer tokenizer = new WordTokenizer();
-  private final WordTokenizer.WordVisitor appender = this::appendWord;
-  private byte[] document = new byte[1024];
-  private int documentLength;
-  private byte[] currentTag = {};
+  private Set<String> documentWords = new LinkedHashSet<>();
 
   /** {@code textColumns} must not be empty. */
   WordIndex(StoreConnection connection, int tableIndex, List<Integer> textColumns) {
@@ -38,10 +36,7 @@ final class WordIndex {
     this.postings = formatPostingsName(tableIndex);
     this.vocabulary = formatVocabularyName(tableIndex);
     this.textColumns = textColumns;
-    this.columnTags =
-        textColumns.stream()
-            .map(column -> formatColumnTag(column).getBytes(StandardCharsets.UTF_8))
-            .toArray(byte[][]::new);
+    this.columnTags = textColumns.stream().map(WordIndex::formatColumnTag).toList();
     this.selectSql =
         "SELECT id, %s FROM %s"
             .formatted(
@@ -84,14 +79,14 @@ final class WordIndex {
     String insertSql = formatInsertSql();
     try (Cursor rows = connection.openCursor(selectSql)) {
       while (rows.advanceRow()) {
-        documentLength = 0;
-        for (int index = 0; index < columnTags.length; index++) {
+        documentWords = new LinkedHashSet<>();
+        for (int index = 0; index < columnTags.size(); index++) {
           if (rows.readValue(index + 1) instanceof String text) {
             excessLengths[index] += text.length() - longTextLength;
             appendText(index, text);
           }
         }
-        connection.executeUpdate(insertSql, rows.readValue(0), copyDocument());
+        connection.executeUpdate(insertSql, rows.readValue(0), encodeDocument());
         rowListener.accept(1);
       }
     }
@@ -147,50 +142,35 @@ final class WordIndex {
   }
 
   private byte[] readDocument(long rowId) throws SQLException {
-    documentLength = 0;
+    documentWords = new LinkedHashSet<>();
     try (Cursor row = connection.openCursor(selectSql + " WHERE id = ?", rowId)) {
       boolean hasRow = row.advanceRow();
-      for (int index = 0; hasRow && index < columnTags.length; index++) {
+      for (int index = 0; hasRow && index < columnTags.size(); index++) {
         if (row.readValue(index + 1) instanceof String text) {
           appendText(index, text);
         }
       }
     }
-    return copyDocument();
+    return encodeDocument();
   }
 
   /** Runs {@code insertSql} for each word of the current document. */
   private void recordWords(String insertSql) throws SQLException {
-    for (int start = 0, end = 0; end < documentLength; end++) {
-      if (document[end] == ' ') {
-        connection.executeUpdate(
-            insertSql, new String(document, start, end - start, StandardCharsets.UTF_8));
-        start = end + 1;
-      }
+    for (String word : documentWords) {
+      connection.executeUpdate(insertSql, word);
     }
   }
 
-  private byte[] copyDocument() {
-    return Arrays.copyOf(document, documentLength);
+  private byte[] encodeDocument() {
+    return String.join(" ", documentWords).getBytes(StandardCharsets.UTF_8);
   }
 
   private void appendText(int textColumnIndex, String text) {
-    currentTag = columnTags[textColumnIndex];
-    if (tokenizer.visitWords(text, /* usesSecondSpelling= */ false, appender)) {
-      tokenizer.visitWords(text, /* usesSecondSpelling= */ true, appender);
+    String tag = columnTags.get(textColumnIndex);
+    for (String spelling : Words.spellText(text)) {
+      for (String word : Words.splitWords(spelling)) {
+        documentWords.add(word.length() > MAX_WORD_LENGTH ? tag : tag.concat(word));
+      }
     }
-  }
-
-  private void appendWord(byte[] bytes, int length, boolean isFirst, boolean isLast) {
-    int storedLength = length > MAX_WORD_BYTES ? 0 : length;
-    if (documentLength + currentTag.length + storedLength >= document.length) {
-      document = Arrays.copyOf(document, 2 * document.length);
-    }
-    for (byte tagByte : currentTag) {
-      document[documentLength++] = tagByte;
-    }
-    System.arraycopy(bytes, 0, document, documentLength, storedLength);
-    documentLength += storedLength;
-    document[documentLength++] = ' ';
   }
 }

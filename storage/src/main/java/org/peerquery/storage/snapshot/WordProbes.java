@@ -4,9 +4,13 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.Domain;
 import org.peerquery.logic.LikePattern;
 import org.peerquery.logic.Prefixes;
+import org.peerquery.logic.WordPattern;
+import org.peerquery.logic.Words;
 import org.peerquery.storage.connector.Probe;
 
 /** Plans and formats the probes of a {@link WordIndex}. Each finds a superset of the matches. */
@@ -25,19 +29,13 @@ public final class WordProbes {
   }
 
   /** Returns null if the patterns have no word, or part of one, that narrows the search. */
-  static @Nullable Probe planProbe(int column, List<LikePattern> patterns) {
+  static @Nullable Probe planProbe(int column, Domain domain) {
     WordProbes planner = new WordProbes(column);
-    WordTokenizer tokenizer = new WordTokenizer();
-    for (LikePattern pattern : patterns) {
-      List<String> literals = pattern.negated() ? List.of() : pattern.listLiterals();
+    domain.listRequiredWords().forEach(planner::addWord);
+    for (LikePattern pattern : domain.listRequiredLikes()) {
+      List<String> literals = pattern.listLiterals();
       for (int index = 0; index < literals.size(); index++) {
-        boolean startsText = index == 0;
-        boolean endsText = index == literals.size() - 1;
-        tokenizer.visitWords(
-            literals.get(index),
-            /* usesSecondSpelling= */ false,
-            (bytes, length, isFirst, isLast) ->
-                planner.addWord(bytes, length, startsText || !isFirst, endsText || !isLast));
+        planner.addLiteral(literals.get(index), index == 0, index == literals.size() - 1);
       }
     }
     return planner.createProbe(column);
@@ -54,16 +52,38 @@ public final class WordProbes {
             WordIndex.formatPostingsName(tableIndex), WordIndex.formatVocabularyName(tableIndex));
   }
 
-  private void addWord(byte[] bytes, int length, boolean isStartKnown, boolean isEndKnown) {
-    boolean isWhole = isStartKnown && isEndKnown;
-    if (length > WordIndex.MAX_WORD_BYTES || (length < MIN_PART_BYTES && !isWhole)) {
-      return;
+  private void addLiteral(String literal, boolean startsText, boolean endsText) {
+    String spelling = Words.spellText(literal).getFirst();
+    List<String> words = Words.splitWords(spelling);
+    for (int index = 0; index < words.size(); index++) {
+      String word = words.get(index);
+      boolean isStartKnown = startsText || index > 0 || Words.isBoundary(spelling, 0);
+      boolean isEndKnown =
+          endsText || index < words.size() - 1 || Words.isBoundary(spelling, spelling.length() - 1);
+      if (!(isStartKnown && isEndKnown)
+          && word.getBytes(StandardCharsets.UTF_8).length < MIN_PART_BYTES) {
+        continue;
+      }
+      if (isStartKnown) {
+        addWord(new WordPattern.Word(List.of(word), !isEndKnown));
+      } else if (word.length() > longestPart.length()) {
+        longestPart = word;
+      }
     }
-    String word = new String(bytes, 0, length, StandardCharsets.UTF_8);
-    if (isStartKnown && terms.size() < MAX_TERM_COUNT) {
-      terms.add('"' + columnTag + word + (isWhole ? "\"" : "\"*"));
-    } else if (word.length() > longestPart.length()) {
-      longestPart = word;
+  }
+
+  private void addWord(WordPattern.Word word) {
+    if (terms.size() < MAX_TERM_COUNT
+        && word.spellings().getLast().length() <= WordIndex.MAX_WORD_LENGTH) {
+      terms.add(
+          word.spellings().stream()
+              .map(
+                  spelling ->
+                      '"'
+                          + columnTag
+                          + spelling.replace("\"", "\"\"")
+                          + (word.isPrefix() ? "\"*" : "\""))
+              .collect(Collectors.joining(" OR ", "(", ")")));
     }
   }
 

@@ -12,14 +12,17 @@ import org.peerquery.logic.Domain;
 import org.peerquery.logic.Interval;
 import org.peerquery.logic.LikePattern;
 import org.peerquery.logic.Prefixes;
+import org.peerquery.logic.TextPattern;
+import org.peerquery.logic.WordPattern;
+import org.peerquery.logic.Words;
 import org.peerquery.model.Values;
 import org.peerquery.wire.Messages;
 
 /**
  * A Bloom filter of one column's values. For text it also holds each word and its prefixes of 3, 5
  * and 8 characters, case-folded, which decide most {@code LIKE} and {@code ILIKE} patterns whatever
- * the order of the words. All bits of an entry lie in one word, so a test touches one cache line.
- * Immutable.
+ * the order of the words. The same entries of their {@linkplain Words spellings} decide {@code
+ * MATCH}. All bits of an entry lie in one word, so a test touches one cache line. Immutable.
  */
 final class BloomFilter {
   private static final int MAX_WORDS = 1 << 18;
@@ -52,8 +55,23 @@ final class BloomFilter {
       addEntry(hashValue(value));
       if (value instanceof String text) {
         visitWords(text, true, true, this::addEntry);
+        if (!isOwnSpelling(text)) {
+          Words.spellText(text)
+              .forEach(spelling -> visitWords(spelling, true, true, this::addEntry));
+        }
       }
       return entryCount <= MAX_WORDS * MAX_ENTRIES_PER_WORD;
+    }
+
+    /** Returns whether the spelling of {@code text} would add no entry. */
+    private static boolean isOwnSpelling(String text) {
+      for (int index = 0; index < text.length(); index++) {
+        char character = text.charAt(index);
+        if (character > 'z' || (character > 'Z' && character < 'a')) {
+          return false;
+        }
+      }
+      return true;
     }
 
     BloomFilter createFilter() {
@@ -139,10 +157,12 @@ final class BloomFilter {
 
   /** Returns true only if no value is in {@code domain}. */
   boolean excludesDomain(Domain domain) {
-    List<LikePattern> patterns = domain.patterns();
+    List<TextPattern> patterns = domain.patterns();
     for (int index = 0; index < patterns.size(); index++) {
-      LikePattern pattern = patterns.get(index);
-      List<String> literals = pattern.negated() ? List.of() : pattern.listLiterals();
+      List<String> literals =
+          patterns.get(index) instanceof LikePattern like && !like.negated()
+              ? like.listLiterals()
+              : List.of();
       for (int literalIndex = 0; literalIndex < literals.size(); literalIndex++) {
         if (excludesLiteral(
             literals.get(literalIndex), literalIndex == 0, literalIndex == literals.size() - 1)) {
@@ -153,6 +173,16 @@ final class BloomFilter {
     List<Interval> intervals = domain.intervals();
     for (int index = 0; index < intervals.size(); index++) {
       if (!excludesInterval(intervals.get(index))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns true only if no value has {@code word}. */
+  boolean excludesWord(WordPattern.Word word) {
+    for (String spelling : word.spellings()) {
+      if (!excludesLiteral(spelling, true, !word.isPrefix())) {
         return false;
       }
     }

@@ -17,6 +17,8 @@ import org.peerquery.logic.OutputSources;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.SubqueryResult;
+import org.peerquery.logic.WordPattern;
+import org.peerquery.logic.Words;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.proto.SummaryProto;
 import org.peerquery.storage.catalog.PublishedTable;
@@ -34,6 +36,9 @@ public final class DataSummary {
   private final long fingerprint;
   private final boolean hasRepeatableResults;
 
+  /** Whether the filters hold the spellings that this JVM gives words. */
+  private final boolean hasSpellings;
+
   /** The column of each filter: its table's index in the high half, and its own in the low half. */
   private final long[] keys;
 
@@ -45,6 +50,7 @@ public final class DataSummary {
       long stateId,
       long fingerprint,
       boolean hasRepeatableResults,
+      boolean hasSpellings,
       long[] keys,
       BloomFilter[] filters,
       LongConsumer missingFilterListener) {
@@ -52,6 +58,7 @@ public final class DataSummary {
     this.emptyResult = SubqueryResult.EMPTY.withStateId(stateId);
     this.fingerprint = fingerprint;
     this.hasRepeatableResults = hasRepeatableResults;
+    this.hasSpellings = hasSpellings;
     this.keys = keys;
     this.filters = filters;
     this.missingFilterListener = missingFilterListener;
@@ -63,6 +70,7 @@ public final class DataSummary {
         stateId,
         schema.fingerprint(),
         schema.tables().stream().noneMatch(PublishedTable::isVolatile),
+        /* hasSpellings= */ true,
         new long[0],
         new BloomFilter[0],
         missingFilterListener);
@@ -84,6 +92,7 @@ public final class DataSummary {
         summary.getStateId(),
         summary.getLayoutFingerprint(),
         summary.getHasRepeatableResults(),
+        summary.getSpellingVersion().equals(Words.VERSION),
         keys,
         filters,
         missingFilterListener);
@@ -206,6 +215,7 @@ public final class DataSummary {
         stateId,
         fingerprint,
         hasRepeatableResults,
+        hasSpellings,
         other.keys,
         other.filters,
         missingFilterListener);
@@ -220,14 +230,21 @@ public final class DataSummary {
     newKeys[keys.length] = key;
     newFilters[keys.length] = filter;
     return new DataSummary(
-        stateId, fingerprint, hasRepeatableResults, newKeys, newFilters, missingFilterListener);
+        stateId,
+        fingerprint,
+        hasRepeatableResults,
+        hasSpellings,
+        newKeys,
+        newFilters,
+        missingFilterListener);
   }
 
   SummaryProto.DataSummary.Builder encodeHeader() {
     return SummaryProto.DataSummary.newBuilder()
         .setStateId(stateId)
         .setLayoutFingerprint(fingerprint)
-        .setHasRepeatableResults(hasRepeatableResults);
+        .setHasRepeatableResults(hasRepeatableResults)
+        .setSpellingVersion(hasSpellings ? Words.VERSION : "");
   }
 
   void visitFilters(BiConsumer<Long, BloomFilter> visitor) {
@@ -255,6 +272,16 @@ public final class DataSummary {
     if (filter == null && BloomFilter.appliesTo(domain)) {
       missingFilterListener.accept(key);
     }
-    return filter != null && filter.excludesDomain(domain);
+    if (filter == null) {
+      return false;
+    }
+    if (hasSpellings && !domain.patterns().isEmpty()) {
+      for (WordPattern.Word word : domain.listRequiredWords()) {
+        if (filter.excludesWord(word)) {
+          return true;
+        }
+      }
+    }
+    return filter.excludesDomain(domain);
   }
 }

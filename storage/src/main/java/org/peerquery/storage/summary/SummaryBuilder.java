@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.Words;
 import org.peerquery.proto.SummaryProto;
 
 /** Builds the {@link DataSummary} of an immutable state, column by column. Used once. */
@@ -28,7 +29,8 @@ public final class SummaryBuilder {
         SummaryProto.DataSummary.newBuilder()
             .setStateId(stateId)
             .setLayoutFingerprint(layoutFingerprint)
-            .setHasRepeatableResults(true);
+            .setHasRepeatableResults(true)
+            .setSpellingVersion(Words.VERSION);
     if (previous != null) {
       previous
           .toProto()

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.math.BigDecimal;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -23,6 +22,7 @@ import org.peerquery.logic.Domain;
 import org.peerquery.logic.Goal;
 import org.peerquery.logic.Interval;
 import org.peerquery.logic.LikePattern;
+import org.peerquery.logic.WordPattern;
 import org.peerquery.model.Fraction;
 import org.peerquery.model.Row;
 import org.peerquery.model.Values;
@@ -170,10 +170,12 @@ class SnapshotEvaluationTest {
           List.of(
               List.of(
                   Domain.ofPoints(List.of("Samuel Sömmerring")),
+                  Domain.ofPattern(WordPattern.parsePattern("soemmerring sam*", false)),
                   Domain.ofPattern(new LikePattern("SAMUEL SÖ%", true, false)),
                   Domain.ofIntervals(List.of(new Interval("Q", true, null, false)))),
               List.of(
                   Domain.ofPoints(List.of("An Georg Forster, Mainz")),
+                  Domain.ofPattern(WordPattern.parsePattern("Förster georg", false)),
                   Domain.ofPattern(new LikePattern("An G%", false, false)),
                   Domain.ofPattern(new LikePattern("aN gEORG fORSTER, m%", true, false)),
                   Domain.ofPattern(new LikePattern("% forst%", true, false)),
@@ -206,21 +208,6 @@ class SnapshotEvaluationTest {
         }
       }
     }
-  }
-
-  @Test
-  void tokenizerGivesBothSpellings() {
-    List<String> words = new ArrayList<>();
-    for (boolean usesSecondSpelling : List.of(false, true)) {
-      new WordTokenizer()
-          .visitWords(
-              "Sömmerring, Łódź: Straße ﬁn 東京",
-              usesSecondSpelling,
-              (bytes, length, _, _) ->
-                  words.add(new String(bytes, 0, length, StandardCharsets.UTF_8)));
-    }
-    assertThat(words)
-        .containsExactly("sommerring", "lodz", "strasse", "fin", "東", "京", "soemmerring");
   }
 
   private void checkDomains(String peerYaml, List<Domain> domains) throws IOException {

@@ -1,0 +1,122 @@
+package org.peerquery.execute;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.RowOrder;
+import org.peerquery.logic.Subsumption;
+import org.peerquery.model.Aggregation;
+import org.peerquery.model.Records;
+import org.peerquery.model.Row;
+import org.peerquery.model.Values;
+
+/** Computes the groups and aggregates of one query. Not thread-safe. */
+final class Aggregator {
+  /** A row of the result, and the peers whose rows are in its group. */
+  record ResultRow(Row row, BitSet sources) {}
+
+  private static final class Group {
+    final List<Row> rows = new ArrayList<>();
+    final BitSet sources = new BitSet();
+  }
+
+  private final Aggregation aggregation;
+  private final Map<Row, Group> groups = new HashMap<>();
+  private final Set<String> origins = new HashSet<>();
+
+  Aggregator(Aggregation aggregation) {
+    this.aggregation = aggregation;
+    if (aggregation.groupCount() == 0) {
+      groups.put(new Row(new Object[0]), new Group());
+    }
+  }
+
+  /**
+   * Adds input rows, which must include all those of their records. A row is left out if another
+   * has its record and group values, and knows more of them.
+   */
+  void addRows(List<Row> rows, Function<Row, BitSet> sources) {
+    int recordColumn = aggregation.getRecordColumn();
+    Set<Row> members = new HashSet<>();
+    rows.forEach(row -> members.add(row.getPrefix(recordColumn + 1)));
+    Set<Row> keptMembers = new HashSet<>(Subsumption.removeSubsumed(members));
+    for (Row row : rows) {
+      if (keptMembers.contains(row.getPrefix(recordColumn + 1))) {
+        Group group =
+            groups.computeIfAbsent(row.getPrefix(aggregation.groupCount()), _ -> new Group());
+        group.rows.add(row);
+        group.sources.or(sources.apply(row));
+        if (row.get(recordColumn) instanceof String recordId) {
+          origins.add(Records.getOrigin(recordId));
+        }
+      }
+    }
+  }
+
+  List<ResultRow> listResultRows(RowOrder order) {
+    List<ResultRow> rows = new ArrayList<>(groups.size());
+    groups.forEach(
+        (values, group) -> rows.add(new ResultRow(aggregateGroup(values, group), group.sources)));
+    if (aggregation.isDistinct()) {
+      SourcedRows distinctRows = new SourcedRows();
+      rows.forEach(row -> distinctRows.addRow(row.row(), row.sources()));
+      rows.clear();
+      distinctRows
+          .getEntries()
+          .forEach(entry -> rows.add(new ResultRow(entry.getKey(), entry.getValue())));
+    }
+    rows.sort(Comparator.comparing(ResultRow::row, order));
+    return rows;
+  }
+
+  /** Names each peer whose counted records come from several tables. */
+  List<String> listWarnings() {
+    if (!aggregation
+        .outputs()
+        .contains(
+            new Aggregation.Output(
+                Aggregation.Function.COUNT_DISTINCT, aggregation.getRecordColumn()))) {
+      return List.of();
+    }
+    Map<String, Set<String>> tablesByPeer = new TreeMap<>();
+    for (String origin : origins) {
+      String[] parts = origin.split("/", 2);
+      tablesByPeer.computeIfAbsent(parts[0], _ -> new TreeSet<>()).add(parts[parts.length - 1]);
+    }
+    return tablesByPeer.entrySet().stream()
+        .filter(entry -> entry.getValue().size() > 1)
+        .map(
+            entry ->
+                "the counted records of peer '%s' come from the tables %s, so one item may count several times; if those tables describe the same items, link them under 'records' in its peer.yaml"
+                    .formatted(entry.getKey(), String.join(", ", entry.getValue())))
+        .toList();
+  }
+
+  private Row aggregateGroup(Row groupValues, Group group) {
+    @Nullable Object[] cells = new Object[aggregation.outputs().size()];
+    for (int index = 0; index < cells.length; index++) {
+      Aggregation.Output output = aggregation.outputs().get(index);
+      Stream<Object> values =
+          group.rows.stream().map(row -> row.get(output.column())).filter(Objects::nonNull);
+      cells[index] =
+          switch (output.function()) {
+            case GROUP_VALUE -> groupValues.get(output.column());
+            case COUNT_DISTINCT -> values.distinct().count();
+            case MIN -> values.min(Values::compareValues).orElse(null);
+            case MAX -> values.max(Values::compareValues).orElse(null);
+          };
+    }
+    return new Row(cells);
+  }
+}
