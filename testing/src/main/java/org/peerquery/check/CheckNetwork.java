@@ -29,12 +29,14 @@ import org.peerquery.reference.NetworkDirectory;
  * <p>Every mapping copies {@code sender} and {@code reply_to}, so an answer about one sender
  * depends on that sender's rows alone, and the verifier chases only those. Every mapping shifts
  * {@code year}, and some add a copy of the source's stored rows with their revision as {@code
- * stamp}, so a row shows which version translated it.
+ * stamp}. Some write it to {@code revision} of all rows, relayed ones too. So a row shows which
+ * version translated it.
  */
 public final class CheckNetwork {
   static final int SENDER_COUNT = 30;
   static final List<String> COLUMNS =
-      List.of("shelfmark", "sender", "year", "reply_to", "stamp", "note", "bundle_code");
+      List.of(
+          "shelfmark", "sender", "year", "reply_to", "stamp", "note", "bundle_code", "revision");
   static final Set<String> INTEGER_COLUMNS = Set.of("year", "bundle_code", "code");
 
   /** Joins a peer's two tables on shared columns, which takes a round for each table. */
@@ -47,9 +49,9 @@ public final class CheckNetwork {
    */
   static final List<String> QUERIES =
       List.of(
-          "SELECT shelfmark, year, stamp FROM letter WHERE sender = ?",
-          "SELECT shelfmark, year, stamp FROM letter WHERE sender = ? ORDER BY year DESC LIMIT 5",
-          "SELECT a.shelfmark, a.stamp, b.shelfmark AS first_shelfmark, b.year FROM letter a JOIN letter b ON b.shelfmark = a.reply_to WHERE a.sender = ?",
+          "SELECT shelfmark, year, stamp, revision FROM letter WHERE sender = ?",
+          "SELECT shelfmark, year, stamp, revision FROM letter WHERE sender = ? ORDER BY year DESC LIMIT 5",
+          "SELECT a.shelfmark, a.stamp, a.revision, b.shelfmark AS first_shelfmark, b.year FROM letter a JOIN letter b ON b.shelfmark = a.reply_to WHERE a.sender = ?",
           "SELECT a.shelfmark, b.shelfmark AS first_shelfmark FROM letter a LEFT JOIN letter b ON b.shelfmark = a.reply_to WHERE a.sender = ?",
           BUNDLE_QUERY);
 
@@ -249,7 +251,10 @@ public final class CheckNetwork {
     return "sender " + index;
   }
 
-  /** A revision that a cycle returns would contradict the stored stamp, so its rule has ONLY. */
+  /**
+   * A revision that a cycle returns would contradict the stored stamp, so its rule has ONLY. The
+   * column {@code revision} is NULL in stored rows, so any rule may fill it.
+   */
   static String writeMapping(Link link, String revision, Random random) {
     boolean writesRevision = random.nextBoolean();
     String condition =
@@ -259,9 +264,14 @@ public final class CheckNetwork {
     return "-- revision "
         + revision
         + "\n"
-        + writeLetterRule(link, "l.stamp", "FROM", condition)
+        + writeLetterRule(
+            link,
+            "l.stamp",
+            random.nextInt(4) == 0 ? "'" + revision + "'" : "l.revision",
+            "FROM",
+            condition)
         + (writesRevision
-            ? writeLetterRule(link, "'" + revision + "'", "FROM ONLY", condition)
+            ? writeLetterRule(link, "'" + revision + "'", "l.revision", "FROM ONLY", condition)
             : "")
         + "INSERT INTO "
         + link.target()
@@ -271,7 +281,7 @@ public final class CheckNetwork {
   }
 
   private static String writeLetterRule(
-      Link link, String stampSql, String fromKeywords, String condition) {
+      Link link, String stampSql, String revisionSql, String fromKeywords, String condition) {
     long shift = getYearOffset(link.target()) - getYearOffset(link.source());
     return "INSERT INTO "
         + link.target()
@@ -282,7 +292,9 @@ public final class CheckNetwork {
         + Math.abs(shift)
         + ", l.reply_to, "
         + stampSql
-        + ", l.note, l.bundle_code "
+        + ", l.note, l.bundle_code, "
+        + revisionSql
+        + " "
         + fromKeywords
         + " "
         + link.source()

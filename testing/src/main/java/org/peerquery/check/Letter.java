@@ -1,6 +1,7 @@
 package org.peerquery.check;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One stored row of a {@link CheckNetwork}. It never changes between its insert and its delete.
@@ -25,7 +26,7 @@ record Letter(String peer, String shelfmark, String sender, long year, String re
     return new Bundle(peer, (int) (year % 2));
   }
 
-  Object getCell(String column) {
+  @Nullable Object getCell(String column) {
     return switch (column) {
       case "shelfmark" -> shelfmark;
       case "sender" -> sender;
@@ -33,6 +34,7 @@ record Letter(String peer, String shelfmark, String sender, long year, String re
       case "reply_to" -> replyTo;
       case "bundle_code" -> getBundle().getCode();
       case "stamp" -> "stored";
+      case "revision" -> null;
       case "note", "renamed_note" -> "none";
       default -> throw new IllegalArgumentException("table letter has no column '" + column + "'");
     };

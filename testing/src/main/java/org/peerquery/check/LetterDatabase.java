@@ -243,7 +243,9 @@ final class LetterDatabase {
                     column
                         + (CheckNetwork.INTEGER_COLUMNS.contains(column)
                             ? " INTEGER"
-                            : " VARCHAR(100) DEFAULT 'none'"))
+                            : column.equals("revision")
+                                ? " VARCHAR(100)"
+                                : " VARCHAR(100) DEFAULT 'none'"))
             .collect(Collectors.joining(", ", "CREATE TABLE " + name + " (", ")")),
         "CREATE INDEX index_%s ON %s (%s)"
             .formatted(

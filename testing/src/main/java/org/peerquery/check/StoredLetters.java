@@ -131,7 +131,7 @@ final class StoredLetters {
   }
 
   private static List<Row> listRows(String peer, Table table, List<Letter> letters) {
-    Stream<Function<String, Object>> rows =
+    Stream<Function<String, @Nullable Object>> rows =
         table.name().equals("bundle")
             ? Bundle.listBundles(peer).stream().map(bundle -> bundle::getCell)
             : letters.stream()

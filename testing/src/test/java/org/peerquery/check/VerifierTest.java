@@ -18,8 +18,8 @@ import org.peerquery.model.Json;
 class VerifierTest {
   private static final String MAPPING = "p01_to_p00";
   private static final Letter LETTER = new Letter("p01", "p01-1", "sender 0", 2750, "lost");
-  private static final String OLD_ROW = "['p01-1', 1750, 'old']";
-  private static final String NEW_ROW = "['p01-1', 1750, 'new']";
+  private static final String OLD_ROW = "['p01-1', 1750, 'old', null]";
+  private static final String NEW_ROW = "['p01-1', 1750, 'new', null]";
   private static final String SELF = "{'peer': 'p00', 'paths': [[]]}";
   private static final String OTHER = "{'peer': 'p01', 'paths': [['p01_to_p00']]}";
 
@@ -52,14 +52,14 @@ class VerifierTest {
 
   @Test
   void catchesMistranslatedRow() throws IOException {
-    addCompleteAnswer(1050, 1, "['p01-1', 2750, 'old']");
+    addCompleteAnswer(1050, 1, "['p01-1', 2750, 'old', null]");
     assertViolation(1, "no committed data");
   }
 
   @Test
   void catchesRowOfAnotherVersion() throws IOException {
     addCompleteAnswer(2050, 2, OLD_ROW + "," + NEW_ROW);
-    assertViolation(1, "no committed data: [[p01-1, 1750, old]]");
+    assertViolation(1, "no committed data: [[p01-1, 1750, old, null]]");
   }
 
   @Test
@@ -70,7 +70,7 @@ class VerifierTest {
         new Request.Rollback(new Letter("p01", "p01-2", "sender 0", 2750, "lost")),
         200,
         "{}");
-    addCompleteAnswer(3000, 2, NEW_ROW + ", ['p01-2', 1750, 'new']");
+    addCompleteAnswer(3000, 2, NEW_ROW + ", ['p01-2', 1750, 'new', null]");
     assertViolation(1, "p01-2");
   }
 
