@@ -363,7 +363,7 @@ the same, but a layout also tells which are indexed. That is now an accepted cau
 | **Mixed** | 9, 12 | `databases caches snapshots faults`, 60 | `3534f7a` | 16,520 | 14,973 | 1,068 | **0** | **0** |
 | **Live** | 10, 12 | all four, 55 | `3534f7a` | 10,889 | 9,530 | | **0** | **46** |
 
-Nearly all violations of promise 4 in the first six are timeouts and refusals without a recorded fault, which such a load causes by itself. These findings are open:
+Nearly all violations of promise 4 in the first six are timeouts and refusals without a recorded fault, which such a load causes by itself. These four findings were fixed, and [checked again](#the-check-after-those-fixes):
 
 1. **A brief lock fails lookups.** With seeds 5 and 7, a live member with a rollback journal gave `database_error` to two queries each, during
    a commit of 100 to 180 ms and with over a second of their timeout left. The suspect is `Worker.waitForSnapshot`, which waits for half of
@@ -373,6 +373,31 @@ Nearly all violations of promise 4 in the first six are timeouts and refusals wi
    32 queries listed the member with `timeout`, and then seven with `overloaded`. The run's other seven violations are timeouts in one join, whose asking peer was paused.
 4. **`round_trip` refuses the checker's edits.** They overwrite `stamp` on cycles, so since `3534f7a` a third to a half of them get 400, and fewer
    versions are tested. The revision needs a column that is NULL in stored rows, or an `ONLY` rule.
+
+## The check after those fixes
+
+A model that had written none of the code repeated the check, with 12 peers, phases of 90 s and a load average under 10 on 32 cores.
+
+| Members | Seed | Commit | Queries | Faults | Violations of 1, 2, 3 or 5 | Of 4 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Live | 10 | `e3faa30` | 18,933 | 26 | 0 | 0 |
+| Mixed | 31 | `e3faa30` | 25,533 | 59 | 0 | 4 |
+
+**A late start.** The four were in two joins that had waited 1.67 s of their 2 s in the socket of a paused asking peer. The remaining 70 ms
+did not suffice for two healthy members on servers. Seed 10 had shown the same before, and no fix had addressed it. The coordinator
+refused a query without time only after a wait for its version. It now also does when such a query ends with a timeout. Refusing it
+before it runs was rejected: the lookups that arrived with it took 30 ms and were complete.
+
+**The strictness of the edits.** `e3faa30` moved the revisions into `ONLY` rules, which mark only the source's own rows. To measure the effect, we recorded 60 s
+with seed 33, one edit a second and no faults, relabelled each answer with the version before its own, and counted what `verify` found in the rows.
+
+| Revisions | Saved edits | Stale versions found | Stale answers found |
+| --- | --- | --- | --- |
+| A quarter of the mappings overwrite `stamp` | 46 of 54 | 27 of 44 | 726 of 2,826 |
+| Half add a copy in an `ONLY` rule | 54 of 54 | 37 of 52 | 344 of 2,887 |
+| That, and a quarter fill `revision` (chosen) | 54 of 54 | 45 of 53 | 927 of 2,867 |
+
+So the `ONLY` rules alone halved the chance of finding a single stale answer. The column `revision` is NULL in stored rows, so `round_trip` accepts it on cycles.
 
 ## The enumeration of cycles
 
@@ -500,3 +525,18 @@ No response came after its timeout of 5 s. Goodput can exceed the capacity, beca
 800 warm peers on [one machine](simple-benchmark.md#one-machine) answered all of 1,600 queries a second, the highest step tried. At
 6,000/s they gave 1,253, 1,567 and 1,656 complete answers a second in each 10 s, and 429 to all other queries, within 3.5 s.
 All lookups beside the greedy asker and the heavy queries were complete there too, the latter with a p99 of 0.8 to 2.7 s.
+
+## Totals up to `3534f7a`
+
+| Setup | Queries | Complete | Partial | Faults | Saved edits | Violations of 1 to 3 | Events without a cause | Longest wait |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `bench/check-history` at `cc70f38`, 16 peers on 8 cores | 25,442 | 19,708 | 3,726 | 19 | 178 | 0 | 0 | 1,727 ms |
+| 12 machines of 4 cores, with partitions and power losses | 548,246 | 218,309 | 242,052 | 562 | 1,614 | 0 | not checked | 2,039 ms |
+| 12 machines of 1 or 2 cores, likewise | 217,003 | 47,910 | 124,564 | 294 | 750 | 0 | not checked | 1,959 ms |
+
+The other queries were refused, or went to a peer that was down or cut off. The longest wait is that at a peer without a
+fault, with a timeout of 2 s. On an overloaded machine the check fails, because healthy peers time out.
+At `3534f7a`, a run of 12 live and snapshot members had 16,520 answers, 1,068 publishes and no violation. One of 12 live members had 10,889 answers,
+and 46 unreached peers [without a cause](#snapshots).
+The runs on 12 machines had an earlier build, one SQLite table at each peer, and no maintenance. The
+[section above](#runs-on-all-engines) has each run.

@@ -85,6 +85,16 @@ Both targets hold, and both goals are missed. The wall time of a PostgreSQL refr
 - SQLite itself, which sorts the indexes and runs FTS5, was 48% of the profiled first publish, or 116 s. So 2 minutes need fewer indexes.
 - Not measured: 40 GB, and the time from MariaDB.
 
+### Wall time, and a larger source
+
+`bench/time-publish` times a running peer on one core. Its source has narrower rows than those above: 22 million in 2.0 GB. The first publish took 193 s, and two
+refreshes 58 and 67 s, so the refresh target holds in only one of them. The cost follows the rows, not the bytes. In a profiled refresh of 5 million rows the
+export ended after 10.8 of 15.9 s; SQLite's `step` was 28% of the CPU samples, and loads from the mapped hash table about 14%.
+
+14.2 GB took 1,393 s, or 98 s a GB as at 2 GB, with 28.5 GB of disk at the peak. At that ratio 40 GB need 120 GB of disk with their source, which the machine lacked.
+`RLIMIT_DATA` was 4 GiB, but it bounds neither mapped files nor the page cache, and the resident set reached 6.1 GiB. That fits a hash table that grows from 2 to 4 GiB.
+So this run does not show that such a publish works on a machine with 4 GiB. Partitioning the hashes by their first bits would bound that memory; it has not been tried.
+
 ## Protocol
 
 A model of one member and one mirror checked these rules in 35 and 53 million states, and each of 22 weakened variants failed.
