@@ -138,10 +138,12 @@ final class RoleKeeper {
 
   /**
    * Prefers members with an inbound port, then those with few roles, so that one outage costs few.
+   * Omits those that would fail together with their only gateway.
    */
   private List<String> listCandidates(Directory directory, Role role) {
     return directory.members().stream()
         .filter(member -> member.isEligible(role) && !member.hasRole(role))
+        .filter(member -> member.address().gateways().size() != 1)
         .sorted(
             Comparator.comparingInt(
                     (Member member) ->
