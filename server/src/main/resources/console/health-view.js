@@ -49,7 +49,12 @@ export function createHealthView(session) {
     }
   }
   return {
-    element: createElement("section", {}, createToolbar(createButton("Refresh", openLink)), report),
+    element: createElement(
+      "section",
+      { className: "card" },
+      createToolbar(createButton("Refresh", openLink)),
+      report,
+    ),
     openLink,
   };
 }

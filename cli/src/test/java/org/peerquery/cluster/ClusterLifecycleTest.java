@@ -183,7 +183,7 @@ class ClusterLifecycleTest {
         .allMatch(
             line ->
                 line.matches(
-                    "# TYPE \\w+ (counter|gauge|histogram)|\\w+(\\{\\w+=\"[^\"]+\"})? [0-9.E-]+"));
+                    "# TYPE \\w+ (counter|gauge|histogram)|\\w+(\\{\\w+=\"[^\"]*\"(,\\w+=\"[^\"]*\")*})? [0-9.E-]+"));
     assertThat(metrics)
         .containsPattern("\nprocess_cpu_seconds_total [0-9]")
         .containsPattern("\npeerquery_sql_executions_total [1-9]")
