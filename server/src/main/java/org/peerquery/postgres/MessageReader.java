@@ -33,7 +33,7 @@ final class MessageReader extends ByteToMessageDecoder {
 
   private final Channel channel;
   private final @Nullable SslContext tlsContext;
-  private final MemoryAccount memory;
+  private final ConnectionMemory memory;
 
   /** Each entry returns a message, or throws the reason why none follows. */
   private final BlockingQueue<Supplier<FrontendMessage>> queue = new LinkedBlockingQueue<>();
@@ -44,7 +44,7 @@ final class MessageReader extends ByteToMessageDecoder {
   private boolean hasStarted;
   private boolean hasFailed;
 
-  MessageReader(Channel channel, @Nullable SslContext tlsContext, MemoryAccount memory) {
+  MessageReader(Channel channel, @Nullable SslContext tlsContext, ConnectionMemory memory) {
     this.channel = channel;
     this.tlsContext = tlsContext;
     this.memory = memory;

@@ -15,7 +15,7 @@ final class Portal implements AutoCloseable {
   private final Statement statement;
   private final List<@Nullable Object> parameters;
   private final Formats formats;
-  private final MemoryAccount memory;
+  private final ConnectionMemory memory;
   private long reservedBytes;
 
   /** What the client was told about the rows, by which it decodes them. */
@@ -28,7 +28,7 @@ final class Portal implements AutoCloseable {
       @Nullable List<Field> describedFields,
       List<@Nullable Object> parameters,
       Formats formats,
-      MemoryAccount memory) {
+      ConnectionMemory memory) {
     this.statement = statement;
     this.describedFields = describedFields;
     this.parameters = parameters;

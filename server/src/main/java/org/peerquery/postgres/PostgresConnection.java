@@ -18,11 +18,11 @@ final class PostgresConnection implements Runnable {
   private final Channel channel;
   private final MessageReader reader;
   private final MessageWriter writer;
-  private final MemoryAccount memory;
+  private final ConnectionMemory memory;
   private final SessionTable sessions;
 
   PostgresConnection(
-      Channel channel, MessageReader reader, MemoryAccount memory, SessionTable sessions) {
+      Channel channel, MessageReader reader, ConnectionMemory memory, SessionTable sessions) {
     this.channel = channel;
     this.reader = reader;
     this.memory = memory;

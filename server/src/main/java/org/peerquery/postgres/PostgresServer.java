@@ -89,7 +89,7 @@ public final class PostgresServer implements AutoCloseable {
   private void startConnection(Channel channel) {
     connections.add(channel);
     sessions.addConnection(channel);
-    MemoryAccount memory = new MemoryAccount(usedBytes, MAX_MEMORY_BYTES);
+    ConnectionMemory memory = new ConnectionMemory(usedBytes, MAX_MEMORY_BYTES);
     MessageReader reader = new MessageReader(channel, tlsContext, memory);
     channel.pipeline().addLast(reader);
     var _ =

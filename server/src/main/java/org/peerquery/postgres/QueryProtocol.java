@@ -41,7 +41,7 @@ final class QueryProtocol {
 
   private final Session session;
   private final MessageWriter writer;
-  private final MemoryAccount memory;
+  private final ConnectionMemory memory;
   private final Runnable sessionCheck;
   private final Map<String, Prepared> statements = new HashMap<>();
   private final Map<String, Bound> portals = new HashMap<>();
@@ -51,7 +51,7 @@ final class QueryProtocol {
 
   /** {@code sessionCheck} throws once the token is revoked or the client has disconnected. */
   QueryProtocol(
-      Session session, MessageWriter writer, MemoryAccount memory, Runnable sessionCheck) {
+      Session session, MessageWriter writer, ConnectionMemory memory, Runnable sessionCheck) {
     this.session = session;
     this.writer = writer;
     this.memory = memory;

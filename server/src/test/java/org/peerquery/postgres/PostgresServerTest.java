@@ -206,6 +206,7 @@ class PostgresServerTest {
             "relkind = ANY (ARRAY['v', 'r']) AND relkind <> ALL ('{v,\"i\"}'::text[])",
             "NOT EXISTS (SELECT 1 FROM pg_trigger) AND (SELECT count(*) FROM pg_index) = 0",
             "EXISTS (SELECT 1 FROM pg_class LEFT JOIN pg_index ON false)",
+            "(SELECT coalesce(max(indrelid), 7) FROM pg_index) = 7",
             "(current_schemas(true))[2] = 'public'")) {
       assertThat(readCell("SELECT relname FROM pg_catalog.pg_class WHERE " + condition))
           .isEqualTo("letter");

@@ -49,8 +49,7 @@ final class EmptyCatalogs {
       if (isInFrom && (keyword.equals("right") || keyword.equals("full"))) {
         return false;
       }
-      hasScalarAggregate |=
-          AGGREGATE.matcher(keyword).matches() && tokens.hasKeywords(index + 1, "(");
+      hasScalarAggregate |= keyword.equals("from") && containsAggregate(tokens, startIndex, index);
       hasScalarAggregate &= !keyword.equals("group");
       isInFrom = keyword.equals("from") || (isInFrom && !FROM_TERMINATORS.contains(keyword));
       if (isInFrom && precedesRequiredTable(tokens, index)) {
@@ -62,6 +61,19 @@ final class EmptyCatalogs {
       }
     }
     return isEmpty && !hasScalarAggregate;
+  }
+
+  /** Ignores the aggregates of subqueries. */
+  private static boolean containsAggregate(TokenList tokens, int startIndex, int endIndex) {
+    int index = startIndex;
+    while (index < endIndex) {
+      if (tokens.hasKeywords(index + 1, "(")
+          && AGGREGATE.matcher(tokens.getKeyword(index)).matches()) {
+        return true;
+      }
+      index = tokens.hasKeywords(index, "(", "select") ? tokens.skipGroup(index) : index + 1;
+    }
+    return false;
   }
 
   private static boolean precedesRequiredTable(TokenList tokens, int index) {

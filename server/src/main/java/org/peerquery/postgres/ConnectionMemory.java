@@ -4,7 +4,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.peerquery.postgres.protocol.SqlState;
 
 /** The memory that one connection holds in messages, statements and results. Thread-safe. */
-final class MemoryAccount implements AutoCloseable {
+final class ConnectionMemory implements AutoCloseable {
   /** Each connection has this much, whatever the others hold. */
   private static final long GUARANTEED_BYTES = 64 << 10;
 
@@ -14,15 +14,17 @@ final class MemoryAccount implements AutoCloseable {
   private boolean isClosed;
 
   /** {@code totalBytes} counts the memory of all connections. */
-  MemoryAccount(AtomicLong totalBytes, long maxTotalBytes) {
+  ConnectionMemory(AtomicLong totalBytes, long maxTotalBytes) {
     this.totalBytes = totalBytes;
     this.maxTotalBytes = maxTotalBytes;
   }
 
   synchronized void reserveBytes(long byteCount) {
-    if (ownBytes + byteCount > GUARANTEED_BYTES && totalBytes.get() + byteCount > maxTotalBytes) {
+    long requestedBytes = ownBytes + byteCount;
+    if (requestedBytes > maxTotalBytes / 2
+        || (requestedBytes > GUARANTEED_BYTES && totalBytes.get() + byteCount > maxTotalBytes)) {
       throw SqlState.INSUFFICIENT_RESOURCES.createError(
-          "the statements and unread results of this peer's connections exceed %d MiB; close some, or retry later"
+          "statements and unread results may take %d MiB, and half of that for one connection; close some, or retry later"
               .formatted(maxTotalBytes >> 20));
     }
     releaseBytes(-byteCount);

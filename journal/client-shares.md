@@ -1,0 +1,27 @@
+# Shares of the load for tokens
+
+## Problem
+
+Admission was fair among asking peers, but all of one peer's users shared one first-in, first-out queue and one backoff.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| A rate or a concurrency limit for each token | Not built. It refuses queries while the network is idle, and needs a number that fits every network. |
+| A second queue at the asking peer | Not built. That peer does not know the coordinators' limit. |
+| Each token as its own asker at the coordinator | Not built. A peer could enlarge its share by creating tokens. |
+| Round robin among tokens within the asker's queue | Chosen. The forwarded query carries an opaque client id, and one client alone behaves as before. |
+
+## Measurements
+
+`AdmissionControllerTest` checks the order and the refusals. Two attempts on four real peers did not isolate the gain. Each alternated six runs
+of 10 s, in which two modest connections used the greedy client's token or their own.
+
+| Greedy client | Modest client, same token | Modest client, own token |
+| --- | --- | --- |
+| 400 connections, 53 rows | No refusal; p50 21 to 22 ms | No refusal; p50 21 to 27 ms |
+| 300 connections, 8,045 rows | 93 of 110 refused in the first run; then none, p50 11 and 25 ms | No refusal; p50 14 to 18 ms |
+
+In the first attempt the network answered all 4,400 queries a second, so no queue filled. In the second, only the first run had refusals.
+After it, over 90% of the greedy client's answers were partial and none was refused. The reasons of those answers were not recorded.
