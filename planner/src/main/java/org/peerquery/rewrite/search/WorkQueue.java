@@ -8,12 +8,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs tasks, which can add further ones, in their natural order on the calling thread. If they
- * take long, threads of the common pool take some too. No thread waits for another but at the end,
- * so a busy machine costs little. Used once.
+ * take long, threads of the common pool take some too, for as long as the machine has idle cores.
+ * Used once.
  */
 public final class WorkQueue<T extends Comparable<T>> {
-  /** Most searches end sooner, and are then deterministic. */
-  private static final long SERIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  /**
+   * How often a thread decides on a further helper. Most searches end before the first decision,
+   * and are then deterministic.
+   */
+  private static final long DECISION_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private static final int MIN_TASKS_PER_HELPER = 32;
   private static final int MAX_HELPER_COUNT =
@@ -21,7 +24,7 @@ public final class WorkQueue<T extends Comparable<T>> {
 
   private final BiConsumer<T, SearchContext> action;
   private final PriorityQueue<T> tasks = new PriorityQueue<>();
-  private long startNanos;
+
   private int runningCount;
   private int helperCount;
   private boolean isCallerWaiting;
@@ -40,9 +43,9 @@ public final class WorkQueue<T extends Comparable<T>> {
 
   /** Returns once no task is left or running, and then throws the first failure of one. */
   public void runTasks(SearchContext context) {
-    startNanos = System.nanoTime();
+
     do {
-      drainTasks(context);
+      drainTasks(context, false);
     } while (awaitTask());
     if (failure instanceof RuntimeException exception) {
       throw exception;
@@ -51,10 +54,20 @@ public final class WorkQueue<T extends Comparable<T>> {
     }
   }
 
-  private void drainTasks(SearchContext context) {
-    for (T task = takeTask(context, false); task != null; task = takeTask(context, true)) {
+  private void drainTasks(SearchContext context, boolean isHelper) {
+    CpuShare cpu = new CpuShare();
+    boolean continues = true;
+    for (T task = takeTask(false, true); task != null; task = takeTask(true, continues)) {
       try {
         action.accept(task, context);
+        if (cpu.getElapsedNanos() > DECISION_NANOS) {
+          double share = cpu.measureShare();
+          cpu = new CpuShare();
+          continues = !isHelper || share >= CpuShare.CONTENDED;
+          if (share >= CpuShare.UNCONTENDED) {
+            recruitHelper(context);
+          }
+        }
       } catch (RuntimeException | Error e) {
         recordFailure(e);
       }
@@ -65,22 +78,25 @@ public final class WorkQueue<T extends Comparable<T>> {
     failure = failure != null ? failure : thrown;
   }
 
-  private synchronized @Nullable T takeTask(SearchContext context, boolean hasFinishedTask) {
-    T task = failure == null ? tasks.poll() : null;
+  private synchronized @Nullable T takeTask(boolean hasFinishedTask, boolean continues) {
+    T task = continues && failure == null ? tasks.poll() : null;
     runningCount += (task == null ? 0 : 1) - (hasFinishedTask ? 1 : 0);
     if (task == null) {
       notifyAll();
-    } else if (helperCount < MAX_HELPER_COUNT
-        && tasks.size() >= MIN_TASKS_PER_HELPER * (helperCount + 1)
-        && System.nanoTime() - startNanos > SERIAL_NANOS * (helperCount + 1)) {
-      helperCount++;
-      ForkJoinPool.commonPool().execute(() -> runHelper(context));
     }
     return task;
   }
 
+  private synchronized void recruitHelper(SearchContext context) {
+    if (helperCount < MAX_HELPER_COUNT
+        && tasks.size() >= MIN_TASKS_PER_HELPER * (helperCount + 1)) {
+      ForkJoinPool.commonPool().execute(() -> runHelper(context));
+      helperCount++;
+    }
+  }
+
   private void runHelper(SearchContext recruiter) {
-    drainTasks(recruiter.createSibling());
+    drainTasks(recruiter.createSibling(), true);
     synchronized (this) {
       helperCount--;
     }

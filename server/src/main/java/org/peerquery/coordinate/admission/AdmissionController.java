@@ -10,6 +10,7 @@ import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.QueryBudget;
 import org.peerquery.rewrite.SearchScheduler;
+import org.peerquery.rewrite.search.CpuShare;
 
 /**
  * Decides which queries, searches and large merges a coordinator runs, queues or refuses.
@@ -26,6 +27,11 @@ public final class AdmissionController {
   static final int MIN_SATURATED_LIMIT = 32;
   static final int LATE_READ_LIMIT = 8;
 
+  private static final int MIN_SEARCH_LIMIT = 2;
+
+  /** A shorter search can run within one time slice on a saturated machine too. */
+  private static final long MIN_MEASURED_SEARCH_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
   private static final int MAX_IDLE_QUERY_COUNT = 8;
   private static final double TARGET_LATENCY_SECONDS = 1;
   private static final double SATURATED_TARGET_LATENCY_SECONDS = 0.5;
@@ -37,6 +43,8 @@ public final class AdmissionController {
   private final FairQueue queries = new FairQueue(this::getQueryLimit, 0.75);
   private final FairQueue searches;
   private final FairQueue largeQueries;
+  private final int maxSearchLimit;
+  private volatile int searchLimit;
 
   /** Moving averages, which are written under this object's lock. */
   private volatile double queriesPerSecond;
@@ -48,8 +56,10 @@ public final class AdmissionController {
 
   /** Searches and large queries each take a core for up to seconds, so each get half the cores. */
   public AdmissionController(int coreCount) {
-    int limit = Math.max(2, coreCount / 2);
-    searches = new FairQueue(() -> limit, 1);
+    int limit = Math.max(MIN_SEARCH_LIMIT, coreCount / 2);
+    maxSearchLimit = limit;
+    searchLimit = limit;
+    searches = new FairQueue(this::getSearchLimit, 1);
     largeQueries = new FairQueue(() -> limit, 0.5);
   }
 
@@ -88,6 +98,23 @@ public final class AdmissionController {
     return isSaturated()
         ? computeLimit(SATURATED_TARGET_LATENCY_SECONDS, MIN_SATURATED_LIMIT)
         : computeLimit(TARGET_LATENCY_SECONDS, MIN_LIMIT);
+  }
+
+  int getSearchLimit() {
+    return searchLimit;
+  }
+
+  /**
+   * Halves the search limit if a search had to share its core, and otherwise raises it by one. More
+   * searches than cores finish none in time, and keep the event loop and the collector from
+   * running.
+   */
+  synchronized void recordSearchShare(double cpuShare) {
+    if (cpuShare < CpuShare.CONTENDED) {
+      searchLimit = Math.max(MIN_SEARCH_LIMIT, searchLimit / 2);
+    } else if (cpuShare >= CpuShare.UNCONTENDED) {
+      searchLimit = Math.min(maxSearchLimit, searchLimit + 1);
+    }
   }
 
   synchronized void recordStartDelay(long delayNanos) {
@@ -173,9 +200,13 @@ public final class AdmissionController {
         }
         hasSearched = true;
       }
+      CpuShare cpu = new CpuShare();
       try {
         return search.get();
       } finally {
+        if (cpu.getElapsedNanos() >= MIN_MEASURED_SEARCH_NANOS) {
+          recordSearchShare(cpu.measureShare());
+        }
         searches.releasePermit(asker);
       }
     }

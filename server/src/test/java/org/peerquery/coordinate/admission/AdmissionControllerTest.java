@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.peerquery.Polling.waitUntil;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -24,6 +25,17 @@ final class AdmissionControllerTest {
   private static final int ASKER_LIMIT = 3 * LIMIT / 4;
 
   private final AdmissionController admission = new AdmissionController(1);
+
+  @Test
+  void limitsSearchesToTheCoresThatTheyGet() {
+    AdmissionController shared = new AdmissionController(32);
+    shared.recordSearchShare(0.3);
+    assertThat(shared.getSearchLimit()).isEqualTo(8);
+    List.of(0.1, 0.5, 0.2, 0.7).forEach(shared::recordSearchShare);
+    assertThat(shared.getSearchLimit()).isEqualTo(2);
+    Collections.nCopies(20, 0.95).forEach(shared::recordSearchShare);
+    assertThat(shared.getSearchLimit()).isEqualTo(16);
+  }
 
   @Test
   void greedyAskerLeavesSlotsAndQueueSpaceForOthers() {
