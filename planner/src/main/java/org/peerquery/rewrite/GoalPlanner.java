@@ -1,6 +1,7 @@
 package org.peerquery.rewrite;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Goal;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.model.Deadline;
@@ -24,6 +26,8 @@ import org.peerquery.rewrite.search.Recursion;
 import org.peerquery.rewrite.search.Rewriting;
 import org.peerquery.rewrite.search.RewritingSearch;
 import org.peerquery.rewrite.search.SearchContext;
+import org.peerquery.rewrite.search.SearchTrace;
+import org.peerquery.rewrite.search.TraceReplay;
 import org.peerquery.rewrite.search.WorkQueue;
 import org.peerquery.rewrite.term.Goals;
 import org.peerquery.rewrite.term.WorkMeter;
@@ -36,7 +40,15 @@ final class GoalPlanner {
   /**
    * A plan with the mappings at which its search stopped. It must not be cached if it timed out.
    */
-  record Result(GoalPlan plan, List<Stop> stops, boolean timedOut) {}
+  record Result(
+      GoalPlan plan, List<Stop> stops, boolean timedOut, @Nullable RepairBase repairBase) {}
+
+  /**
+   * What the plan for another graph version can start from.
+   *
+   * @param subqueries those that follow from their own peer's goals alone, ordered by peer name
+   */
+  record RepairBase(SearchTrace trace, List<PeerSubquery> subqueries) {}
 
   private final CompiledGraph graph;
   private final RootGoal root;
@@ -48,7 +60,15 @@ final class GoalPlanner {
 
   private final List<RewritingSearch.Gap> gaps = new ArrayList<>();
 
+  private final @Nullable RepairBase base;
+
   GoalPlanner(CompiledGraph graph, RootGoal root, Deadline deadline) {
+    this(graph, root, null, deadline);
+  }
+
+  private GoalPlanner(
+      CompiledGraph graph, RootGoal root, @Nullable RepairBase base, Deadline deadline) {
+    this.base = base;
 
     this.graph = graph;
     this.root = root;
@@ -59,7 +79,17 @@ final class GoalPlanner {
     search = new RewritingSearch(graph, context, deadline);
   }
 
-  Result planGoal() {
+  /** With a {@code base}, searches only where {@code graph} differs from the version of that. */
+  static Result planGoal(
+      CompiledGraph graph, RootGoal root, @Nullable RepairBase base, Deadline deadline) {
+    try {
+      return new GoalPlanner(graph, root, base, deadline).planUntilAborted();
+    } catch (TraceReplay.MismatchException e) {
+      return new GoalPlanner(graph, root, deadline).planUntilAborted();
+    }
+  }
+
+  private Result planUntilAborted() {
     return runUntilAborted(this::assemblePlan, this::createAbortedPlan);
   }
 
@@ -85,12 +115,19 @@ final class GoalPlanner {
             planGaps.listUnplannedPeers(),
             planGaps.listWarnings(search.getRecursions(), /* timedOut= */ true),
             search.getStatistics());
-    return new Result(plan, List.of(), /* timedOut= */ true);
+    return new Result(plan, List.of(), /* timedOut= */ true, null);
   }
 
   private Result assemblePlan() {
     runSearch();
-    List<SubqueryBuilder> builders = collectStoredGoals();
+    @Nullable PeerSubquery[] subqueries = reuseSubqueries();
+    Map<Integer, SubqueryBuilder> builders = collectStoredGoals(subqueries);
+    buildSubqueries(builders, subqueries);
+    List<PeerSubquery> reusable = listMemberSubqueries(subqueries);
+    boolean isExact =
+        builders.values().stream().allMatch(builder -> builder.getIncompleteRewriting() == null);
+    builders.forEach(this::addCodeTableGoals);
+    buildSubqueries(builders, subqueries);
     gaps.addAll(search.listGaps());
     List<GoalPlan.Derivation> derivations = listDerivations();
     PlanGaps planGaps = new PlanGaps(graph);
@@ -98,25 +135,25 @@ final class GoalPlanner {
       planGaps.addGap(
           gap.edge().source().getPeerIndex(), gap.parent().extendPath(gap.edge()), gap.reason());
     }
-    List<PeerSubquery> subqueries = new ArrayList<>(builders.size());
-
-    for (SubqueryBuilder builder : builders) {
+    for (SubqueryBuilder builder : builders.values()) {
       Rewriting incomplete = builder.getIncompleteRewriting();
-      if (incomplete != null) {
+      if (incomplete != null && isMember(builder.getPeerName())) {
         planGaps.addPeer(incomplete.getNode().getPeerIndex(), incomplete.getPath());
-      }
-      if (!builder.isEmpty()) {
-        subqueries.add(builder.buildSubquery(strictColumns));
       }
     }
     GoalPlan plan =
         new GoalPlan(
-            List.copyOf(subqueries),
+            listMemberSubqueries(subqueries),
             derivations,
             planGaps.listUnplannedPeers(),
             planGaps.listWarnings(search.getRecursions(), search.isTimedOut()),
             search.getStatistics());
-    return new Result(plan, listStops(), search.isTimedOut());
+    SearchTrace trace = search.createTrace();
+    return new Result(
+        plan,
+        listStops(),
+        search.isTimedOut(),
+        trace == null || !isExact ? null : new RepairBase(trace, reusable));
   }
 
   /** Runs the search alone, and returns the first cycles on which it does not close. */
@@ -145,7 +182,10 @@ final class GoalPlanner {
         workspace.replaceCodeAtoms(
             new Unfolder.Unfolding(List.of(root.goal()), true),
             peer.getCodeRules(graph.getConstantTables(peerIndex)));
-    search.searchFrom(roots.goals().stream().map(this::factorizeRoot).toList(), peerIndex);
+    search.searchFrom(
+        roots.goals().stream().map(this::factorizeRoot).toList(),
+        peerIndex,
+        base == null ? null : base.trace());
   }
 
   private FactoredGoal factorizeRoot(Goal goal) {
@@ -154,31 +194,71 @@ final class GoalPlanner {
         workspace.minimizeGoal(goal), strictColumns, peer.getFactors(), workspace);
   }
 
-  /** Returns a builder for each member, in the order of their names. */
-  private List<SubqueryBuilder> collectStoredGoals() {
-    List<SubqueryBuilder> builders = new ArrayList<>(graph.getPeerCount());
+  /**
+   * Returns by peer index the subqueries of {@code base} whose goals the search has not changed.
+   */
+  private @Nullable PeerSubquery[] reuseSubqueries() {
+    @Nullable PeerSubquery[] subqueries = new PeerSubquery[graph.getPeerCount()];
+    if (base != null) {
+      for (PeerSubquery subquery : base.subqueries()) {
+        int peerIndex = graph.findPeerIndex(subquery.peer());
+        if (peerIndex >= 0 && !search.isChanged(peerIndex)) {
+          subqueries[peerIndex] = subquery;
+        }
+      }
+    }
+    return subqueries;
+  }
+
+  /** Returns by peer index a builder for each null in {@code subqueries}. */
+  private Map<Integer, SubqueryBuilder> collectStoredGoals(@Nullable PeerSubquery[] subqueries) {
+    Map<Integer, SubqueryBuilder> builders = new LinkedHashMap<>();
     WorkQueue<Integer> peers =
         new WorkQueue<>(
             (peerIndex, threadContext) ->
-                addKeptGoals(peerIndex, builders.get(peerIndex), threadContext));
-    for (int peerIndex = 0; peerIndex < graph.getPeerCount(); peerIndex++) {
-      builders.add(new SubqueryBuilder(graph.getPeer(peerIndex)));
-      peers.addTask(peerIndex);
-    }
-    peers.runTasks(context);
-    for (int peerIndex = 0; peerIndex < graph.getPeerCount(); peerIndex++) {
-      if (builders.get(peerIndex).isEmpty()
-          && builders.get(peerIndex).getIncompleteRewriting() == null
-          && !graph.getConstantTables(peerIndex).isEmpty()) {
-        builders.get(peerIndex).addRewritings(listCodeTableGoals(peerIndex), context);
+                addKeptGoals(
+                    peerIndex, Objects.requireNonNull(builders.get(peerIndex)), threadContext));
+    for (int peerIndex = 0; peerIndex < subqueries.length; peerIndex++) {
+      if (subqueries[peerIndex] == null) {
+        builders.put(peerIndex, new SubqueryBuilder(graph.getPeer(peerIndex)));
+        peers.addTask(peerIndex);
       }
     }
-    builders.removeIf(builder -> graph.getGraph().departedPeers().contains(builder.getPeerName()));
+    peers.runTasks(context);
     return builders;
   }
 
+  private void buildSubqueries(
+      Map<Integer, SubqueryBuilder> builders, @Nullable PeerSubquery[] subqueries) {
+    builders.forEach(
+        (peerIndex, builder) -> {
+          if (subqueries[peerIndex] == null && !builder.isEmpty()) {
+            subqueries[peerIndex] = builder.buildSubquery(strictColumns);
+          }
+        });
+  }
+
+  private List<PeerSubquery> listMemberSubqueries(@Nullable PeerSubquery[] subqueries) {
+    return Arrays.stream(subqueries)
+        .filter(Objects::nonNull)
+        .filter(subquery -> isMember(subquery.peer()))
+        .toList();
+  }
+
+  private boolean isMember(String peer) {
+    return !graph.getGraph().departedPeers().contains(peer);
+  }
+
+  private void addCodeTableGoals(int peerIndex, SubqueryBuilder builder) {
+    if (builder.isEmpty()
+        && builder.getIncompleteRewriting() == null
+        && !graph.getConstantTables(peerIndex).isEmpty()) {
+      builder.addRewritings(listCodeTableGoals(peerIndex), context);
+    }
+  }
+
   private void addKeptGoals(int peerIndex, SubqueryBuilder builder, SearchContext threadContext) {
-    Rewriting shortest = search.findShortestRewriting(peerIndex);
+    Rewriting shortest = search.findShortestRewriting(peerIndex, threadContext);
     if (shortest != null && search.isCutOff()) {
       builder.skipRewriting(shortest);
     } else if (shortest != null) {
@@ -186,7 +266,7 @@ final class GoalPlanner {
       List<Rewriting> rewritings =
           new ArrayList<>(shortest.isSuperseded() ? List.of(shortest) : List.of());
       for (CompiledGraph.Node node : graph.getNodes(peerIndex)) {
-        rewritings.addAll(search.getRewritings(node));
+        rewritings.addAll(search.getRewritings(node, threadContext));
       }
       builder.addRewritings(rewritings, threadContext);
     }
@@ -205,7 +285,7 @@ final class GoalPlanner {
     }
     for (CompiledGraph.Edge edge : graph.getOutgoingEdges(peerIndex)) {
       if (edge.transition() != null && edge.kind() != CompiledGraph.Kind.NETWORK_SCOPE) {
-        for (Rewriting parent : search.getRewritings(edge.target())) {
+        for (Rewriting parent : search.getRewritings(edge.target(), context)) {
           rewritings.addAll(search.unfoldWithCodeTables(parent, edge));
         }
       }
@@ -220,7 +300,7 @@ final class GoalPlanner {
     List<GoalPlan.Derivation> derivations = new ArrayList<>();
     Map<Integer, List<RewritingSearch.Gap>> stepsBySource = new TreeMap<>();
     for (CompiledGraph.Edge edge : graph.getNetworkScopedEdges()) {
-      for (Rewriting parent : search.getRewritings(edge.target())) {
+      for (Rewriting parent : search.getRewritings(edge.target(), context)) {
         stepsBySource
             .computeIfAbsent(edge.source().getPeerIndex(), _ -> new ArrayList<>())
             .add(new RewritingSearch.Gap(parent, edge, UnreachedReason.REWRITING_LIMIT));
@@ -275,11 +355,11 @@ final class GoalPlanner {
           isRelayedThrough(peerIndex)
               ? List.<CompiledGraph.Edge>of()
               : graph.getOutgoingEdges(peerIndex)) {
-        List<Rewriting> parents = search.getRewritings(edge.target());
+        List<Rewriting> parents = search.getRewritings(edge.target(), context);
         if (edge.transition() != null && !parents.isEmpty()) {
           // The edge with the ONLY rules comes last, and replaces the others of its mapping.
           boolean reachesStoredRows =
-              search.getRewritings(edge.source()).stream()
+              search.getRewritings(edge.source(), context).stream()
                   .anyMatch(each -> edge.equals(each.getEdge()));
           stops.put(
               edge.mapping(), Stop.ofRewriting(edge, Collections.min(parents), reachesStoredRows));
@@ -291,7 +371,7 @@ final class GoalPlanner {
 
   private boolean isRelayedThrough(int peerIndex) {
     for (CompiledGraph.Node node : graph.getRelayNodes(peerIndex)) {
-      if (!search.getRewritings(node).isEmpty()) {
+      if (search.hasRewritings(node)) {
         return true;
       }
     }

@@ -3,9 +3,9 @@ package org.peerquery.rewrite;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
@@ -13,8 +13,8 @@ import org.peerquery.model.PeerQueryException;
 import org.peerquery.rewrite.graph.CompiledGraph;
 
 /**
- * Keeps the plans of root goals within a memory budget. A plan is for one graph version. Its search
- * replays memos that outlive versions, so a new version needs no repair. Thread-safe.
+ * Keeps the plans of root goals within a memory budget. The first query that needs a plan under
+ * another graph version repairs it; see journal/plan-repair.md. Thread-safe.
  */
 final class PlanCache {
   /**
@@ -22,25 +22,40 @@ final class PlanCache {
    */
   private static final int BYTES_PER_GOAL = 450;
 
+  /** An outdated plan retains the edges of its version. */
+  private static final int MAX_VERSION_LAG = 128;
+
+  private static final Duration IDLE_LIFETIME = Duration.ofMinutes(30);
+
   /** One root goal's entry. Its lock makes concurrent queries wait for one search. */
   private static final class Entry {
     final ReentrantLock lock = new ReentrantLock(true);
     volatile @Nullable VersionedPlan plan;
   }
 
-  private record VersionedPlan(CompiledGraph graph, GoalPlanner.Result result) {}
+  private record VersionedPlan(
+      long version,
+      List<CompiledGraph.Edge> edges,
+      Object memoIdentity,
+      GoalPlanner.Result result) {}
+
+  /** Plans one root goal. */
+  interface Search {
+    GoalPlanner.Result planGoal(GoalPlanner.@Nullable RepairBase base);
+  }
 
   private final Cache<RootGoal, Entry> entries;
+
+  private volatile @Nullable Object memoIdentity;
 
   PlanCache(long maxBytes) {
     entries =
         Caffeine.newBuilder()
             .maximumWeight(maxBytes)
             .executor(Runnable::run)
-            .expireAfter(
-                new ReuseExpiry<RootGoal, Entry>(Duration.ofSeconds(30), Duration.ofMinutes(10)))
+            .expireAfterAccess(IDLE_LIFETIME)
             .weigher(
-                (_, entry) -> {
+                (RootGoal _, Entry entry) -> {
                   VersionedPlan plan = entry.plan;
                   return BYTES_PER_GOAL * (plan == null ? 1 : 1 + countGoals(plan.result().plan()));
                 })
@@ -55,7 +70,7 @@ final class PlanCache {
   GoalPlanner.Result getPlan(
       RootGoal root,
       CompiledGraph graph,
-      Supplier<GoalPlanner.Result> search,
+      Search search,
       Deadline deadline,
       SearchScheduler searches) {
     Entry entry = entries.get(root, _ -> new Entry());
@@ -69,7 +84,7 @@ final class PlanCache {
           ErrorCode.OVERLOADED, "a query of the same shape is still being planned; retry later");
     }
     try {
-      return updatePlan(root, entry, graph, () -> searches.runSearch(search));
+      return updatePlan(root, entry, graph, search, searches);
     } finally {
       entry.lock.unlock();
     }
@@ -84,34 +99,46 @@ final class PlanCache {
     }
   }
 
-  /** Drops the plans of all graphs but {@code graph}. */
-  void retainPlans(CompiledGraph graph) {
+  /** Drops the plans that are too old to be repaired for {@code newestGraph}. */
+  void retainPlans(CompiledGraph newestGraph) {
+    memoIdentity = newestGraph.getMemoIdentity();
+    long minVersion = newestGraph.getGraph().version() - MAX_VERSION_LAG;
     entries
         .asMap()
         .values()
-        .removeIf(entry -> entry.plan != null && findCurrentPlan(entry, graph) == null);
+        .removeIf(
+            entry -> {
+              VersionedPlan plan = entry.plan;
+              return plan != null
+                  && (plan.version() < minVersion || !plan.memoIdentity().equals(memoIdentity));
+            });
   }
 
   private GoalPlanner.Result updatePlan(
-      RootGoal root, Entry entry, CompiledGraph graph, Supplier<GoalPlanner.Result> search) {
+      RootGoal root, Entry entry, CompiledGraph graph, Search search, SearchScheduler searches) {
     GoalPlanner.Result cached = findCurrentPlan(entry, graph);
     if (cached != null) {
       return cached;
     }
-    GoalPlanner.Result result = search.get();
     VersionedPlan previous = entry.plan;
+    GoalPlanner.RepairBase base = previous == null ? null : previous.result().repairBase();
+    // Most repairs are too short to wait behind searches.
+    GoalPlanner.Result result =
+        base != null ? search.planGoal(base) : searches.runSearch(() -> search.planGoal(null));
+    long version = graph.getGraph().version();
     if (!result.timedOut()
-        && (previous == null
-            || previous.graph().getGraph().version() <= graph.getGraph().version())) {
-      entry.plan = new VersionedPlan(graph, result);
+        && graph.getMemoIdentity().equals(memoIdentity)
+        && (previous == null || previous.version() <= version)) {
+      entry.plan = new VersionedPlan(version, graph.getEdges(), graph.getMemoIdentity(), result);
       // Updates the weight, unless the plan was discarded meanwhile.
       entries.asMap().replace(root, entry, entry);
     }
     return result;
   }
 
+  @SuppressWarnings("ReferenceEquality") // The list identifies its graph without retaining it.
   private static GoalPlanner.@Nullable Result findCurrentPlan(Entry entry, CompiledGraph graph) {
     VersionedPlan plan = entry.plan;
-    return plan != null && plan.graph().equals(graph) ? plan.result() : null;
+    return plan != null && plan.edges() == graph.getEdges() ? plan.result() : null;
   }
 }

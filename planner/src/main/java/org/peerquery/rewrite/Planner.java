@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.keys.KeyCompiler;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.MappingGraph;
@@ -38,7 +39,7 @@ public final class Planner {
 
   public Planner() {
     long heapBytes = Runtime.getRuntime().maxMemory();
-    planCache = new PlanCache(heapBytes / 10);
+    planCache = new PlanCache(heapBytes / 5);
     graphs =
         new CompiledGraphCache(heapBytes / 3, /* tracksRecords= */ false, planCache::retainPlans);
     recordPlanCache = new PlanCache(heapBytes / 40);
@@ -115,12 +116,20 @@ public final class Planner {
                 ? abandonGoal(root, graph)
                 : (graph.tracksRecords() ? recordPlanCache : planCache)
                     .getPlan(
-                        root, graph, () -> searchGoal(root, graph, deadline), deadline, searches),
+                        root,
+                        graph,
+                        base -> searchGoal(root, graph, base, deadline),
+                        deadline,
+                        searches),
         GoalPlanner.Result::plan);
   }
 
-  private GoalPlanner.Result searchGoal(RootGoal root, CompiledGraph graph, Deadline deadline) {
-    GoalPlanner.Result result = new GoalPlanner(graph, root, deadline).planGoal();
+  private GoalPlanner.Result searchGoal(
+      RootGoal root,
+      CompiledGraph graph,
+      GoalPlanner.@Nullable RepairBase base,
+      Deadline deadline) {
+    GoalPlanner.Result result = GoalPlanner.planGoal(graph, root, base, deadline);
     (graph.tracksRecords() ? recordGraphs : graphs).limitMemos(graph);
     return result;
   }
@@ -165,6 +174,6 @@ public final class Planner {
             gaps.listUnplannedPeers(),
             List.of(warning),
             new GoalPlan.Statistics(0, 0));
-    return new GoalPlanner.Result(plan, List.of(), false);
+    return new GoalPlanner.Result(plan, List.of(), false, null);
   }
 }

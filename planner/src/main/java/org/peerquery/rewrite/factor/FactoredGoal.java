@@ -33,6 +33,27 @@ public final class FactoredGoal {
     return columns;
   }
 
+  /** Returns a hash that tells apart the goals over one {@link FactorTable}. */
+  public int computeHash() {
+    int hash = factors.length;
+    for (Factor factor : factors) {
+      hash = mixHash(hash, factor.getId());
+    }
+    for (int column = 0; column < columns.getColumnCount(); column++) {
+      Conversion conversion = columns.getConversion(column);
+      hash = mixHash(hash, conversion == null ? -1 : conversion.getId());
+    }
+    for (int cell : columns.getCells()) {
+      hash = mixHash(hash, cell);
+    }
+    return hash;
+  }
+
+  private static int mixHash(int hash, int value) {
+    int product = (hash ^ value) * 0x9E3779B1;
+    return (product ^ product >>> 15) + 1;
+  }
+
   /** Returns the size of the largest factor plus the depth of the deepest conversion. */
   public int measureSize() {
     int size = 0;

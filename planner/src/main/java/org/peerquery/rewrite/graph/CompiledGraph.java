@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,10 +61,16 @@ public final class CompiledGraph {
   /**
    * A mapping against its direction, from one node of its target to one node of its source.
    *
+   * @param index its position in {@link #getEdges}
    * @param transition null for the rules of a mapping that no longer fit a layout
    */
   public record Edge(
-      String mapping, Node target, Node source, Kind kind, @Nullable Transition transition) {}
+      int index,
+      String mapping,
+      Node target,
+      Node source,
+      Kind kind,
+      @Nullable Transition transition) {}
 
   public enum Kind {
     RELAY,
@@ -81,6 +88,8 @@ public final class CompiledGraph {
   private final List<Map<KeyLinks, Node>> relayNodes = new ArrayList<>();
   private final List<List<Node>> nodesByPeer = new ArrayList<>();
   private final List<List<Edge>> outgoingEdges = new ArrayList<>();
+  private final List<Edge> edges = new ArrayList<>();
+  private final IdentityHashMap<List<Edge>, EdgeDiff> diffs = new IdentityHashMap<>();
   private final List<Edge> networkScopedEdges = new ArrayList<>();
   private final List<List<Mapping>> incidentMappings = new ArrayList<>();
   private final List<Set<Integer>> constantTables = new ArrayList<>();
@@ -110,7 +119,7 @@ public final class CompiledGraph {
     for (BrokenMapping mapping : graph.brokenMappings().values()) {
       Node source = getNodes(getPeerIndex(mapping.source())).getFirst();
       for (Node target : getRelayNodes(getPeerIndex(mapping.target()))) {
-        addEdge(new Edge(mapping.name(), target, source, Kind.BROKEN, null));
+        addEdge(new Edge(edges.size(), mapping.name(), target, source, Kind.BROKEN, null));
       }
     }
     keyColumns = new KeyColumns(mappings.values());
@@ -190,6 +199,7 @@ public final class CompiledGraph {
     if (mapping.networkScope()) {
       addEdge(
           new Edge(
+              edges.size(),
               mapping.name(),
               target,
               sourceNodes.getFirst(),
@@ -203,6 +213,7 @@ public final class CompiledGraph {
             (links, node) ->
                 addEdge(
                     new Edge(
+                        edges.size(),
                         mapping.name(),
                         target,
                         node,
@@ -215,6 +226,7 @@ public final class CompiledGraph {
               : createNode(sourceIndex);
       addEdge(
           new Edge(
+              edges.size(),
               mapping.name(),
               target,
               stored,
@@ -224,6 +236,7 @@ public final class CompiledGraph {
   }
 
   private void addEdge(Edge edge) {
+    edges.add(edge);
     edge.target().edges.add(edge);
     outgoingEdges.get(edge.source().getPeerIndex()).add(edge);
     if (edge.kind() == Kind.NETWORK_SCOPE) {
@@ -262,6 +275,11 @@ public final class CompiledGraph {
     return Objects.requireNonNull(peerIndexes.get(name), name);
   }
 
+  /** Returns -1 for a name that this version lacks. */
+  public int findPeerIndex(String name) {
+    return peerIndexes.getOrDefault(name, -1);
+  }
+
   public List<Node> getNodes(int peerIndex) {
     return nodesByPeer.get(peerIndex);
   }
@@ -269,6 +287,16 @@ public final class CompiledGraph {
   /** Returns the nodes whose paths together are all paths into a peer. */
   public Collection<Node> getRelayNodes(int peerIndex) {
     return relayNodes.get(peerIndex).values();
+  }
+
+  /** Returns all edges, in a list that is not to be modified and that no other graph shares. */
+  public List<Edge> getEdges() {
+    return edges;
+  }
+
+  /** Compares the {@link #getEdges edges} of another graph with those of this one. */
+  public synchronized EdgeDiff compareEdges(List<Edge> oldEdges) {
+    return diffs.computeIfAbsent(oldEdges, _ -> new EdgeDiff(oldEdges, edges));
   }
 
   /** Lists the edges into a peer, of which several can belong to one mapping. */
@@ -310,6 +338,11 @@ public final class CompiledGraph {
         _ ->
             MappingCodes.collectCodes(
                 graph.getLayout(peer), incidentMappings.get(getPeerIndex(peer))));
+  }
+
+  /** Returns an object that is equal for exactly the graphs that share their memos. */
+  public Object getMemoIdentity() {
+    return conversions;
   }
 
   /** Returns the estimated heap use of the memos, which grow with each new kind of query. */

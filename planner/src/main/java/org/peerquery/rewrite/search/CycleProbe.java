@@ -36,11 +36,10 @@ final class CycleProbe {
 
   private record Probe(List<String> mappings, int size) {}
 
-  private final List<GoalIndex<Rewriting>> kept;
+  private final KeptGoals kept;
   private final Set<Probe> closedProbes = ConcurrentHashMap.newKeySet();
 
-  /** {@code kept} has the goals of each node, and each of its indexes is its own lock. */
-  CycleProbe(List<GoalIndex<Rewriting>> kept) {
+  CycleProbe(KeptGoals kept) {
     this.kept = kept;
   }
 
@@ -92,7 +91,7 @@ final class CycleProbe {
 
   private boolean isKept(
       FactoredGoal goal, CompiledGraph.Node node, FactorContainment containment) {
-    GoalIndex<Rewriting> index = kept.get(node.getIndex());
+    GoalIndex<Rewriting> index = kept.getIndex(node, containment);
     synchronized (index) {
       return index.containsGoal(goal, containment);
     }

@@ -18,6 +18,7 @@ public final class Rewriting implements Comparable<Rewriting> {
   private final long priority;
   private @Nullable MappingPath path;
   private volatile boolean superseded;
+  private int traceEntry = SearchTrace.NONE;
 
   /** A bit for each node of the path. The bits repeat after 64 nodes. */
   private final long pathNodes;
@@ -91,6 +92,14 @@ public final class Rewriting implements Comparable<Rewriting> {
 
   void markSuperseded() {
     superseded = true;
+  }
+
+  int getTraceEntry() {
+    return traceEntry;
+  }
+
+  void setTraceEntry(int entry) {
+    traceEntry = entry;
   }
 
   /** Returns the last earlier rewriting on the path at the same node, or null. */

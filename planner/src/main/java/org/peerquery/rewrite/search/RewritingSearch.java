@@ -1,9 +1,11 @@
 package org.peerquery.rewrite.search;
 
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
@@ -39,12 +41,7 @@ public final class RewritingSearch {
   private final CycleProbe cycleProbe;
   private final WorkQueue<Rewriting> queue = new WorkQueue<>(this::expandRewriting);
 
-  /** By node, the goals that no other there contains. Each index is the lock of its node. */
-  private final List<GoalIndex<Rewriting>> kept;
-
-  /** By node, the goal with the shortest path. */
-  private final @Nullable Rewriting[] shortestRewritings;
-
+  private final KeptGoals kept;
   private final Queue<Gap> gaps = new ConcurrentLinkedQueue<>();
   private final LongAdder rewritingCount = new LongAdder();
   private final LongAdder keptCount = new LongAdder();
@@ -57,9 +54,8 @@ public final class RewritingSearch {
     this.deadline = deadline;
     cutoff = QueryBudget.createCutoffDeadline(deadline);
     limits = new GrowthLimits(graph);
-    kept = Stream.generate(GoalIndex<Rewriting>::new).limit(graph.getNodeCount()).toList();
+    kept = new KeptGoals(graph);
     cycleProbe = new CycleProbe(kept);
-    shortestRewritings = new Rewriting[graph.getNodeCount()];
   }
 
   /** Makes the search end at its first recursion, which leaves no usable plan. */
@@ -67,39 +63,75 @@ public final class RewritingSearch {
     stopsAtRecursion = true;
   }
 
-  public void searchFrom(List<FactoredGoal> roots, int peerIndex) {
+  /** Starts with the goals of {@code earlierTrace}, if any, whose paths still exist. */
+  public void searchFrom(
+      List<FactoredGoal> roots, int peerIndex, @Nullable SearchTrace earlierTrace) {
+    TraceReplay replay = null;
+    if (earlierTrace != null) {
+      replay =
+          new TraceReplay(earlierTrace, graph, roots, peerIndex, callerContext.createSibling());
+      kept.setReplay(replay);
+    }
+    FactorContainment containment = callerContext.getContainment();
     for (CompiledGraph.Node node : graph.getRelayNodes(peerIndex)) {
       for (FactoredGoal root : roots) {
         rewritingCount.increment();
-        if (!kept.get(node.getIndex()).containsGoal(root, callerContext.getContainment())) {
+        if (!kept.getIndex(node, containment).containsGoal(root, containment)) {
           Rewriting rewriting = createRoot(root, node);
           keepRewriting(rewriting, callerContext);
           queue.addTask(rewriting);
         }
       }
     }
+    if (replay != null) {
+      reopenEdges(replay);
+    }
     queue.runTasks(callerContext);
   }
 
+  /**
+   * After the earlier search, each node contained all unfoldings that lead to it. That can now fail
+   * only over an edge that is new, or whose source has lost a goal.
+   */
+  private void reopenEdges(TraceReplay replay) {
+    Set<CompiledGraph.Edge> edges = new LinkedHashSet<>(replay.getAddedEdges());
+    replay.getPeersWithLosses().stream()
+        .forEach(peerIndex -> edges.addAll(graph.getOutgoingEdges(peerIndex)));
+    for (CompiledGraph.Edge edge : edges) {
+      for (Rewriting parent : List.copyOf(getRewritings(edge.target(), callerContext))) {
+        // The other goals are in the queue.
+        if (parent.getTraceEntry() != SearchTrace.NONE) {
+          expandEdge(parent, edge, callerContext);
+        }
+      }
+    }
+  }
+
   /** Returns the goals at {@code node} that no other contains. */
-  public List<Rewriting> getRewritings(CompiledGraph.Node node) {
-    return kept.get(node.getIndex());
+  public List<Rewriting> getRewritings(CompiledGraph.Node node, SearchContext context) {
+    return kept.getIndex(node, context.getContainment());
+  }
+
+  public boolean hasRewritings(CompiledGraph.Node node) {
+    return kept.hasRewritings(node);
+  }
+
+  /** Returns whether a peer's goals differ from those of the earlier trace. */
+  public boolean isChanged(int peerIndex) {
+    return kept.isChanged(peerIndex);
   }
 
   /** Returns the goal with the shortest path to a peer, which can be superseded, or null. */
-  public @Nullable Rewriting findShortestRewriting(int peerIndex) {
-    Rewriting shortest = null;
-    for (CompiledGraph.Node node : graph.getNodes(peerIndex)) {
-      shortest = chooseShorter(shortest, shortestRewritings[node.getIndex()]);
-    }
-    return shortest;
+  public @Nullable Rewriting findShortestRewriting(int peerIndex, SearchContext context) {
+    return kept.findShortestRewriting(peerIndex, context.getContainment());
   }
 
-  private static @Nullable Rewriting chooseShorter(
-      @Nullable Rewriting first, @Nullable Rewriting second) {
-    return first == null || (second != null && second.getDepth() < first.getDepth())
-        ? second
-        : first;
+  /** Returns null if a limit has left out a goal, because a repair would not find that again. */
+  public @Nullable SearchTrace createTrace() {
+    return timedOut
+            || listGaps().stream().anyMatch(gap -> gap.reason() == UnreachedReason.REWRITING_LIMIT)
+        ? null
+        : kept.createTrace(callerContext.getContainment());
   }
 
   /** Returns {@code goal} with the empty path. */
@@ -155,17 +187,20 @@ public final class RewritingSearch {
       if (stopsAtRecursion && (timedOut || !getRecursions().isEmpty())) {
         return;
       }
-      CompiledGraph.Edge edge = edges.get(index);
-      Transition transition = edge.transition();
-      if (transition == null) {
-        if (readsAffectedTable(parent.getGoal(), edge)) {
-          gaps.add(new Gap(parent, edge, UnreachedReason.LAYOUT_CHANGED));
-        }
-      } else if (edge.kind() != CompiledGraph.Kind.NETWORK_SCOPE
-          && !followEdge(parent, edge, transition, context)
-          && !limits.isLimited(edge.source())) {
-        gaps.add(new Gap(parent, edge, UnreachedReason.REWRITING_LIMIT));
+      expandEdge(parent, edges.get(index), context);
+    }
+  }
+
+  private void expandEdge(Rewriting parent, CompiledGraph.Edge edge, SearchContext context) {
+    Transition transition = edge.transition();
+    if (transition == null) {
+      if (readsAffectedTable(parent.getGoal(), edge)) {
+        gaps.add(new Gap(parent, edge, UnreachedReason.LAYOUT_CHANGED));
       }
+    } else if (edge.kind() != CompiledGraph.Kind.NETWORK_SCOPE
+        && !followEdge(parent, edge, transition, context)
+        && !limits.isLimited(edge.source())) {
+      gaps.add(new Gap(parent, edge, UnreachedReason.REWRITING_LIMIT));
     }
   }
 
@@ -188,10 +223,10 @@ public final class RewritingSearch {
     limits.recordWork(context.takeSpentWork());
     List<FactoredGoal> results = context.clearResults();
     boolean complete =
-        !isClosed(edge.source())
+        !isClosed(edge.source(), context)
             && context.getUnfolder().unfoldGoal(parent.getGoal(), transition, results);
     for (int index = 0; index < results.size(); index++) {
-      if (index > 0 && isClosed(edge.source())) {
+      if (index > 0 && isClosed(edge.source(), context)) {
         return false;
       }
       offerGoal(results.get(index), parent, edge, context);
@@ -199,12 +234,12 @@ public final class RewritingSearch {
     return complete;
   }
 
-  private boolean isClosed(CompiledGraph.Node node) {
+  private boolean isClosed(CompiledGraph.Node node, SearchContext context) {
     if (!timedOut && deadline.isExpired()) {
       timedOut = true;
     }
     if (timedOut || limits.isClosed(node)) {
-      GoalIndex<Rewriting> index = kept.get(node.getIndex());
+      GoalIndex<Rewriting> index = kept.getIndex(node, context.getContainment());
       synchronized (index) {
         return isCutOff() || !index.isEmpty();
       }
@@ -222,11 +257,12 @@ public final class RewritingSearch {
     Rewriting origin = parent.getParent();
     if (origin != null
         && origin.getNode().equals(node)
+        && !origin.isSuperseded()
         && containment.containsGoal(origin.getGoal(), raw)) {
       return;
     }
     boolean isLimited = limits.isLimited(node);
-    GoalIndex<Rewriting> index = kept.get(node.getIndex());
+    GoalIndex<Rewriting> index = kept.getIndex(node, containment);
     Rewriting rewriting;
     synchronized (index) {
       FactoredGoal goal =
@@ -250,11 +286,7 @@ public final class RewritingSearch {
   }
 
   private void keepRewriting(Rewriting rewriting, SearchContext context) {
-    int nodeIndex = rewriting.getNode().getIndex();
-    kept.get(nodeIndex)
-        .addGoal(
-            rewriting.getGoal(), rewriting, Rewriting::markSuperseded, context.getContainment());
-    shortestRewritings[nodeIndex] = chooseShorter(shortestRewritings[nodeIndex], rewriting);
+    kept.addRewriting(rewriting, context.getContainment());
     keptCount.increment();
   }
 }

@@ -1,0 +1,43 @@
+package org.peerquery.rewrite.graph;
+
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Matches the edges of two compiled graphs. Two edges with the same {@link Transition} instance
+ * have the same rules, layouts and nodes. Immutable.
+ */
+public final class EdgeDiff {
+  private final CompiledGraph.@Nullable Edge[] successors;
+  private final List<CompiledGraph.Edge> addedEdges = new ArrayList<>();
+
+  EdgeDiff(List<CompiledGraph.Edge> oldEdges, List<CompiledGraph.Edge> newEdges) {
+    IdentityHashMap<Transition, CompiledGraph.Edge> oldByTransition = new IdentityHashMap<>();
+    for (CompiledGraph.Edge edge : oldEdges) {
+      if (edge.transition() != null) {
+        oldByTransition.put(edge.transition(), edge);
+      }
+    }
+    successors = new CompiledGraph.Edge[oldEdges.size()];
+    for (CompiledGraph.Edge edge : newEdges) {
+      CompiledGraph.Edge old = oldByTransition.get(edge.transition());
+      if (old == null) {
+        addedEdges.add(edge);
+      } else {
+        successors[old.index()] = edge;
+      }
+    }
+  }
+
+  /** Returns the new edge that equals the old one with {@code oldIndex}, or null. */
+  public CompiledGraph.@Nullable Edge findSuccessor(int oldIndex) {
+    return successors[oldIndex];
+  }
+
+  /** Returns the new edges that are no successor, which includes all broken ones. */
+  public List<CompiledGraph.Edge> getAddedEdges() {
+    return addedEdges;
+  }
+}
