@@ -32,12 +32,13 @@ import org.slf4j.LoggerFactory;
  * most one part in {@link #SERVER_BUILD_PERIOD_FACTOR} of the time (journal/change-tokens.md).
  */
 final class FilterBuilder {
-  private static final int MIN_LOOKUPS_BEFORE_BUILD = 32;
+  private static final int MIN_LOOKUPS_BEFORE_BUILD = 2;
 
-  /** What a filter saves a subquery without rows, as {@link WorkBudget} counts work. */
-  private static final long LOOKUP_WORK_NANOS = 30_000;
-
-  private static final long SERVER_LOOKUP_WORK_NANOS = 300_000;
+  /**
+   * What a filter saves a subquery without rows, as {@link WorkBudget} counts work. A coordinator
+   * then neither assembles nor sends it.
+   */
+  private static final long LOOKUP_WORK_NANOS = 300_000;
 
   private static final int MAX_TRACKED_COLUMNS = 256;
   private static final long BUILD_TIMEOUT_MILLIS = 60_000;
@@ -179,10 +180,7 @@ final class FilterBuilder {
     candidate.lookupCount = 0;
     candidate.requiredLookupCount =
         (succeeded ? MIN_LOOKUPS_BEFORE_BUILD : candidate.requiredLookupCount)
-            + workNanos
-                / (Catalog.isEmbedded(catalog.getConfig())
-                    ? LOOKUP_WORK_NANOS
-                    : SERVER_LOOKUP_WORK_NANOS);
+            + workNanos / LOOKUP_WORK_NANOS;
     thread = null;
   }
 
