@@ -170,13 +170,21 @@ final class BloomFilter {
         }
       }
     }
+    return findNextInterval(domain, 0) < 0;
+  }
+
+  /**
+   * Returns the index of the first interval from {@code startIndex} that may hold a value, or -1.
+   */
+  int findNextInterval(Domain domain, int startIndex) {
     List<Interval> intervals = domain.intervals();
-    for (int index = 0; index < intervals.size(); index++) {
-      if (!excludesInterval(intervals.get(index))) {
-        return false;
+    int[] hashes = PointHashes.findHashes(domain);
+    for (int index = startIndex; index < intervals.size(); index++) {
+      if (hashes != null ? mayContain(hashes[index]) : !excludesInterval(intervals.get(index))) {
+        return index;
       }
     }
-    return true;
+    return -1;
   }
 
   /** Returns true only if no value has {@code word}. */
@@ -250,7 +258,7 @@ final class BloomFilter {
   }
 
   /** Another JVM tests the filter, so only hash codes that the JDK specifies are used. */
-  private static int hashValue(Object value) {
+  static int hashValue(Object value) {
     return switch (value) {
       case String _, Long _ -> value.hashCode();
       case LocalDate date -> Long.hashCode(date.toEpochDay());

@@ -4,6 +4,7 @@ import static org.peerquery.wire.Messages.checkIndex;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -12,7 +13,6 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.EncodedSubquery;
-import org.peerquery.logic.Interval;
 import org.peerquery.logic.OutputSources;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.Selection;
@@ -192,18 +192,20 @@ public final class DataSummary {
     if (!subquery.excludesFilters(fingerprint, List.of(filter), collector)) {
       return null;
     }
-    List<Interval> remaining = new ArrayList<>();
-    for (Interval interval : domain.intervals()) {
-      for (BloomFilter source : sources) {
-        if (!source.excludesInterval(interval)) {
-          remaining.add(interval);
-          break;
-        }
+    BitSet remaining = new BitSet();
+    for (BloomFilter source : sources) {
+      for (int index = source.findNextInterval(domain, 0);
+          index >= 0;
+          index = source.findNextInterval(domain, index + 1)) {
+        remaining.set(index);
       }
     }
-    return remaining.size() == domain.intervals().size()
+    return remaining.cardinality() == domain.intervals().size()
         ? null
-        : new Domain(domain.allowsKeys(), remaining, domain.patterns());
+        : new Domain(
+            domain.allowsKeys(),
+            remaining.stream().mapToObj(domain.intervals()::get).toList(),
+            domain.patterns());
   }
 
   long getFingerprint() {
