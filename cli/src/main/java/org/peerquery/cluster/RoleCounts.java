@@ -21,7 +21,7 @@ public record RoleCounts(
    * On a shared host, further relays and coordinators add no capacity. Each compiles the same code,
    * and coordinators repeat each other's plans.
    */
-  private static final int CORES_PER_ROLE_HOLDER = 4;
+  private static final int CORES_PER_ROLE_HOLDER = 8;
 
   /**
    * Each relay costs every query two more messages, and each further JVM compiles the query path

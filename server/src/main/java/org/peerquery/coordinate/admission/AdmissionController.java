@@ -105,13 +105,13 @@ public final class AdmissionController {
   }
 
   /**
-   * Halves the search limit if a search had to share its core, and otherwise raises it by one. More
-   * searches than cores finish none in time, and keep the event loop and the collector from
-   * running.
+   * Halves the search limit, down to a quarter of its maximum, if a search had to share its core,
+   * and otherwise raises it by one. More searches than cores finish none in time, and keep the
+   * event loop and the collector from running.
    */
   synchronized void recordSearchShare(double cpuShare) {
     if (cpuShare < CpuShare.CONTENDED) {
-      searchLimit = Math.max(MIN_SEARCH_LIMIT, searchLimit / 2);
+      searchLimit = Math.max(Math.max(MIN_SEARCH_LIMIT, maxSearchLimit / 4), searchLimit / 2);
     } else if (cpuShare >= CpuShare.UNCONTENDED) {
       searchLimit = Math.min(maxSearchLimit, searchLimit + 1);
     }

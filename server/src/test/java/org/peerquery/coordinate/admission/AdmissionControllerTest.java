@@ -32,7 +32,7 @@ final class AdmissionControllerTest {
     shared.recordSearchShare(0.3);
     assertThat(shared.getSearchLimit()).isEqualTo(8);
     List.of(0.1, 0.5, 0.2, 0.7).forEach(shared::recordSearchShare);
-    assertThat(shared.getSearchLimit()).isEqualTo(2);
+    assertThat(shared.getSearchLimit()).isEqualTo(4);
     Collections.nCopies(20, 0.95).forEach(shared::recordSearchShare);
     assertThat(shared.getSearchLimit()).isEqualTo(16);
   }
