@@ -25,3 +25,14 @@ references:
 code_tables: [term, term_i18n]
 defaults: {information_object.status_id: 160, information_object_i18n.culture: en, actor_i18n.culture: en, event_i18n.culture: en}
 records: {information_object_i18n: id, actor_i18n: id, event: object_id, event_i18n: id, relation: subject_id}
+links: {information_object: "https://atom.example.org/informationobject/{id}"}
+searches:
+  - title: Letters by sender
+    sql: >-
+      SELECT d.start_date AS date, t.title, n.authorized_form_of_name AS sender FROM information_object io
+      JOIN information_object_i18n t ON t.id = io.id
+      JOIN event e ON e.object_id = io.id AND e.type_id = 111 JOIN actor_i18n n ON n.id = e.actor_id
+      LEFT JOIN event d ON d.object_id = io.id AND d.type_id = 111
+      WHERE io.status_id = 160 AND MATCH(n.authorized_form_of_name, ?) ORDER BY 1 LIMIT 5000
+    parameters: ["Name, in any order: georg lichtenberg"]
+    counts: {table: io, year: "CAST(SUBSTR(d.start_date, 1, 4) AS INTEGER)", noun: letter}

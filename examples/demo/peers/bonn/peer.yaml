@@ -1,5 +1,12 @@
 tables: [document, creator]
+links: {document: "https://bonn.example.org/letters/{id}"}
 searches:
+  - title: Letters by name
+    sql: >-
+      SELECT d.year, d.title, c.name AS author FROM document d
+      JOIN creator c ON c.document_id = d.id WHERE MATCH(c.name, ?) ORDER BY d.year LIMIT 5000
+    parameters: ["Name, in any order: wolfgang goethe"]
+    counts: {table: d, year: d.year, noun: letter}
   - title: Letters by a person
     sql: >-
       SELECT d.year, d.title, d.institution FROM document d

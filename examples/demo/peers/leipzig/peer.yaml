@@ -1,1 +1,2 @@
 tables: [item, agent, item_agent]
+links: {item: "https://leipzig.example.org/letters/{id}"}

@@ -1,1 +1,2 @@
 tables: [person, repository, letter]
+links: {letter: "https://weimar.example.org/letters/{id}"}

@@ -61,7 +61,7 @@ test("the demo's link leads to a saved search, by keyboard", async (context) => 
   assert.ok(!demo.output.includes(token));
   const page = await openConsole(context, browser, url, token);
   await page.locator(".fields input:focus").waitFor();
-  await page.keyboard.type(GOETHE_SEARCH.param);
+  await page.keyboard.type("wolfgang göthe");
   await page.keyboard.press("Enter");
   await waitForText(page, /Complete answer.*8 rows.*8 archives.*version 1/);
   assert.deepEqual(await page.locator("nav a").allTextContents(), [
@@ -72,17 +72,16 @@ test("the demo's link leads to a saved search, by keyboard", async (context) => 
   ]);
 
   for (let count = 0; (await page.locator(":focus").textContent()) !== "vienna"; count++) {
-    assert.ok(count < 30, "Tab does not reach the source of the row from vienna");
+    assert.ok(count < 80, "Tab does not reach the source of the row from vienna");
     await page.keyboard.press("Tab");
   }
   await page.keyboard.press("Enter");
   await waitForText(page, "vienna → prague → dresden → leipzig → jena → weimar → bonn");
   assert.equal(await page.locator(".arrow.selected").count(), 6);
-  await saveScreenshot(page, "console");
 
   await findButton(page, "year").press("Enter");
   await page.keyboard.press("Enter");
-  assert.deepEqual((await readColumn(page, 3)).slice(0, 2), ["prague", "bonn"]);
+  assert.deepEqual((await readColumn(page, 4)).slice(0, 2), ["prague", "bonn"]);
 
   await page.setViewportSize({ width: 380, height: 700 });
   assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 380);

@@ -1,4 +1,4 @@
-/** Typed text, stale results, errors and paging, against the demo in Chromium and in Firefox. */
+/** Typed text, stale results, errors, counts and paging, against the demo in Chromium and in Firefox. */
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import {
@@ -6,6 +6,7 @@ import {
   launchBrowser,
   launchFirefox,
   openConsole,
+  readColumn,
   saveScreenshot,
   waitForText,
 } from "./browser.js";
@@ -221,6 +222,32 @@ for (const [browserName, browser] of Object.entries(browsers)) {
       await waitForText(page, `Saved in version ${version + 2}`);
     },
   );
+
+  testPage("a name's counts narrow its letters by year and by archive", {}, async (page) => {
+    /** @param {string} name */
+    const waitForHeading = (name) => page.getByRole("heading", { name, exact: true }).waitFor();
+    await page.getByLabel("Name, in any order").fill("wolfgang goethe");
+    await page.keyboard.press("Enter");
+    await waitForHeading("8 letters");
+    const recordLink = page.getByRole("link", { name: "bonn/document/1" });
+    assert.equal(await recordLink.getAttribute("href"), "https://bonn.example.org/letters/1");
+    await page.getByRole("row").filter({ hasText: "dresden/" }).getByText("Why this row?").click();
+    await waitForText(page, "As stored in dresden.correspondence");
+    await page.evaluate(() => scrollTo(0, 0));
+    await saveScreenshot(page, "console");
+    await page.setViewportSize({ width: 390, height: 700 });
+    assert.ok((await page.evaluate(() => document.documentElement.scrollWidth)) <= 390);
+    await saveScreenshot(page, "counts-narrow");
+    await findButton(page, "1811: 1 letter").click();
+    await waitForHeading("1 letter of 1811");
+    assert.deepEqual(await readColumn(page, 1), ["On music for Egmont"]);
+    await findButton(page, "All years").click();
+    await findButton(page, "bonn: 1 letter").click();
+    await waitForHeading("1 letter at bonn");
+    await page.reload();
+    await waitForHeading("1 letter at bonn");
+    assert.deepEqual(await readColumn(page, 1), ["On a visit to the Rhine"]);
+  });
 
   const pairQuery = {
     view: "sql",

@@ -4,6 +4,7 @@ import { createCoveragePanel } from "./coverage-panel.js";
 import {
   createButton,
   createElement,
+  createErrorBox,
   createField,
   createNote,
   createToolbar,
@@ -15,6 +16,11 @@ import { createResultTable } from "./result-table.js";
 import { createTraceDescription } from "./row-trace.js";
 
 /** @import { Answer, Query } from "./api.js" @import { Link } from "./links.js" */
+
+/**
+ * Returns an element to show above the rows, for which it may run further queries.
+ * @typedef {(runQuery: (query: Query) => Promise<Answer>) => Promise<HTMLElement>} SummaryLoader
+ */
 
 const TIMEOUT_MILLIS = 10_000;
 const RETRY_TIMEOUT_MILLIS = 60_000;
@@ -59,8 +65,9 @@ export function createAnswerPanel(session, errorView) {
     answerArea.classList.toggle("stale", !staleNote.hidden);
   }
 
-  /** @param {Query} query @param {Link} link reproduces it, and holds the version */
-  async function runQuery({ sql, params }, link, timeoutMillis = TIMEOUT_MILLIS) {
+  /** @param {Query} query @param {Link} link reproduces it, and holds the version
+   * @param {SummaryLoader} [loadSummary] */
+  async function runQuery({ sql, params }, link, loadSummary, timeoutMillis = TIMEOUT_MILLIS) {
     const query = { sql, params, version: link.version };
     clearAnswer();
     shownUrl = formatLink(link);
@@ -70,9 +77,18 @@ export function createAnswerPanel(session, errorView) {
     );
     if (link.version !== undefined) content.append(createVersionNote(link));
     try {
-      const answer = await session.client.runQuery(query, timeoutMillis, signal);
-      if (!signal.aborted)
-        showAnswer(query, answer, link, () => runQuery(query, link, RETRY_TIMEOUT_MILLIS));
+      /** @param {Query} request */
+      const fetchAnswer = (request) =>
+        session.client.runQuery({ ...request, version: link.version }, timeoutMillis, signal);
+      const [answer, summary = ""] = await Promise.all([
+        fetchAnswer(query),
+        loadSummary?.(fetchAnswer).catch(createErrorBox),
+      ]);
+      if (signal.aborted) return;
+      content.append(summary);
+      showAnswer(query, answer, link, () =>
+        runQuery(query, link, loadSummary, RETRY_TIMEOUT_MILLIS),
+      );
     } catch (error) {
       if (signal.aborted) return;
       statusArea.replaceChildren();

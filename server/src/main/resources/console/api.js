@@ -18,7 +18,8 @@ import { formatExactJson, parseExactJson } from "./cells.js";
  * @typedef {{version: number, peers: {name: string}[], mappings: Mapping[],
  *   departed_peers?: {name: string}[], suspended_mappings?: Mapping[],
  *   deleted_mappings?: Mapping[]}} Network
- * @typedef {{title: string, sql: string, parameters: string[]}} SavedSearch
+ * @typedef {{table: string, year: string | null, noun: string}} Counts
+ * @typedef {{title: string, sql: string, parameters: string[], counts?: Counts}} SavedSearch
  * @typedef {{mapping: string, state: string, detail: string}} MappingProblem
  * @typedef {{name: string, access: "query" | "admin", mapping_problems?: MappingProblem[]}} Status
  * @typedef {{name: string, type: string, local: boolean, indexed: boolean,

@@ -1,7 +1,8 @@
 /**
  * The page's state in the URL fragment, which a browser sends to no server. It never holds a token.
  *
- * @typedef {{view: string, search?: string, sql?: string, params?: string[], version?: number}} Link
+ * @typedef {{view: string, search?: string, sql?: string, params?: string[], version?: number,
+ *   year?: string, archive?: string}} Link
  * @typedef {{element: HTMLElement, openLink: (link: Link) => unknown}} View
  */
 
@@ -30,6 +31,8 @@ export function readCurrentLink() {
     search: fragment.get("search") ?? undefined,
     sql: fragment.get("sql") ?? undefined,
     params: fragment.getAll("param"),
+    year: fragment.get("year") ?? undefined,
+    archive: fragment.get("archive") ?? undefined,
     version: version === null ? undefined : Number(version),
   };
 }

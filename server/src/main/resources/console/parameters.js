@@ -3,9 +3,14 @@ import { getErrorMessage } from "./dom.js";
 
 const QUOTED_TEXT_OR_COMMENT = /'[^']*'|"[^"]*"|--.*|\/\*[\s\S]*?\*\//g;
 
+/** Replaces quoted text and comments by as many spaces. @param {string} sql */
+export function maskQuotedText(sql) {
+  return sql.replace(QUOTED_TEXT_OR_COMMENT, (text) => " ".repeat(text.length));
+}
+
 /** @param {string} sql */
 export function countParameters(sql) {
-  return sql.replace(QUOTED_TEXT_OR_COMMENT, "").split("?").length - 1;
+  return maskQuotedText(sql).split("?").length - 1;
 }
 
 /**

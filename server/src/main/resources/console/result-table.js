@@ -12,6 +12,8 @@ import {
 /** @import { Cell } from "./cells.js" */
 
 const PAGE_SIZE = 25;
+/** All but the start of the digest that names a record without a key. */
+const DIGEST_SUFFIX = /(?<=\/[0-9a-f]{6})[0-9a-f]{26}$/;
 const MAX_NAMED_SOURCES = 3;
 
 /**
@@ -100,7 +102,7 @@ export function createResultTable(answer, onSelectPeers, explainRow) {
             "td",
             { className: isNumber(cell) ? "number" : "" },
             hasRecordLinks && index === columns.length - 1 && cell !== null
-              ? createRecordLink(formatCell(cell), cells[index + 1])
+              ? createRecordLink(formatCell(cell).replace(DIGEST_SUFFIX, "…"), cells[index + 1])
               : createCellContent(cell),
           ),
         ),
@@ -123,7 +125,7 @@ export function createResultTable(answer, onSelectPeers, explainRow) {
     const scope = answer.status === "complete" ? "" : " in the archives that answered";
     element.append(
       createNote(
-        `No rows match${scope}. A search may need the whole text, in its exact spelling and letter case.`,
+        `No rows match${scope}. Check the spelling: some searches need whole words, and some the whole text in its exact letter case.`,
       ),
     );
   } else {

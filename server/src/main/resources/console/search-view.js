@@ -1,5 +1,7 @@
 /** Offers the saved searches of peer.yaml as forms. */
 import { createAnswerPanel } from "./answer-panel.js";
+import { createCountSummary } from "./count-summary.js";
+import { deriveQueries } from "./counted-search.js";
 import {
   createElement,
   createErrorBox,
@@ -12,7 +14,7 @@ import {
 import { formatLink, pushLink } from "./links.js";
 import { countParameters, describeSearchError } from "./parameters.js";
 
-/** @import { SavedSearch } from "./api.js" @import { Link, View } from "./links.js" */
+/** @import { Counts, Query, SavedSearch } from "./api.js" @import { Link, View } from "./links.js" */
 
 /** @param {import("./sign-in.js").Session} session @returns {View} */
 export function createSearchView(session) {
@@ -26,8 +28,7 @@ export function createSearchView(session) {
   const valuesByLabel = new Map();
   const errorArea = createElement("div");
   const panel = createAnswerPanel(session, {
-    showError: (error) =>
-      errorArea.replaceChildren(createErrorBox(describeSearchError(error, inputs))),
+    showError,
     clearError: () => errorArea.replaceChildren(),
   });
   const selector = createElement("select", { onchange: switchSearch });
@@ -97,10 +98,31 @@ export function createSearchView(session) {
     recordEdit();
   }
 
+  /** @param {unknown} error */
+  function showError(error) {
+    errorArea.replaceChildren(createErrorBox(describeSearchError(error, inputs)));
+  }
+
   /** @param {Link} link */
   function runSearch(link) {
+    const { sql, counts } = getSearch();
+    const query = { sql, params: getLink().params };
     answeredUrl = formatLink(getLink());
-    return panel.runQuery({ sql: getSearch().sql, params: getLink().params }, link);
+    return counts
+      ? runCountedSearch(query, counts, link).catch(showError)
+      : panel.runQuery(query, link);
+  }
+
+  /** @param {Query} query @param {Counts} counts @param {Link} link */
+  async function runCountedSearch(query, counts, link) {
+    const { rows, byArchive, byYear } = deriveQueries(query, counts, link);
+    sqlAnchor.href = formatLink({ view: "sql", ...rows });
+    await panel.runQuery(rows, link, async (runQuery) => {
+      const answers = await Promise.all([runQuery(byArchive), byYear && runQuery(byYear)]);
+      return createCountSummary(counts.noun, ...answers, link, (change) =>
+        location.assign(formatLink({ ...link, ...change })),
+      );
+    });
   }
 
   async function loadSearches() {

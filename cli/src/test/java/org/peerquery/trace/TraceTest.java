@@ -111,6 +111,12 @@ class TraceTest {
   }
 
   @Test
+  void refusesAnAggregatedRow() throws Exception {
+    assertThat(runTrace("bonn", "SELECT COUNT(*) FROM letter", "[3]").err())
+        .contains("no single path");
+  }
+
+  @Test
   void namesAnUnreachedSource() throws Exception {
     cluster.killPeer("halle");
     assertThat(runTrace("weimar", "SELECT name FROM person", "[\"Wolff\"]").err())

@@ -84,7 +84,7 @@ final class QueryPipeline {
       Query query =
           parser.parseQuery(
               call.body().sql(), call.body().params(), asker, graph.getMemberLayout(asker));
-      checkRowSize(call, query);
+      checkTracedRow(call, query);
       QueryPlan plan = planner.planQuery(graph, asker, query, deadline, searches);
       permit.setSuspended(false);
       List<String> warnings = listWarnings(plan);
@@ -142,9 +142,14 @@ final class QueryPipeline {
     }
   }
 
-  private static void checkRowSize(QueryCall call, Query query) {
+  private static void checkTracedRow(QueryCall call, Query query) {
     int cellCount = call.body().row().size();
     boolean isTrace = call.request().kind() == QueryRequest.Kind.TRACE;
+    if (isTrace && query.aggregation() != null) {
+      throw new PeerQueryException(
+          ErrorCode.UNSUPPORTED_SQL,
+          "an aggregated row has no single path; remove GROUP BY and the aggregates, and trace a row of that answer");
+    }
     if (cellCount != (isTrace ? query.columnNames().size() : 0)) {
       throw new PeerQueryException(
           ErrorCode.INVALID_REQUEST,

@@ -110,6 +110,13 @@ final class ConsoleRoutes {
                   json.writeStringField("sql", search.sql());
                   writeStrings(json, "parameters", search.parameterLabels());
                   json.writeBooleanField("public", search.isPublic());
+                  if (search.counts() != null) {
+                    json.writeObjectFieldStart("counts");
+                    json.writeStringField("table", search.counts().table());
+                    json.writeStringField("year", search.counts().year());
+                    json.writeStringField("noun", search.counts().noun());
+                    json.writeEndObject();
+                  }
                 }));
   }
 }

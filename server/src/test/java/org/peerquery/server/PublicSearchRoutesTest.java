@@ -32,8 +32,8 @@ class PublicSearchRoutesTest {
           return responses.getLast();
         },
         List.of(
-            new SavedSearch("Open", "SELECT a FROM t WHERE a = ?", List.of("Name"), true),
-            new SavedSearch("Closed", "SELECT b FROM t", List.of(), false)));
+            new SavedSearch("Open", "SELECT a FROM t WHERE a = ?", List.of("Name"), true, null),
+            new SavedSearch("Closed", "SELECT b FROM t", List.of(), false, null)));
   }
 
   @Test

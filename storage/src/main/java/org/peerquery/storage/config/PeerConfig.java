@@ -90,7 +90,20 @@ public record PeerConfig(
 
   /** A query that the web console offers as a form, with one label for each {@code ?}. */
   public record SavedSearch(
-      String title, String sql, List<String> parameterLabels, boolean isPublic) {}
+      String title,
+      String sql,
+      List<String> parameterLabels,
+      boolean isPublic,
+      @Nullable Counts counts) {}
+
+  /**
+   * How the web console counts the records of a saved search.
+   *
+   * @param table the alias of the counted table in the search's SQL
+   * @param year the SQL expression of a record's year
+   * @param noun the singular noun for a record
+   */
+  public record Counts(String table, @Nullable String year, String noun) {}
 
   public static PeerQueryException createError(Path file, int line, String message) {
     return new PeerQueryException(

@@ -355,7 +355,7 @@ final class PeerConfigParser {
 
   private PeerConfig.SavedSearch parseSearch(Node node) {
     Map<String, Node> settings =
-        readSettings(node, List.of("title", "sql", "parameters", "public"));
+        readSettings(node, List.of("title", "sql", "parameters", "public", "counts"));
     String title = readOptionalText(settings.get("title"));
     String sql = readOptionalText(settings.get("sql"));
     if (title == null || sql == null) {
@@ -365,7 +365,22 @@ final class PeerConfigParser {
         title,
         sql,
         readList(settings.get("parameters"), this::readText),
-        readFlag(settings, "public"));
+        readFlag(settings, "public"),
+        parseCounts(settings.get("counts")));
+  }
+
+  private PeerConfig.@Nullable Counts parseCounts(@Nullable Node node) {
+    if (node == null) {
+      return null;
+    }
+    Map<String, Node> settings = readSettings(node, List.of("table", "year", "noun"));
+    String table = readOptionalText(settings.get("table"));
+    if (table == null) {
+      throw createError(node, "`counts` needs `table`, the alias of the counted table in `sql`.");
+    }
+    String noun = readOptionalText(settings.get("noun"));
+    return new PeerConfig.Counts(
+        table, readOptionalText(settings.get("year")), noun == null ? "record" : noun);
   }
 
   private boolean readFlag(Map<String, Node> settings, String key) {

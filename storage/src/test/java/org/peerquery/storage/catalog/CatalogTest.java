@@ -125,6 +125,7 @@ class CatalogTest {
       tables: all\\nlinks: {letter: 'https://example.org/{code}'} | there is no column `letter.code`
       tables: all\\nlinks: {letter: 'https://example.org/{id'} | must be an http or https URL
       tables: all\\nlinks: {letter: 'javascript:alert({id})'} | must be an http or https URL
+      tables: all\\nsearches: [{title: a, sql: b, counts: {year: c}}] | `counts` needs `table`
       tables: [a | invalid YAML
       local: []\\ntables:\u00A0all | Line 2 has a no-break space
       """)
@@ -142,11 +143,17 @@ class CatalogTest {
     PeerConfig config =
         openCatalog(
                 renamed,
-                "\uFEFFTables: all\r\nload_limit: {busy_percent: 20}\r\nsearches:\r\n- {title: By year, sql: 'SELECT ?', parameters: [no]}\r\n")
+                "\uFEFFTables: all\r\nload_limit: {busy_percent: 20}\r\nsearches:\r\n- {title: By year, sql: 'SELECT ?', parameters: [no], Counts: {Table: l}}\r\n")
             .getConfig();
     assertThat(config.loadLimit()).isEqualTo(new PeerConfig.LoadLimit(3, 20));
     assertThat(config.searches())
-        .containsExactly(new PeerConfig.SavedSearch("By year", "SELECT ?", List.of("no"), false));
+        .containsExactly(
+            new PeerConfig.SavedSearch(
+                "By year",
+                "SELECT ?",
+                List.of("no"),
+                false,
+                new PeerConfig.Counts("l", null, "record")));
   }
 
   @Test
