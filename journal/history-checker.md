@@ -376,14 +376,23 @@ Nearly all violations of promise 4 in the first six are timeouts and refusals wi
 
 ## The check after those fixes
 
-A model that had written none of the code repeated the check, with 12 peers, phases of 90 s and a load average under 10 on 32 cores.
+A model that had written none of the code repeated the check, with 12 peers, phases of 90 s and, unless noted, a load average under 10 on 32 cores.
 
 | Members | Seed | Commit | Queries | Faults | Violations of 1, 2, 3 or 5 | Of 4 |
 | --- | --- | --- | --- | --- | --- | --- |
 | Live | 10 | `e3faa30` | 18,933 | 26 | 0 | 0 |
 | Mixed | 31 | `e3faa30` | 25,533 | 59 | 0 | 4 |
+| Mixed | 31 | `2ac9130`, load up to 64 | 25,235 | 43 | 0 | 0 |
+| Mixed | 41 | `2ac9130`, load up to 64 | 25,427 | 44 | 0 | 28 |
+| Mixed | 42 | `b7e124d`, load 23 to 40 | 25,154 | 67 | 0 | 22 |
 
-**A late start.** The four were in two joins that had waited 1.67 s of their 2 s in the socket of a paused asking peer. The remaining 70 ms
+The last three have both changes below.
+
+**Open: stand-ins.** 49 of those 50 timeouts are in seven answers that began while both coordinators were down or paused. In six of them the asking peer was no coordinator. The guess is
+that its cold parser and planner used up the time after the query had started in time. Testing the remaining time after planning would then refuse them; that has not been tried.
+The other timeout is of a live member in a join while a relay was paused, and its cause is not established.
+
+**A late start.** The four of seed 31 were in two joins that had waited 1.67 s of their 2 s in the socket of a paused asking peer. The remaining 70 ms
 did not suffice for two healthy members on servers. Seed 10 had shown the same before, and no fix had addressed it. The coordinator
 refused a query without time only after a wait for its version. It now also does when such a query ends with a timeout. Refusing it
 before it runs was rejected: the lookups that arrived with it took 30 ms and were complete.
