@@ -50,7 +50,7 @@ The wrong guess was that the work repeated within a search was the cost. Even at
 | Design | Why |
 | --- | --- |
 | All state in flat arrays of integers | Estimated from the counts at 1.7 to 4 times, for a second rewrite in packed form. That does not reach the target either. |
-| Repairing plans after an edit | It needs the search's state, about 7 MB for a plan on `hard`. A heap holds 300 of those, which hit little more often than plans that live for one version. |
+| Repairing plans after an edit | It needs the search's state, about 7 MB for a plan on `hard`. A heap holds 300 of those, which hit little more often than plans that live for one version. [Built later](plan-repair.md), without that state. |
 | One plan with all columns for each asker, projected at the peers that match | It would make most queries cost a few milliseconds. But 800 askers need about 4,000 CPU-seconds of such plans before that, and the p99 is a cold one. |
 | Planning as if no guard failed, and again exactly once one does | The generator's oracle has a third of our goals, because its names always parse. Real names do not, so the gain would be the benchmark's alone. |
 | A bound for each column that shows that no further goal can add a cell | Behind lossy chains no path reaches the bound, and one such peer needs the whole search. |
