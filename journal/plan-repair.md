@@ -44,7 +44,7 @@ The worst period lost 4.4 cores to other tenants; the cause of the other two is 
 | Cost at 400 queries a second | Change | Gain by itself |
 | --- | --- | --- |
 | Testing a join's values against every summary: 14% of a coordinator | The values are hashed once, into an array. | Not measured |
-| A peer built a filter after 32 lookups, each of which was a subquery to every peer | It builds one after two. | Not measured |
+| A peer built a filter after 33 lookups, each of which was a subquery to every peer | It builds one after three. | Not measured |
 | Eight coordinators and eight relays on one host each compiled the same code. From a cold start they refused 96% for 165 s, beside other work. | Four of each | Not measured |
 | Sixteen searches at each coordinator on a saturated host | The limit follows the CPU share that searches get. A floor of two refused queries while ten cores idled, so it is one for every eight cores. | Not measured |
 | Collections: 22% of a coordinator, with pauses of 5 to 14% of the time | None | |

@@ -34,8 +34,13 @@ import org.peerquery.sql.QueryParser;
 final class RecursiveCycleCostTest {
   private static final int QUERY_COUNT = Integer.getInteger("queryCount", 12);
 
+  /** Exceeds the version lag up to which the planner keeps a plan for repair. */
+  private static final long VERSION_STEP = 1_000;
+
   private final GeneratedNetwork network =
       new GeneratedNetwork(NetworkSpec.createDefault(1, Integer.getInteger("peerCount", 24)));
+
+  private long copyCount;
 
   private record Totals(
       long rewritingCount, long subqueryCount, Set<String> warnings, long memoBytes) {}
@@ -113,7 +118,10 @@ final class RecursiveCycleCostTest {
   private Totals planQueries(Planner planner, MappingGraph original) {
     MappingGraph graph =
         new MappingGraph(
-            original.version(), original.layouts(), original.mappings(), original.brokenMappings());
+            ++copyCount * VERSION_STEP,
+            original.layouts(),
+            original.mappings(),
+            original.brokenMappings());
     planner.prepareGraph(graph);
     Workload workload = new Workload(network, 1);
     long rewritingCount = 0;
