@@ -46,6 +46,7 @@ public final class DomainPushdown {
     for (int index = 0; index < constraints.size(); index++) {
       if (constraints.get(index) instanceof Constraint.Member member) {
         pushdown.narrowTerm(member.term(), member.domain());
+        pushdown.pushWords(member.term(), member.domain().listRequiredWords());
       }
     }
     while (!pushdown.partDomains.isEmpty()) {
@@ -54,6 +55,13 @@ public final class DomainPushdown {
           parsed.text(),
           TemplateDomains.findTextDomain(
               parsed.segments(), Objects.requireNonNull(pushdown.partDomains.remove(parsed))));
+    }
+  }
+
+  private void pushWords(Term term, List<WordPattern.Word> words) {
+    if (!words.isEmpty()) {
+      WordSource source = WordSource.findSource(term);
+      narrowTerm(source.term(), source.findDomain(words));
     }
   }
 
