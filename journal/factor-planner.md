@@ -110,3 +110,54 @@ the runs, so no row is the gain of one change.
 
 The hard generator at 200 peers did not hold 5 queries a second on those cores with the second build: 43% complete, and 1.4 s of CPU
 a query, about half at the coordinators and half at the peers.
+
+## The first figures of this planner
+
+### An independent workload
+
+Its generator, load and checker were written from the specification alone, and are not in this repository. It has natural keys,
+code tables and lossy chains, but no value function other than `CASE`. All 800 members ask, Zipf-distributed, with commits every
+second, an edit every 30 s and outages of 10 s. The checker tests every response's status, version and deadline, and the rows
+and coverage of a random sample, about a quarter in the runs of the table.
+
+800 peers on 32 threads of an AMD EPYC, with SQLite files of about 1 MB or less, at 100 queries a second. Each run is 60 s after a
+warm-up of 60 s. The builds alternated on a new seed, and the first three runs lost CPU time to other tenants of the host.
+
+| Build | p50 of the responses, ms | p99, ms | Refused | Partial without an outage | CPU a query, ms |
+| --- | --- | --- | --- | --- | --- |
+| `147c370` | 796, 835, 878 | the timeout | 73, 68, 59% | 26, 31, 40% | 235, 262, 287 |
+| `17e9d05` | 145, 73, 73 | 1,345, 560, 595 | 0.17, 0.03, 0.03% | 0.51, 0.10, 0.10% | 198, 174, 172 |
+
+Of `17e9d05`'s answers, 76 to 80% were complete, and 20 to 24% were partial during an outage. With the warm-up, 12, 1 and 1 of its
+12,252 responses came more than 250 ms after their deadline.
+
+At 200 queries a second, one run of `cc70f38` beside other work had a p50 of 239 ms. 1.3% of its queries failed, so its p99 was the timeout.
+
+### The extreme profile
+
+`PROFILE=extreme SIZE=1MB bench/run PEERS SEED`, one run each, at `cc70f38` for 100 peers and `6538cf1` for 800:
+
+| Peers, seed | Cores | Queries a second | Timeout | Warm-up, duration | p50 | p99 | Complete | CPU a query |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 100, 62 | 8 | 5 | 2 s | 120, 200 s | 130 ms | the timeout | 98.6% | 529 ms |
+| 100, 63 | 8 | 5 | 2 s | 120, 200 s | 270 ms | the timeout | 93.4% | 691 ms |
+| 800, 61 | 32, beside other work | 1 | 30 s | 60, 180 s | 4.7 s | the timeout | 69.5% | 11.6 s |
+
+At 800 peers, 15% of the answers were partial during an outage and 15% with `rewriting_limit`. The mean answer had 3.5 MB for 225 rows.
+The median new query takes longer to plan than the benchmark's timeout of 2 s, so no rate holds with that timeout.
+
+### Planning
+
+The planner alone, mostly on queries that their peer has not sent before, on one thread, for five new seeds each, with five JVMs on 8 cores. The ranges are over
+the seeds. A plan is *limited* if it lists a peer as `rewriting_limit`, with a timeout of 60 s.
+
+| Network | Peers | Queries timed for each seed | p50, ms | p99, ms | Limited plans |
+| --- | --- | --- | --- | --- | --- |
+| Independent, `cc70f38` | 24 | 301 to 600, with repeats | 0.6 to 0.9 | 23 to 59 | 0 in 3,000 queries |
+| | 200 | likewise | 7 to 8 | 106 to 329 | 0 in 3,000 |
+| | 800 | likewise | 25 to 34 | 349 to 600 | 0 in 3,000 |
+| Extreme, `6538cf1` | 24 | 1 to 100, in a cold JVM | 45 to 89 | 2,300 to 3,300 | 0 in 500 |
+| | 200 | likewise | 176 to 390 | 11,000 to 20,000 | 0 in 500 |
+| | 800 | 1 to 30, in a cold JVM | 1,600 to 7,600 | 22,000 to 51,000 | 10 in 150 |
+
+Six of those ten ran out of time. The memos of 800 peers took about 200 MB on the independent network, and up to 1.8 GB on the extreme one.

@@ -74,4 +74,4 @@ Most of those that were read, on seed 1, add only true person rows that nothing 
 | Seed 7: hard, simple, independent and extreme, the whole verdict | 0 of 490 | Wall: medians 0.1 to 1.2 s, at most 1.8 s |
 | Hard profile, 10 running peers, `PUT` | 0 of 20 | Wall: median 0.6 s; 1.6 s as the first |
 
-These are single runs on a machine with several times more busy threads than cores. A save on 800 running peers was not measured.
+These are single runs on a machine with several times more busy threads than cores. On 800 running peers of the hard profile, at 10 queries a second, eleven saves took 0.48 to 0.81 s, and the first, 15 s after a cold start, 2.33 s.

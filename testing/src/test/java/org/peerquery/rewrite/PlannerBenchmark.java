@@ -16,8 +16,8 @@ import org.peerquery.model.Query;
 import org.peerquery.sql.QueryParser;
 
 /**
- * Plans the benchmark's query mix on one thread, with a mapping edit after each round. Arguments:
- * the seed, the peer count, the round count and the queries in a round. Exits with 1 if a plan is
+ * Plans the benchmark's query mix one by one, with a mapping edit after each round. Arguments: the
+ * seed, the peer count, the round count and the queries in a round. Exits with 1 if a plan is
  * limited.
  */
 public final class PlannerBenchmark {
