@@ -87,7 +87,7 @@ reference evaluator was too slow. One network stalled the collection of the cove
 
 ## Where it stands
 
-[docs/performance.md](../docs/performance.md#main-job) has the figures. A cold unfolding of a factor takes about 100 µs, and a warm
+[The figures](#the-first-figures-of-this-planner) are below. A cold unfolding of a factor takes about 100 µs, and a warm
 rewriting 4 to 8 µs. The roofline for any search that visits each of 3,200 mappings once is about 10 ms.
 
 The wrong guess was that factors would also shrink the number of goals. They make each goal cheap, but the goals that no other

@@ -39,6 +39,17 @@ The second has 700 peers, because 800 with full plan caches exhausted its 64 GiB
 
 The worst period lost 4.4 cores to other tenants; the cause of the other two is unknown. Repairs were 2.4% of a coordinator's samples, and searches for new plans 23%.
 
+All changes since `4c2384c` together, alternately on an otherwise idle machine: 800 peers, the new seed 37, 400 queries a second, 60 s after 130 s.
+The first run lost some CPU time to other tenants.
+
+| Build | p50 of the responses, ms | p99, ms | Refused | Partial without an outage | CPU a query, ms |
+| --- | --- | --- | --- | --- | --- |
+| `4c2384c` | 1,235, 901, 926 | the timeout | 34, 19, 20% | 5.9, 3.1, 2.9% | 74, 73, 74 |
+| `a1e08e5` | 100, 101, 105 | 422, 393, 420 | 0.00, 0.01, 0.01% | 0.02% each | 45, 44, 45 |
+
+On the `hard` profile (`dd943e8`, seed 92, 10 queries a second) repair cannot help much, because 65% of the queries were new. Of 1,728,
+21 ended as `rewriting_limit` and two as `timeout`. Ordinary peers took 475 ms a query, and 76 ms with snapshots at twice the rate.
+
 ## The next costs
 
 | Cost at 400 queries a second | Change | Gain by itself |
