@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Json;
 import org.peerquery.model.PeerQueryException;
@@ -31,12 +32,24 @@ import org.peerquery.reference.NetworkDirectory;
  * {@code year}, and some add a copy of the source's stored rows with their revision as {@code
  * stamp}. Some write it to {@code revision} of all rows, relayed ones too. So a row shows which
  * version translated it.
+ *
+ * <p>Exactly one of {@code revision} and {@code no_revision} is NULL in each row, and queries
+ * select them together. Otherwise a row with a revision would subsume its copy from a path without
+ * one, and hide the loss of that path.
  */
 public final class CheckNetwork {
   static final int SENDER_COUNT = 30;
   static final List<String> COLUMNS =
       List.of(
-          "shelfmark", "sender", "year", "reply_to", "stamp", "note", "bundle_code", "revision");
+          "shelfmark",
+          "sender",
+          "year",
+          "reply_to",
+          "stamp",
+          "note",
+          "bundle_code",
+          "revision",
+          "no_revision");
   static final Set<String> INTEGER_COLUMNS = Set.of("year", "bundle_code", "code");
 
   /** Joins a peer's two tables on shared columns, which takes a round for each table. */
@@ -49,9 +62,9 @@ public final class CheckNetwork {
    */
   static final List<String> QUERIES =
       List.of(
-          "SELECT shelfmark, year, stamp, revision FROM letter WHERE sender = ?",
-          "SELECT shelfmark, year, stamp, revision FROM letter WHERE sender = ? ORDER BY year DESC LIMIT 5",
-          "SELECT a.shelfmark, a.stamp, a.revision, b.shelfmark AS first_shelfmark, b.year FROM letter a JOIN letter b ON b.shelfmark = a.reply_to WHERE a.sender = ?",
+          "SELECT shelfmark, year, stamp, revision, no_revision FROM letter WHERE sender = ?",
+          "SELECT shelfmark, year, stamp, revision, no_revision FROM letter WHERE sender = ? ORDER BY year DESC LIMIT 5",
+          "SELECT a.shelfmark, a.stamp, a.revision, a.no_revision, b.shelfmark AS first_shelfmark, b.year FROM letter a JOIN letter b ON b.shelfmark = a.reply_to WHERE a.sender = ?",
           "SELECT a.shelfmark, b.shelfmark AS first_shelfmark FROM letter a LEFT JOIN letter b ON b.shelfmark = a.reply_to WHERE a.sender = ?",
           BUNDLE_QUERY);
 
@@ -253,7 +266,8 @@ public final class CheckNetwork {
 
   /**
    * A revision that a cycle returns would contradict the stored stamp, so its rule has ONLY. The
-   * column {@code revision} is NULL in stored rows, so any rule may fill it.
+   * column {@code revision} is NULL in stored rows, so any rule may fill it, and any may drop
+   * {@code no_revision}.
    */
   static String writeMapping(Link link, String revision, Random random) {
     boolean writesRevision = random.nextBoolean();
@@ -265,13 +279,9 @@ public final class CheckNetwork {
         + revision
         + "\n"
         + writeLetterRule(
-            link,
-            "l.stamp",
-            random.nextInt(4) == 0 ? "'" + revision + "'" : "l.revision",
-            "FROM",
-            condition)
+            link, "l.stamp", random.nextInt(4) == 0 ? revision : null, "FROM", condition)
         + (writesRevision
-            ? writeLetterRule(link, "'" + revision + "'", "l.revision", "FROM ONLY", condition)
+            ? writeLetterRule(link, "'" + revision + "'", null, "FROM ONLY", condition)
             : "")
         + "INSERT INTO "
         + link.target()
@@ -280,20 +290,26 @@ public final class CheckNetwork {
         + ".bundle b;\n";
   }
 
+  /** A null {@code revision} copies the source's. */
   private static String writeLetterRule(
-      Link link, String stampSql, String revisionSql, String fromKeywords, String condition) {
+      Link link,
+      String stampSql,
+      @Nullable String revision,
+      String fromKeywords,
+      String condition) {
     long shift = getYearOffset(link.target()) - getYearOffset(link.source());
     return "INSERT INTO "
         + link.target()
         + ".letter ("
-        + String.join(", ", COLUMNS)
+        + String.join(
+            ", ", revision == null ? COLUMNS : COLUMNS.subList(0, COLUMNS.indexOf("no_revision")))
         + ")\nSELECT l.shelfmark, l.sender, l.year "
         + (shift < 0 ? "- " : "+ ")
         + Math.abs(shift)
         + ", l.reply_to, "
         + stampSql
         + ", l.note, l.bundle_code, "
-        + revisionSql
+        + (revision == null ? "l.revision, l.no_revision" : "'" + revision + "'")
         + " "
         + fromKeywords
         + " "

@@ -35,7 +35,7 @@ record Letter(String peer, String shelfmark, String sender, long year, String re
       case "bundle_code" -> getBundle().getCode();
       case "stamp" -> "stored";
       case "revision" -> null;
-      case "note", "renamed_note" -> "none";
+      case "note", "renamed_note", "no_revision" -> "none";
       default -> throw new IllegalArgumentException("table letter has no column '" + column + "'");
     };
   }

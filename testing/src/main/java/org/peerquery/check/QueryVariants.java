@@ -18,9 +18,18 @@ final class QueryVariants {
   static String drawQuery(String askingPeer, Random random) {
     String join = Recorder.pickElement(List.of("", "", " JOIN", " LEFT JOIN"), random);
     List<String> columns =
-        new ArrayList<>(List.of("a.shelfmark", "a.sender", "a.year", "a.reply_to", "a.stamp"));
+        new ArrayList<>(
+            List.of(
+                "a.shelfmark",
+                "a.sender",
+                "a.year",
+                "a.reply_to",
+                "a.stamp, a.revision, a.no_revision"));
     if (!join.isEmpty()) {
-      columns.addAll(List.of("b.shelfmark AS first_shelfmark", "b.stamp AS first_stamp"));
+      columns.addAll(
+          List.of(
+              "b.shelfmark AS first_shelfmark",
+              "b.stamp AS first_stamp, b.revision AS first_revision, b.no_revision AS first_no_revision"));
     }
     Collections.shuffle(columns, random);
     long year = CheckNetwork.getYearOffset(askingPeer) + 1700 + random.nextInt(60);
@@ -32,6 +41,8 @@ final class QueryVariants {
             " AND a.reply_to <> 'lost'",
             " AND a.shelfmark LIKE 'p_" + random.nextInt(10) + "%'",
             " AND (a.year > " + year + " OR a.stamp = 'stored')",
+            " AND (a.year > " + year + " OR a.no_revision = 'none')",
+            " AND (a.year > " + year + " OR a.revision <> 'none')",
             " AND a.stamp IS NOT NULL");
     return "SELECT "
         + String.join(", ", columns.subList(0, 1 + random.nextInt(4)))

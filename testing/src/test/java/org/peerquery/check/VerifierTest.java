@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,8 +21,8 @@ import org.peerquery.model.Json;
 class VerifierTest {
   private static final String MAPPING = "p01_to_p00";
   private static final Letter LETTER = new Letter("p01", "p01-1", "sender 0", 2750, "lost");
-  private static final String OLD_ROW = "['p01-1', 1750, 'old', null]";
-  private static final String NEW_ROW = "['p01-1', 1750, 'new', null]";
+  private static final String OLD_ROW = "['p01-1', 1750, 'old', null, null]";
+  private static final String NEW_ROW = "['p01-1', 1750, 'new', null, null]";
   private static final String SELF = "{'peer': 'p00', 'paths': [[]]}";
   private static final String OTHER = "{'peer': 'p01', 'paths': [['p01_to_p00']]}";
 
@@ -52,14 +55,49 @@ class VerifierTest {
 
   @Test
   void catchesMistranslatedRow() throws IOException {
-    addCompleteAnswer(1050, 1, "['p01-1', 2750, 'old', null]");
+    addCompleteAnswer(1050, 1, "['p01-1', 2750, 'old', null, null]");
     assertViolation(1, "no committed data");
   }
 
   @Test
   void catchesRowOfAnotherVersion() throws IOException {
     addCompleteAnswer(2050, 2, OLD_ROW + "," + NEW_ROW);
-    assertViolation(1, "no committed data: [[p01-1, 1750, old, null]]");
+    assertViolation(1, "no committed data: [[p01-1, 1750, old, null, null]]");
+  }
+
+  /** Two generated mappings lead from p01 to p00, and only one of them writes its revision. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void catchesLostRowOfOnePath(int lostRowIndex) throws IOException {
+    operations.removeIf(operation -> !(operation.request() instanceof Request.Insert));
+    addGeneratedVersion();
+    List<String> rows =
+        new ArrayList<>(
+            List.of(
+                "['p01-1', 1750, 'stored', null, 'none']",
+                "['p01-1', 1750, 'stored', 'marked', null]"));
+    String covered = SELF + "," + OTHER + ", {'peer': 'p03', 'paths': [['p03_to_p00']]}";
+    addAnswer(1200, "complete", 1, String.join(",", rows), covered, "");
+    assertThat(listViolations()).isEmpty();
+    rows.remove(lostRowIndex);
+    addAnswer(1300, "complete", 1, rows.getFirst(), covered, "");
+    assertViolation(3, "missing rows of covered peers");
+  }
+
+  @Test
+  void selectsBothRevisionColumnsWithEachStamp() {
+    Random random = new Random(1);
+    assertThat(
+            Stream.concat(
+                CheckNetwork.QUERIES.stream(),
+                Stream.generate(() -> QueryVariants.drawQuery("p00", random)).limit(200)))
+        .map(sql -> sql.substring(0, sql.indexOf(" FROM ")).replaceAll(" AS \\w+", ""))
+        .filteredOn(columns -> columns.contains("stamp") || columns.contains("revision"))
+        .hasSizeGreaterThan(50)
+        .allSatisfy(
+            columns ->
+                assertThat(columns.replaceAll("(\\w\\.|)stamp, \\1revision, \\1no_revision", ""))
+                    .doesNotContain("stamp", "revision"));
   }
 
   @Test
@@ -70,7 +108,7 @@ class VerifierTest {
         new Request.Rollback(new Letter("p01", "p01-2", "sender 0", 2750, "lost")),
         200,
         "{}");
-    addCompleteAnswer(3000, 2, NEW_ROW + ", ['p01-2', 1750, 'new', null]");
+    addCompleteAnswer(3000, 2, NEW_ROW + ", ['p01-2', 1750, 'new', null, null]");
     assertViolation(1, "p01-2");
   }
 
@@ -377,13 +415,32 @@ class VerifierTest {
             .formatted(NEW_ROW, reason, peers));
   }
 
+  private void addGeneratedVersion() throws IOException {
+    Map<String, String> mappings = new HashMap<>();
+    for (String name : List.of(MAPPING, "p01_to_p03", "p03_to_p00")) {
+      Random random = new Random(1);
+      mappings.put(
+          name,
+          Stream.generate(
+                  () ->
+                      CheckNetwork.writeMapping(
+                          CheckNetwork.Link.parseName(name), "marked", random))
+              .filter(sql -> !sql.contains("ONLY") && !sql.contains("WHERE"))
+              .filter(sql -> sql.contains("'marked'") == name.equals("p03_to_p00"))
+              .findFirst()
+              .orElseThrow());
+    }
+    addGraph(1, mappings);
+  }
+
   /** A null {@code stamp} omits the mapping. */
   private void addVersion(long version, String stamp) throws IOException {
+    addGraph(version, stamp == null ? Map.of() : Map.of(MAPPING, writeMapping(stamp)));
+  }
+
+  private void addGraph(long version, Map<String, String> mappings) throws IOException {
     GraphSnapshot snapshot =
-        new GraphSnapshot(
-            version,
-            Map.of("p00", TABLES, "p01", TABLES, "p03", TABLES),
-            stamp == null ? Map.of() : Map.of(MAPPING, writeMapping(stamp)));
+        new GraphSnapshot(version, Map.of("p00", TABLES, "p01", TABLES, "p03", TABLES), mappings);
     operations.add(
         new Operation(
             "auditor",
