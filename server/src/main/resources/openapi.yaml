@@ -669,7 +669,7 @@ components:
                   required: [name, type, local, indexed, references, referenced_column, peer_scoped, default]
                   properties:
                     name: {type: string}
-                    type: {type: string, enum: [text, integer, decimal, date, boolean]}
+                    type: {type: string, enum: [text, integer, decimal, date, period, boolean]}
                     local: {type: boolean}
                     indexed: {type: boolean}
                     references: {type: [string, "null"], description: The table that a foreign key references.}

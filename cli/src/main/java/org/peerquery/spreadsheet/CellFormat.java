@@ -14,6 +14,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.DatePeriod;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.ValueType;
@@ -33,6 +34,9 @@ record CellFormat(
     Function<String, @Nullable Object> parser,
     Predicate<String> mayBeIdentifier) {
   static final CellFormat TEXT = new CellFormat(ValueType.TEXT, "", cell -> cell, _ -> false);
+
+  static final CellFormat PERIOD =
+      new CellFormat(ValueType.PERIOD, "", DatePeriod::normalizeSpelling, _ -> false);
 
   /** A double keeps this many digits, so a plain number of this length needs no further check. */
   private static final int MAX_PLAIN_NUMBER_LENGTH = 15;
@@ -56,7 +60,8 @@ record CellFormat(
           "MMMM d, yyyy");
 
   /**
-   * Lists the formats other than text. In a comma-separated file, a decimal comma needs its option.
+   * Lists the formats other than text and period. In a comma-separated file, a decimal comma needs
+   * its option.
    */
   static List<CellFormat> listFormats(ImportOptions options, char delimiter) {
     List<CellFormat> formats = new ArrayList<>();

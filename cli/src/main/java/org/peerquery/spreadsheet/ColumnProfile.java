@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.DatePeriod;
 import org.peerquery.model.ValueType;
 
 /**
@@ -35,6 +36,8 @@ final class ColumnProfile {
   private final Map<List<CellFormat>, Cell> disagreements = new HashMap<>();
   private final Map<CellFormat, Cell> possibleIdentifiers = new HashMap<>();
   private int maxLength;
+  private boolean hasOnlyPeriods = true;
+  private boolean hasDay;
   private @Nullable Cell firstRejected;
   private @Nullable Cell firstWithNoBreakSpace;
   private @Nullable Cell lastCell;
@@ -46,9 +49,11 @@ final class ColumnProfile {
     this.allFormats = allFormats;
     this.formats =
         new ArrayList<>(
-            allFormats.stream()
-                .filter(format -> declaredType == null || format.type() == declaredType)
-                .toList());
+            declaredType == ValueType.PERIOD
+                ? List.of(CellFormat.PERIOD)
+                : allFormats.stream()
+                    .filter(format -> declaredType == null || format.type() == declaredType)
+                    .toList());
   }
 
   void addCell(long line, String text) {
@@ -64,6 +69,11 @@ final class ColumnProfile {
       firstWithNoBreakSpace = cell;
     }
     maxLength = Math.max(maxLength, text.length());
+    if (hasOnlyPeriods) {
+      DatePeriod period = DatePeriod.parsePeriod(text);
+      hasOnlyPeriods = period != null;
+      hasDay |= period != null && period.first().equals(period.last());
+    }
     if (formats.isEmpty()) {
       return;
     }
@@ -99,6 +109,10 @@ final class ColumnProfile {
           firstRejected.line(),
           "`%s` in %s is not a valid %s. Correct it, or remove --type."
               .formatted(firstRejected.text(), name, declaredType.getWireName()));
+    }
+    // Without a whole date, 1985-12 or 1962/1963 may be a shelfmark.
+    if (formats.isEmpty() && declaredType == null && hasOnlyPeriods && hasDay) {
+      return CellFormat.PERIOD;
     }
     if (formats.isEmpty() || (declaredType == null && sample.isEmpty())) {
       return CellFormat.TEXT;

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.ValueType;
 
 /**
  * Writes the rows of one CSV file into a new SQLite table. Its identifiers hold only letters,
@@ -50,7 +51,9 @@ final class TableLoader {
   void createTable() throws SQLException {
     String definitions =
         IntStream.range(0, columnNames.size())
-            .mapToObj(column -> "\"" + columnNames.get(column) + "\" " + formats.get(column).type())
+            .mapToObj(
+                column ->
+                    "\"" + columnNames.get(column) + "\" " + formatType(formats.get(column).type()))
             .collect(Collectors.joining(", "));
     executeSql("CREATE TABLE \"%s\" (%s)".formatted(table, definitions));
   }
@@ -67,6 +70,11 @@ final class TableLoader {
     executeSql(
         "CREATE INDEX \"%1$s.%2$s\" ON \"%1$s\" (\"%2$s\")"
             .formatted(table, columnNames.get(column)));
+  }
+
+  /** Without text affinity, SQLite would store the period 0793 as a number. */
+  private static String formatType(ValueType type) {
+    return type == ValueType.PERIOD ? "PERIOD TEXT" : type.name();
   }
 
   private void executeSql(String sql) throws SQLException {

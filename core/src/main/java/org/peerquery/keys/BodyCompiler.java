@@ -70,7 +70,7 @@ final class BodyCompiler {
         comparison ->
             switch (comparison) {
               case Condition.Equal(ColumnRef left, ColumnRef right) -> compileJoin(left, right);
-              case Condition.Compare _, Condition.In _, Condition.Like _ ->
+              case Condition.Compare _, Condition.In _, Condition.Like _, Condition.Overlaps _ ->
                   Conditions.mapOperands(comparison, this::readComparedValue);
               default -> comparison;
             });

@@ -109,6 +109,7 @@ final class KeyVariants {
             node ->
                 node instanceof Expression.Call(ValueFunction function, var _)
                     && (function instanceof ValueFunction.CodeList
+                        || function instanceof ValueFunction.PeriodFunction
                         || function instanceof ValueFunction.OneWay));
   }
 

@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.DatePeriod;
 
 /**
  * A set of cells that never includes NULL.
@@ -65,6 +66,12 @@ public record Domain(boolean allowsKeys, List<Interval> intervals, List<TextPatt
       case 1 -> required.getFirst().words();
       default -> required.stream().flatMap(pattern -> pattern.words().stream()).toList();
     };
+  }
+
+  /** Returns a period that each member overlaps, or null if no pattern requires one. */
+  public @Nullable DatePeriod findRequiredPeriod() {
+    List<PeriodPattern> required = listRequiredPatterns(PeriodPattern.class);
+    return required.isEmpty() ? null : required.getFirst().period();
   }
 
   private <T extends TextPattern> List<T> listRequiredPatterns(Class<T> kind) {

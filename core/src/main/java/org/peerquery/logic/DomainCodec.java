@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.DatePeriod;
 import org.peerquery.model.Row;
 import org.peerquery.proto.SubqueryProto;
 import org.peerquery.wire.Messages;
@@ -46,6 +47,11 @@ public final class DomainCodec {
                 .setPattern(like.pattern())
                 .setIgnoreCase(like.ignoreCase())
                 .setNegated(like.negated());
+        case PeriodPattern overlap ->
+            encoded
+                .addPeriodPatternsBuilder()
+                .setPeriod(overlap.period().formatPeriod())
+                .setNegated(overlap.negated());
         case WordPattern match ->
             encoded
                 .addWordPatternsBuilder()
@@ -58,12 +64,17 @@ public final class DomainCodec {
 
   /** Returns the revision that a reader of {@code domain} needs. */
   static int findRequiredRevision(Domain domain) {
+    int revision = 0;
     for (int index = 0; index < domain.patterns().size(); index++) {
-      if (domain.patterns().get(index) instanceof WordPattern) {
-        return Messages.SEARCH_REVISION;
+      TextPattern pattern = domain.patterns().get(index);
+      if (pattern instanceof PeriodPattern) {
+        return Messages.PERIOD_REVISION;
+      }
+      if (pattern instanceof WordPattern) {
+        revision = Messages.SEARCH_REVISION;
       }
     }
-    return 0;
+    return revision;
   }
 
   static Domain decodeDomain(SubqueryProto.Domain domain) {
@@ -82,12 +93,21 @@ public final class DomainCodec {
           new WordPattern(
               convertAll(match.getWordsList(), DomainCodec::decodeWord), match.getNegated()));
     }
+    patterns.addAll(convertAll(domain.getPeriodPatternsList(), DomainCodec::decodePeriodPattern));
     return new Domain(
         false,
         domain.getPoints().isEmpty()
             ? convertAll(domain.getIntervalsList(), DomainCodec::decodeInterval)
             : decodePoints(PackedValues.unpackRow(domain.getPoints())),
         patterns);
+  }
+
+  private static PeriodPattern decodePeriodPattern(SubqueryProto.Domain.PeriodPattern pattern) {
+    DatePeriod period = DatePeriod.parsePeriod(pattern.getPeriod());
+    if (period == null) {
+      throw Messages.createError("the period of a pattern is invalid");
+    }
+    return new PeriodPattern(period, pattern.getNegated());
   }
 
   private static SubqueryProto.Domain.WordPattern.Word encodeWord(WordPattern.Word word) {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.DatePeriod;
 import org.peerquery.model.ValueFunction;
 import org.peerquery.model.ValueType;
 import org.peerquery.model.Values;
@@ -19,7 +20,7 @@ import org.peerquery.model.Values;
  */
 public final class DomainPushdown {
   private static final int YEAR_LENGTH = 4;
-  private static final int MAX_YEAR = 9999;
+
   private static final Term ONE = new Term.Constant(1L);
 
   /** A text that {@code PARSE_TEXT} calls read parts of. */
@@ -152,6 +153,18 @@ public final class DomainPushdown {
   private static @Nullable Domain findArgumentDomain(
       Term.Call call, int argumentIndex, Domain domain) {
     ValueFunction function = call.function();
+    if (function instanceof ValueFunction.PeriodFunction) {
+      return PeriodFunctions.findArgumentDomain(call, argumentIndex, domain);
+    }
+    if (function == ValueFunction.OneWay.PERIOD_YEAR) {
+      return PeriodFunctions.findPeriods(findDates(domain));
+    }
+    DatePeriod period = domain.findRequiredPeriod();
+    Domain overlapping =
+        period == null ? null : PeriodFunctions.findCastArguments(function, period);
+    if (overlapping != null) {
+      return overlapping;
+    }
     if (function instanceof ValueFunction.FormatText format) {
       return TemplateDomains.findPartDomain(format.segments(), argumentIndex, domain);
     }
@@ -224,7 +237,7 @@ public final class DomainPushdown {
 
   /** Returns the first or last day of {@code year}, or the nearest valid date. */
   private static LocalDate getYearBound(long year, boolean isFirstDay) {
-    int validYear = Math.clamp(year, 1, MAX_YEAR);
+    int validYear = Math.clamp(year, 1, DatePeriod.MAX_YEAR);
     return (year == validYear ? isFirstDay : year < validYear)
         ? LocalDate.of(validYear, 1, 1)
         : LocalDate.of(validYear, 12, 31);

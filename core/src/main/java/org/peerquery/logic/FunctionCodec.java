@@ -18,6 +18,7 @@ import org.peerquery.model.ValueFunction.FormatText;
 import org.peerquery.model.ValueFunction.NullIf;
 import org.peerquery.model.ValueFunction.OneWay;
 import org.peerquery.model.ValueFunction.ParseText;
+import org.peerquery.model.ValueFunction.PeriodFunction;
 import org.peerquery.proto.FunctionProto;
 import org.peerquery.wire.EnumCodec;
 import org.peerquery.wire.Messages;
@@ -28,6 +29,9 @@ final class FunctionCodec {
       new EnumCodec<>(ArithmeticOperator.class, FunctionProto.Arithmetic.Operator.class);
   private static final EnumCodec<OneWay, FunctionProto.OneWay> ONE_WAY_FUNCTIONS =
       new EnumCodec<>(OneWay.class, FunctionProto.OneWay.class);
+
+  private static final EnumCodec<PeriodFunction, FunctionProto.PeriodFunction> PERIOD_FUNCTIONS =
+      new EnumCodec<>(PeriodFunction.class, FunctionProto.PeriodFunction.class);
 
   private FunctionCodec() {}
 
@@ -60,6 +64,8 @@ final class FunctionCodec {
                   .setOperand(packValue(arithmetic.operand()))
                   .setOperandFirst(arithmetic.operandFirst())
                   .setResultType(VALUE_TYPES.encodeConstant(arithmetic.resultType())));
+      case PeriodFunction period ->
+          encoded.setPeriodFunction(PERIOD_FUNCTIONS.encodeConstant(period));
       case OneWay oneWay -> encoded.setOneWay(ONE_WAY_FUNCTIONS.encodeConstant(oneWay));
     }
     return encoded.build();
@@ -91,6 +97,7 @@ final class FunctionCodec {
             arithmetic.getOperandFirst(),
             VALUE_TYPES.decodeConstant(arithmetic.getResultType()));
       }
+      case PERIOD_FUNCTION -> PERIOD_FUNCTIONS.decodeConstant(encoded.getPeriodFunction());
       case ONE_WAY -> ONE_WAY_FUNCTIONS.decodeConstant(encoded.getOneWay());
       case KIND_NOT_SET -> throw Messages.createUnknownError("value function");
     };
@@ -119,10 +126,11 @@ final class FunctionCodec {
       case CodeList _, NullIf _, ParseText _, Cast _ -> argumentCount == 1;
       case Arithmetic arithmetic -> argumentCount == 1 && arithmetic.operand() instanceof Number;
       case FormatText format -> argumentCount == format.segments().size() - 1;
+      case PeriodFunction period -> argumentCount <= (period == PeriodFunction.PERIOD ? 2 : 1);
       case OneWay oneWay ->
           switch (oneWay) {
             case CONCAT -> true;
-            case LOWER, UPPER, TRIM, YEAR -> argumentCount == 1;
+            case LOWER, UPPER, TRIM, YEAR, PERIOD_YEAR -> argumentCount == 1;
             case SUBSTR -> argumentCount == 2 || argumentCount == 3;
             case SPLIT_PART, REPLACE -> argumentCount == 3;
           };

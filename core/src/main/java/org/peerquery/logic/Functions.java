@@ -14,6 +14,7 @@ import org.peerquery.model.ValueFunction.FormatText;
 import org.peerquery.model.ValueFunction.NullIf;
 import org.peerquery.model.ValueFunction.OneWay;
 import org.peerquery.model.ValueFunction.ParseText;
+import org.peerquery.model.ValueFunction.PeriodFunction;
 import org.peerquery.model.ValueType;
 import org.peerquery.model.Values;
 
@@ -37,6 +38,7 @@ public final class Functions {
               : Values.parseCanonical(cast.to(), Values.formatValue(first));
       case Arithmetic arithmetic ->
           first instanceof Number ? evaluateArithmetic(arithmetic, first) : null;
+      case PeriodFunction period -> PeriodFunctions.applyFunction(period, arguments);
       case OneWay oneWay -> OneWayFunctions.applyFunction(oneWay, arguments);
     };
   }
@@ -79,7 +81,7 @@ public final class Functions {
           parse.segments().size() == 2 ? new FormatText(parse.segments()) : null;
       case Cast cast -> new Cast(cast.to(), cast.from());
       case Arithmetic arithmetic -> invertArithmetic(arithmetic);
-      case CodeList _, NullIf _, OneWay _ -> null;
+      case CodeList _, NullIf _, PeriodFunction _, OneWay _ -> null;
     };
   }
 

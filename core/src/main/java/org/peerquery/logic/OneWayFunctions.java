@@ -23,6 +23,7 @@ final class OneWayFunctions {
       case UPPER -> text.toUpperCase(Locale.ROOT);
       case YEAR ->
           arguments.getFirst() instanceof LocalDate date ? Long.valueOf(date.getYear()) : null;
+      case PERIOD_YEAR -> PeriodFunctions.findYear(text);
       case TRIM -> trimSpaces(text);
       case SUBSTR -> extractSubstring(text, arguments);
       case SPLIT_PART ->

@@ -1,7 +1,7 @@
 package org.peerquery.logic;
 
 /** A test of a text, or its negation. */
-public sealed interface TextPattern permits LikePattern, WordPattern {
+public sealed interface TextPattern permits LikePattern, PeriodPattern, WordPattern {
   boolean matches(String text);
 
   boolean negated();

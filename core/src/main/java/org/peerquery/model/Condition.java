@@ -44,6 +44,9 @@ public sealed interface Condition {
   /** {@code MATCH}: the operand has each word of {@code pattern}. */
   record Match(Expression operand, String pattern) implements Condition {}
 
+  /** {@code OVERLAPS}: the operand, which is text, spells a period with a day of {@code period}. */
+  record Overlaps(Expression operand, DatePeriod period) implements Condition {}
+
   enum ComparisonOperator {
     EQUAL,
     NOT_EQUAL,

@@ -62,6 +62,8 @@ public final class Conditions {
       case Condition.In in -> new Condition.In(function.apply(in.operand()), in.values());
       case Condition.Match match ->
           new Condition.Match(function.apply(match.operand()), match.pattern());
+      case Condition.Overlaps overlaps ->
+          new Condition.Overlaps(function.apply(overlaps.operand()), overlaps.period());
       case Condition.Like like ->
           new Condition.Like(function.apply(like.operand()), like.pattern(), like.ignoreCase());
     };

@@ -39,7 +39,10 @@ public sealed interface ValueFunction {
     }
   }
 
-  /** A conversion between text and another type, or between the two numeric types. */
+  /**
+   * A conversion between text and another type, or between the two numeric types. A period counts
+   * as text.
+   */
   record Cast(ValueType from, ValueType to) implements ValueFunction {}
 
   /** Exact {@code x op operand}, or {@code operand op x} if {@code operandFirst}. */
@@ -55,6 +58,17 @@ public sealed interface ValueFunction {
   }
 
   /**
+   * Functions from any spelling of a {@link DatePeriod} to a canonical one. A chain of them equals
+   * at most two, so they can lie on a cycle although they lose information.
+   */
+  enum PeriodFunction implements ValueFunction {
+    /** From the first day of the first argument to the last day of the last, of one or two. */
+    PERIOD,
+    PERIOD_START,
+    PERIOD_END
+  }
+
+  /**
    * The irreversible functions. Their literal operands are ordinary arguments, and positions count
    * code points from 1.
    */
@@ -66,6 +80,11 @@ public sealed interface ValueFunction {
     SUBSTR,
     SPLIT_PART,
     REPLACE,
-    YEAR
+    YEAR,
+    PERIOD_YEAR;
+
+    public String getSqlName() {
+      return this == CONCAT ? "||" : this == PERIOD_YEAR ? YEAR.name() : name();
+    }
   }
 }

@@ -8,7 +8,8 @@ public enum ValueType {
   INTEGER,
   DECIMAL,
   DATE,
-  BOOLEAN;
+  BOOLEAN,
+  PERIOD;
 
   /** Returns the spelling in peer.yaml, the API and messages. */
   public String getWireName() {

@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
  * The canonical Java representation of values, in which {@code equals} is SQL equality.
  *
  * <p>Text is a {@link String}, a date a {@link LocalDate} in the years 1 to 9999, and a boolean a
- * {@link Boolean}. A number of either type is a {@link Long} if it is integral and fits, a {@link
- * Fraction} if its digits repeat, and otherwise a {@link BigDecimal} without trailing zeros.
+ * {@link Boolean}. A period is the {@link String} that {@link DatePeriod} spells. A number of
+ * either type is a {@link Long} if it is integral and fits, a {@link Fraction} if its digits
+ * repeat, and otherwise a {@link BigDecimal} without trailing zeros.
  */
 public final class Values {
   /** The most digits that a decimal can have on either side of its point. */
@@ -76,6 +77,7 @@ public final class Values {
         case INTEGER -> keepIfSpelled(Long.valueOf(text), text);
         case DECIMAL -> keepIfSpelled(normalizeNumber(new BigDecimal(text)), text);
         case DATE -> parseDate(text);
+        case PERIOD -> keepIfSpelled(DatePeriod.normalizeSpelling(text), text);
         case BOOLEAN -> keepIfSpelled(Boolean.valueOf(text), text);
       };
     } catch (NumberFormatException | ArithmeticException | DateTimeException e) {

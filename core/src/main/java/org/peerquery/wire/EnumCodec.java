@@ -3,6 +3,7 @@ package org.peerquery.wire;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Converts between an enum of the model and the Protocol Buffers enum with the same names. */
@@ -13,10 +14,18 @@ public final class EnumCodec<M extends Enum<M>, P extends Enum<P>> {
 
   /** Fails if {@code protoType} lacks a constant of {@code modelType}. */
   public EnumCodec(Class<M> modelType, Class<P> protoType) {
+    this(modelType, protoType, Set.of());
+  }
+
+  /** The {@code omittedConstants} are never encoded. */
+  public EnumCodec(Class<M> modelType, Class<P> protoType, Set<M> omittedConstants) {
     typeName = modelType.getSimpleName();
     encodedConstants = new EnumMap<>(modelType);
     decodedConstants = new EnumMap<>(protoType);
     for (M constant : modelType.getEnumConstants()) {
+      if (omittedConstants.contains(constant)) {
+        continue;
+      }
       P encoded = Enum.valueOf(protoType, constant.name());
       encodedConstants.put(constant, encoded);
       decodedConstants.put(encoded, constant);

@@ -4,6 +4,7 @@ import static org.peerquery.wire.Messages.convertAll;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.peerquery.model.Column;
 import org.peerquery.model.IndexUse;
 import org.peerquery.model.Layout;
@@ -15,7 +16,7 @@ import org.peerquery.proto.LayoutProto;
 /** Converts layouts to and from layout.proto. Decoding interns names, which repeat among peers. */
 public final class LayoutCodec {
   public static final EnumCodec<ValueType, LayoutProto.ValueType> VALUE_TYPES =
-      new EnumCodec<>(ValueType.class, LayoutProto.ValueType.class);
+      new EnumCodec<>(ValueType.class, LayoutProto.ValueType.class, Set.of(ValueType.PERIOD));
 
   private LayoutCodec() {}
 
@@ -60,10 +61,12 @@ public final class LayoutCodec {
   }
 
   private static LayoutProto.Column encodeColumn(Column column) {
+    boolean isPeriod = column.type() == ValueType.PERIOD;
     LayoutProto.Column.Builder encoded =
         LayoutProto.Column.newBuilder()
             .setName(column.name())
-            .setType(VALUE_TYPES.encodeConstant(column.type()))
+            .setType(VALUE_TYPES.encodeConstant(isPeriod ? ValueType.TEXT : column.type()))
+            .setIsPeriod(isPeriod)
             .setLocal(column.local())
             .setUnique(column.unique())
             .setIndexed(column.indexed())
@@ -90,7 +93,7 @@ public final class LayoutCodec {
   private static Column decodeColumn(LayoutProto.Column column) {
     return new Column(
         column.getName().intern(),
-        VALUE_TYPES.decodeConstant(column.getType()),
+        column.getIsPeriod() ? ValueType.PERIOD : VALUE_TYPES.decodeConstant(column.getType()),
         column.getLocal(),
         column.getUnique(),
         decodeIndexUse(column),

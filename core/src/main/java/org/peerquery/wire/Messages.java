@@ -25,8 +25,11 @@ public final class Messages {
   /** The revision that added word patterns. */
   public static final int SEARCH_REVISION = 1;
 
+  /** The revision that added period patterns. */
+  public static final int PERIOD_REVISION = 2;
+
   /** The newest revision of subqueries and selections that this release understands. */
-  private static final int REVISION = SEARCH_REVISION;
+  private static final int REVISION = PERIOD_REVISION;
 
   /** Bounds the stack. */
   private static final int MAX_NESTING_DEPTH = 160;

@@ -36,6 +36,15 @@ final class LayoutCodecTest {
   }
 
   @Test
+  void periodIsTextToAnEarlierRelease() {
+    Column period = new Column("written", ValueType.PERIOD, false, false, false, null);
+    Layout layout = new Layout(List.of(new Table("letter", List.of(period))));
+    assertThat(copyLayout(layout)).isEqualTo(layout);
+    assertThat(LayoutCodec.encodeLayout(layout).getTables(0).getColumns(0).getType())
+        .isEqualTo(LayoutProto.ValueType.TEXT);
+  }
+
+  @Test
   void refusesKeysAndCodeRowsThatDoNotFitTheColumns() {
     List<Row> narrowRows = List.of(new Row(new Object[] {1L}));
     for (Table table :

@@ -5,12 +5,15 @@ import static org.peerquery.sql.SqlErrors.createUncertain;
 import static org.peerquery.sql.SqlErrors.createUnsupported;
 import static org.peerquery.sql.SqlErrors.quoteExcerpt;
 
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.peerquery.logic.WordPattern;
 import org.peerquery.model.Condition;
 import org.peerquery.model.Condition.ComparisonOperator;
+import org.peerquery.model.DatePeriod;
 import org.peerquery.model.ValueType;
 import org.peerquery.model.Values;
 
@@ -48,6 +51,7 @@ final class ConditionBinder {
                   bindComparison(arguments.getFirst(), ">=", arguments.get(1)),
                   bindComparison(arguments.getFirst(), "<=", arguments.getLast())));
       case "MATCH" -> bindMatch(call);
+      case "OVERLAPS" -> bindOverlaps(call);
       case "IN" -> bindIn(arguments);
       case "LIKE", "ILIKE" -> bindLike(call);
       default -> bindBooleanValue(call);
@@ -111,6 +115,15 @@ final class ConditionBinder {
       Operand operand, ComparisonOperator operator, Operand constant) {
     if (operand.isNull() || constant.isNull()) {
       return createUnknown();
+    }
+    if (operator != ComparisonOperator.EQUAL
+        && operator != ComparisonOperator.NOT_EQUAL
+        && (operand.type() == ValueType.PERIOD || constant.type() == ValueType.PERIOD)) {
+      throw createUnsupported(
+          operand.line(),
+          "a period cannot be compared with <, > or BETWEEN; write OVERLAPS("
+              + operand.name()
+              + ", '1793/1795') for the rows that can lie in a period, or compare PERIOD_START or PERIOD_END with a date");
     }
     if (!operand.isConstant()) {
       return new Condition.Compare(
@@ -218,6 +231,41 @@ final class ConditionBinder {
     }
     return new Condition.Match(
         operand.convertTo(ValueType.TEXT, "the first argument of MATCH"), pattern);
+  }
+
+  private Condition bindOverlaps(Syntax.Call call) {
+    expressions.requireQuery(
+        "OVERLAPS", call.line(), "compare PERIOD_START or PERIOD_END with a date");
+    call.requireArgumentCount(2, "(column, '1793')");
+    Operand operand = expressions.bindValue(call.arguments().getFirst());
+    Object spelling =
+        expressions
+            .bindValue(call.arguments().getLast())
+            .convertConstant(ValueType.PERIOD, "the second argument of OVERLAPS");
+    if (spelling == null || operand.isNull()) {
+      return createUnknown();
+    }
+    if (operand.isConstant()) {
+      throw createUnsupported(
+          call.line(),
+          "OVERLAPS needs a column as its first argument; write OVERLAPS(column, '1793')");
+    }
+    DatePeriod period = Objects.requireNonNull(DatePeriod.parsePeriod((String) spelling));
+    if (operand.type() != ValueType.DATE && operand.type() != ValueType.INTEGER) {
+      return new Condition.Overlaps(operand.spellPeriod("the first argument of OVERLAPS"), period);
+    }
+    List<Condition> bounds = new ArrayList<>();
+    Object low = period.findLowBound(operand.type());
+    if (low != null) {
+      bounds.add(
+          new Condition.Compare(operand.expression(), ComparisonOperator.GREATER_OR_EQUAL, low));
+    }
+    Object high = period.findHighBound(operand.type());
+    if (high != null) {
+      bounds.add(
+          new Condition.Compare(operand.expression(), ComparisonOperator.LESS_OR_EQUAL, high));
+    }
+    return new Condition.And(bounds);
   }
 
   private Condition bindLike(Syntax.Call call) {

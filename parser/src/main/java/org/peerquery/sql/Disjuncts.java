@@ -40,7 +40,8 @@ final class Disjuncts {
           Condition.Compare _,
           Condition.In _,
           Condition.Like _,
-          Condition.Match _ ->
+          Condition.Match _,
+          Condition.Overlaps _ ->
           1;
     };
   }
@@ -69,7 +70,12 @@ final class Disjuncts {
       case Condition.Not not -> findBoundedExpression(not.operand());
       case Condition.And and -> findCommonExpression(and.operands());
       case Condition.Or or -> findCommonExpression(or.operands());
-      case Condition.Equal _, Condition.NotNull _, Condition.Like _, Condition.Match _ -> null;
+      case Condition.Equal _,
+          Condition.NotNull _,
+          Condition.Like _,
+          Condition.Match _,
+          Condition.Overlaps _ ->
+          null;
     };
   }
 

@@ -96,6 +96,8 @@ final class ExpressionBinder {
         requireQuery(call.name(), call.line(), "a rule passes each row's record on by itself");
         yield RecordFunctionBinder.bindCall(call, scope);
       }
+      case "PERIOD" -> new PeriodBinder(this).bindPair(call);
+      case "PERIOD_START", "PERIOD_END" -> new PeriodBinder(this).bindDay(call);
       case "YEAR" -> bindYear(call);
       case "COUNT", AggregationBinder.COUNT_DISTINCT, "MIN", "MAX" -> {
         requireQuery(call.name(), call.line(), "use a view in peer.yaml");
@@ -106,6 +108,10 @@ final class ExpressionBinder {
       case "MATCH" ->
           throw createUnsupported(
               call.line(), "MATCH is a condition, not a value; write WHERE MATCH(column, 'words')");
+      case "OVERLAPS" ->
+          throw createUnsupported(
+              call.line(),
+              "OVERLAPS is a condition, not a value; write WHERE OVERLAPS(column, '1793')");
       case "MAKE_KEY" ->
           throw createUnsupported(
               call.line(),
@@ -114,7 +120,7 @@ final class ExpressionBinder {
           throw createUnsupported(
               call.line(),
               quoteExcerpt(call.name())
-                  + " is not a value function; use CASE, NULLIF, FORMAT_TEXT, PARSE_TEXT, CAST, ||, + - * /, LOWER, UPPER, TRIM, SUBSTR, SPLIT_PART, REPLACE or YEAR, or a view in peer.yaml");
+                  + " is not a value function; use CASE, NULLIF, FORMAT_TEXT, PARSE_TEXT, CAST, ||, + - * /, LOWER, UPPER, TRIM, SUBSTR, SPLIT_PART, REPLACE, YEAR, PERIOD, PERIOD_START or PERIOD_END, or a view in peer.yaml");
     };
   }
 
@@ -126,13 +132,16 @@ final class ExpressionBinder {
   }
 
   private Operand bindYear(Syntax.Call call) {
+    call.requireArgumentCount(1, "(date or period)");
+    Operand operand = bindValue(call.arguments().getFirst());
+    if (operand.type() == ValueType.PERIOD) {
+      return createCall(call, OneWay.PERIOD_YEAR, List.of(operand.expression()), ValueType.INTEGER);
+    }
     requireQuery(
         "YEAR",
         call.line(),
         "write CAST(PARSE_TEXT('{}-{}-{}', CAST(date AS TEXT), 1) AS INTEGER)");
-    call.requireArgumentCount(1, "(date)");
-    Expression date =
-        bindValue(call.arguments().getFirst()).convertTo(ValueType.DATE, "the argument of YEAR");
+    Expression date = operand.convertTo(ValueType.DATE, "the argument of YEAR");
     return createCall(call, OneWay.YEAR, List.of(date), ValueType.INTEGER);
   }
 

@@ -188,13 +188,14 @@ final class ExpressionReader {
           case "INTEGER", "INT", "BIGINT" -> ValueType.INTEGER;
           case "DECIMAL", "NUMERIC" -> ValueType.DECIMAL;
           case "DATE" -> ValueType.DATE;
+          case "PERIOD" -> ValueType.PERIOD;
           case "BOOLEAN" -> ValueType.BOOLEAN;
           default ->
               throw createUnsupported(
                   line,
                   "the type "
                       + quoteExcerpt(typeName)
-                      + " is not supported; cast to TEXT, INTEGER, DECIMAL, DATE or BOOLEAN, without a length or precision");
+                      + " is not supported; cast to TEXT, INTEGER, DECIMAL, DATE, PERIOD or BOOLEAN, without a length or precision");
         };
     if (cast.getFormat() != null
         || (cast.keyword != null

@@ -66,6 +66,10 @@ record Operand(
         call.line());
   }
 
+  Operand withName(String newName) {
+    return new Operand(expression, type, local, origin, newName, line);
+  }
+
   boolean isConstant() {
     return expression instanceof Expression.Literal;
   }
@@ -105,6 +109,7 @@ record Operand(
             case INTEGER -> "1793 (64 bits)";
             case DECIMAL -> "12.5";
             case DATE -> "'1793-07-23'";
+            case PERIOD -> "'1793', '1793-06', '1793-06-05', '1792/1793-06' or '1793/..'";
             case BOOLEAN -> "TRUE or FALSE";
           };
       throw createError(
@@ -147,8 +152,41 @@ record Operand(
     throw createTypeMismatch(targetType, targetName);
   }
 
+  /** Returns this operand as text that {@code targetName} reads as a period. */
+  Expression spellPeriod(String targetName) {
+    if (isConstant()) {
+      return convertTo(ValueType.PERIOD, targetName);
+    }
+    return switch (type) {
+      case TEXT, PERIOD -> expression;
+      case DATE, INTEGER -> castTo(ValueType.TEXT).expression;
+      case DECIMAL, BOOLEAN ->
+          throw createInvalid(
+              line,
+              name
+                  + " has type "
+                  + type.getWireName()
+                  + ", but "
+                  + targetName
+                  + " needs a period, a text, a date or an integer year");
+    };
+  }
+
   /** Returns {@code CAST(this AS targetType)}. */
   Operand castTo(ValueType targetType) {
+    if (type == ValueType.PERIOD
+        && targetType != ValueType.DECIMAL
+        && targetType != ValueType.BOOLEAN) {
+      return new Operand(expression, ValueType.TEXT, local, origin, name, line).castTo(targetType);
+    }
+    if (targetType == ValueType.PERIOD) {
+      return createCall(
+          "CAST(...)",
+          ValueFunction.PeriodFunction.PERIOD,
+          List.of(spellPeriod("CAST to PERIOD")),
+          targetType,
+          line);
+    }
     // A value function turns a key into NULL, and does so even when the type stays the same.
     if (type == targetType && type == ValueType.DECIMAL) {
       return createCall(

@@ -5,6 +5,7 @@ import java.time.LocalDate;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.DatePeriod;
 import org.peerquery.model.Fraction;
 import org.peerquery.model.ValueType;
 import org.peerquery.model.Values;
@@ -35,6 +36,7 @@ final class ValueConverter {
       case INTEGER ->
           convertValue(value, ValueType.DECIMAL) instanceof Long integer ? integer : null;
       case DATE -> Values.parseCanonical(type, Values.formatValue(value));
+      case PERIOD -> DatePeriod.normalizeSpelling(Values.formatValue(value));
       case BOOLEAN ->
           switch (Values.formatValue(value).toLowerCase(Locale.ROOT)) {
             case "true", "1" -> true;

@@ -19,6 +19,7 @@ import org.peerquery.logic.Goal;
 import org.peerquery.logic.Interval;
 import org.peerquery.logic.LikePattern;
 import org.peerquery.logic.Output;
+import org.peerquery.logic.PeriodPattern;
 import org.peerquery.logic.Term;
 import org.peerquery.logic.TextPattern;
 import org.peerquery.logic.WordPattern;
@@ -32,6 +33,7 @@ import org.peerquery.model.ValueFunction.FormatText;
 import org.peerquery.model.ValueFunction.NullIf;
 import org.peerquery.model.ValueFunction.OneWay;
 import org.peerquery.model.ValueFunction.ParseText;
+import org.peerquery.model.ValueFunction.PeriodFunction;
 import org.peerquery.model.Values;
 import org.peerquery.rewrite.term.Lists;
 
@@ -171,6 +173,13 @@ public final class PlanPrinter {
                     + negation
                     + (like.ignoreCase() ? "ILIKE " : "LIKE ")
                     + formatLiteral(like.pattern());
+            case PeriodPattern overlap ->
+                negation
+                    + "OVERLAPS("
+                    + operand
+                    + ", "
+                    + formatLiteral(overlap.period().formatPeriod())
+                    + ")";
             case WordPattern match ->
                 negation + "MATCH(" + operand + ", " + formatLiteral(match.formatWords()) + ")";
           });
@@ -242,10 +251,14 @@ public final class PlanPrinter {
             + (arithmetic.operandFirst() ? operand + operator + all : all + operator + operand)
             + ")";
       }
+      case PeriodFunction period ->
+          period == PeriodFunction.PERIOD && arguments.size() == 1
+              ? "CAST(" + all + " AS PERIOD)"
+              : period + "(" + all + ")";
       case OneWay oneWay ->
           oneWay == OneWay.CONCAT
               ? "(" + String.join(" || ", arguments) + ")"
-              : oneWay + "(" + all + ")";
+              : oneWay.getSqlName() + "(" + all + ")";
     };
   }
 

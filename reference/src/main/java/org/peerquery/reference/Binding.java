@@ -109,6 +109,13 @@ public final class Binding {
       case Condition.Match match ->
           testValue(
               match.operand(), value -> WordMatcher.matchWords((String) value, match.pattern()));
+      case Condition.Overlaps overlaps -> {
+        Boolean holds =
+            evaluateExpression(overlaps.operand()) instanceof String text
+                ? Periods.testOverlap(text, overlaps.period())
+                : null;
+        yield holds == null ? Truth.UNKNOWN : toTruth(holds);
+      }
       case Condition.Like like ->
           testValue(
               like.operand(),

@@ -55,6 +55,7 @@ final class Scalars {
               ? null
               : Values.parseCanonical(cast.to(), Values.formatValue(first));
       case Arithmetic arithmetic -> calculateNumber(arithmetic, first);
+      case ValueFunction.PeriodFunction period -> Periods.applyFunction(period, arguments);
       case OneWay oneWay -> transformText(oneWay, Values.formatValue(first), arguments);
     };
   }
@@ -133,6 +134,7 @@ final class Scalars {
     return switch (function) {
       case CONCAT -> arguments.stream().map(String.class::cast).collect(Collectors.joining());
       case YEAR -> Long.valueOf(splitText(text, "-").getFirst());
+      case PERIOD_YEAR -> Periods.findYear(text);
       case LOWER -> text.toLowerCase(Locale.ROOT);
       case UPPER -> text.toUpperCase(Locale.ROOT);
       case TRIM -> text.replaceAll("\\A +| +\\z", "");

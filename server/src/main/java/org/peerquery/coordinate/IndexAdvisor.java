@@ -133,6 +133,7 @@ final class IndexAdvisor {
       return IndexUse.EQUALITY;
     }
     if (domain.patterns().stream().anyMatch(TextPattern::hasPrefix)
+        || domain.findRequiredPeriod() != null
         || domain.intervals().stream()
             .allMatch(interval -> Prefixes.findPrefix(interval) != null)) {
       return IndexUse.PREFIX;

@@ -37,6 +37,11 @@ enum Selectivity {
         domain.intervals().stream()
             .allMatch(interval -> interval.low() != null && interval.high() != null);
     boolean hasPrefix = domain.patterns().stream().anyMatch(TextPattern::hasPrefix);
-    return bounded || hasPrefix || !domain.listRequiredWords().isEmpty() ? RANGE : SCAN;
+    return bounded
+            || hasPrefix
+            || !domain.listRequiredWords().isEmpty()
+            || domain.findRequiredPeriod() != null
+        ? RANGE
+        : SCAN;
   }
 }

@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Interval;
@@ -105,6 +106,12 @@ final class ProbeChecker {
    * range.
    */
   static List<String> findMisses(Catalog catalog, Random random) {
+    return findMisses(catalog, scanned -> createDomains(scanned, random));
+  }
+
+  /** {@code domainFactory} gets the values of a table's first column. */
+  static List<String> findMisses(
+      Catalog catalog, Function<List<Object>, List<Domain>> domainFactory) {
     return Catalog.readDatabase(
         catalog.getConfig(),
         (session, digest) -> {
@@ -112,7 +119,7 @@ final class ProbeChecker {
           for (PublishedTable table : catalog.resolveSchema(session, digest).tables()) {
             List<Object> scanned = readValues(session, table, Probe.SCAN);
             assertThat(scanned).as(table.fromSql()).isNotEmpty();
-            List<Domain> domains = createDomains(scanned, random);
+            List<Domain> domains = domainFactory.apply(scanned);
             List<Session.RowReader> readers = new ArrayList<>();
             for (Domain domain : domains) {
               readers.add(() -> missesRow(session, table, domain, scanned));

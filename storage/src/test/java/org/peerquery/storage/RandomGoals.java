@@ -362,7 +362,7 @@ public final class RandomGoals {
           case TEXT, BOOLEAN -> TEXTS;
           case INTEGER -> INTEGERS;
           case DECIMAL -> DECIMALS;
-          case DATE -> DATES;
+          case DATE, PERIOD -> DATES;
         };
     return new Constraint.Member(
         new Term.Variable(variable),

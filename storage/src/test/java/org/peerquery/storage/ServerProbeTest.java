@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -16,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerquery.model.DatePeriod;
 import org.peerquery.storage.DatabaseServer.Engine;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.connector.Jdbc;
@@ -59,6 +61,41 @@ class ServerProbeTest extends ServerEngineFixture {
   /** Returns {@code format} filled with the hex digits of each byte that is not ASCII. */
   private static List<String> formatHighBytes(String format) {
     return IntStream.range(0x80, 0x100).mapToObj(format::formatted).toList();
+  }
+
+  @Test
+  void ofPeriodsInEachStoredType() throws Exception {
+    List<String> dates = new ArrayList<>(PeriodSamples.DATES);
+    server.createDatabase("periods", "SELECT 1");
+    try (Connection connection = server.openConnection("periods")) {
+      if (!isPostgres()) {
+        Jdbc.executeSql(connection, "SET sql_mode = ''");
+        dates.addAll(PeriodSamples.ZERO_DATES);
+      }
+      List<String> texts = PeriodSamples.quoteTexts(PeriodSamples.listTexts());
+      createTable(connection, "a", "VARCHAR(40)", texts);
+      createTable(connection, "b", "DATE", PeriodSamples.quoteTexts(dates));
+      createTable(
+          connection,
+          "c",
+          isPostgres() ? "TIMESTAMP" : "DATETIME",
+          PeriodSamples.quoteTexts(dates));
+      createTable(connection, "d", "INTEGER", PeriodSamples.YEARS);
+      createTable(connection, "e", "VARCHAR(40)", texts);
+    }
+    Catalog catalog =
+        SqliteFixture.openCatalog(
+            directory,
+            server.formatSettings("periods")
+                + "tables: all\ntypes: {a.v: period, b.v: period, c.v: period, d.v: period}");
+    assertThat(ProbeChecker.findMisses(catalog, _ -> PeriodSamples.listDomains())).isEmpty();
+    for (int tableIndex : List.of(1, 2)) {
+      assertThat(SqliteFixture.scanRows(catalog, tableIndex))
+          .containsAll(
+              dates.stream()
+                  .map(date -> "[" + DatePeriod.normalizeSpelling(date) + ", null]")
+                  .toList());
+    }
   }
 
   @Test

@@ -112,7 +112,7 @@ final class TableWriter {
       return null;
     }
     return switch (column.type()) {
-      case TEXT ->
+      case TEXT, PERIOD ->
           "Ink on paper, "
               + (1 + rowCount % 9)
               + " leaves, folded, with remains of a seal. Acquired with lot "

@@ -23,7 +23,29 @@ enum Attribute {
   SENT_TEXT("TEXT", "'1793-07-23'", "'1800-01-01'", "'1830-00-00'"),
   PRICE("DECIMAL(10, 3)", "1.5", "2", "0.125"),
   CENTS("INTEGER", "150", "200", "12"),
-  SEALED("BOOLEAN", "TRUE", "FALSE");
+  SEALED("BOOLEAN", "TRUE", "FALSE"),
+  WRITTEN(
+      "PERIOD TEXT",
+      "'1793'",
+      "'1793-06-00'",
+      "'1793-06-05'",
+      "'1792/1793-06'",
+      "'/1793-06-05'",
+      "'1794/..'"),
+  WRITTEN_TEXT("TEXT", "'1793'", "'1793-06'", "'1793-06-05'", "'1792-12-31/1794'", "'1794/1793'"),
+  WRITTEN_DAY("DATE", "'1793-01-01'", "'1793-06-05'", "'1794-12-31'"),
+  WRITTEN_YEAR("INTEGER", "1792", "1793", "793"),
+  NOT_BEFORE("DATE", "'1792-01-01'", "'1793-06-01'", "'1793-06-05'"),
+  NOT_AFTER("DATE", "'1793-06-05'", "'1793-06-30'", "'1793-12-31'");
+
+  /** The ways to store an uncertain date. */
+  static final List<List<Attribute>> PERIOD_FAMILY =
+      List.of(
+          List.of(WRITTEN),
+          List.of(WRITTEN_TEXT),
+          List.of(WRITTEN_DAY),
+          List.of(WRITTEN_YEAR),
+          List.of(NOT_BEFORE, NOT_AFTER));
 
   /** For each fact, the alternative sets of columns in which a table can store it. */
   static final List<List<List<Attribute>>> FAMILIES =
@@ -90,6 +112,23 @@ enum Attribute {
           new Conversion(YEAR_OFFSET, "0 - %s", YEAR_OFFSET),
           new Conversion(CENTS, "CAST(%s AS INTEGER) * 100", CODE),
           new Conversion(PRICE, "3 / %s", PRICE),
+          new Conversion(WRITTEN, "CAST(%s AS PERIOD)", WRITTEN_TEXT),
+          new Conversion(WRITTEN, "CAST(%s AS PERIOD)", WRITTEN_DAY),
+          new Conversion(WRITTEN, "CAST(%s AS PERIOD)", WRITTEN_YEAR),
+          new Conversion(WRITTEN, "PERIOD(%s, %s)", NOT_BEFORE, NOT_AFTER),
+          new Conversion(WRITTEN, "PERIOD(%s, '..')", NOT_BEFORE),
+          new Conversion(WRITTEN, "PERIOD('1793-02', %s)", WRITTEN),
+          new Conversion(WRITTEN, "PERIOD(PERIOD_END(%s), %s)", WRITTEN, WRITTEN),
+          new Conversion(WRITTEN_TEXT, "CAST(%s AS TEXT)", WRITTEN),
+          new Conversion(WRITTEN_TEXT, "CAST(PERIOD(%s, %s) AS TEXT)", NOT_BEFORE, NOT_AFTER),
+          new Conversion(WRITTEN_DAY, "CAST(%s AS DATE)", WRITTEN),
+          new Conversion(WRITTEN_DAY, "PERIOD_END(%s)", WRITTEN_YEAR),
+          new Conversion(WRITTEN_YEAR, "CAST(%s AS INTEGER)", WRITTEN),
+          new Conversion(WRITTEN_YEAR, "YEAR(%s)", WRITTEN),
+          new Conversion(NOT_BEFORE, "PERIOD_START(%s)", WRITTEN),
+          new Conversion(NOT_BEFORE, "PERIOD_START(%s)", WRITTEN_TEXT),
+          new Conversion(NOT_AFTER, "PERIOD_END(%s)", WRITTEN),
+          new Conversion(NOT_AFTER, "PERIOD_END(%s)", WRITTEN_TEXT),
           new Conversion(SENT, "CAST(%s AS DATE)", SENT_TEXT),
           new Conversion(SENT_TEXT, "CAST(%s AS TEXT)", SENT),
           new Conversion(YEAR, "CAST(PARSE_TEXT('{}-{}-{}', %s, 1) AS INTEGER)", SENT_TEXT),
@@ -108,6 +147,11 @@ enum Attribute {
 
   String getColumnName() {
     return name().toLowerCase(Locale.ROOT);
+  }
+
+  /** Returns whether a condition can compare the values with {@code <}. */
+  boolean isOrdered() {
+    return this != WRITTEN;
   }
 
   boolean isText() {

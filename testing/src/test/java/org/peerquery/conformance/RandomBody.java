@@ -251,6 +251,9 @@ final class RandomBody {
               "'a%'",
               "'%e%'", "'_'", "'%1'", "'gnd:%'", "'A%n%'", "'%'", "'a!_%' ESCAPE '!'", literal);
     }
+    if (!attribute.isOrdered()) {
+      return operand + choices.drawOne(" IN (", " NOT IN (") + literal + ", " + otherLiteral + ")";
+    }
     return operand
         + switch (choices.drawBetween(0, 9)) {
           case 0 -> choices.drawOne(" IN (", " NOT IN (") + literal + ", " + otherLiteral + ")";

@@ -28,15 +28,19 @@ final class RandomNetwork {
 
   /** Returns the case for {@code seed}, without expected rows. */
   static CaseFile generateCase(long seed) {
+    return generateCase(seed, Attribute.FAMILIES);
+  }
+
+  /** Draws the columns from {@code families}. */
+  static CaseFile generateCase(long seed, List<List<List<Attribute>>> families) {
     RandomNetwork network = new RandomNetwork(seed);
-    SortedMap<String, CaseFile.Peer> peers = network.generatePeers();
+    SortedMap<String, CaseFile.Peer> peers = network.generatePeers(families);
     network.generateMappings();
     return new CaseFile("seed_" + seed, null, peers, network.mappings, network.generateQueries());
   }
 
-  private SortedMap<String, CaseFile.Peer> generatePeers() {
-    List<List<List<Attribute>>> families =
-        choices.drawSome(Attribute.FAMILIES, choices.drawBetween(2, 4));
+  private SortedMap<String, CaseFile.Peer> generatePeers(List<List<List<Attribute>>> allFamilies) {
+    List<List<List<Attribute>>> families = choices.drawSome(allFamilies, choices.drawBetween(2, 4));
     SortedMap<String, CaseFile.Peer> peers = new TreeMap<>();
     int peerCount = choices.drawBetween(2, 5);
     for (int index = 0; index < peerCount; index++) {

@@ -35,13 +35,26 @@ final class RandomNetworkTest {
 
   @Test
   void answersAgreeWithTheReferenceOnRandomNetworks() throws IOException {
+    checkNetworks(Attribute.FAMILIES, Integer.getInteger("networkCount", 2_000), 0.05);
+  }
+
+  @Test
+  void answersAgreeWithTheReferenceOnNetworksOfPeriods() throws IOException {
+    checkNetworks(
+        List.of(Attribute.FAMILIES.getFirst(), Attribute.PERIOD_FAMILY),
+        Integer.getInteger("networkCount", 500),
+        0.03);
+  }
+
+  private void checkNetworks(
+      List<List<List<Attribute>>> families, int networkCount, double minCrossPeerShare)
+      throws IOException {
     long firstSeed = Long.getLong("seed", 0);
-    int networkCount = Integer.getInteger("networkCount", 2_000);
     CaseRunner runner = createRunner();
     List<Failure> failures =
         LongStream.range(firstSeed, firstSeed + networkCount)
             .parallel()
-            .mapToObj(seed -> runSeed(runner, seed))
+            .mapToObj(seed -> runCase(runner, RandomNetwork.generateCase(seed, families)))
             .filter(Objects::nonNull)
             .toList();
     System.out.println(
@@ -75,7 +88,7 @@ final class RandomNetworkTest {
           .isGreaterThan(0.35);
       assertThat(runner.getCount(Counter.CROSS_PEER_ROWS) / queryCount)
           .as("share of answers with rows from several peers")
-          .isGreaterThan(0.05);
+          .isGreaterThan(minCrossPeerShare);
     }
   }
 
@@ -90,8 +103,7 @@ final class RandomNetworkTest {
     return new CaseRunner(scratchDirectory, () -> new Planner()::planQuery);
   }
 
-  private static @Nullable Failure runSeed(CaseRunner runner, long seed) {
-    CaseFile caseFile = RandomNetwork.generateCase(seed);
+  private static @Nullable Failure runCase(CaseRunner runner, CaseFile caseFile) {
     try {
       CaseRunner.Violation violation = runner.runCase(caseFile);
       return violation == null ? null : new Failure(caseFile, violation);

@@ -95,7 +95,10 @@ record RandomQuery(String sql, List<Object> params) {
     }
     for (SharedColumn column :
         choices.drawSome(body.listSharedColumns(), choices.drawChance(25) ? 1 : 0)) {
-      filters.add(column.sql() + choices.drawOne(" = ?", " = ?", " >= ?", " <> ?"));
+      filters.add(
+          column.sql()
+              + choices.drawOne(
+                  " = ?", " = ?", column.attribute().isOrdered() ? " >= ?" : " = ?", " <> ?"));
       params.add(toParameter(choices.drawOne(column.attribute().literals)));
     }
     return IntStream.range(0, outputs.size())

@@ -5,7 +5,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.conformance.RandomBody.SharedColumn;
 
-/** Generates a query with the forms that rules lack: {@code MATCH}, {@code YEAR} and aggregates. */
+/**
+ * Generates a query with the forms that rules lack: {@code MATCH}, {@code OVERLAPS}, {@code YEAR}
+ * and aggregates.
+ */
 final class RandomSearch {
   private static final List<String> PATTERNS =
       List.of(
@@ -80,6 +83,15 @@ final class RandomSearch {
   }
 
   private String generateFilter(SharedColumn column) {
+    if (Attribute.PERIOD_FAMILY.stream().anyMatch(columns -> columns.contains(column.attribute()))
+        && choices.drawChance(75)) {
+      return "%sOVERLAPS(%s, %s)"
+          .formatted(
+              choices.drawChance(15) ? "NOT " : "",
+              column.sql(),
+              choices.drawOne(
+                  "'1792'", "'1793-06-06'", "'1800'", choices.drawOne(Attribute.WRITTEN.literals)));
+    }
     String year = formatYear(column);
     if (year != null && choices.drawChance(70)) {
       return year
@@ -100,7 +112,7 @@ final class RandomSearch {
 
   private static @Nullable String formatYear(SharedColumn column) {
     return switch (column.attribute()) {
-      case SENT -> "YEAR(" + column.sql() + ")";
+      case SENT, WRITTEN -> "YEAR(" + column.sql() + ")";
       case SENT_TEXT -> "YEAR(CAST(" + column.sql() + " AS DATE))";
       default -> null;
     };

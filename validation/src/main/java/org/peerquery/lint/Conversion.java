@@ -21,6 +21,7 @@ record Conversion(List<Conversion.Step> steps) {
   sealed interface Step
       permits Spell,
           Calculate,
+          SelectDays,
           Irreversible,
           TextSteps.Wrap,
           TextSteps.Strip,
@@ -31,6 +32,9 @@ record Conversion(List<Conversion.Step> steps) {
   record Spell(ValueType type, boolean toText) implements Step {}
 
   record Calculate(FractionalMap map) implements Step {}
+
+  /** Any chain of functions of periods. Finitely many chains differ, so one step stands for all. */
+  record SelectDays() implements Step {}
 
   record Irreversible(ValueFunction.OneWay function) implements Step {}
 
@@ -50,6 +54,7 @@ record Conversion(List<Conversion.Step> steps) {
       }
       case ValueFunction.Arithmetic arithmetic ->
           List.of(new Calculate(reduceFraction(FractionalMap.ofArithmetic(arithmetic))));
+      case ValueFunction.PeriodFunction _ -> List.of(new SelectDays());
       case ValueFunction.OneWay oneWay -> List.of(new Irreversible(oneWay));
       case ValueFunction.NullIf _, ValueFunction.CodeList _ -> List.of();
     };
@@ -94,6 +99,11 @@ record Conversion(List<Conversion.Step> steps) {
                 : outer;
         if (!map.isIdentity()) {
           reduced.add(new Calculate(map));
+        }
+      }
+      case SelectDays _ -> {
+        if (reduced.isEmpty() || !reduced.getLast().equals(next)) {
+          reduced.add(next);
         }
       }
       case Irreversible _ -> reduced.add(next);

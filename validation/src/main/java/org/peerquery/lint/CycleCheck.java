@@ -205,7 +205,7 @@ final class CycleCheck {
           return createFinding(
               first,
               "the one-way function "
-                  + (function == ValueFunction.OneWay.CONCAT ? "||" : function.name())
+                  + function.getSqlName()
                   + " in '"
                   + edge.mapping().name()
                   + "' lies on the cycle "

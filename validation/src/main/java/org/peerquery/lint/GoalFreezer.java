@@ -130,6 +130,7 @@ final class GoalFreezer {
       call.arguments().forEach(this::collectReaders);
       if (call.function() instanceof ValueFunction.ParseText
           || call.function() instanceof ValueFunction.CodeList
+          || call.function() instanceof ValueFunction.PeriodFunction
           || (call.function() instanceof ValueFunction.Cast cast
               && cast.from() == ValueType.TEXT)) {
         readers.putIfAbsent(call.getArgument(0), call);
@@ -216,6 +217,7 @@ final class GoalFreezer {
           list.codes().get(countMarker(list) % list.codes().size()).input();
       case ValueFunction.Cast cast ->
           Values.formatValue(Objects.requireNonNull(composeValue(reader, cast.to(), columnName)));
+      case ValueFunction.PeriodFunction _ -> createMarker(ValueType.PERIOD, columnName);
       default -> null;
     };
   }
@@ -225,6 +227,7 @@ final class GoalFreezer {
       case TEXT -> columnName + countMarker(columnName);
       case INTEGER, DECIMAL -> (long) countMarker(ValueType.INTEGER);
       case DATE -> LocalDate.of(1800, 1, 1).plusDays(countMarker(type));
+      case PERIOD -> createMarker(ValueType.DATE, columnName).toString();
       case BOOLEAN -> true;
     };
   }

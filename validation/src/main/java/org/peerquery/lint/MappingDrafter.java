@@ -206,7 +206,11 @@ public final class MappingDrafter {
         || (numbers.contains(match.type()) && numbers.contains(column.type()))) {
       return value;
     }
-    return match.type() == ValueType.TEXT || column.type() == ValueType.TEXT
+
+    Set<ValueType> types = Set.of(match.type(), column.type());
+    return types.contains(ValueType.TEXT)
+            || (types.contains(ValueType.PERIOD)
+                && (types.contains(ValueType.DATE) || types.contains(ValueType.INTEGER)))
         ? "CAST(" + value + " AS " + column.type() + ")"
         : null;
   }

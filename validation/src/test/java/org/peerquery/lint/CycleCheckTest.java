@@ -12,7 +12,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.peerquery.model.PeerQueryException;
 
 class CycleCheckTest {
-  private static final String TABLE = "t: x, y, n decimal, code integer";
+  private static final String TABLE =
+      "t: x, y, n decimal, code integer, p period, start date, stop date";
 
   private final TestGraph graph = new TestGraph().addPeers("a b c", TABLE);
 
@@ -45,6 +46,10 @@ class CycleCheckTest {
       x = PARSE_TEXT('{}.example.org/place/{}', x, 2)              ~ x = 'www.example.org/place/' || x
       x = FORMAT_TEXT('{}, {}', x, y)                              ~ x = x
       x = 'no. ' || code                                           ~ code = CAST(x AS INTEGER)
+      p = CAST(x AS PERIOD)                                        ~ x = CAST(p AS TEXT)
+      p = CAST(code AS PERIOD)                                     ~ code = CAST(p AS INTEGER)
+      p = PERIOD(start, stop)                                      ~ start, stop = PERIOD_START(p), PERIOD_END(p)
+      x = 'on ' || PERIOD(p, '..')                                 ~ p = CAST(PARSE_TEXT('on {}', x, 1) AS PERIOD)
       n = n / 25.4                                                 ~ n = n * 25.4
       n = 1 / n                                                    ~ n = n
       n = 1 / n                                                    ~ n = 1 / n
@@ -80,6 +85,8 @@ class CycleCheckTest {
       x = FORMAT_TEXT('{}, {}', x, y)                     ~ x, y = PARSE_TEXT('{}, {}', x, 1) || '!', 'y' ~ neither cancel
       x = x || ', a'                                      ~ x = 'b' || PARSE_TEXT('{}, {}', x, 1)    ~ neither cancel
       x = FORMAT_TEXT('{}, {}', x, y)                     ~ x, y = PARSE_TEXT('{} {}', x, 1), 'y'    ~ neither cancel
+      code = YEAR(p)                                      ~ p = CAST(code AS PERIOD)                 ~ one-way function YEAR in 'a_to_b'
+      code = CAST(p AS INTEGER) + 1                       ~ p = CAST(code AS PERIOD)                 ~ neither cancel
       n = n * 10                                          ~ n = n / 100                              ~ neither cancel
       x = CAST(code + 1 AS TEXT)                          ~ code = CAST(x AS INTEGER)                ~ neither cancel
       code, x = 8, x || '!' WHERE code = 7                ~ code, x = CASE code WHEN 8 THEN 7 END, x ~ neither cancel

@@ -40,6 +40,18 @@ class MappingDrafterTest {
   }
 
   @Test
+  void convertsPeriodsToAndFromDatesAndYears() {
+    graph.addPeers("exact", "letter: sent date, year integer");
+    graph.addPeers("uncertain", "letter: sent period, year period");
+    String outward = draftMapping("exact", "uncertain");
+    assertThat(outward).contains("CAST(s.sent AS PERIOD)", "CAST(s.year AS PERIOD)");
+    assertThat(draftMapping("uncertain", "exact"))
+        .contains("CAST(s.sent AS DATE)", "CAST(s.year AS INTEGER)");
+    assertThat(graph.saveMapping(outward)).isEmpty();
+    assertThat(graph.saveMapping(draftMapping("uncertain", "exact"))).isEmpty();
+  }
+
+  @Test
   void quotesNamesAndDraftsASkeletonWhenNothingMatches() {
     assertThat(graph.saveMapping(draftMapping("odd", "flat"))).isEmpty();
     assertThat(graph.saveMapping(draftMapping("normal", "odd"))).isEmpty();

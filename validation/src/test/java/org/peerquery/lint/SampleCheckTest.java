@@ -69,6 +69,17 @@ final class SampleCheckTest {
   }
 
   @Test
+  void refusesAPeriodThatReturnsAsItsFirstDay() {
+    graph.storeRow("c", 0, 1L, "On Kant", "Herder", "Hamann", "letter", "1793-06-00");
+    graph.saveMapping(formatCopy("c", "d", "mark", "mark"));
+    graph.saveMapping(formatCopy("d", "c", "mark", "CAST(CAST(mark AS PERIOD) AS TEXT)"));
+    assertRefused(
+        formatCopy("d", "c", "mark", "CAST(PERIOD_START(mark) AS TEXT)"),
+        "round_trip",
+        "returns with mark = '1793-06-01'");
+  }
+
+  @Test
   void warnsOfRespelledText() {
     graph.saveMapping(formatCopy("a", "b", "mark", "'Case ' || PARSE_TEXT('Box {}', mark, 1)"));
     assertThat(graph.saveMapping(formatCopy("b", "a", "mark", "mark")))

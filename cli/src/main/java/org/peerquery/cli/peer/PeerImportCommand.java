@@ -82,7 +82,7 @@ final class PeerImportCommand extends ReportingCommand {
   @Option(
       names = "--type",
       paramLabel = "TABLE.COLUMN=TYPE",
-      description = "text, integer, decimal, date or boolean (default: inferred).")
+      description = "text, integer, decimal, date, period or boolean (default: inferred).")
   private Map<String, ValueType> types = new HashMap<>();
 
   @Mixin ProgressOption progressOption = new ProgressOption();

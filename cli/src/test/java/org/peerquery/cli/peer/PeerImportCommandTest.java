@@ -93,6 +93,18 @@ class PeerImportCommandTest {
   }
 
   @Test
+  void infersAPeriodOnlyBesideAWholeDate() throws IOException {
+    String text = "written,box,year\n1793-06-05,1985-12,0793\n1793-06-00,1962/1963,1794\n1793,,\n";
+    assertThat(importText(text, "--type", "my_letters.year=period")).as(output::toString).isZero();
+    assertThat(readRows())
+        .containsExactly(
+            "[written PERIOD, box TEXT, year PERIOD]",
+            "[1793-06-05, 1985-12, 0793]",
+            "[1793-06, 1962/1963, 1794]",
+            "[1793, null, null]");
+  }
+
+  @Test
   void keepsEveryRowOfSeveralBatchesInOrder() throws IOException {
     StringBuilder text = new StringBuilder("number,price,code\n");
     List<String> expected = new ArrayList<>(List.of("[number INTEGER, price DECIMAL, code TEXT]"));

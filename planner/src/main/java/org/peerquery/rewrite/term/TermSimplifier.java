@@ -22,14 +22,16 @@ import org.peerquery.model.ValueFunction.CodeList;
 import org.peerquery.model.ValueFunction.FormatText;
 import org.peerquery.model.ValueFunction.NullIf;
 import org.peerquery.model.ValueFunction.ParseText;
+import org.peerquery.model.ValueFunction.PeriodFunction;
 import org.peerquery.model.ValueType;
 
 /**
  * Brings function calls into a normal form in which cycles of mappings close.
  *
  * <p>A function that undoes another cancels it and leaves a guard: the cancelled term is not NULL.
- * Code lists compose into one, and so do integer shifts and templates with one placeholder. After a
- * round trip a term is therefore the same as before with more guards, and containment prunes it.
+ * Code lists compose into one, and so do integer shifts, templates with one placeholder and
+ * {@linkplain PeriodTerms functions of periods}. After a round trip a term is therefore the same as
+ * before with more guards, and containment prunes it.
  */
 public final class TermSimplifier {
   private TermSimplifier() {}
@@ -112,6 +114,7 @@ public final class TermSimplifier {
       case FormatText format when isReassembly(format, arguments) ->
           addGuard(getFirstArgument(first), first, guards);
       case Cast cast -> simplifyCast(cast, first, guards);
+      case PeriodFunction period -> simplifyPeriod(period, arguments, guards);
       case Arithmetic arithmetic -> simplifyArithmetic(arithmetic, first, guards);
       default -> call;
     };
@@ -143,6 +146,11 @@ public final class TermSimplifier {
     if (dates != null) {
       return simplifyMember(call, Domain.VALUES, members)
           && simplifyMember(call.getArgument(0), dates, members);
+    }
+    if (values.containsAll(Domain.VALUES)
+        && call.function().equals(new Cast(ValueType.TEXT, ValueType.DATE))
+        && PeriodTerms.isDay(call.getArgument(0))) {
+      return simplifyMember(call.getArgument(0), values, members);
     }
     if (values.containsAll(Domain.VALUES) && TemplateTerms.isUnambiguous(call)) {
       return simplifyMember(call.getArgument(0), values, members)
@@ -274,6 +282,22 @@ public final class TermSimplifier {
       }
     }
     return call;
+  }
+
+  private static @Nullable Term simplifyPeriod(
+      PeriodFunction function, List<Term> arguments, List<Constraint.Member> guards) {
+    Term flattened = PeriodTerms.flattenCall(function, arguments);
+    if (flattened == null) {
+      return new Term.Call(function, arguments);
+    }
+    for (Term argument : arguments) {
+      if (!simplifyMember(argument, Domain.VALUES, guards)) {
+        return null;
+      }
+    }
+    return flattened instanceof Term.Call call
+        ? simplifyCall(call.function(), call.arguments(), guards)
+        : flattened;
   }
 
   private static boolean isNumeric(ValueType type) {

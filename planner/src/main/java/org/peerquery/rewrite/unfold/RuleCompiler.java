@@ -15,6 +15,7 @@ import org.peerquery.logic.Constraint;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Interval;
 import org.peerquery.logic.LikePattern;
+import org.peerquery.logic.PeriodPattern;
 import org.peerquery.logic.Term;
 import org.peerquery.logic.Terms;
 import org.peerquery.logic.WordPattern;
@@ -200,6 +201,11 @@ public final class RuleCompiler {
           convertTest(
               match.operand(),
               Domain.ofPattern(WordPattern.parsePattern(match.pattern(), negated)),
+              false);
+      case Condition.Overlaps overlaps ->
+          convertTest(
+              overlaps.operand(),
+              Domain.ofPattern(new PeriodPattern(overlaps.period(), negated)),
               false);
       case Condition.Like like ->
           convertTest(

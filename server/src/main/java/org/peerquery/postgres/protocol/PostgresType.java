@@ -45,7 +45,7 @@ public enum PostgresType {
       case DECIMAL -> NUMERIC;
       case DATE -> DATE;
       case BOOLEAN -> BOOL;
-      case TEXT -> TEXT;
+      case TEXT, PERIOD -> TEXT;
     };
   }
 

@@ -35,7 +35,9 @@ public record PublishedColumn(
                 Float.toString((float) Double.parseDouble(text)), ValueType.DECIMAL);
         return number == null ? null : StoredValues.convertNumber(number, type);
       }
-      if (stored.storage() == Storage.TIMESTAMP && text.contains("-00")) {
+      if (stored.storage() == Storage.TIMESTAMP
+          && type != ValueType.PERIOD
+          && text.contains("-00")) {
         // MariaDB can store a month or a day of zero.
         return null;
       }

@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.DatePeriod;
 import org.peerquery.model.ValueType;
 import org.peerquery.model.Values;
 
@@ -47,12 +48,8 @@ public final class StoredValues {
         Object number = valid ? Values.normalizeNumber(new BigDecimal(numeral)) : null;
         yield number == null ? null : convertNumber(number, type);
       }
-      case DATE ->
-          text.length() == DATE_LENGTH
-                  || (text.length() > DATE_LENGTH
-                      && TIME.matcher(text).region(DATE_LENGTH, text.length()).matches())
-              ? Values.parseCanonical(type, text.substring(0, DATE_LENGTH))
-              : null;
+      case DATE -> Values.parseCanonical(type, removeTime(text));
+      case PERIOD -> DatePeriod.normalizeSpelling(removeTime(text));
       case BOOLEAN ->
           switch (text.toLowerCase(Locale.ROOT)) {
             case "true", "t", "1" -> true;
@@ -62,12 +59,21 @@ public final class StoredValues {
     };
   }
 
+  private static String removeTime(String text) {
+    return text.length() > DATE_LENGTH
+            && TIME.matcher(text).region(DATE_LENGTH, text.length()).matches()
+        ? text.substring(0, DATE_LENGTH)
+        : text;
+  }
+
   static @Nullable Object convertNumber(Object number, ValueType type) {
     return switch (type) {
       case TEXT -> Values.formatValue(number);
       case INTEGER -> number instanceof Long ? number : null;
       case DECIMAL -> number;
       case DATE -> null;
+      case PERIOD ->
+          number instanceof Long ? DatePeriod.normalizeSpelling(number.toString()) : null;
       case BOOLEAN ->
           number instanceof Long bit && (bit == 0 || bit == 1) ? (Object) (bit == 1) : null;
     };

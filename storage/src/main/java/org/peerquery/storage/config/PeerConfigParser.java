@@ -235,7 +235,7 @@ final class PeerConfigParser {
       }
     }
     throw createError(
-        node, "unknown type `" + name + "`. Use text, integer, decimal, date or boolean.");
+        node, "unknown type `" + name + "`. Use text, integer, decimal, date, period or boolean.");
   }
 
   private PeerConfig.LoadLimit parseLoadLimit(@Nullable Node node) {

@@ -111,12 +111,12 @@ public record Probe(Kind kind, int column, List<@Nullable Object> parameters) {
       bounds.add(operand + " <= " + placeholder);
     }
     if (kind == Kind.MATCHING_RANGE) {
-      // LIKE stops reading at a NUL character.
+      // LIKE stops reading at a NUL character. The index key of a snapshot's long text is a blob.
       return " WHERE "
           + bounds
-          + " AND ("
+          + " AND (CAST("
           + operand
-          + " LIKE ? OR instr("
+          + " AS TEXT) LIKE ? OR instr("
           + operand
           + ", char(0)))";
     }

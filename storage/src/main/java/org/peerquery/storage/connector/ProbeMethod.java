@@ -1,5 +1,6 @@
 package org.peerquery.storage.connector;
 
+import java.util.stream.Stream;
 import org.peerquery.model.ValueType;
 import org.peerquery.storage.catalog.Storage;
 
@@ -18,11 +19,22 @@ public enum ProbeMethod {
   DATE_TEXT,
   DATE,
   TIMESTAMP,
+  /** Any spelling of a period in a live database, which is found by its year. */
+  PERIOD,
   SNAPSHOT,
   /** Text in a snapshot, with a word index. */
   SNAPSHOT_WORDS;
 
   public static ProbeMethod findMethod(Storage storage, ValueType type) {
+    if (type == ValueType.PERIOD && storage != Storage.SNAPSHOT) {
+      return Stream.of(ValueType.TEXT, ValueType.DATE, ValueType.INTEGER)
+              .anyMatch(
+                  other ->
+                      findMethod(storage, other).supportsPrefixes()
+                          || findMethod(storage, other).supportsRanges())
+          ? PERIOD
+          : NONE;
+    }
     boolean text = type == ValueType.TEXT;
     boolean numeric = type == ValueType.INTEGER || type == ValueType.DECIMAL;
     boolean date = type == ValueType.DATE;
@@ -68,7 +80,14 @@ public enum ProbeMethod {
           SNAPSHOT,
           SNAPSHOT_WORDS ->
           true;
-      case NONE, TEXT_KEYS, TEXT_OR_NUMBER_KEYS, UUID, BINARY_KEYS, TEXT_LIKE, NOCASE_PREFIX ->
+      case NONE,
+          TEXT_KEYS,
+          TEXT_OR_NUMBER_KEYS,
+          UUID,
+          BINARY_KEYS,
+          TEXT_LIKE,
+          NOCASE_PREFIX,
+          PERIOD ->
           false;
     };
   }

@@ -26,7 +26,7 @@ public final class ProbePlanner {
   private static final int MAX_UNINDEXED_PROBES = 4;
 
   /** The prefixes and ranges in one statement of a server. */
-  private static final int MAX_UNION_PARTS = 64;
+  static final int MAX_UNION_PARTS = 64;
 
   private static final String SUBSTITUTES = "?\uFFFD";
   private static final List<Probe> SCAN = List.of(Probe.SCAN);
@@ -48,6 +48,10 @@ public final class ProbePlanner {
   }
 
   public static List<Probe> planProbes(PublishedColumn column, int columnIndex, Domain domain) {
+    List<Probe> periodProbes = PeriodProbes.planProbes(column, columnIndex, domain);
+    if (periodProbes != null) {
+      return periodProbes;
+    }
     if (column.probeMethod().isSnapshot()) {
       return SnapshotProbes.planProbes(column, columnIndex, domain);
     }

@@ -52,6 +52,9 @@ final class ColumnProfile {
         new PublishedColumn(published.stored(), ValueType.TEXT, Set.of(), published.probeMethod());
     this.local = local;
     this.parent = parent;
+    if (published.type() == ValueType.DATE) {
+      fittingTypes.addFirst(ValueType.PERIOD);
+    }
   }
 
   String getName() {
@@ -107,11 +110,11 @@ final class ColumnProfile {
     removeUnfitTypes(stored);
   }
 
-  /** A type fits text only if it keeps the spelling, which it does not for 007. */
+  /** A numeric type fits text only if it keeps the spelling, which it does not for 007. */
   private void removeUnfitTypes(Object stored) {
     fittingTypes.removeIf(
         type ->
-            (stored instanceof String text
+            (stored instanceof String text && type != ValueType.PERIOD
                     ? Values.parseCanonical(type, text)
                     : StoredValues.convertValue(stored, type))
                 == null);

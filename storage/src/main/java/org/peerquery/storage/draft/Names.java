@@ -3,7 +3,9 @@ package org.peerquery.storage.draft;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the name of a table or column suggests. Only drafts use this, never an answer. */
@@ -29,7 +31,18 @@ final class Names {
   private static final Pattern ROW_NUMBER =
       Pattern.compile("lft|rgt|parent|.*_(ref|key|fk)|(fk|id)_.*");
 
+  private static final Pattern START_OF_DATE_PAIR =
+      Pattern.compile(
+          "(?i)(.*)(?:not_?before|(?<=date_?)(?:from|start|begin)|(?:from|start|begin)(?=_?date))(.*)");
+
   private Names() {}
+
+  static boolean isDatePair(String startName, String endName) {
+    Matcher start = START_OF_DATE_PAIR.matcher(startName);
+    return start.matches()
+        && Stream.of("not_after", "notafter", "to", "end")
+            .anyMatch(word -> endName.equalsIgnoreCase(start.group(1) + word + start.group(2)));
+  }
 
   static boolean isShelfmark(String column) {
     return SHELFMARK.matcher(normalizeName(column)).matches();

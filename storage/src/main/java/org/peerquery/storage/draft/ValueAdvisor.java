@@ -21,6 +21,7 @@ final class ValueAdvisor {
       for (ColumnProfile column : table.columns) {
         draftType(table, column);
         proposeDefault(table, column);
+        noteDatePair(table, column);
       }
     }
     // A foreign key joins only if it has the type of its parent, which can be a foreign key too.
@@ -49,13 +50,25 @@ final class ValueAdvisor {
     }
     if (column.parent == null && column.mistypedCount > 0) {
       boolean isNumericDate =
-          column.getType() == ValueType.DATE && column.findKeepingType() != ValueType.TEXT;
+          column.getType() == ValueType.DATE
+              && (column.findKeepingType() == ValueType.INTEGER
+                  || column.findKeepingType() == ValueType.DECIMAL);
       setType(
           column,
           column.findKeepingType(),
           isNumericDate ? evidence + "; a view can convert Unix times to dates" : evidence);
     } else if (column.parent == null && column.column.column().type() == null) {
       setType(column, column.findKeepingType(), "the database reports no type");
+    }
+  }
+
+  private static void noteDatePair(TableProfile table, ColumnProfile start) {
+    for (ColumnProfile end : table.columns) {
+      if (Names.isDatePair(start.getName(), end.getName())) {
+        table.notes.add(
+            "%s and %s seem to bound one date. A view can publish them as one column of type period, also where a bound is missing"
+                .formatted(start.getName(), end.getName()));
+      }
     }
   }
 

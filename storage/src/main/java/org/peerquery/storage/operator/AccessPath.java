@@ -19,6 +19,9 @@ record AccessPath(int atomIndex, int column, Domain domain, int cost) {
   private static final int ROWS_PER_KEY = 10;
   private static final int PREFIX_COST = 300;
 
+  /** A range of years, and a test of the earlier entries of the index. */
+  private static final int PERIOD_COST = 2 * RANGE_COST;
+
   /** The engine tests a pattern on every entry of the index. */
   private static final int INFIX_COST = 20_000;
 
@@ -48,6 +51,9 @@ record AccessPath(int atomIndex, int column, Domain domain, int cost) {
       } else if (hasPrefix || Prefixes.findPrefix(interval) != null) {
         probed &= column.supportsPrefixes();
         cost += PREFIX_COST;
+      } else if (domain.findRequiredPeriod() != null) {
+        probed &= column.supportsKeys();
+        cost += PERIOD_COST;
       } else if (hasPattern && column.supportsPatterns()) {
         cost += INFIX_COST;
       } else {

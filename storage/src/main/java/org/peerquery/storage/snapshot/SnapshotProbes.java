@@ -80,7 +80,9 @@ public final class SnapshotProbes {
       high = high instanceof Long ? high : highBound < Long.MAX_VALUE ? (Object) highBound : null;
     }
     return Arrays.<@Nullable Object>asList(
-        low != null ? low : type == ValueType.TEXT ? "" : (Object) Long.MIN_VALUE,
+        low != null
+            ? low
+            : type == ValueType.TEXT || type == ValueType.PERIOD ? "" : (Object) Long.MIN_VALUE,
         high != null ? high : ABOVE_ALL);
   }
 

@@ -8,9 +8,9 @@ import org.peerquery.model.ValueType;
 import org.peerquery.model.Values;
 
 /**
- * Converts between canonical values and the cells of a snapshot's file. Text is text, in NFC. An
- * integral number, a date's epoch day and a boolean are integers, and any other number is its
- * canonical spelling.
+ * Converts between canonical values and the cells of a snapshot's file. Text is text, in NFC, and
+ * so is a period. An integral number, a date's epoch day and a boolean are integers, and any other
+ * number is its canonical spelling.
  */
 public final class StoredCells {
   private StoredCells() {}
@@ -21,7 +21,7 @@ public final class StoredCells {
    */
   static @Nullable Object encodeValue(Object value, ValueType type) {
     return switch (type) {
-      case TEXT -> value instanceof String ? value : null;
+      case TEXT, PERIOD -> value instanceof String ? value : null;
       // An unsigned key above 2^63 is a BigDecimal in an integer column.
       case INTEGER, DECIMAL ->
           value instanceof Long
@@ -34,7 +34,7 @@ public final class StoredCells {
 
   public static Object decodeValue(Object cell, ValueType type) {
     return switch (type) {
-      case TEXT -> cell;
+      case TEXT, PERIOD -> cell;
       case INTEGER, DECIMAL ->
           cell instanceof String text
               ? Objects.requireNonNull(Values.parseCanonical(ValueType.DECIMAL, text))

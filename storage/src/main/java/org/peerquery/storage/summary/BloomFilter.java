@@ -214,7 +214,7 @@ final class BloomFilter {
   /** Returns whether a filter could exclude {@code domain}. */
   static boolean appliesTo(Domain domain) {
     Interval interval = domain.intervals().isEmpty() ? Interval.ALL : domain.intervals().getFirst();
-    return !domain.patterns().isEmpty()
+    return domain.patterns().size() > (domain.findRequiredPeriod() == null ? 0 : 1)
         || interval.isPoint()
         || Prefixes.findPrefix(interval) != null
         || interval.listDays() != null;

@@ -51,6 +51,26 @@ class ConfigDraftTest {
   }
 
   @Test
+  void draftsAPeriodForPartialDatesAndNotesAPair() throws Exception {
+    List<String> notes =
+        writeDraft(
+            """
+            CREATE TABLE t (sent DATE, circa DATE, date_not_before DATE, date_not_after DATE);
+            INSERT INTO t (sent, circa) VALUES ('1793-06-05', '1793-06'), ('1793-06-00', 'c. 1790'), ('1793', NULL), ('0000-00-00', NULL);
+            """);
+    Catalog catalog = openCatalog(directory, draft);
+    assertThat(catalog.getLayout().tables().getFirst().columns())
+        .extracting(column -> column.type().getWireName())
+        .containsExactly("period", "text", "date", "date");
+    assertThat(scanRows(catalog, 0))
+        .contains("[1793-06, c. 1790, null, null]", "[1793, null, null, null]");
+    assertThat(notes)
+        .singleElement()
+        .asString()
+        .startsWith("t: date_not_before and date_not_after");
+  }
+
+  @Test
   void draftsTypesThatKeepEveryValue() throws Exception {
     List<String> notes =
         writeDraft(

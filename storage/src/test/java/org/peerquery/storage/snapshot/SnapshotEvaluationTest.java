@@ -17,6 +17,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Goal;
@@ -26,6 +27,7 @@ import org.peerquery.logic.WordPattern;
 import org.peerquery.model.Fraction;
 import org.peerquery.model.Row;
 import org.peerquery.model.Values;
+import org.peerquery.storage.PeriodSamples;
 import org.peerquery.storage.RandomGoals;
 import org.peerquery.storage.SqliteFixture;
 import org.peerquery.storage.Subqueries;
@@ -113,6 +115,18 @@ class SnapshotEvaluationTest {
           });
     }
     checkDomains("tables: all", domains);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"period, 0", "text, 0", "text, 20000"})
+  void periodProbesFindEveryRowOfAScan(String type, int longTextLength) throws Exception {
+    SqliteFixture.executeSql(
+        directory,
+        "CREATE TABLE t (v TEXT); INSERT INTO t VALUES ('%s'), (%s)"
+            .formatted(
+                "x".repeat(longTextLength),
+                String.join("), (", PeriodSamples.quoteTexts(PeriodSamples.listTexts()))));
+    checkDomains("tables: all\ntypes: {t.v: " + type + "}", PeriodSamples.listDomains());
   }
 
   @ParameterizedTest

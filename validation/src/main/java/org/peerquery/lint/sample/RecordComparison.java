@@ -17,9 +17,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.keys.KeyedLayout;
 import org.peerquery.model.ColumnId;
+import org.peerquery.model.DatePeriod;
 import org.peerquery.model.Row;
-import org.peerquery.model.ValueType;
-import org.peerquery.model.Values;
 import org.peerquery.reference.Key;
 
 /**
@@ -144,9 +143,11 @@ final class RecordComparison {
     if (graph.writesLiteral(arrival.path(), text) || storedValues.contains(text)) {
       return false;
     }
-    if (Values.parseCanonical(ValueType.DATE, text) != null
-        && Values.parseCanonical(ValueType.DATE, stored) != null) {
-      return false;
+    DatePeriod period = DatePeriod.parsePeriod(text);
+    DatePeriod storedPeriod = DatePeriod.parsePeriod(stored);
+    // Two texts of four digits need not be years.
+    if (period != null && storedPeriod != null && (text.contains("-") || stored.contains("-"))) {
+      return period.containsPeriod(storedPeriod);
     }
     Set<String> words = splitWords(text);
     return !Collections.disjoint(words, splitWords(stored))

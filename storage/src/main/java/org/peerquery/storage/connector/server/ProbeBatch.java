@@ -151,7 +151,10 @@ final class ProbeBatch {
   private static List<Condition> listConditions(PublishedTable table, Probe probe) {
     Target target = new Target(table.index(), probe.column(), probe.kind() == Probe.Kind.KEYS);
     List<Condition> conditions = new ArrayList<>();
-    if (!probe.usesIndex(table) || probe.isOrdered()) {
+    // The probes of a period compare stored values, which distributeRows does not see.
+    if (!probe.usesIndex(table)
+        || probe.isOrdered()
+        || table.columns().get(probe.column()).type() == ValueType.PERIOD) {
       return conditions;
     }
     if (target.hasKeys) {

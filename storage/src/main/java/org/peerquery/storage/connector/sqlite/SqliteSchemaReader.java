@@ -242,6 +242,9 @@ final class SqliteSchemaReader implements SchemaReader {
     if (declared.startsWith("BOOL")) {
       return ValueType.BOOLEAN;
     }
+    if (declared.equals("PERIOD TEXT")) {
+      return ValueType.PERIOD;
+    }
     if (declared.equals("DATE")) {
       return ValueType.DATE;
     }

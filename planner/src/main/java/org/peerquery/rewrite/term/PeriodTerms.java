@@ -1,0 +1,69 @@
+package org.peerquery.rewrite.term;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.Term;
+import org.peerquery.model.ValueFunction.Cast;
+import org.peerquery.model.ValueFunction.PeriodFunction;
+import org.peerquery.model.ValueType;
+
+/**
+ * Flattens nested functions of periods.
+ *
+ * <p>Each such function reads the first day of its first argument, the last day of its last, or
+ * both. Reading that day from an inner call reads a day of one of that call's arguments. So a
+ * normal form nests at most two calls, and finitely many exist over the same columns.
+ */
+final class PeriodTerms {
+  private static final Cast DATE_TO_TEXT = new Cast(ValueType.DATE, ValueType.TEXT);
+
+  private PeriodTerms() {}
+
+  /**
+   * Returns a shorter term that equals the call wherever its {@code arguments} are not NULL, or
+   * null if the call is in normal form.
+   */
+  static @Nullable Term flattenCall(PeriodFunction function, List<Term> arguments) {
+    Term start = arguments.getFirst();
+    Term end = arguments.getLast();
+    if (start.equals(end)
+        && (isDay(start)
+            || (function == PeriodFunction.PERIOD && isCallOf(start, PeriodFunction.PERIOD)))) {
+      return start;
+    }
+    Term startSource = findSource(start, PeriodFunction.PERIOD_START);
+    Term endSource = findSource(end, PeriodFunction.PERIOD_END);
+    List<Term> sources =
+        switch (function) {
+          case PERIOD_START -> List.of(startSource);
+          case PERIOD_END -> List.of(endSource);
+          case PERIOD ->
+              startSource.equals(endSource)
+                  ? List.of(startSource)
+                  : List.of(startSource, endSource);
+        };
+    return sources.equals(arguments) ? null : new Term.Call(function, sources);
+  }
+
+  /** Returns whether each value of {@code term} is the canonical spelling of a date. */
+  static boolean isDay(Term term) {
+    return isCallOf(term, PeriodFunction.PERIOD_START)
+        || isCallOf(term, PeriodFunction.PERIOD_END)
+        || (term instanceof Term.Call call && call.function().equals(DATE_TO_TEXT));
+  }
+
+  /** Returns the argument of {@code term} that has the same {@code bound}, or else {@code term}. */
+  private static Term findSource(Term term, PeriodFunction bound) {
+    if (!(term instanceof Term.Call call)
+        || (call.function() != PeriodFunction.PERIOD && call.function() != bound)) {
+      return term;
+    }
+    return bound == PeriodFunction.PERIOD_START
+        ? call.arguments().getFirst()
+        : call.arguments().getLast();
+  }
+
+  private static boolean isCallOf(Term term, PeriodFunction function) {
+    return term instanceof Term.Call call && call.function() == function;
+  }
+}

@@ -1,0 +1,133 @@
+package org.peerquery.storage.connector;
+
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.Domain;
+import org.peerquery.model.DatePeriod;
+import org.peerquery.model.ValueType;
+import org.peerquery.storage.catalog.PublishedColumn;
+import org.peerquery.storage.catalog.Storage;
+
+/**
+ * Plans the probes for stored spellings of periods.
+ *
+ * <p>A spelling begins with the year of its first day, so an index range finds the periods that
+ * begin in the searched years. One that begins earlier and reaches into them has a slash, for which
+ * the engine tests the earlier entries.
+ */
+final class PeriodProbes {
+  private static final List<Probe> SCAN = List.of(Probe.SCAN);
+  private static final String RANGE_PATTERN = "%/%";
+
+  private final PublishedColumn column;
+  private final int columnIndex;
+
+  private PeriodProbes(PublishedColumn column, int columnIndex) {
+    this.column = column;
+    this.columnIndex = columnIndex;
+  }
+
+  /** Returns null if the probes for ordinary values of {@code column} serve {@code domain}. */
+  static @Nullable List<Probe> planProbes(PublishedColumn column, int columnIndex, Domain domain) {
+    boolean convertsSpellings = column.probeMethod() == ProbeMethod.PERIOD;
+    DatePeriod period = domain.findRequiredPeriod();
+    if ((period == null && !convertsSpellings) || column.probeMethod() == ProbeMethod.NONE) {
+      return null;
+    }
+    PeriodProbes planner = new PeriodProbes(column, columnIndex);
+    List<Object> points = domain.getPoints();
+    if (points != null) {
+      return convertsSpellings ? planner.planPoints(points) : null;
+    }
+    if (period == null) {
+      return SCAN;
+    }
+    return column.type() == ValueType.TEXT || column.type() == ValueType.PERIOD
+        ? planner.planYears(
+            period.hasStart() ? period.first().getYear() : 1,
+            period.hasEnd() ? period.last().getYear() : DatePeriod.MAX_YEAR,
+            /* includesEarlierRanges= */ true)
+        : null;
+  }
+
+  /** One range covers the years in which the periods among {@code points} begin. */
+  private List<Probe> planPoints(List<Object> points) {
+    SortedSet<Integer> years = new TreeSet<>();
+    for (Object point : points) {
+      DatePeriod period = point instanceof String text ? DatePeriod.parsePeriod(text) : null;
+      if (period != null) {
+        years.add(period.hasStart() ? period.first().getYear() : 1);
+      }
+    }
+    return years.isEmpty()
+        ? List.of()
+        : planYears(years.getFirst(), years.getLast(), years.getFirst() == 1);
+  }
+
+  private List<Probe> planYears(int firstYear, int lastYear, boolean includesEarlierRanges) {
+    Storage storage = column.stored().storage();
+    Probe numbers = createProbe(Probe.Kind.RANGE, (long) firstYear, (long) lastYear);
+    List<Probe> probes = new ArrayList<>();
+    switch (storage) {
+      case SQLITE_TEXT, SQLITE_NOCASE_TEXT, SQLITE_NUMBER, SQLITE_ANY, SNAPSHOT -> {
+        // A tilde sorts after all that can follow a year, and keeps a bound from becoming a number.
+        String low = formatYear(firstYear - 1) + "~";
+        probes.add(createProbe(Probe.Kind.RANGE, low, formatYear(lastYear) + "~"));
+        if (includesEarlierRanges) {
+          probes.add(createProbe(Probe.Kind.MATCHING_RANGE, ".", low, RANGE_PATTERN));
+        }
+        if (storage == Storage.SQLITE_NUMBER || storage == Storage.SQLITE_ANY) {
+          probes.add(numbers);
+        }
+      }
+      case TEXT -> {
+        probes.add(planServerPrefixes(firstYear, lastYear));
+        if (includesEarlierRanges) {
+          probes.add(createProbe(Probe.Kind.PATTERN, RANGE_PATTERN));
+        }
+      }
+      case INTEGER, DECIMAL -> probes.add(numbers);
+      case DATE, TIMESTAMP ->
+          // MariaDB sorts 1793-00-00 before 1793-01-01.
+          probes.add(
+              createProbe(
+                  Probe.Kind.RANGE,
+                  firstYear > 1 ? LocalDate.of(firstYear - 1, 12, 31) : null,
+                  lastYear < DatePeriod.MAX_YEAR ? LocalDate.of(lastYear + 1, 1, 1) : null));
+      case TEXT_WITHOUT_LIKE, FLOAT, UUID, BINARY_KEY, UNSIGNED_KEY, OTHER ->
+          probes.add(Probe.SCAN);
+    }
+    return probes;
+  }
+
+  /** Shortens the prefixes to decades or centuries until they fit in one statement. */
+  private Probe planServerPrefixes(int firstYear, int lastYear) {
+    for (int length = 4; ; length--) {
+      int prefixLength = length;
+      int divisor = Math.powExact(10, 4 - length);
+      if (lastYear / divisor - firstYear / divisor < ProbePlanner.MAX_UNION_PARTS) {
+        return createProbe(
+            Probe.Kind.UNION,
+            IntStream.rangeClosed(firstYear / divisor, lastYear / divisor)
+                .mapToObj(prefix -> formatYear(prefix * divisor).substring(0, prefixLength))
+                .map(prefix -> createProbe(Probe.Kind.PREFIX, prefix))
+                .toArray());
+      }
+    }
+  }
+
+  private Probe createProbe(Probe.Kind kind, @Nullable Object... parameters) {
+    return new Probe(kind, columnIndex, Arrays.asList(parameters));
+  }
+
+  private static String formatYear(int year) {
+    return String.format(Locale.ROOT, "%04d", year);
+  }
+}
