@@ -41,6 +41,7 @@ class HttpServerTest {
   private final EventLoopGroup eventLoops = EventLoops.createGroup(1);
   private final HttpCounters counters = new HttpCounters();
   private final BlockingQueue<HeldCall> heldCalls = new LinkedBlockingQueue<>();
+  private volatile boolean isRevoked;
   private HttpServer server;
   private String url;
   private PeerClient admin;
@@ -81,7 +82,7 @@ class HttpServerTest {
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             null,
             routes,
-            TOKENS,
+            token -> isRevoked ? Client.ANONYMOUS : TOKENS.authenticateToken(token),
             counters,
             eventLoops);
     url = "http://127.0.0.1:" + server.getPort();
@@ -244,6 +245,18 @@ class HttpServerTest {
       ApiCall call = heldCalls.take().call();
       assertThat(call.arrivalNanos() - middleNanos).isPositive();
       assertThat(call.arrivalNanos() - call.transferNanos() - middleNanos).isNegative();
+    }
+  }
+
+  @Test
+  void refusesRequestWhoseTokenIsRevokedDuringItsUpload() throws Exception {
+    try (Socket socket =
+        sendBytes("GET /held" + HEADERS + "Connection: close\r\nContent-Length: 2\r\n\r\nx")) {
+      waitUntil("the first byte is accepted", () -> counters.bufferedBodyBytes.get() == 1);
+      isRevoked = true;
+      socket.getOutputStream().write('y');
+      assertThat(readAll(socket)).startsWith("HTTP/1.1 401").contains("revoked");
+      assertThat(heldCalls).isEmpty();
     }
   }
 

@@ -1,6 +1,7 @@
 package org.peerquery.server;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
@@ -72,8 +73,17 @@ final class AuthorizedRequest {
     content.readBytes(body, content.readableBytes());
   }
 
+  /** Authenticates again, since the token can be revoked while the body arrives. */
   CompletableFuture<ApiResponse> callHandler(
-      long arrivalNanos, long transferNanos, CompletableFuture<Boolean> disconnection) {
+      Authenticator authenticator,
+      long arrivalNanos,
+      long transferNanos,
+      CompletableFuture<Boolean> disconnection) {
+    if (!client.equals(
+        authenticator.authenticateHeader(headers.get(HttpHeaderNames.AUTHORIZATION)))) {
+      throw new PeerQueryException(
+          ErrorCode.UNAUTHENTICATED, "the token was revoked before the request was complete");
+    }
     ApiCall call =
         new ApiCall(
             client,

@@ -211,6 +211,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         finished
             .request()
             .callHandler(
+                authenticator,
                 exchange.arrivalNanos + uploadNanos,
                 exchange.handshakeNanos + uploadNanos,
                 exchange.disconnection)

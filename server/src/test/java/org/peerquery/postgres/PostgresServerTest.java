@@ -13,6 +13,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -148,6 +149,17 @@ class PostgresServerTest {
     assertError(() -> openConnection("wrong"), "28P01", "not a token");
     clientIds.remove("token");
     assertError(() -> statement.executeQuery(QUERY), "28P01", "revoked");
+    assertThat(requests).isEmpty();
+  }
+
+  @Test
+  void revocationEndsAPreparedStatement() throws SQLException {
+    setAnswer(PARTIAL_ANSWER.replace("partial", "complete"));
+    PreparedStatement prepared = connection.prepareStatement(QUERY);
+    prepared.execute();
+    requests.clear();
+    clientIds.remove("token");
+    assertError(prepared::executeQuery, "28P01", "revoked");
     assertThat(requests).isEmpty();
   }
 

@@ -79,6 +79,6 @@ class PublicSearchRoutesTest {
             new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, uri),
             Client.ANONYMOUS,
             routes)
-        .callHandler(System.nanoTime(), 0, new CompletableFuture<>());
+        .callHandler(_ -> Client.ANONYMOUS, System.nanoTime(), 0, new CompletableFuture<>());
   }
 }
