@@ -1,9 +1,11 @@
 package org.peerquery.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Aligns rows of text in columns for a terminal. */
 public final class TextTable {
@@ -16,6 +18,18 @@ public final class TextTable {
   public TextTable(List<String> header) {
     widths = new int[header.size()];
     addRow(header);
+  }
+
+  /**
+   * Returns a table with a row for each of {@code objects}, and a column for each of {@code
+   * fields}.
+   */
+  public static TextTable ofObjects(Stream<JsonNode> objects, String... fields) {
+    TextTable table = new TextTable(List.of(fields));
+    objects.forEach(
+        object ->
+            table.addRow(Stream.of(fields).map(field -> object.path(field).asText()).toList()));
+    return table;
   }
 
   /** Keeps another member's text from moving the cursor or forging a line. */

@@ -2,7 +2,6 @@ package org.peerquery.cli.mapping;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.cli.ClientCommand;
 import org.peerquery.cli.GraphVersionOption;
@@ -33,14 +32,12 @@ final class MappingListCommand extends ClientCommand {
         && !network.path("departed_peers").findValuesAsText("name").contains(peer)) {
       throw new PeerQueryException(ErrorCode.NOT_FOUND, "peer '" + peer + "' is not a member");
     }
-    List<String> fields = List.of("name", "source", "target");
-    TextTable table = new TextTable(fields);
-    for (JsonNode mapping : network.path("mappings")) {
-      if (isSelected(mapping)) {
-        table.addRow(fields.stream().map(field -> mapping.path(field).asText()).toList());
-      }
-    }
-    table.printTo(getOut());
+    TextTable.ofObjects(
+            network.path("mappings").valueStream().filter(this::isSelected),
+            "name",
+            "source",
+            "target")
+        .printTo(getOut());
     network
         .path("suspended_mappings")
         .valueStream()

@@ -2,7 +2,6 @@ package org.peerquery.cli.peer;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.util.List;
 import org.peerquery.cli.ClientCommand;
 import org.peerquery.cli.Main;
 import org.peerquery.cli.TextTable;
@@ -20,16 +19,16 @@ import picocli.CommandLine.Parameters;
 final class PeerInvitationCommand {
   @Command(name = "list", description = "Lists the open invitations. Needs an admin token.")
   static final class ListCommand extends ClientCommand {
-    private static final List<String> FIELDS =
-        List.of("id", "name", "invited_by", "replace_key", "expires_at");
-
     @Override
     protected int callPeer(PeerClient client) throws IOException {
-      TextTable table = new TextTable(FIELDS);
-      for (JsonNode invitation : client.getJson("/v1/invitations").path("invitations")) {
-        table.addRow(FIELDS.stream().map(field -> invitation.path(field).asText()).toList());
-      }
-      table.printTo(getOut());
+      TextTable.ofObjects(
+              client.getJson("/v1/invitations").path("invitations").valueStream(),
+              "id",
+              "name",
+              "invited_by",
+              "replace_key",
+              "expires_at")
+          .printTo(getOut());
       return Main.EXIT_SUCCESS;
     }
   }

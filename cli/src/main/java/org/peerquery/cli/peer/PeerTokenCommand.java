@@ -1,8 +1,6 @@
 package org.peerquery.cli.peer;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.util.List;
 import java.util.Map;
 import org.peerquery.cli.ClientCommand;
 import org.peerquery.cli.Main;
@@ -36,11 +34,9 @@ final class PeerTokenCommand {
   static final class ListCommand extends ClientCommand {
     @Override
     protected int callPeer(PeerClient client) throws IOException {
-      TextTable table = new TextTable(List.of("name", "created_at"));
-      for (JsonNode token : client.getJson("/v1/tokens").path("tokens")) {
-        table.addRow(List.of(token.path("name").asText(), token.path("created_at").asText()));
-      }
-      table.printTo(getOut());
+      TextTable.ofObjects(
+              client.getJson("/v1/tokens").path("tokens").valueStream(), "name", "created_at")
+          .printTo(getOut());
       return Main.EXIT_SUCCESS;
     }
   }
