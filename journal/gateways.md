@@ -45,4 +45,15 @@ Two first attempts failed a test with a copy whose directory was outdated, and w
 - Stopping the announcements when the directory changes was too late for the first one. An announcement now names the entry that it
   replaces, and a receiver with a later one ignores it.
 
-A paused original cannot be told from a dead one. Its copy gets the address, and the original takes it back when the copy stops.
+A paused original cannot be told from a dead one. Its copy gets the address. At first the original took it back only when the copy stopped, so a
+staging copy could serve as the member for good. Now each process reports when its address was first confirmed, and the earlier one wins, at gateways too.
+Clock skew can pick the wrong winner, but both processes compare the same two numbers.
+
+| Other option | Why not |
+| --- | --- |
+| A move needs a command | It breaks the documented move: an edit of `peer.properties` and a restart. |
+| A process that has moved yields | Both yield if the original began with a move, and neither does if the copy was restarted. |
+| Graph versions instead of times | Built first. Two processes behind one gateway have one address, so their versions can be equal. |
+
+The loser closes its transport, or it would take over during the original's next restart. The test also found that an announced address applied again
+when the saved one changed back within 30 s, so that the copy's rows were still served.

@@ -109,17 +109,23 @@ class AddressCommandTest {
     assertThat(listTitles(network.queryTitles("bonn", 1800))).containsExactly("bonn", "gotha");
   }
 
-  @Test
-  void pausedMemberRegainsItsAddressWhenTheCopyStops() throws Exception {
-    checkSuccess(network.createState("gotha", joinCommand + "--host 127.0.0.1"));
+  @ParameterizedTest
+  @ValueSource(strings = {"--host 127.0.0.1", "--gateway bonn"})
+  void pausedMemberRegainsItsAddressFromARunningCopy(String addressOption) throws Exception {
+    checkSuccess(network.createState("gotha", joinCommand + addressOption));
     copyState();
     startAndLink("gotha");
     network.sendSignal("gotha", "STOP");
     network.startPeer("copy");
     network.waitUntilReady("copy");
     network.sendSignal("gotha", "CONT");
-    network.waitUntilPhase("gotha", "unreachable");
-    network.killPeer("copy");
+    network.waitUntilPhase("copy", "unreachable");
+    network.waitUntilReady("gotha");
+    waitUntilCovered("gotha");
+
+    network.killPeer("gotha");
+    assertThat(network.callPeer("copy", "status").out()).containsPattern("reachability +duplicate");
+    network.startPeer("gotha");
     network.waitUntilReady("gotha");
     waitUntilCovered("gotha");
   }

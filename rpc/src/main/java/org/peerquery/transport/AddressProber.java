@@ -3,9 +3,11 @@ package org.peerquery.transport;
 import static org.peerquery.wire.Messages.parseMessage;
 
 import java.security.SecureRandom;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.peerquery.model.Deadline;
 import org.peerquery.proto.TransportProto;
 import org.peerquery.transport.Reachability.State;
@@ -16,16 +18,30 @@ import org.peerquery.transport.Reachability.State;
  * one survives a change of the firewall. Thread-safe.
  */
 public final class AddressProber {
+  /** Of a member's processes, the one whose address was confirmed first is the original. */
+  static final Comparator<TransportProto.Process> PRECEDENCE =
+      Comparator.comparingLong(
+          process ->
+              process.getConfirmationMillis() == 0
+                  ? Long.MAX_VALUE
+                  : process.getConfirmationMillis());
+
   private static final long PROBE_TIMEOUT_MILLIS = 5_000;
   private static final int MAX_PROBER_COUNT = 3;
 
   private final long processId = new SecureRandom().nextLong();
+  private final AtomicLong confirmationMillis = new AtomicLong();
   private final NettyTransport transport;
   private final AddressBook addressBook;
 
   AddressProber(NettyTransport transport, AddressBook addressBook) {
     this.transport = transport;
     this.addressBook = addressBook;
+  }
+
+  /** Records that the registry has confirmed this process's address. Only the first call counts. */
+  public void recordConfirmation() {
+    confirmationMillis.compareAndSet(0, System.currentTimeMillis());
   }
 
   /** Probes this member's listed address. Before it listens, only a duplicate can answer there. */
@@ -91,7 +107,14 @@ public final class AddressProber {
   }
 
   byte[] encodeProcess() {
-    return TransportProto.Process.newBuilder().setId(processId).build().toByteArray();
+    return describeProcess().toByteArray();
+  }
+
+  private TransportProto.Process describeProcess() {
+    return TransportProto.Process.newBuilder()
+        .setId(processId)
+        .setConfirmationMillis(confirmationMillis.get())
+        .build();
   }
 
   /** Connects only to the address that the directory lists for the sender. */
@@ -143,7 +166,8 @@ public final class AddressProber {
         ? new Reachability(State.REACHABLE, "")
         : new Reachability(
             State.DUPLICATE,
-            "another process with the key of peer %s runs at %s; stop it first, or join this one under its own name"
-                .formatted(published.name(), published.address()));
+            "another process with the key of peer %s runs at %s; stop it before you start this one, or join this one under its own name"
+                .formatted(published.name(), published.address()),
+            PRECEDENCE.compare(describeProcess(), reply.getProcess()) < 0);
   }
 }

@@ -3,12 +3,12 @@ package org.peerquery.transport;
 import static org.peerquery.wire.Messages.parseMessage;
 
 import io.netty.channel.Channel;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -43,8 +43,9 @@ final class Gateway {
   private final Dialer dialer;
   private final Map<UUID, Consumer<Channel>> listenersByTicket = new HashMap<>();
 
-  /** The streams of each member by process id. The first process keeps the member's address. */
-  private final Map<String, SequencedMap<Long, MessageStream>> attachments = new HashMap<>();
+  /** The processes of each member, in the order of their attachment. */
+  private final Map<String, Map<MessageStream, TransportProto.Process>> attachments =
+      new HashMap<>();
 
   /** The channels to the destinations, by caller and oldest first. */
   private final Map<String, SequencedSet<Channel>> tunnels = new HashMap<>();
@@ -59,15 +60,25 @@ final class Gateway {
     return new MessageStream.Listener() {
       @Override
       public void handleData(byte[] heartbeat) {
-        if (!streams.containsValue(stream)) {
-          streams.put(parseMessage(TransportProto.Process.parser(), heartbeat).getId(), stream);
+        var process = parseMessage(TransportProto.Process.parser(), heartbeat);
+        if (streams.put(stream, process) == null) {
+          streams
+              .entrySet()
+              .removeIf(
+                  other ->
+                      !other.getKey().equals(stream)
+                          && other.getValue().getId() == process.getId());
+        }
+        if (!selectStream(streams).equals(stream)) {
+          stream.sendData(
+              TransportProto.Ticket.newBuilder().setIsSuperseded(true).build().toByteArray());
         }
         stream.sendData(Frame.NO_PAYLOAD);
       }
 
       @Override
       public void handleClose(MessageStream.CloseReason reason) {
-        streams.values().remove(stream);
+        streams.remove(stream);
       }
     };
   }
@@ -88,7 +99,7 @@ final class Gateway {
     if (streams == null || streams.isEmpty()) {
       return Dialer.createFailure("peer " + member + " is not connected to it");
     }
-    MessageStream stream = streams.sequencedValues().getFirst();
+    MessageStream stream = selectStream(streams);
     CompletableFuture<Channel> callback = new CompletableFuture<>();
     stream.sendData(
         issueTicket(
@@ -96,7 +107,7 @@ final class Gateway {
             CALLBACK_TIMEOUT_MILLIS,
             () -> {
               // If the process still runs, its next heartbeat attaches it again.
-              streams.values().remove(stream);
+              streams.remove(stream);
               callback.completeExceptionally(
                   new PeerQueryException(
                       ErrorCode.UNAVAILABLE,
@@ -119,6 +130,11 @@ final class Gateway {
 
   void closeTunnels() {
     tunnels.values().forEach(channels -> List.copyOf(channels).forEach(Gateway::closeChannel));
+  }
+
+  private static MessageStream selectStream(Map<MessageStream, TransportProto.Process> streams) {
+    return Collections.min(streams.entrySet(), Map.Entry.comparingByValue(AddressProber.PRECEDENCE))
+        .getKey();
   }
 
   private boolean isFromMember(Message message) {

@@ -4,6 +4,8 @@ import io.netty.channel.Channel;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.proto.TransportProto;
+import org.peerquery.wire.Messages;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -77,6 +79,10 @@ final class GatewayAttachment implements MessageStream.Listener {
       isAttached = true;
       return;
     }
+    if (Messages.parseMessage(TransportProto.Ticket.parser(), ticket).getIsSuperseded()) {
+      transport.reportGatewayLoss();
+      return;
+    }
     var _ =
         dialer
             .redeemTicket(gateway, ticket)
@@ -96,6 +102,7 @@ final class GatewayAttachment implements MessageStream.Listener {
   public void handleClose(MessageStream.CloseReason reason) {
     if (isAttached && !isStopped) {
       LOGGER.warn("lost the connection to gateway {}; reconnecting", gateway);
+      transport.reportGatewayLoss();
     }
     isAttached = false;
     stream = null;

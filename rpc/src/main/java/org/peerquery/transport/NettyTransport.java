@@ -38,6 +38,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private final Dialer dialer;
   private final AddressProber prober;
   private final List<GatewayAttachment> attachments = new ArrayList<>();
+  private volatile Runnable gatewayLossListener = () -> {};
   private @Nullable Gateway gateway;
 
   public NettyTransport(Identity identity, AddressBook addressBook, EventLoopGroup eventLoops) {
@@ -110,6 +111,18 @@ public final class NettyTransport implements Transport, AutoCloseable {
         .filter(GatewayAttachment::isAttached)
         .map(GatewayAttachment::getGateway)
         .toList();
+  }
+
+  /**
+   * {@code listener} runs on the event loop whenever a gateway disconnects, or prefers another
+   * process with this key.
+   */
+  public void setGatewayLossListener(Runnable listener) {
+    gatewayLossListener = listener;
+  }
+
+  void reportGatewayLoss() {
+    gatewayLossListener.run();
   }
 
   public AddressProber getAddressProber() {

@@ -7,8 +7,13 @@ import org.peerquery.model.PeerQueryException;
  * Who answers at this member's address.
  *
  * @param problem the cause and the remedy; empty if {@code state} is {@code REACHABLE}
+ * @param hasPrecedence whether this process had the member's address before the duplicate did
  */
-public record Reachability(State state, String problem) {
+public record Reachability(State state, String problem, boolean hasPrecedence) {
+  public Reachability(State state, String problem) {
+    this(state, problem, false);
+  }
+
   public enum State {
     /** This process answers. */
     REACHABLE,

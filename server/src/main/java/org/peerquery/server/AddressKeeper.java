@@ -23,9 +23,11 @@ import org.slf4j.LoggerFactory;
 /**
  * Publishes this peer's address, and knows whether other members reach it there.
  *
- * <p>Of two processes with one key, the one that answers at the saved address keeps it. The other
- * publishes its own once nobody answers there. Checks repeat only until one succeeds. The mutable
- * state is confined to the transport's event loop, except the last result.
+ * <p>Of two running processes with one key, the one whose address was confirmed first has
+ * precedence, so an original that was paused or cut off takes its address back from a copy. The
+ * other process closes its transport, so that it neither votes, answers, nor takes over at the
+ * original's next restart. Checks repeat only until one succeeds. The mutable state is confined to
+ * the transport's event loop, except the volatile fields.
  */
 final class AddressKeeper {
   private static final Logger LOGGER = LoggerFactory.getLogger(AddressKeeper.class);
@@ -42,6 +44,8 @@ final class AddressKeeper {
   private @Nullable CompletableFuture<Reachability> lastCheck;
   private boolean isCheckScheduled;
   private long retryMillis = MIN_RETRY_MILLIS;
+  private volatile Runnable restorationListener = () -> {};
+  private volatile boolean isDuplicate;
   private volatile Reachability lastResult = new Reachability(State.UNKNOWN, "");
 
   AddressKeeper(
@@ -54,11 +58,15 @@ final class AddressKeeper {
     eventLoop = transport.getEventLoop();
   }
 
-  /** Saves the address, unless another process with this key answers at the saved one. */
+  /** Saves the address, unless a process with precedence has answered at the saved one. */
   CompletableFuture<SavedChange> publishAddress(long timeoutMillis) {
+    if (isDuplicate) {
+      return CompletableFuture.failedFuture(
+          new PeerQueryException(ErrorCode.NAME_TAKEN, lastResult.problem()));
+    }
     Member saved = findSavedMember();
     if (saved == null || saved.address().equals(address)) {
-      return registry.publishAddress(address, address, Deadline.afterMillis(timeoutMillis));
+      return replaceAddress(address, timeoutMillis);
     }
     // A process behind NAT often cannot reach the public address of another in its own network.
     return prober
@@ -68,18 +76,32 @@ final class AddressKeeper {
             (direct, indirect) -> direct.state() == State.DUPLICATE ? direct : indirect)
         .thenComposeAsync(
             result -> {
-              if (result.state() == State.DUPLICATE) {
+              if (result.hasPrecedence()) {
+                LOGGER.warn(
+                    "Taking this peer's address back from a copy that runs at {}; stop that copy",
+                    saved.address());
+              } else if (result.state() == State.DUPLICATE) {
                 recordResult(result);
                 throw new PeerQueryException(ErrorCode.NAME_TAKEN, result.problem());
               }
-              return registry.publishAddress(
-                  address, saved.address(), Deadline.afterMillis(timeoutMillis));
+              return replaceAddress(saved.address(), timeoutMillis);
             },
             eventLoop);
   }
 
-  /** Checks the address now, and again whenever the directory lists another one. */
-  void startChecks() {
+  /**
+   * Checks the address now, and again whenever the directory lists another one or a gateway is
+   * lost.
+   *
+   * @param listener runs whenever a copy may have served in the meantime and published its layout
+   */
+  void startChecks(Runnable listener) {
+    restorationListener = listener;
+    transport.setGatewayLossListener(
+        () -> {
+          scheduleCheck();
+          listener.run();
+        });
     members.addChangeListener(
         () -> {
           if (isAddressReplaced()) {
@@ -116,11 +138,24 @@ final class AddressKeeper {
         });
   }
 
+  private CompletableFuture<SavedChange> replaceAddress(Address replaced, long timeoutMillis) {
+    return registry
+        .publishAddress(address, replaced, Deadline.afterMillis(timeoutMillis))
+        .thenApply(
+            change -> {
+              prober.recordConfirmation();
+              return change;
+            });
+  }
+
   /** Concurrent calls share one check. */
   private CompletableFuture<Reachability> checkAddress() {
     return CompletableFuture.completedFuture(true)
         .thenComposeAsync(
             _ -> {
+              if (isDuplicate) {
+                return CompletableFuture.completedFuture(lastResult);
+              }
               if (lastCheck == null || lastCheck.isDone()) {
                 lastCheck =
                     restoreAddress()
@@ -137,6 +172,7 @@ final class AddressKeeper {
     return isAddressReplaced()
         ? publishAddress(CHANGE_TIMEOUT_MILLIS)
             .thenCompose(_ -> members.refreshMembers())
+            .thenRun(restorationListener)
             .handle((_, _) -> true)
         : CompletableFuture.completedFuture(true);
   }
@@ -152,13 +188,19 @@ final class AddressKeeper {
   }
 
   private Reachability recordResult(Reachability result) {
+    if (isDuplicate) {
+      return lastResult;
+    }
     if (result.hasProblem() && result.state() != lastResult.state()) {
       LOGGER.warn("This peer is unreachable: {}", result.problem());
     } else if (result.state() == State.REACHABLE && lastResult.hasProblem()) {
       LOGGER.info("This peer is reachable at {}", address);
     }
     lastResult = result;
-    if (result.state() == State.REACHABLE && !isAddressReplaced()) {
+    if (result.state() == State.DUPLICATE && !result.hasPrecedence()) {
+      isDuplicate = true;
+      transport.close();
+    } else if (result.state() == State.REACHABLE && !isAddressReplaced()) {
       retryMillis = MIN_RETRY_MILLIS;
     } else {
       scheduleCheck();

@@ -215,7 +215,7 @@ public final class Peer implements AutoCloseable {
               .getFirstPublication()
               .thenRun(
                   () -> {
-                    addressKeeper.startChecks();
+                    addressKeeper.startChecks(publisher::publishChanges);
                     snapshotPublisher.startPublishing(publisher::publishChanges);
                     prepareRouter(router, eventLoops);
                   });

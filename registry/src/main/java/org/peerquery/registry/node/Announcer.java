@@ -35,6 +35,7 @@ final class Announcer implements AutoCloseable {
   private final DirectoryFollower follower;
   private final AtomicBoolean hasStarted = new AtomicBoolean();
   private final Set<String> uninformedMembers = ConcurrentHashMap.newKeySet();
+  private volatile long savedVersion = Long.MAX_VALUE;
   private volatile boolean closed;
 
   Announcer(
@@ -60,6 +61,11 @@ final class Announcer implements AutoCloseable {
       }
       sendRound(address, replaced);
     }
+  }
+
+  /** Records that {@code version} has this process's address, so a later one is not overridden. */
+  void recordSavedAddress(long version) {
+    savedVersion = version;
   }
 
   /** Replies with the addresses that others have announced, since two moved members share none. */
@@ -103,7 +109,7 @@ final class Announcer implements AutoCloseable {
       return;
     }
     if (!saved.address().equals(address)) {
-      if (replaced != null && !saved.address().equals(replaced)) {
+      if (version > savedVersion || (replaced != null && !saved.address().equals(replaced))) {
         hasStarted.set(false);
         return;
       }

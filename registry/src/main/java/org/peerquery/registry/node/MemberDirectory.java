@@ -208,6 +208,10 @@ public final class MemberDirectory implements AddressBook {
         return;
       }
       index = new Index(directory);
+      // An override must not apply again if its member returns to the replaced address.
+      overrides
+          .values()
+          .removeIf(override -> !override.saved.equals(findSavedMember(override.saved.name())));
     }
     listeners.forEach(Runnable::run);
   }

@@ -332,7 +332,12 @@ public final class RegistryNode implements Registry, AutoCloseable {
   public CompletableFuture<SavedChange> publishAddress(
       Address address, @Nullable Address replaced, Deadline deadline) {
     announcer.startAnnouncing(address, replaced);
-    return submitChange(new ChangeCommand.PublishAddress(address, replaced), deadline);
+    return submitChange(new ChangeCommand.PublishAddress(address, replaced), deadline)
+        .thenApply(
+            change -> {
+              announcer.recordSavedAddress(change.version());
+              return change;
+            });
   }
 
   @Override
