@@ -62,7 +62,12 @@ public final class DomainPushdown {
   private void pushWords(Term term, List<WordPattern.Word> words) {
     if (!words.isEmpty()) {
       WordSource source = WordSource.findSource(term);
-      narrowTerm(source.term(), source.findDomain(words));
+      List<WordPattern.Word> stored = source.listStoredWords(words);
+      if (source.terms().size() == 1 && !stored.isEmpty()) {
+        narrowTerm(
+            source.terms().iterator().next(),
+            Domain.ofPattern(new WordPattern(stored, /* negated= */ false)));
+      }
     }
   }
 

@@ -35,7 +35,11 @@ public final class OutputSources {
     boolean excludesDomain(int tableIndex, int column, Domain domain);
   }
 
-  private record Inversion(ByteString conversion, Domain domain, @Nullable Domain preimage) {}
+  private record Inversion(
+      ByteString conversion,
+      Domain domain,
+      @Nullable Domain preimage,
+      @Nullable WordDisjunction words) {}
 
   /**
    * A relay needs the same few inversions for each of its peers in turn. Entries are immutable, so
@@ -75,45 +79,69 @@ public final class OutputSources {
     if (!header.getCopiedColumnsList().contains(filter.column())) {
       return false;
     }
-    boolean excludesEarlier = true;
-    boolean excludesCurrent = true;
+    boolean isExcluded = true;
+    List<SubqueryHeader.Source> outputSources = new ArrayList<>(2);
     int sourceCount = 0;
     // Every source is tested, so that the peer learns of each column that lacks a filter.
     for (SubqueryHeader.Source source : header.getSourcesList()) {
       if (source.getResultColumn() == filter.column()) {
         checkIndex(sourceCount++, MAX_SOURCES);
-        if (!source.getExtendsPrevious()) {
-          excludesEarlier &= excludesCurrent;
-          excludesCurrent = false;
+        if (!source.getExtendsPrevious() && !outputSources.isEmpty()) {
+          isExcluded &= excludesOutput(outputSources, filter.domain(), test);
+          outputSources.clear();
         }
-        excludesCurrent |= excludesSource(source, filter.domain(), test);
+        outputSources.add(source);
       }
     }
-    return excludesEarlier && excludesCurrent;
+    return (outputSources.isEmpty() || excludesOutput(outputSources, filter.domain(), test))
+        && isExcluded;
+  }
+
+  /** {@code sources} are those of one output. */
+  private static boolean excludesOutput(
+      List<SubqueryHeader.Source> sources, Domain domain, SourceTest test) {
+    boolean isExcluded = false;
+    WordDisjunction words = null;
+    for (SubqueryHeader.Source source : sources) {
+      Domain preimage = domain;
+      if (!source.getConversion().isEmpty()) {
+        Inversion inversion = findInversion(source.getConversion(), domain);
+        preimage = inversion.preimage();
+        words = inversion.words();
+      }
+      isExcluded |= preimage != null && excludesSource(source, preimage, test);
+    }
+    // All variables of a disjunction are invertible, so each of them is among the sources.
+    return isExcluded
+        || (words != null
+            && words.excludesColumns(
+                sources, (source, wordDomain) -> excludesSource(source, wordDomain, test)));
   }
 
   private static boolean excludesSource(
       SubqueryHeader.Source source, Domain domain, SourceTest test) {
-    int tableIndex = checkIndex(source.getTableIndex(), GoalCodec.MAX_INDEX);
-    int column = checkIndex(source.getColumn(), GoalCodec.MAX_INDEX);
-    Domain preimage =
-        source.getConversion().isEmpty() ? domain : findPreimage(source.getConversion(), domain);
-    return preimage != null && test.excludesDomain(tableIndex, column, preimage);
+    return test.excludesDomain(
+        checkIndex(source.getTableIndex(), GoalCodec.MAX_INDEX),
+        checkIndex(source.getColumn(), GoalCodec.MAX_INDEX),
+        domain);
   }
 
   @SuppressWarnings("ReferenceEquality") // The peers of one request share its domain.
-  private static @Nullable Domain findPreimage(ByteString conversion, Domain domain) {
+  private static Inversion findInversion(ByteString conversion, Domain domain) {
     int slot =
         (conversion.hashCode() + System.identityHashCode(domain)) & (INVERSION_SLOT_COUNT - 1);
     Inversion last = INVERSIONS[slot];
     if (last != null && last.domain() == domain && last.conversion().equals(conversion)) {
-      return last.preimage();
+      return last;
     }
     @Nullable Domain[] preimages = new Domain[CONVERSION_VARIABLE_COUNT];
     Term term = GoalCodec.decodeConversion(conversion, preimages.length);
     DomainPushdown.pushDomain(term, domain, preimages);
-    INVERSIONS[slot] = new Inversion(conversion, domain, preimages[0]);
-    return preimages[0];
+    Inversion inversion =
+        new Inversion(
+            conversion, domain, preimages[0], WordDisjunction.findDisjunction(term, domain));
+    INVERSIONS[slot] = inversion;
+    return inversion;
   }
 
   static SubqueryHeader createHeader(Subquery subquery) {
@@ -193,7 +221,8 @@ public final class OutputSources {
     if (term instanceof Term.Variable variable && !variables.contains(variable.index())) {
       variables.add(variable.index());
     } else if (term instanceof Term.Call call
-        && !(call.function() instanceof ValueFunction.OneWay)
+        && (!(call.function() instanceof ValueFunction.OneWay)
+            || WordSource.keepsWords(call.function()))
         && !(call.function() instanceof ValueFunction.CodeList)) {
       for (int index = 0; index < call.getArgumentCount(); index++) {
         collectInvertibleVariables(call.getArgument(index), variables);

@@ -1,49 +1,66 @@
 package org.peerquery.logic;
 
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ValueFunction;
 
-/** Each word of a converted value is a word of {@code term} or of {@code literals}. */
-record WordSource(Term term, String literals) {
-  /** Looks through the templates that split and reorder one text between its words. */
+/** Each word of a converted value is a word of one of {@code terms}, or of {@code literals}. */
+record WordSource(Set<Term> terms, String literals) {
+  /** Looks through the functions that split, reorder and combine texts between their words. */
   static WordSource findSource(Term converted) {
-    WordSource unchanged = new WordSource(converted, "");
-    if (!(converted instanceof Term.Call call)) {
-      return unchanged;
-    }
-    List<String> segments =
-        switch (call.function()) {
-          case ValueFunction.FormatText format -> format.segments();
-          case ValueFunction.ParseText parse -> parse.segments();
-          case ValueFunction.NullIf _ -> List.of();
-          default -> null;
-        };
+    List<Term> arguments = new ArrayList<>();
+    List<String> segments = converted instanceof Term.Call call ? splitCall(call, arguments) : null;
     if (segments == null || !separatesWords(segments)) {
-      return unchanged;
+      return new WordSource(Set.of(converted), "");
     }
-    Set<Term> terms = new HashSet<>();
+    Set<Term> terms = new LinkedHashSet<>();
     List<String> literals = new ArrayList<>(segments);
-    for (Term argument : call.arguments()) {
+    for (Term argument : arguments) {
       WordSource source = findSource(argument);
-      terms.add(source.term);
+      terms.addAll(source.terms);
       literals.add(source.literals);
     }
-    return terms.size() == 1
-        ? new WordSource(terms.iterator().next(), String.join(" ", literals))
-        : unchanged;
+    return new WordSource(terms, String.join(" ", literals));
   }
 
-  /** Returns a domain that holds {@code term} if the converted value has {@code words}. */
-  Domain findDomain(List<WordPattern.Word> words) {
+  /** Returns whether {@link #findSource} can look through the one-way {@code function}. */
+  static boolean keepsWords(ValueFunction function) {
+    return function == ValueFunction.OneWay.CONCAT || function == ValueFunction.OneWay.TRIM;
+  }
+
+  /** Returns those of {@code words} that only {@code terms} can supply. */
+  List<WordPattern.Word> listStoredWords(List<WordPattern.Word> words) {
     List<String> spellings = Words.spellText(literals);
-    List<WordPattern.Word> stored =
-        words.stream().filter(word -> !word.occursIn(spellings)).toList();
-    return stored.isEmpty()
-        ? Domain.VALUES
-        : Domain.ofPattern(new WordPattern(stored, /* negated= */ false));
+    return words.stream().filter(word -> !word.occursIn(spellings)).toList();
+  }
+
+  /**
+   * Returns the literal segments of {@code call}, and adds its other operands to {@code arguments}.
+   * Returns null if its function can change a word.
+   */
+  private static @Nullable List<String> splitCall(Term.Call call, List<Term> arguments) {
+    if (call.function() == ValueFunction.OneWay.CONCAT) {
+      List<String> segments = new ArrayList<>(List.of(""));
+      for (Term part : call.arguments()) {
+        if (part instanceof Term.Constant(String text)) {
+          segments.add(segments.removeLast() + text);
+        } else {
+          arguments.add(part);
+          segments.add("");
+        }
+      }
+      return segments;
+    }
+    arguments.addAll(call.arguments());
+    return switch (call.function()) {
+      case ValueFunction.FormatText format -> format.segments();
+      case ValueFunction.ParseText parse -> parse.segments();
+      case ValueFunction.NullIf _ -> List.of();
+      default -> call.function() == ValueFunction.OneWay.TRIM ? List.of() : null;
+    };
   }
 
   private static boolean separatesWords(List<String> segments) {

@@ -10,6 +10,7 @@ import org.peerquery.logic.Domain;
 import org.peerquery.logic.DomainPushdown;
 import org.peerquery.logic.Output;
 import org.peerquery.logic.Term;
+import org.peerquery.logic.WordDisjunction;
 import org.peerquery.model.ValueFunction;
 import org.peerquery.rewrite.term.Guards;
 import org.peerquery.rewrite.term.TermSimplifier;
@@ -32,7 +33,8 @@ public final class Conversion {
   public record Application(@Nullable Conversion conversion, int[] arguments) {}
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record Preimages(Term term, Domain domain, @Nullable Domain[] byArgument) {}
+  record Preimages(
+      Term term, Domain domain, @Nullable Domain[] byArgument, @Nullable WordDisjunction words) {}
 
   /**
    * A query needs the same few preimages for each peer in turn. Entries are immutable, so a race
@@ -86,7 +88,7 @@ public final class Conversion {
    * null. A column of codes has nearly every value that a filter asks for, so it gets null too.
    */
   @SuppressWarnings("ReferenceEquality") // The peers of one request share its domain.
-  @Nullable Domain[] findPreimages(Domain domain) {
+  Preimages findPreimages(Domain domain) {
     int slot = (termHash + System.identityHashCode(domain)) & (RECENT_PREIMAGES.length - 1);
     Preimages known = RECENT_PREIMAGES[slot];
     // Guards add arguments, so conversions with one term can differ in their arity.
@@ -95,13 +97,18 @@ public final class Conversion {
         || known.byArgument().length != arity
         || !known.term().equals(output.term())) {
       @Nullable Domain[] byArgument = new Domain[arity];
-      if (isReversible) {
+      if (isReversible || !domain.listRequiredWords().isEmpty()) {
         DomainPushdown.pushDomain(output.term(), domain, byArgument);
       }
-      known = new Preimages(output.term(), domain, byArgument);
+      known =
+          new Preimages(
+              output.term(),
+              domain,
+              byArgument,
+              WordDisjunction.findDisjunction(output.term(), domain));
       RECENT_PREIMAGES[slot] = known;
     }
-    return known.byArgument();
+    return known;
   }
 
   int getId() {

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.OutputSources;
 import org.peerquery.logic.Selection;
+import org.peerquery.logic.WordDisjunction;
 
 /**
  * Tests whether goals over stored rows can show a value of a filter, from the stored columns that
@@ -36,24 +37,26 @@ public final class GoalScreen {
     if (conversion == null || filter.domain().isEmpty()) {
       return true;
     }
-    @Nullable Domain[] preimages = conversion.findPreimages(filter.domain());
-    for (int index = 0; index < preimages.length; index++) {
-      Domain preimage = preimages[index];
-      int cell = goal.getColumns().getCell(filter.column(), index);
-      if (preimage != null
-          && excludesSlot(
-              goal.getFactors()[ColumnMap.getFactorIndex(cell)],
-              ColumnMap.getSlot(cell),
-              preimage)) {
+    Conversion.Preimages preimages = conversion.findPreimages(filter.domain());
+    for (int index = 0; index < preimages.byArgument().length; index++) {
+      Domain preimage = preimages.byArgument()[index];
+      if (preimage != null && excludesArgument(goal, filter.column(), index, preimage)) {
         return true;
       }
     }
-    return false;
+    WordDisjunction words = preimages.words();
+    return words != null
+        && words.excludesColumns(
+            words.variables(),
+            (index, domain) -> excludesArgument(goal, filter.column(), index, domain));
   }
 
   @SuppressWarnings("ReferenceEquality") // Equal preimages are mostly one instance.
-  private boolean excludesSlot(Factor factor, int slot, Domain domain) {
-    long source = factor.getSlotSource(slot);
+  private boolean excludesArgument(
+      FactoredGoal goal, int column, int argumentIndex, Domain domain) {
+    int cell = goal.getColumns().getCell(column, argumentIndex);
+    long source =
+        goal.getFactors()[ColumnMap.getFactorIndex(cell)].getSlotSource(ColumnMap.getSlot(cell));
     if (source == Factor.NO_SOURCE) {
       return false;
     }

@@ -19,8 +19,8 @@ class ConversionTest {
         table.internOutput(new Output(0, Variables.getVariable(0), List.of(guard))).conversion();
     Domain filter = Domain.ofPoints(List.of("Weimar"));
 
-    assertThat(unary.findPreimages(filter)).containsExactly(filter);
-    assertThat(binary.findPreimages(filter)).containsExactly(filter, null);
-    assertThat(unary.findPreimages(filter)).containsExactly(filter);
+    assertThat(unary.findPreimages(filter).byArgument()).containsExactly(filter);
+    assertThat(binary.findPreimages(filter).byArgument()).containsExactly(filter, null);
+    assertThat(unary.findPreimages(filter).byArgument()).containsExactly(filter);
   }
 }

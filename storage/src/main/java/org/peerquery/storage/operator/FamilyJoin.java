@@ -35,7 +35,7 @@ final class FamilyJoin implements GoalExecution.Join {
     JoinTree tree =
         JoinTree.planTree(
             subquery, task.fetcher(), goals, commonAtoms, commonAtoms[atomIndex], filters);
-    abortedGoals =
+    abortedGoals |=
         tree == null
             ? ALL_GOALS
             : new TreeJoin(task, subquery, goals, tree).joinStartRows(rows, stopsAtFullPage);

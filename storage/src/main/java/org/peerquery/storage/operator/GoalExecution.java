@@ -15,6 +15,7 @@ import org.peerquery.logic.Interval;
 import org.peerquery.logic.Output;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.Term;
+import org.peerquery.logic.WordDisjunction;
 import org.peerquery.model.Row;
 import org.peerquery.model.SortKey;
 import org.peerquery.storage.lookup.ColumnAccess;
@@ -41,6 +42,7 @@ final class GoalExecution {
   private final @Nullable Join join;
   private final Goal goal;
   private final @Nullable Domain[] variableDomains;
+  private final List<WordDisjunction> disjunctions = new ArrayList<>(0);
 
   /** Without a {@code join}, the goal runs as block joins. */
   GoalExecution(GoalRequest request, @Nullable Join join) {
@@ -50,7 +52,7 @@ final class GoalExecution {
     this.variableDomains = new Domain[goal.variableCount()];
     System.arraycopy(
         request.compiled().getConstantDomains(), 0, variableDomains, 0, variableDomains.length);
-    List<Constraint> constraints = new ArrayList<>(request.filters().size());
+    List<Constraint.Member> constraints = new ArrayList<>(request.filters().size());
     for (Selection.Filter filter : request.filters()) {
       constraints.add(
           new Constraint.Member(
@@ -58,6 +60,12 @@ final class GoalExecution {
               filter.domain()));
     }
     DomainPushdown.pushConstraints(constraints, variableDomains);
+    for (Constraint.Member member : constraints) {
+      WordDisjunction words = WordDisjunction.findDisjunction(member.term(), member.domain());
+      if (words != null) {
+        disjunctions.add(words);
+      }
+    }
   }
 
   /** Adds all rows to the collector. */
@@ -82,18 +90,79 @@ final class GoalExecution {
     }
     AccessPath best = paths.isEmpty() ? null : paths.get(0);
     boolean isSelective = best != null && best.cost() < AccessPath.RANGE_COST;
+    if (!isSelective && !disjunctions.isEmpty() && joinWordPaths(best)) {
+      return;
+    }
     // The task's other goals would repeat a scan whose rows are not all buffered.
     boolean isScan = best != null && best.isFromRequest() && !best.usesIndex();
-    try (RowStream rows =
-        openRows(
-            best,
-            isScan
-                ? FILTER_TRIAL_BYTES
-                : isSelective ? SELECTIVE_READ_AHEAD_BYTES : RowStream.READ_AHEAD_BYTES)) {
+    try (RowStream rows = openRows(best, isScan ? FILTER_TRIAL_BYTES : getReadAheadBytes(best))) {
       if (rows.isFullyBuffered()
           || best == null
           || !joinOtherPath(best, paths.subList(1, paths.size()))) {
         joinRows(best == null ? 0 : best.atomIndex(), rows, false);
+      }
+    }
+  }
+
+  /**
+   * Starts from the rows that have one word in any of the columns that can supply it, and returns
+   * whether it did. It takes a word with few rows, or else the longest if {@code best} is a scan.
+   */
+  private boolean joinWordPaths(@Nullable AccessPath best) throws SQLException {
+    List<List<AccessPath>> pathsByWord = listWordPaths();
+    for (int maxBytes : List.of(TRIAL_BYTES, SELECTIVE_READ_AHEAD_BYTES)) {
+      for (List<AccessPath> paths : pathsByWord) {
+        if (hasFewRows(paths, maxBytes)) {
+          joinAllPaths(paths);
+          return true;
+        }
+      }
+    }
+    if (pathsByWord.isEmpty() || (best != null && best.isFromRequest() && best.usesIndex())) {
+      return false;
+    }
+    joinAllPaths(pathsByWord.getFirst());
+    return true;
+  }
+
+  /** Omits each word for which a column has no index. */
+  private List<List<AccessPath>> listWordPaths() {
+    List<List<AccessPath>> pathsByWord = new ArrayList<>();
+    for (WordDisjunction words : disjunctions) {
+      for (Domain wordDomain : words.wordDomains()) {
+        @Nullable Domain[] domains = new Domain[variableDomains.length];
+        words.variables().forEach(variable -> domains[variable] = wordDomain);
+        List<AccessPath> paths = Objects.requireNonNull(listPaths(domains));
+        if (paths.size() >= words.variables().size()
+            && paths.stream().allMatch(AccessPath::usesIndex)) {
+          pathsByWord.add(paths);
+        }
+      }
+    }
+    return pathsByWord;
+  }
+
+  /** Words find about as many rows as the name that has them. */
+  private static int getReadAheadBytes(@Nullable AccessPath path) {
+    return path != null
+            && (path.cost() < AccessPath.RANGE_COST || !path.domain().listRequiredWords().isEmpty())
+        ? SELECTIVE_READ_AHEAD_BYTES
+        : RowStream.READ_AHEAD_BYTES;
+  }
+
+  private boolean hasFewRows(List<AccessPath> paths, int maxBytes) throws SQLException {
+    for (AccessPath path : paths) {
+      if (readFewRows(path, maxBytes) == null) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void joinAllPaths(List<AccessPath> paths) throws SQLException {
+    for (AccessPath path : paths) {
+      try (RowStream rows = openRows(path, SELECTIVE_READ_AHEAD_BYTES)) {
+        joinRows(path.atomIndex(), rows, false);
       }
     }
   }
@@ -213,11 +282,12 @@ final class GoalExecution {
           || (path.usesIndex()
               && path.isFromRequest()
               && atom.getVariable(path.column()) != sortVariable
-              && request
-                      .task()
-                      .fetcher()
-                      .readFewRows(atom.getTableIndex(), path, RowStream.READ_AHEAD_BYTES)
-                  != null)) {
+              && readFewRows(path, getReadAheadBytes(path)) != null)) {
+        return true;
+      }
+    }
+    for (List<AccessPath> wordPaths : listWordPaths()) {
+      if (hasFewRows(wordPaths, SELECTIVE_READ_AHEAD_BYTES)) {
         return true;
       }
     }
@@ -225,15 +295,19 @@ final class GoalExecution {
   }
 
   /** Returns the paths to start from, the best first, or null if the goal has no row. */
-  @SuppressWarnings("ReferenceEquality") // A filter replaces the domain that it narrows.
   private @Nullable List<AccessPath> listPaths() {
+    return listPaths(variableDomains);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A filter replaces the domain that it narrows.
+  private @Nullable List<AccessPath> listPaths(@Nullable Domain[] domains) {
     List<AccessPath> paths = new ArrayList<>(2);
     List<Atom> atoms = goal.required().atoms();
     for (int atomIndex = 0; atomIndex < atoms.size(); atomIndex++) {
       Atom atom = atoms.get(atomIndex);
       for (int column = 0; column < atom.getWidth(); column++) {
         int variable = atom.getVariable(column);
-        Domain domain = variable == Atom.UNUSED ? null : variableDomains[variable];
+        Domain domain = variable == Atom.UNUSED ? null : domains[variable];
         if (domain == null) {
           continue;
         }

@@ -22,11 +22,17 @@ public final class TableReader {
   private final Schema schema;
   private final IntFunction<BitSet> columnsByTable;
   private final WorkBudget budget;
+  private final WordDictionaries dictionaries;
   private int executionCount;
 
   /** {@code columnsByTable} must include those that the subquery uses, and must not change. */
   public TableReader(
-      Session session, Schema schema, IntFunction<BitSet> columnsByTable, WorkBudget budget) {
+      Session session,
+      Schema schema,
+      IntFunction<BitSet> columnsByTable,
+      WorkBudget budget,
+      WordDictionaries dictionaries) {
+    this.dictionaries = dictionaries;
     this.session = session;
     this.schema = schema;
     this.columnsByTable = columnsByTable;
@@ -65,11 +71,14 @@ public final class TableReader {
   }
 
   /** Plans a scan if {@code path} is null. */
-  List<Probe> planProbes(int tableIndex, @Nullable AccessPath path) {
+  List<Probe> planProbes(int tableIndex, @Nullable AccessPath path) throws SQLException {
     return path == null
         ? List.of(Probe.SCAN)
         : ProbePlanner.planProbes(
-            getColumn(tableIndex, path.column()), path.column(), path.domain());
+            getColumn(tableIndex, path.column()),
+            path.column(),
+            dictionaries.narrowDomain(
+                session, schema.tables().get(tableIndex), path.column(), path.domain(), budget));
   }
 
   Cursor openCursor(int tableIndex, Probe probe) throws SQLException {

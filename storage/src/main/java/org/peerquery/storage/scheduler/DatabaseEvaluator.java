@@ -17,6 +17,7 @@ import org.peerquery.storage.connector.StateWatch;
 import org.peerquery.storage.connector.server.ServerSession;
 import org.peerquery.storage.connector.server.ServerWatch;
 import org.peerquery.storage.connector.sqlite.SqliteFileWatch;
+import org.peerquery.storage.operator.WordDictionaries;
 import org.peerquery.storage.scheduler.EvaluatorCounters.Counter;
 import org.peerquery.storage.summary.DataSummary;
 import org.peerquery.storage.summary.SummaryFile;
@@ -103,8 +104,9 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
             ? immutableSessions
             : () ->
                 tokens == null ? Catalog.createSession(config) : new ServerSession(config, tokens);
+    WordDictionaries dictionaries = new WordDictionaries();
     Supplier<Worker> workerFactory =
-        () -> new Worker(catalog, counters, memoryLimit, sessions.get());
+        () -> new Worker(catalog, counters, memoryLimit, sessions.get(), dictionaries);
     FairQueue heavyQueue =
         new FairQueue(
             workerFactory,

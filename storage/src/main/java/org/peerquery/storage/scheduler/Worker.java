@@ -24,6 +24,7 @@ import org.peerquery.storage.operator.ReadColumns;
 import org.peerquery.storage.operator.SubqueryCache;
 import org.peerquery.storage.operator.SubqueryExecution;
 import org.peerquery.storage.operator.TableReader;
+import org.peerquery.storage.operator.WordDictionaries;
 import org.peerquery.storage.scheduler.EvaluatorCounters.Counter;
 import org.peerquery.storage.scheduler.SubqueryEvaluator.Completion;
 import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
@@ -52,6 +53,7 @@ public final class Worker implements AutoCloseable {
   private final EvaluatorCounters counters;
   private final Session session;
   private final long memoryLimit;
+  private final WordDictionaries dictionaries;
   private final BooleanSupplier interruption = this::shouldInterrupt;
   private volatile @Nullable WorkBudget budget;
   private @Nullable SubqueryCache cache;
@@ -78,6 +80,17 @@ public final class Worker implements AutoCloseable {
   }
 
   public Worker(Catalog catalog, EvaluatorCounters counters, long memoryLimit, Session session) {
+    this(catalog, counters, memoryLimit, session, new WordDictionaries());
+  }
+
+  /** The workers of one database share {@code dictionaries}. */
+  Worker(
+      Catalog catalog,
+      EvaluatorCounters counters,
+      long memoryLimit,
+      Session session,
+      WordDictionaries dictionaries) {
+    this.dictionaries = dictionaries;
     this.catalog = catalog;
     this.counters = counters;
     this.memoryLimit = memoryLimit;
@@ -327,7 +340,8 @@ public final class Worker implements AutoCloseable {
             session,
             getSchema(),
             readsRecentColumns ? recentColumns.addColumns(subquery) : subquery::getUsedColumns,
-            attempt);
+            attempt,
+            dictionaries);
     SubqueryExecution execution =
         new SubqueryExecution(subquery, task.selection(), reader, attempt, memoryLimit);
     boolean keepsColumns = false;

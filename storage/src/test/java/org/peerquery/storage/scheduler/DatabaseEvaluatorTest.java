@@ -41,6 +41,7 @@ import org.peerquery.logic.Selection;
 import org.peerquery.logic.Subquery;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.logic.Term;
+import org.peerquery.logic.WordPattern;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Row;
@@ -58,6 +59,7 @@ import org.peerquery.storage.lookup.IndexLayout;
 import org.peerquery.storage.operator.CompiledSubquery;
 import org.peerquery.storage.operator.SubqueryExecution;
 import org.peerquery.storage.operator.TableReader;
+import org.peerquery.storage.operator.WordDictionaries;
 import org.peerquery.storage.scheduler.EvaluatorCounters.Counter;
 import org.peerquery.storage.scheduler.SubqueryEvaluator.Completion;
 import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
@@ -75,6 +77,7 @@ class DatabaseEvaluatorTest {
   @TempDir Path directory;
   private Catalog catalog;
   private Layout layout;
+  private final WordDictionaries dictionaries = new WordDictionaries();
   private DatabaseEvaluator evaluator;
 
   @BeforeEach
@@ -169,7 +172,7 @@ class DatabaseEvaluatorTest {
               new SubqueryExecution(
                   subquery,
                   selection,
-                  new TableReader(counting, schema, subquery::getUsedColumns, budget),
+                  new TableReader(counting, schema, subquery::getUsedColumns, budget, dictionaries),
                   budget,
                   memoryLimit);
           try {
@@ -286,6 +289,25 @@ class DatabaseEvaluatorTest {
       assertThat(formatRows(outcome.getKey())).containsExactly("[<t00007, h>, t0000]");
       assertThat(outcome.getValue()).isLessThan(3);
     }
+  }
+
+  @Test
+  void wordSearchUsesTheIndexesOfAllColumnsOfAText() throws Exception {
+    SqliteFixture.assumeWatchable(directory);
+    Term text =
+        new Term.Call(
+            new ValueFunction.FormatText(List.of("", ", ", "")),
+            List.of(new Term.Variable(0), new Term.Variable(1)));
+    Goal goal =
+        createGoal(List.of(createAtom(LETTER, UNUSED, UNUSED, 0, 1)), List.of(), List.of(text));
+    Selection selection =
+        Subqueries.selectDomain(0, Domain.ofPattern(WordPattern.parsePattern("H T00007", false)));
+    // The first search of a file that has settled builds the dictionaries.
+    waitUntil(
+        "the search reads no other row",
+        () -> countFetchedRows(1 << 20, selection, goal).getValue() < 3);
+    assertThat(formatRows(countFetchedRows(1 << 20, selection, goal).getKey()))
+        .containsExactly("[t00007, h]");
   }
 
   @Test
