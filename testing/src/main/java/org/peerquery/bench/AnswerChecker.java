@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import org.peerquery.generate.ExpectedAnswer;
 import org.peerquery.generate.ExpectedAnswer.Derivation;
-import org.peerquery.generate.LetterQuery;
 import org.peerquery.generate.RowIndex;
 import org.peerquery.model.Row;
 
@@ -30,18 +29,25 @@ record AnswerChecker(ReceivedAnswer answer, ExpectedAnswer expected, List<String
     if (!answer.status().equals(complete ? "complete" : "partial")) {
       return Verdict.createWrong("status contradicts coverage", answer.status());
     }
-    RowIndex<Derivation> derivations = new RowIndex<>(expected.derivations(), Derivation::row);
     return checkColumns()
         .or(this::checkCoverage)
-        .or(this::checkOrder)
-        .or(() -> complete ? checkCompleteRows() : checkPartialRows(derivations))
-        .or(() -> checkSources(derivations))
+        .or(
+            () ->
+                expected.query().grouping() == null
+                    ? checkRows(complete)
+                    : new CountChecker(answer, expected).checkCounts())
         .orElseGet(() -> complete ? Verdict.COMPLETE : classifyPartial(wasDown));
   }
 
+  private Optional<Verdict> checkRows(boolean complete) {
+    RowIndex<Derivation> derivations = new RowIndex<>(expected.derivations(), Derivation::row);
+    return checkOrder()
+        .or(() -> complete ? checkCompleteRows() : checkPartialRows(derivations))
+        .or(() -> checkSources(derivations));
+  }
+
   private Optional<Verdict> checkColumns() {
-    List<String> columns =
-        expected.query().outputs().stream().map(LetterQuery::getColumnName).toList();
+    List<String> columns = expected.query().listColumnNames();
     boolean matches =
         answer.columns().equals(columns)
             && answer.rows().stream().allMatch(row -> row.size() == columns.size())

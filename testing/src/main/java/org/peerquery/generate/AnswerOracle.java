@@ -84,9 +84,22 @@ public final class AnswerOracle {
     boolean requiresBiography = query.requiresBiography();
     boolean joinsBiography = requiresBiography || query.selectsBiography();
     List<Derivation> derivations = new ArrayList<>();
+    Grouping grouping = query.grouping();
     for (Letter letter : letters) {
+      List<Integer> arrivingFields = effects.listArrivingFields(letter);
+      if (grouping != null) {
+        // A count has conditions only on the sender's name, which every path delivers.
+        if (!arrivingFields.isEmpty()) {
+          derivations.add(
+              new Derivation(
+                  computeGroup(grouping, letter, arrivingFields),
+                  letter.getPeer(),
+                  letter.getPeer()));
+        }
+        continue;
+      }
       int biographyPeer = corpus.getBiographyPeer(letter.getSender());
-      for (int fields : effects.listArrivingFields(letter)) {
+      for (int fields : arrivingFields) {
         if ((requiredFields & ~fields) != 0) {
           continue;
         }
@@ -104,7 +117,9 @@ public final class AnswerOracle {
     BitSet requiredPeers = new BitSet();
     // A row needs a known cell, and these are the outputs that every path delivers.
     int shownFields = Field.createMask(query.outputs()) & (requiredFields | Field.SENDER.getBit());
-    for (int peer = 0; shownFields != 0 && peer < edgesByTarget.size(); peer++) {
+    for (int peer = 0;
+        (shownFields != 0 || grouping != null) && peer < edgesByTarget.size();
+        peer++) {
       requiredPeers.set(
           peer,
           effects.hasUnfilteredPath(peer, network.getSchema(peer).fieldMask(), requiredFields));
@@ -143,6 +158,19 @@ public final class AnswerOracle {
     throw new PeerQueryException(
         ErrorCode.INVALID_CONFIGURATION,
         "no edit of a single mapping changes an answer; generate more peers or more data");
+  }
+
+  private Row computeGroup(Grouping grouping, Letter letter, List<Integer> arrivingFields) {
+    return new Row(
+        switch (grouping) {
+          case TOTAL -> new Object[0];
+          case ARCHIVE -> new Object[] {network.getPeerNames().get(letter.getPeer())};
+          case YEAR ->
+              letter.getValue(Field.DATE) instanceof String date
+                      && arrivingFields.stream().anyMatch(Field.DATE::isIn)
+                  ? new Object[] {Long.valueOf(date.substring(0, 4))}
+                  : new Object[1];
+        });
   }
 
   /** Adds the row that shows {@code fields} of {@code letter}, unless it has no known cell. */

@@ -1,10 +1,13 @@
 package org.peerquery.generate;
 
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.generate.LetterQuery.Page;
 import org.peerquery.model.Row;
@@ -15,7 +18,8 @@ import org.peerquery.model.Row;
  * <p>Subsumption and ordering are written here a second time on purpose: the oracle must not share
  * a defect with the code that it checks.
  *
- * @param derivations every row that some path yields, before subsumption
+ * @param derivations every row that some path yields, before subsumption; for a count, the group
+ *     values of each letter
  * @param requiredPeers peers that the answer must list as covered or unreached
  */
 public record ExpectedAnswer(
@@ -33,6 +37,18 @@ public record ExpectedAnswer(
    * rows.
    */
   public List<Row> listRows(IntPredicate hasData) {
+    if (query.grouping() != null) {
+      return groupLetters(hasData).entrySet().stream()
+          .map(
+              group ->
+                  new Row(
+                      Stream.concat(
+                              group.getKey().toList().stream(),
+                              Stream.of((long) group.getValue().size()))
+                          .toArray()))
+          .sorted(this::compareRows)
+          .toList();
+    }
     Set<Row> rows =
         derivations.stream()
             .filter(
@@ -47,6 +63,18 @@ public record ExpectedAnswer(
         .sorted(this::compareRows)
         .limit(query.getLimit())
         .toList();
+  }
+
+  /** Returns the counted letters of the peers that {@code hasData} accepts, by group values. */
+  public Map<Row, List<Derivation>> groupLetters(IntPredicate hasData) {
+    Map<Row, List<Derivation>> groups =
+        derivations.stream()
+            .filter(letter -> hasData.test(letter.letterPeer()))
+            .collect(Collectors.groupingBy(Derivation::row, HashMap::new, Collectors.toList()));
+    if (query.grouping() == Grouping.TOTAL) {
+      groups.putIfAbsent(new Row(new Object[0]), List.of());
+    }
+    return groups;
   }
 
   public int compareRows(Row left, Row right) {

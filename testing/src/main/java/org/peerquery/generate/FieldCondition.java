@@ -26,6 +26,8 @@ public record FieldCondition(Field field, Operator operator, List<String> operan
      * that puts the given name first.
      */
     NAME_PREFIX,
+    /** {@code MATCH}, with words of a name. */
+    WORDS,
     NOT_NULL
   }
 
@@ -45,6 +47,7 @@ public record FieldCondition(Field field, Operator operator, List<String> operan
       case BETWEEN -> isInRange(value);
       case OUTSIDE -> !isInRange(value);
       case PREFIX, NAME_PREFIX -> value.startsWith(operands.getFirst());
+      case WORDS -> NameWords.matchesName(operands.getFirst(), value);
       case NOT_NULL -> true;
     };
   }
@@ -66,6 +69,10 @@ public record FieldCondition(Field field, Operator operator, List<String> operan
       return column
           + " ILIKE "
           + formatCell.apply(prefix.toString().toLowerCase(Locale.ROOT) + "%");
+    }
+    if (operator == Operator.WORDS) {
+      return "MATCH(%s, %s)"
+          .formatted(Spelling.formatColumns(columns), formatCell.apply(operands.getFirst()));
     }
     if (operator == Operator.PREFIX) {
       return column + " LIKE " + formatCell.apply(operands.getFirst() + "%");

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param page null for all rows in any order
  * @param styleSeed decides how the SQL is written, which changes no answer
  * @param optionalBiography whether a biography is joined with {@code LEFT JOIN}
+ * @param grouping if present, the query counts letters, and has neither outputs nor a page
  */
 public record LetterQuery(
     QueryKind kind,
@@ -25,8 +26,22 @@ public record LetterQuery(
     List<FieldCondition> conditions,
     boolean optionalBiography,
     @Nullable Page page,
-    long styleSeed) {
+    long styleSeed,
+    @Nullable Grouping grouping) {
   public static final int NO_LIMIT = Integer.MAX_VALUE;
+
+  /** Creates a query that lists letters. */
+  public LetterQuery(
+      QueryKind kind,
+      int asker,
+      int person,
+      List<Field> outputs,
+      List<FieldCondition> conditions,
+      boolean optionalBiography,
+      @Nullable Page page,
+      long styleSeed) {
+    this(kind, asker, person, outputs, conditions, optionalBiography, page, styleSeed, null);
+  }
 
   /** A sort order, by an element of {@code outputs}, and a limit. */
   public record Page(Field orderBy, boolean descending, int limit) {}
@@ -63,13 +78,13 @@ public record LetterQuery(
                 return "?";
               }));
     }
+    if (grouping != null) {
+      return new Statement(formatCount(grouping, schema, from), params);
+    }
     StringJoiner select = new StringJoiner(", ", "SELECT ", "\n");
     for (Field field : outputs) {
       List<String> columns = from.joinTerms(field, !field.isBiographical() || optionalBiography);
-      select.add(
-          (columns.size() == 1 ? columns.getFirst() : Spelling.NameForm.SPLIT.formatText(columns))
-              + " AS "
-              + getColumnName(field));
+      select.add(Spelling.formatColumns(columns) + " AS " + getColumnName(field));
     }
     String order =
         page == null
@@ -79,6 +94,26 @@ public record LetterQuery(
                 + (page.descending() ? " DESC" : "")
                 + (page.limit() == NO_LIMIT ? "" : " LIMIT " + page.limit());
     return new Statement(select + from.formatSql(false) + order, params);
+  }
+
+  public List<String> listColumnNames() {
+    if (grouping == null) {
+      return outputs.stream().map(LetterQuery::getColumnName).toList();
+    }
+    return grouping == Grouping.TOTAL ? List.of("letter_count") : List.of("facet", "letter_count");
+  }
+
+  private static String formatCount(Grouping grouping, PeerSchema schema, FromClause from) {
+    String count = "COUNT(" + FromClause.LETTER_ALIAS + ".*) AS letter_count\n";
+    if (grouping == Grouping.TOTAL) {
+      return "SELECT " + count + from.formatSql(false);
+    }
+    String facet =
+        grouping == Grouping.ARCHIVE
+            ? "RECORD_PEER(" + FromClause.LETTER_ALIAS + ")"
+            : (schema.conventions().textDates() ? "YEAR(CAST(%s AS date))" : "YEAR(%s)")
+                .formatted(from.joinTerms(Field.DATE, true).getFirst());
+    return "SELECT " + facet + " AS facet, " + count + from.formatSql(false) + "\nGROUP BY facet";
   }
 
   /** Returns the name of the answer's column for {@code field}. */
@@ -113,11 +148,18 @@ public record LetterQuery(
     Stream<Letter> candidates =
         first.field() == Field.DATE
             ? corpus.listLettersOfMonth(first.operands().getFirst().substring(0, 7)).stream()
-            : (first.field() == Field.BIRTHPLACE
-                    ? persons.listByBirthplace(person)
-                    : persons.listBySurname(person))
-                .stream().flatMap(sender -> corpus.listLettersBySender(sender).stream());
+            : listSenders(first, persons).stream()
+                .flatMap(sender -> corpus.listLettersBySender(sender).stream());
     return candidates.filter(letter -> matchesLetter(letter, persons)).toList();
+  }
+
+  private List<Integer> listSenders(FieldCondition condition, Persons persons) {
+    if (condition.operator() == FieldCondition.Operator.WORDS) {
+      return persons.listByWords(person, condition.operands().getFirst());
+    }
+    return condition.field() == Field.BIRTHPLACE
+        ? persons.listByBirthplace(person)
+        : persons.listBySurname(person);
   }
 
   /** Tests whether {@code letter} satisfies the conditions where it is stored. */

@@ -89,6 +89,17 @@ final class Persons {
     return List.of(person & ~1, person | 1);
   }
 
+  /**
+   * Returns the persons, private ones too, whose name matches {@code pattern}. One of its words is
+   * the surname of {@code person}.
+   */
+  List<Integer> listByWords(int person, String pattern) {
+    return Vocabulary.listSimilarSurnames((int) surnames.mapForward(person / 2)).stream()
+        .flatMap(surname -> listBySurname(2 * (int) surnames.mapBackward(surname)).stream())
+        .filter(other -> NameWords.matchesName(pattern, getName(other)))
+        .toList();
+  }
+
   /** Returns all persons with the birthplace of {@code person}. */
   List<Integer> listByBirthplace(int person) {
     int first =

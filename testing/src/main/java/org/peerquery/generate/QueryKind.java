@@ -4,13 +4,15 @@ import java.util.Random;
 
 /** The kinds of benchmark query, with their shares of the mix. */
 public enum QueryKind {
-  BY_PERSON(28),
-  PERSON_AND_DATES(12),
-  DATE_RANGE(8),
-  FIRST_PAGE(20),
-  NAME_PREFIX(10),
-  CROSS_PEER_JOIN(10),
-  NEW_SHAPE(12);
+  BY_PERSON(24),
+  PERSON_AND_DATES(10),
+  DATE_RANGE(7),
+  FIRST_PAGE(17),
+  NAME_PREFIX(8),
+  CROSS_PEER_JOIN(9),
+  NEW_SHAPE(10),
+  WORD_SEARCH(10),
+  COUNT(5);
 
   private final int percent;
 

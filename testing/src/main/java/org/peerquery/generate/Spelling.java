@@ -91,6 +91,11 @@ record Spelling(NameForm nameForm, IdentifierForm identifierForm) {
     }
   }
 
+  /** Returns SQL for the value in one column, or for the name in two. */
+  static String formatColumns(List<String> columns) {
+    return columns.size() == 1 ? columns.getFirst() : NameForm.SPLIT.formatText(columns);
+  }
+
   static Spelling drawSpelling(Random random, Profile profile) {
     if (profile == Profile.SIMPLE) {
       return new Spelling(

@@ -1,6 +1,8 @@
 package org.peerquery.generate;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Synthetic names. Each function is injective on its stated range. */
 final class Vocabulary {
@@ -93,6 +95,28 @@ final class Vocabulary {
         + VOWELS.charAt(number / 2560 % 5)
         + "lnrstk".charAt(number / 12_800 % 6)
         + SURNAME_ENDINGS.get(number / 76_800);
+  }
+
+  /**
+   * Returns the numbers of all surnames that share a {@code MATCH} spelling with that of {@code
+   * number}.
+   */
+  static List<Integer> listSimilarSurnames(int number) {
+    List<Integer> numbers = new ArrayList<>();
+    for (int initial : listSimilarLetters(SURNAME_INITIALS, number % 16)) {
+      for (int vowel : listSimilarLetters(VOWELS, number / 16 % 10)) {
+        numbers.add(number / 160 * 160 + vowel * 16 + initial);
+      }
+    }
+    return numbers;
+  }
+
+  private static List<Integer> listSimilarLetters(String letters, int letterIndex) {
+    String baseLetters = NameWords.removeMarks(letters);
+    return IntStream.range(0, letters.length())
+        .filter(index -> baseLetters.charAt(index) == baseLetters.charAt(letterIndex))
+        .boxed()
+        .toList();
   }
 
   static String formatPlace(long hash) {

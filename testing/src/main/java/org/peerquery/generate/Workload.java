@@ -92,10 +92,26 @@ public final class Workload {
   /** {@code shapeSeed} decides the SQL text, and this stream's generator the parameters. */
   private LetterQuery createQuery(QueryKind kind, int asker, int person, long shapeSeed) {
     Random shape = new Random(SeededHash.computeHash(shapeSeed, 0));
+    if (kind == QueryKind.COUNT) {
+      return createCount(asker, person, shape, shapeSeed);
+    }
     PeerSchema schema = network.getSchema(asker);
     List<Field> outputs = new ArrayList<>(listLetterFields(asker));
     Collections.shuffle(outputs, shape);
     outputs.subList(4 + shape.nextInt(outputs.size() - 3), outputs.size()).clear();
+    if (kind == QueryKind.WORD_SEARCH) {
+      Page page = shape.nextBoolean() ? new Page(outputs.getFirst(), false, 50) : null;
+      WordSearch search = drawWordSearch(person);
+      return new LetterQuery(
+          kind,
+          asker,
+          search.person(),
+          List.copyOf(outputs),
+          List.of(search.condition()),
+          false,
+          page,
+          shapeSeed);
+    }
     boolean isNew = kind == QueryKind.NEW_SHAPE;
     boolean joinsBiography =
         schema.biography() != null
@@ -155,6 +171,54 @@ public final class Workload {
         shape.nextInt(3) == 0,
         page,
         shapeSeed);
+  }
+
+  private LetterQuery createCount(int asker, int person, Random shape, long shapeSeed) {
+    Grouping grouping = SeededHash.chooseElement(shape, List.of(Grouping.values()));
+    WordSearch search = shape.nextBoolean() ? drawWordSearch(person) : null;
+    return new LetterQuery(
+        QueryKind.COUNT,
+        asker,
+        search == null ? person : search.person(),
+        List.of(),
+        List.of(search == null ? createNameCondition(person) : search.condition()),
+        false,
+        null,
+        shapeSeed,
+        grouping);
+  }
+
+  private record WordSearch(int person, FieldCondition condition) {}
+
+  /**
+   * Draws a way to type a name that matches no private person, whose letters depend on the size of
+   * the databases. If {@code firstPerson} has none, the next person is used.
+   */
+  private WordSearch drawWordSearch(int firstPerson) {
+    for (int offset = 0; offset < persons.getCount(); offset++) {
+      int person = (firstPerson + offset) % persons.getCount();
+      String surname = persons.getSurname(person);
+      String givenName = persons.getName(person).substring(surname.length() + 2);
+      List<String> patterns = new ArrayList<>();
+      for (String typed :
+          List.of(
+              surname,
+              givenName + " " + surname,
+              surname + ", " + givenName,
+              surname + " " + givenName.substring(0, 3) + "*")) {
+        patterns.add(typed);
+        patterns.add(NameWords.transliterateText(typed));
+      }
+      Collections.shuffle(patterns, random);
+      for (String pattern : patterns) {
+        if (persons.listByWords(person, pattern).stream()
+            .allMatch(match -> match < persons.getCount())) {
+          return new WordSearch(
+              person, FieldCondition.createCondition(Field.SENDER, Operator.WORDS, pattern));
+        }
+      }
+    }
+    throw new IllegalStateException("each name also matches a private person");
   }
 
   private List<Field> listLetterFields(int asker) {

@@ -19,10 +19,12 @@ import org.peerquery.generate.AnswerOracle;
 import org.peerquery.generate.ExpectedAnswer;
 import org.peerquery.generate.Field;
 import org.peerquery.generate.GeneratedNetwork;
+import org.peerquery.generate.Grouping;
 import org.peerquery.generate.LetterQuery;
 import org.peerquery.generate.MappingSpec;
 import org.peerquery.generate.NetworkSpec;
 import org.peerquery.generate.Profile;
+import org.peerquery.generate.QueryKind;
 import org.peerquery.generate.Workload;
 import org.peerquery.model.Json;
 import org.peerquery.model.Row;
@@ -94,6 +96,37 @@ class AnswerCheckerTest {
         excludePeer.andThen(answer -> answer.put("status", "complete").putArray("unreached")));
     assertViolation(NO_PEER, "wrong sources", answer -> answer.withArray("/sources/0").removeAll());
     assertViolation(NO_PEER, "wrong columns", answer -> answer.withArray("columns").remove(0));
+  }
+
+  @Test
+  void detectsWrongCountsMissingGroupsAndWrongSources() throws IOException {
+    for (Grouping grouping : Grouping.values()) {
+      expected =
+          oracle.computeAnswer(
+              new LetterQuery(
+                  QueryKind.COUNT, 0, 0, List.of(), query.conditions(), false, null, 0, grouping));
+      int countColumn = grouping == Grouping.TOTAL ? 0 : 1;
+      for (int unreachedPeer : List.of(NO_PEER, downPeer)) {
+        assertThat(checkAnswer(buildAnswer(unreachedPeer)).outcome().isSuccess()).isTrue();
+        for (int error :
+            List.of(-1, unreachedPeer == NO_PEER ? 1 : expected.derivations().size())) {
+          assertViolation(
+              unreachedPeer,
+              "wrong count",
+              answer ->
+                  answer
+                      .withArray("/rows/0")
+                      .set(countColumn, answer.at("/rows/0/" + countColumn).asLong() + error));
+        }
+        assertViolation(
+            unreachedPeer,
+            "missing group",
+            answer ->
+                List.of("rows", "sources").forEach(field -> answer.withArray(field).remove(0)));
+        assertViolation(
+            unreachedPeer, "wrong sources", answer -> answer.withArray("/sources/0").removeAll());
+      }
+    }
   }
 
   @Test
@@ -206,14 +239,13 @@ class AnswerCheckerTest {
             .createObjectNode()
             .put("status", unreachedPeer == NO_PEER ? "complete" : "partial")
             .put("version", VERSION);
-    query
-        .outputs()
-        .forEach(field -> answer.withArray("columns").add(LetterQuery.getColumnName(field)));
+    expected.query().listColumnNames().forEach(answer.withArray("columns")::add);
     for (Row row : expected.listRows(peer -> peer != unreachedPeer)) {
       answer.withArray("rows").add(Json.MAPPER.valueToTree(row.toList()));
       ArrayNode sources = answer.withArray("sources").addArray();
       expected.derivations().stream()
-          .filter(derivation -> derivation.row().equals(row))
+          .filter(derivation -> derivation.letterPeer() != unreachedPeer)
+          .filter(derivation -> derivation.row().equals(row.getPrefix(derivation.row().size())))
           .forEach(derivation -> sources.add(network.getPeerNames().get(derivation.letterPeer())));
     }
     answer.putArray("unreached");

@@ -55,7 +55,9 @@ class AnswerOracleTest {
       int rowCount = 0;
       for (int asker = 0; asker < peerCount; asker++) {
         for (QueryKind kind : QueryKind.values()) {
-          for (int repeat = kind == QueryKind.NEW_SHAPE ? 8 : 1; repeat > 0; repeat--) {
+          for (int repeat = kind == QueryKind.NEW_SHAPE || kind == QueryKind.COUNT ? 8 : 1;
+              repeat > 0;
+              repeat--) {
             rowCount +=
                 assertSameAnswer(
                         network,
