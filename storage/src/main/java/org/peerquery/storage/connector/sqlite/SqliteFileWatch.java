@@ -54,6 +54,9 @@ public final class SqliteFileWatch implements StateWatch {
   /** After a wait that did not end in time, more are likely to fail. */
   private static final long WAIT_BACKOFF_MILLIS = 1000;
 
+  /** The most new paths between two sweeps, which bounds the descriptors of deleted files. */
+  private static final int MAX_SWEEP_INTERVAL = 512;
+
   private static final Map<Path, SqliteFileWatch> BY_PATH = new HashMap<>();
   private static int sweepThreshold = 16;
 
@@ -133,7 +136,7 @@ public final class SqliteFileWatch implements StateWatch {
     synchronized (BY_PATH) {
       if (BY_PATH.size() >= sweepThreshold) {
         BY_PATH.values().forEach(SqliteFileWatch::releaseDeletedFile);
-        sweepThreshold = 2 * BY_PATH.size();
+        sweepThreshold = BY_PATH.size() + Math.min(BY_PATH.size(), MAX_SWEEP_INTERVAL);
       }
       return BY_PATH.computeIfAbsent(path.toAbsolutePath(), SqliteFileWatch::new);
     }
