@@ -81,6 +81,8 @@ final class RandomCycleTest {
         falseRefusals.add("seed " + seed + ": " + sqlByName.values());
       }
     }
+    falseRefusals.forEach(System.out::println);
+    System.out.println(boundedCount + " bounded networks, " + falseRefusals.size() + " refused");
     assertThat(boundedCount).isBetween(NETWORK_COUNT / 4, NETWORK_COUNT * 19 / 20);
     assertThat(falseRefusals).hasSizeLessThan(boundedCount / 10);
   }

@@ -95,13 +95,20 @@ final class GoalExecution {
     }
     // The task's other goals would repeat a scan whose rows are not all buffered.
     boolean isScan = best != null && best.isFromRequest() && !best.usesIndex();
-    try (RowStream rows = openRows(best, isScan ? FILTER_TRIAL_BYTES : getReadAheadBytes(best))) {
+    try (RowStream rows = openRows(best, isScan ? computeScanBytes() : getReadAheadBytes(best))) {
       if (rows.isFullyBuffered()
           || best == null
           || !joinOtherPath(best, paths.subList(1, paths.size()))) {
         joinRows(best == null ? 0 : best.atomIndex(), rows, false);
       }
     }
+  }
+
+  /** A task that can end after its first rows buffers fewer. */
+  private int computeScanBytes() {
+    return Math.max(
+        FILTER_TRIAL_BYTES,
+        request.task().fetcher().computeSharedBytes(request.task().collector().getRowLimit()));
   }
 
   /**

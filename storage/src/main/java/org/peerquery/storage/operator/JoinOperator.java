@@ -57,12 +57,20 @@ final class JoinOperator extends BlockOperator {
               .openRows(
                   step.atom().getTableIndex(),
                   path,
-                  step.existential() ? 0 : RowStream.READ_AHEAD_BYTES)) {
+                  computeReadAheadBytes(path, buckets.size(), bindings.size()))) {
         finished =
             joinRows(rows, buckets, path != null && path.usesIndex() && path.isFromRequest());
       }
     }
     forgetJoinedRows();
+  }
+
+  /** A probe with more bindings than its row limit mostly ends before the next goal. */
+  private int computeReadAheadBytes(@Nullable AccessPath path, int keyCount, int blockSize) {
+    boolean sharesRows = path != null && path.isFromRequest() && 2L * blockSize < join.getFirstBlockSize();
+    return Math.max(
+        step.existential() ? 0 : RowStream.READ_AHEAD_BYTES,
+        sharesRows ? join.getFetcher().computeSharedBytes(keyCount) : 0);
   }
 
   /**

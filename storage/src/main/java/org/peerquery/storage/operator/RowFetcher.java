@@ -28,6 +28,9 @@ final class RowFetcher {
   /** Rows in the heap take several times their encoded size. */
   private static final int MAX_REPORTED_HEAP_BYTES = 8 * LookupReport.MAX_BYTES;
 
+  /** A key with more rows is mostly a code, for which an existence test needs just one. */
+  private static final int SHARED_BYTES_PER_KEY = 1024;
+
   /** A read needs the database, and there is none. */
   private static final class MissingLookupException extends SQLException {
     private static final long serialVersionUID = 1L;
@@ -46,14 +49,15 @@ final class RowFetcher {
   private final WorkBudget budget;
   private final @Nullable TableReader reader;
   private final @Nullable StoredLookups stored;
-  private final SharedRows sharedRows = new SharedRows();
+  private final SharedRows sharedRows;
   private final Map<Lookup, ScanIndex> scanIndexes = new HashMap<>(0);
 
   RowFetcher(
       CompiledSubquery subquery,
       WorkBudget budget,
       @Nullable TableReader reader,
-      @Nullable StoredLookups stored) {
+      @Nullable StoredLookups stored, long sharedBytes) {
+ this.sharedRows = new SharedRows(sharedBytes);
     this.subquery = subquery;
     this.budget = budget;
     this.reader = reader;
@@ -63,6 +67,19 @@ final class RowFetcher {
   /** Returns how many rows the task can use again without SQL. */
   long getSharedRowCount() {
     return sharedRows.getRowCount();
+  }
+
+  /**
+   * Returns how many bytes to buffer of the rows of {@code keyCount} keys, so that the task's other
+   * goals find them. Goals that came around a cycle mostly join the same rows as the direct one.
+   */
+  int computeSharedBytes(int keyCount) {
+    return subquery.getMergedGoals().goals().length == 1
+        ? 0
+        : Math.clamp(
+            Math.min((long) keyCount * SHARED_BYTES_PER_KEY, sharedRows.getFreeByteCount()),
+            0,
+            Integer.MAX_VALUE);
   }
 
   ColumnAccess getColumn(int tableIndex, int column) {

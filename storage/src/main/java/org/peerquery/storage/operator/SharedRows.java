@@ -9,11 +9,15 @@ import org.peerquery.model.Row;
 import org.peerquery.storage.lookup.Lookup;
 
 /**
- * The rows that one task has lookup, in bounded memory. Its goals mostly differ only in filters and
+ * The rows that one task has looked up, in bounded memory. Its goals mostly differ only in filters and
  * lost columns, so the later ones need no SQL.
  */
 final class SharedRows {
-  private static final long MAX_BYTES = 4 << 20;
+  private static final long MIN_CAPACITY_BYTES = 4 << 20;
+
+  /** The goals over a whole table exceed any capacity, and gain nothing from a larger one. */
+  private static final long MAX_CAPACITY_BYTES = 32 << 20;
+
   private static final int ENTRY_BYTES = 96;
 
   private final Map<Lookup, List<Row>> rowsByLookup = new HashMap<>();
@@ -21,8 +25,17 @@ final class SharedRows {
   /** The most bytes that each unfinished read is known to exceed. */
   private final Map<Lookup, Integer> exceededBytes = new HashMap<>();
 
+  private final long capacityBytes;
   private long bytes;
   private long rowCount;
+
+  SharedRows(long capacityBytes) {
+    this.capacityBytes = Math.clamp(capacityBytes, MIN_CAPACITY_BYTES, MAX_CAPACITY_BYTES);
+  }
+
+  long getFreeByteCount() {
+    return capacityBytes - bytes;
+  }
 
   Map<Lookup, List<Row>> getLookups() {
     return rowsByLookup;
@@ -41,7 +54,7 @@ final class SharedRows {
   }
 
   void offerRows(Lookup lookup, List<Row> rows) {
-    if (bytes < MAX_BYTES) {
+    if (bytes < capacityBytes) {
       rowsByLookup.put(lookup, rows);
       bytes += ENTRY_BYTES;
       rowCount += rows.size();
@@ -67,7 +80,7 @@ final class SharedRows {
   }
 
   void recordExcess(Lookup lookup, int byteCount) {
-    if (bytes < MAX_BYTES) {
+    if (bytes < capacityBytes) {
       exceededBytes.merge(lookup, byteCount, Math::max);
       bytes += ENTRY_BYTES;
     }

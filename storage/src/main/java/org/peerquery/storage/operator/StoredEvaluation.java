@@ -39,7 +39,7 @@ public final class StoredEvaluation {
       }
       CompiledSubquery subquery = new CompiledSubquery(merged, lookups.getLayout());
       WorkBudget budget = new WorkBudget(deadline, WORK_NANOS, WorkBudget.UNLIMITED, null);
-      RowFetcher fetcher = new RowFetcher(subquery, budget, null, lookups);
+      RowFetcher fetcher = new RowFetcher(subquery, budget, null, lookups, /* sharedBytes= */ 0);
       SubqueryExecution execution =
           new SubqueryExecution(subquery, selection, fetcher, budget, MAX_RESULT_BYTES);
       try {

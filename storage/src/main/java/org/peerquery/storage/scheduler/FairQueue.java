@@ -69,7 +69,7 @@ final class FairQueue {
   private final Set<Thread> threads = new HashSet<>();
   private @Nullable Semaphore sharedPermits;
   private Deadline saturationEnd = Deadline.afterMillis(0);
-  private int queuedCount;
+  private volatile int queuedCount;
   private int idleThreadCount;
   private boolean closed;
 
@@ -175,6 +175,7 @@ final class FairQueue {
 
   private void runTasks() {
     try (Worker worker = workerFactory.get()) {
+      worker.extendSlicesWhile(this::hasNoWaitingTask);
       for (Group group = takeGroup(); group != null; group = takeGroup()) {
         long startNanos = System.nanoTime();
         if (group.held() == null) {
@@ -185,6 +186,12 @@ final class FairQueue {
         worker.throttleLoad(startNanos);
       }
     }
+  }
+
+  /** A restart in the next queue repeats all work, and is of no use unless a task waits. */
+  private boolean hasNoWaitingTask() {
+    Semaphore permits = sharedPermits;
+    return queuedCount == 0 && (permits == null || !permits.hasQueuedThreads());
   }
 
   private void runBatch(Worker worker, Batch batch) {

@@ -1,6 +1,7 @@
 package org.peerquery.storage.scheduler;
 
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.storage.connector.Session;
@@ -19,6 +20,9 @@ public final class WorkBudget {
   private static final long NANOS_PER_UNIT = 1000;
   private static final int CLOCK_TOLERANCE_FACTOR = 50;
   private static final long WRITER_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** Bounds the work that is lost if another task arrives during an extended slice. */
+  private static final int MAX_SLICE_EXTENSION_FACTOR = 4;
 
   enum StopReason {
     DEADLINE,
@@ -40,6 +44,7 @@ public final class WorkBudget {
   private final long sliceNanos;
   private final @Nullable Session session;
   private final Thread owner = Thread.currentThread();
+  private volatile BooleanSupplier mayExtendSlice = () -> false;
   private long writerCheckNanos;
   private int units;
   private long polledUnits;
@@ -54,6 +59,11 @@ public final class WorkBudget {
     this.sliceNanos = sliceNanos;
     this.writerCheckNanos = lockHoldNanos;
     this.session = session;
+  }
+
+  /** Lets the attempt run for several time slices, as long as {@code condition} holds. */
+  void extendSliceWhile(BooleanSupplier condition) {
+    mayExtendSlice = condition;
   }
 
   /** Accounts for work that takes about as long as {@code rowCount} rows. */
@@ -87,7 +97,7 @@ public final class WorkBudget {
             : elapsedNanos;
     if (deadline.isExpired() || owner.isInterrupted()) {
       stopReason = StopReason.DEADLINE;
-    } else if (usedNanos >= sliceNanos) {
+    } else if (usedNanos >= sliceNanos && (usedNanos / MAX_SLICE_EXTENSION_FACTOR >= sliceNanos || !mayExtendSlice.getAsBoolean())) {
       stopReason = StopReason.TIME_SLICE;
     } else if (elapsedNanos >= writerCheckNanos) {
       writerCheckNanos = elapsedNanos + WRITER_CHECK_NANOS;

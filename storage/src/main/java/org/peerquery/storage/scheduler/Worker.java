@@ -56,6 +56,7 @@ public final class Worker implements AutoCloseable {
   private final WordDictionaries dictionaries;
   private final BooleanSupplier interruption = this::shouldInterrupt;
   private volatile @Nullable WorkBudget budget;
+  private BooleanSupplier mayExtendSlice = () -> false;
   private @Nullable SubqueryCache cache;
 
   /** Why the latest task was stopped, or null. */
@@ -215,6 +216,11 @@ public final class Worker implements AutoCloseable {
     }
   }
 
+  /** See {@link WorkBudget#extendSliceWhile}. */
+  void extendSlicesWhile(BooleanSupplier condition) {
+    mayExtendSlice = condition;
+  }
+
   /** See {@link Session#preferLocks}. */
   void preferLocks() {
     session.preferLocks();
@@ -298,6 +304,7 @@ public final class Worker implements AutoCloseable {
     List<Completion> completions = new ArrayList<>(tasks.size());
     for (Task task : tasks) {
       WorkBudget attempt = new WorkBudget(task.deadline(), sliceNanos, lockHoldNanos, session);
+      attempt.extendSliceWhile(mayExtendSlice);
       budget = attempt;
       try {
         if (completions.isEmpty() && !session.isEmbedded()) {

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.peerquery.logic.Atom;
 import org.peerquery.logic.Conjunction;
 import org.peerquery.logic.Constraint;
 import org.peerquery.logic.Domain;
@@ -262,6 +263,17 @@ class DatabaseEvaluatorTest {
         .allMatch(completion -> completion.result().equals(SubqueryResult.EMPTY));
     assertThat(getTotal(Counter.SQL_EXECUTIONS)).isEqualTo(10);
     assertThat(getTotal(Counter.COMPILATIONS)).isEqualTo(2);
+  }
+
+  @Test
+  void blockJoinsOfSeveralGoalsReadEachKeyOnce() {
+    Atom letter = createAtom(LETTER, UNUSED, UNUSED, 0, UNUSED, 1);
+    Goal replyTitle = createGoal(List.of(letter, createAtom(LETTER, 1, UNUSED, 2)), 0, 2);
+    Goal replyHolder = createGoal(List.of(letter, createAtom(LETTER, 1, UNUSED, UNUSED, 2)), 0, 2);
+    Map.Entry<SubqueryResult, Integer> outcome =
+        countFetchedRows(Long.MAX_VALUE, selectAll(), replyTitle, replyHolder);
+    assertThat(outcome.getKey().rows()).hasSize(2 * (LETTER_COUNT - 1));
+    assertThat(outcome.getValue()).as("two scans and one join").isLessThan(7 * LETTER_COUNT / 2);
   }
 
   @Test
