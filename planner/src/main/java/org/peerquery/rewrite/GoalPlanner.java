@@ -127,7 +127,7 @@ final class GoalPlanner {
     boolean isExact =
         builders.values().stream().allMatch(builder -> builder.getIncompleteRewriting() == null);
     builders.forEach(this::addCodeTableGoals);
-    buildSubqueries(builders, subqueries);
+    boolean hasCodeTableGoals = buildSubqueries(builders, subqueries);
     gaps.addAll(search.listGaps());
     List<GoalPlan.Derivation> derivations = listDerivations();
     PlanGaps planGaps = new PlanGaps(graph);
@@ -143,17 +143,17 @@ final class GoalPlanner {
     }
     GoalPlan plan =
         new GoalPlan(
-            listMemberSubqueries(subqueries),
+            hasCodeTableGoals ? listMemberSubqueries(subqueries) : reusable,
             derivations,
             planGaps.listUnplannedPeers(),
             planGaps.listWarnings(search.getRecursions(), search.isTimedOut()),
             search.getStatistics());
-    SearchTrace trace = search.createTrace();
+    SearchTrace trace = isExact ? search.createTrace() : null;
     return new Result(
         plan,
         listStops(),
         search.isTimedOut(),
-        trace == null || !isExact ? null : new RepairBase(trace, reusable));
+        trace == null ? null : new RepairBase(trace, reusable));
   }
 
   /** Runs the search alone, and returns the first cycles on which it does not close. */
@@ -228,14 +228,17 @@ final class GoalPlanner {
     return builders;
   }
 
-  private void buildSubqueries(
+  /** Returns whether it has replaced a null in {@code subqueries}. */
+  private boolean buildSubqueries(
       Map<Integer, SubqueryBuilder> builders, @Nullable PeerSubquery[] subqueries) {
-    builders.forEach(
-        (peerIndex, builder) -> {
-          if (subqueries[peerIndex] == null && !builder.isEmpty()) {
-            subqueries[peerIndex] = builder.buildSubquery(strictColumns);
-          }
-        });
+    boolean isChanged = false;
+    for (Map.Entry<Integer, SubqueryBuilder> entry : builders.entrySet()) {
+      if (subqueries[entry.getKey()] == null && !entry.getValue().isEmpty()) {
+        subqueries[entry.getKey()] = entry.getValue().buildSubquery(strictColumns);
+        isChanged = true;
+      }
+    }
+    return isChanged;
   }
 
   private List<PeerSubquery> listMemberSubqueries(@Nullable PeerSubquery[] subqueries) {
