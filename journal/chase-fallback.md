@@ -48,7 +48,7 @@ assembled, after the search has checked its size. Such a goal is now split at it
 ## Code rows and the deadline
 
 - Seed 223265 of `RandomNetworkTest` lost a row while a peer was down. Mappings also wrote to its code table, so a network-scoped join read that table as a root
-  goal of its own, from the peer. The goal matcher now adds the layout's code rows to such a goal. The row still names that peer in `sources`.
+  goal of its own, from the peer. The goal matcher now adds the layout's code rows to such a goal. Those rows name that peer in `sources` only where no other row joins them.
 - Seed 301996 was the oracle's fault: with no covered peer, it still started a path at each network-scoped mapping. Seed 333446 did not fail again, with five planning timeouts.
 - Seed 333838 spent 33 s in one unfolding with huge terms, on a deadline of 0.4 s. The work meter now reads the clock every 128 steps, and throws, so no
   memo gets a result. The worst CPU time was then 0.28 s. Returning "incomplete" instead would have needed a check at every memo.

@@ -138,11 +138,9 @@ final class ChaseFallback {
                 /* startsWithStoredRows= */ true,
                 execution.getLimits().maxRowCount(),
                 deadline);
-        addRows(
-            execution,
-            tables.getTable(root),
-            root.peer(),
-            Objects.requireNonNullElse(rows, List.of()));
+        List<Row> codeRows = Objects.requireNonNullElse(rows, List.of());
+        addRows(execution, tables.getTable(root), root.peer(), codeRows);
+        execution.getCodeRows().put(root, Set.copyOf(codeRows));
       }
     }
   }

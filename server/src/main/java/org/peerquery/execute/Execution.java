@@ -3,10 +3,12 @@ package org.peerquery.execute;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -29,6 +31,7 @@ import org.peerquery.model.QueryBudget;
 import org.peerquery.model.Row;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.rewrite.QueryPlan;
+import org.peerquery.rewrite.RootGoal;
 
 /**
  * The dispatches of one attempt at a query and the peers that they failed to reach.
@@ -72,6 +75,7 @@ final class Execution {
   private final Set<String> timedOutPeers = new HashSet<>();
   private final Set<List<PeerSubquery>> dispatchedLists =
       Collections.newSetFromMap(new IdentityHashMap<>());
+  private final Map<RootGoal, Set<Row>> codeRows = new HashMap<>(0);
   private int largestTableSize;
 
   Execution(
@@ -114,6 +118,11 @@ final class Execution {
 
   boolean isExpired() {
     return deadline.isExpired();
+  }
+
+  /** Returns, for each root goal that requires only code tables, its rows in the layout. */
+  Map<RootGoal, Set<Row>> getCodeRows() {
+    return codeRows;
   }
 
   /** Queues {@code task} for the query's thread. Thread-safe. */

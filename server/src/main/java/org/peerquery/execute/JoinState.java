@@ -2,6 +2,7 @@ package org.peerquery.execute;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -19,6 +20,7 @@ import org.peerquery.model.Row;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.rewrite.JoinPlan;
 import org.peerquery.rewrite.JoinPlan.Component;
+import org.peerquery.rewrite.RootGoal;
 
 /**
  * A join after some of its components. Each binding is a row with a cell for every variable, in
@@ -134,6 +136,7 @@ final class JoinState {
     List<JoinKey> keys = listKeys(component, boundVariables);
     Map<List<Object>, List<Map.Entry<Row, BitSet>>> rowsByKey = indexRows(component, rows, keys);
     List<Term> boundSides = keys.stream().map(JoinKey::boundSide).toList();
+    Set<Row> unsourcedRows = findUnsourcedRows(component);
     long pairCount = 0;
     for (Map.Entry<Row, BitSet> binding : bindings.getEntries()) {
       @Nullable Object[] values = binding.getKey().toList().toArray();
@@ -146,7 +149,9 @@ final class JoinState {
         if (Bindings.testConstraints(decidable, values)) {
           next.bindings.addRow(
               Bindings.keepVariables(values, liveVariables),
-              SourcedRows.uniteSources(binding.getValue(), match.getValue()));
+              unsourcedRows.contains(match.getKey())
+                  ? binding.getValue()
+                  : SourcedRows.uniteSources(binding.getValue(), match.getValue()));
         }
         UnreachedReason refusal =
             ++pairCount % CHECK_INTERVAL == 0
@@ -161,6 +166,18 @@ final class JoinState {
       }
     }
     return next;
+  }
+
+  /**
+   * Returns the rows of {@code component} that add no source. Every path has a layout's code rows,
+   * so they name their peer only in a result that has no other rows.
+   */
+  private Set<Row> findUnsourcedRows(Component component) {
+    Map<RootGoal, Set<Row>> codeRows = execution.getCodeRows();
+    return codeRows.isEmpty()
+            || join.components().stream().allMatch(each -> codeRows.containsKey(each.root()))
+        ? Collections.emptySet()
+        : codeRows.getOrDefault(component.root(), Collections.emptySet());
   }
 
   /**

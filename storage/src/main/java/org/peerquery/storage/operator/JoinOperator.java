@@ -67,7 +67,8 @@ final class JoinOperator extends BlockOperator {
 
   /** A probe with more bindings than its row limit mostly ends before the next goal. */
   private int computeReadAheadBytes(@Nullable AccessPath path, int keyCount, int blockSize) {
-    boolean sharesRows = path != null && path.isFromRequest() && 2L * blockSize < join.getFirstBlockSize();
+    boolean sharesRows =
+        path != null && path.isFromRequest() && 2L * blockSize < join.getFirstBlockSize();
     return Math.max(
         step.existential() ? 0 : RowStream.READ_AHEAD_BYTES,
         sharesRows ? join.getFetcher().computeSharedBytes(keyCount) : 0);

@@ -56,8 +56,9 @@ final class RowFetcher {
       CompiledSubquery subquery,
       WorkBudget budget,
       @Nullable TableReader reader,
-      @Nullable StoredLookups stored, long sharedBytes) {
- this.sharedRows = new SharedRows(sharedBytes);
+      @Nullable StoredLookups stored,
+      long sharedBytes) {
+    this.sharedRows = new SharedRows(sharedBytes);
     this.subquery = subquery;
     this.budget = budget;
     this.reader = reader;

@@ -9,8 +9,8 @@ import org.peerquery.model.Row;
 import org.peerquery.storage.lookup.Lookup;
 
 /**
- * The rows that one task has looked up, in bounded memory. Its goals mostly differ only in filters and
- * lost columns, so the later ones need no SQL.
+ * The rows that one task has looked up, in bounded memory. Its goals mostly differ only in filters
+ * and lost columns, so the later ones need no SQL.
  */
 final class SharedRows {
   private static final long MIN_CAPACITY_BYTES = 4 << 20;

@@ -33,7 +33,12 @@ public final class SubqueryExecution {
       TableReader reader,
       WorkBudget budget,
       long memoryLimit) {
-    this(subquery, selection, new RowFetcher(subquery, budget, reader, null, memoryLimit / 4), budget, memoryLimit);
+    this(
+        subquery,
+        selection,
+        new RowFetcher(subquery, budget, reader, null, memoryLimit / 4),
+        budget,
+        memoryLimit);
   }
 
   SubqueryExecution(

@@ -97,7 +97,9 @@ public final class WorkBudget {
             : elapsedNanos;
     if (deadline.isExpired() || owner.isInterrupted()) {
       stopReason = StopReason.DEADLINE;
-    } else if (usedNanos >= sliceNanos && (usedNanos / MAX_SLICE_EXTENSION_FACTOR >= sliceNanos || !mayExtendSlice.getAsBoolean())) {
+    } else if (usedNanos >= sliceNanos
+        && (usedNanos / MAX_SLICE_EXTENSION_FACTOR >= sliceNanos
+            || !mayExtendSlice.getAsBoolean())) {
       stopReason = StopReason.TIME_SLICE;
     } else if (elapsedNanos >= writerCheckNanos) {
       writerCheckNanos = elapsedNanos + WRITER_CHECK_NANOS;
