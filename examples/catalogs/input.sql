@@ -17,6 +17,6 @@ INSERT INTO input_item
 SELECT l.id, l.reference,
   'Letter' || IFNULL(' from ' || GROUP_CONCAT(n.name, ' and ') FILTER (WHERE n.is_sender), '')
     || IFNULL(' to ' || GROUP_CONCAT(n.name, ' and ') FILTER (WHERE NOT n.is_sender), ''),
-  l.date_from, l.date_to, IIF(l.date_to IS NULL, l.date_from, IFNULL(l.date_from, '') || '/' || l.date_to),
+  l.date_from, NULLIF(l.date_to, '..'), IIF(l.date_to IS NULL, l.date_from, IFNULL(l.date_from, '') || '/' || l.date_to),
   l.holder_id, l.id % 50 <> 5
 FROM input_letter l LEFT JOIN input_name n ON n.letter_id = l.id GROUP BY l.id;

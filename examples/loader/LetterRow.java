@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param reference the file's name and the letter's id, which together identify the letter
  * @param dateFrom the date, or the start of its range, as YYYY, YYYY-MM or YYYY-MM-DD
- * @param dateTo the end of the range
+ * @param dateTo the end of the range, or {@code ..} if it is open
  * @param sent the date, if it is known to the day
  */
 record LetterRow(
@@ -167,10 +167,12 @@ record LetterRow(
             .filter(part -> !part.isEmpty())
             .collect(Collectors.joining(", "));
     String date = readDate(fields, "date_when", location);
+    String notBefore = readDate(fields, "date_not_before", location);
+    String notAfter = readDate(fields, "date_not_after", location);
     return new LetterRow(
         prefix + fields.get("letter_id"),
-        date != null ? date : readDate(fields, "date_not_before", location),
-        readDate(fields, "date_not_after", location),
+        date != null ? date : notBefore,
+        date == null && notBefore != null && notAfter == null ? ".." : notAfter,
         date == null || PARTIAL_DATE.matcher(date).matches() ? null : LocalDate.parse(date),
         holder.isEmpty() ? null : holder,
         Person.parsePerson(fields.get("sender"), fields.get("sender_ref")),

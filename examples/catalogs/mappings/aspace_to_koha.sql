@@ -1,5 +1,5 @@
 INSERT INTO koha.biblio (biblionumber, title, author, copyrightdate)
-SELECT MAKE_KEY('letter', o.id), o.title, n.sort_name, CAST(SUBSTR(d.begin, 1, 4) AS integer)
+SELECT MAKE_KEY('letter', o.id), o.title, n.sort_name, YEAR(d.begin)
 FROM aspace.archival_object o
 LEFT JOIN aspace.linked_agents_rlshp l ON l.archival_object_id = o.id AND l.role_id = 5 -- creator
 LEFT JOIN aspace.name_person n ON n.agent_person_id = l.agent_person_id AND n.authorized = 1

@@ -18,10 +18,10 @@ INSERT INTO atom.actor (id, description_identifier)
 SELECT MAKE_KEY('resource', r.id), i.uri
 FROM omeka.resource r LEFT JOIN omeka.value i ON i.resource_id = r.id AND i.property_id = 10 WHERE r.resource_class_id = 2;
 
--- A date is 1793-07-23, 1793/1794 or /1794.
+-- A date is 1793-07-23, 1793/1794, /1794 or 1793/.. with an open end.
 INSERT INTO atom.event (id, object_id, start_date, end_date, type_id)
 SELECT MAKE_KEY('date', d.id), MAKE_KEY('resource', d.resource_id),
-  NULLIF(SPLIT_PART(d.value, '/', 1), ''), SPLIT_PART(d.value, '/', 2), 111
+  CAST(SPLIT_PART(d.value, '/', 1) AS PERIOD), CAST(SPLIT_PART(d.value, '/', 2) AS PERIOD), 111
 FROM omeka.value d WHERE d.property_id = 7;
 
 INSERT INTO atom.event_i18n (id, date)

@@ -17,9 +17,9 @@ WHERE r.resource_class_id = 1 AND r.is_public;
 INSERT INTO koha.branches (branchcode, branchname)
 SELECT MAKE_KEY('holder', o.id), o.value FROM omeka.value o WHERE o.property_id = 72;
 
--- A date is 1793-07-23, 1793/1794 or /1794.
+-- A date is 1793-07-23, 1793/1794, /1794 or 1793/.. with an open end.
 INSERT INTO koha.marc_date (biblionumber, expression, date_from, date_to)
-SELECT MAKE_KEY('letter', d.resource_id), d.value, NULLIF(SPLIT_PART(d.value, '/', 1), ''), SPLIT_PART(d.value, '/', 2)
+SELECT MAKE_KEY('letter', d.resource_id), d.value, CAST(SPLIT_PART(d.value, '/', 1) AS PERIOD), CAST(SPLIT_PART(d.value, '/', 2) AS PERIOD)
 FROM omeka.value d WHERE d.property_id = 7;
 
 INSERT INTO koha.marc_name (biblionumber, name, uri, relator)

@@ -29,6 +29,7 @@ INSERT INTO linked_agents_rlshp SELECT id, letter_id, person_id, IIF(is_sender, 
 
 CREATE INDEX archival_object_repository ON archival_object (repo_id);
 CREATE INDEX date_object ON date (archival_object_id);
+CREATE INDEX date_expression ON date (expression);
 CREATE INDEX name_person_agent ON name_person (agent_person_id);
 CREATE INDEX name_person_sort_name ON name_person (sort_name);
 CREATE INDEX name_authority_id_name ON name_authority_id (name_person_id);

@@ -1,4 +1,5 @@
 tables: all
+types: {date.begin: period, date.end: period}
 code_tables: [enumeration_value]
 defaults: {archival_object.publish: 1, archival_object.suppressed: 0, name_person.authorized: 1}
 records: {date: archival_object_id, linked_agents_rlshp: archival_object_id}
@@ -12,4 +13,10 @@ searches:
       LEFT JOIN date d ON d.archival_object_id = o.id
       WHERE o.publish = 1 AND MATCH(n.sort_name, ?) ORDER BY 1 LIMIT 5000
     parameters: ["Name, in any order: georg lichtenberg"]
-    counts: {table: o, year: "CAST(SUBSTR(d.begin, 1, 4) AS INTEGER)", noun: letter}
+    counts: {table: o, year: YEAR(d.begin), noun: letter}
+  - title: Letters by date
+    sql: >-
+      SELECT d.expression AS date, o.title FROM archival_object o JOIN date d ON d.archival_object_id = o.id
+      WHERE o.publish = 1 AND OVERLAPS(d.expression, ?) ORDER BY 1 LIMIT 5000
+    parameters: ["Date or period: 1793, 1793-06 or 1792/1794"]
+    counts: {table: o, year: YEAR(d.begin), noun: letter}

@@ -55,4 +55,5 @@ CREATE INDEX event_object ON event (object_id);
 CREATE INDEX event_actor ON event (actor_id);
 CREATE INDEX relation_subject ON relation (subject_id);
 CREATE INDEX relation_object ON relation (object_id);
+CREATE INDEX event_i18n_date ON event_i18n (date);
 ANALYZE main;

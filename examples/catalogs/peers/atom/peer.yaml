@@ -1,16 +1,13 @@
-tables: [actor, actor_i18n, event_i18n, information_object_i18n, relation, term, term_i18n]
+tables: [actor, actor_i18n, event, event_i18n, information_object_i18n, relation, term, term_i18n]
 views:
   # Resolves the inherited repository, which needs a range join, and adds the publication status.
   information_object: >-
     SELECT io.id, io.identifier, io.level_of_description_id, fonds.repository_id, s.status_id
     FROM information_object io JOIN status s ON s.object_id = io.id
     LEFT JOIN information_object fonds ON fonds.repository_id IS NOT NULL AND fonds.lft <= io.lft AND fonds.rgt >= io.rgt
-  # Writes 1792-06-00, which is not a date and would be NULL, as the text 1792-06.
-  event: >-
-    SELECT id, type_id, object_id, actor_id,
-    REPLACE(start_date, '-00', '') AS start_date, REPLACE(end_date, '-00', '') AS end_date FROM event
-types: {event.start_date: text, event.end_date: text}
-primary_keys: {information_object: id, event: id}
+# 1792-06-00 is not a date, and would be NULL.
+types: {event.start_date: period, event.end_date: period}
+primary_keys: {information_object: id}
 references:
   information_object.level_of_description_id: term.id
   information_object.status_id: term.id
@@ -35,4 +32,11 @@ searches:
       LEFT JOIN event d ON d.object_id = io.id AND d.type_id = 111
       WHERE io.status_id = 160 AND MATCH(n.authorized_form_of_name, ?) ORDER BY 1 LIMIT 5000
     parameters: ["Name, in any order: georg lichtenberg"]
-    counts: {table: io, year: "CAST(SUBSTR(d.start_date, 1, 4) AS INTEGER)", noun: letter}
+    counts: {table: io, year: YEAR(d.start_date), noun: letter}
+  - title: Letters by date
+    sql: >-
+      SELECT d.date, t.title FROM information_object io JOIN information_object_i18n t ON t.id = io.id
+      JOIN event e ON e.object_id = io.id JOIN event_i18n d ON d.id = e.id
+      WHERE io.status_id = 160 AND OVERLAPS(d.date, ?) ORDER BY 1 LIMIT 5000
+    parameters: ["Date or period: 1793, 1793-06 or 1792/1794"]
+    counts: {table: io, year: YEAR(e.start_date), noun: letter}

@@ -25,4 +25,5 @@ CREATE INDEX items_callnumber ON items (itemcallnumber);
 CREATE INDEX marc_name_biblio ON marc_name (biblionumber);
 CREATE INDEX marc_name_name ON marc_name (name);
 CREATE INDEX marc_date_biblio ON marc_date (biblionumber);
+CREATE INDEX marc_date_expression ON marc_date (expression);
 ANALYZE main;

@@ -1,4 +1,5 @@
 tables: all
+types: {marc_date.date_from: period, marc_date.date_to: period}
 records: {items: biblionumber, marc_name: biblionumber, marc_date: biblionumber}
 links: {biblio: "https://koha.example.org/cgi-bin/koha/opac-detail.pl?biblionumber={biblionumber}"}
 searches:
@@ -9,4 +10,10 @@ searches:
       LEFT JOIN marc_date d ON d.biblionumber = b.biblionumber
       WHERE MATCH(n.name, ?) ORDER BY 1 LIMIT 5000
     parameters: ["Name, in any order: georg lichtenberg"]
-    counts: {table: b, year: "CAST(SUBSTR(d.date_from, 1, 4) AS INTEGER)", noun: letter}
+    counts: {table: b, year: YEAR(d.date_from), noun: letter}
+  - title: Letters by date
+    sql: >-
+      SELECT d.expression AS date, b.title FROM biblio b JOIN marc_date d ON d.biblionumber = b.biblionumber
+      WHERE OVERLAPS(d.expression, ?) ORDER BY 1 LIMIT 5000
+    parameters: ["Date or period: 1793, 1793-06 or 1792/1794"]
+    counts: {table: b, year: YEAR(d.date_from), noun: letter}

@@ -12,3 +12,9 @@ searches:
       WHERE r.is_public AND MATCH(p.title, ?) ORDER BY 1 LIMIT 5000
     parameters: ["Name, in any order: georg lichtenberg"]
     counts: {table: r, year: "CAST(SUBSTR(d.value, 1, 4) AS INTEGER)", noun: letter}
+  - title: Letters by date
+    sql: >-
+      SELECT d.value AS date, r.title FROM resource r JOIN value d ON d.resource_id = r.id AND d.property_id = 7
+      WHERE r.is_public AND OVERLAPS(d.value, ?) ORDER BY 1 LIMIT 5000
+    parameters: ["Date or period: 1793, 1793-06 or 1792/1794"]
+    counts: {table: r, year: "CAST(SUBSTR(d.value, 1, 4) AS INTEGER)", noun: letter}

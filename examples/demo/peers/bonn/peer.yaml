@@ -21,7 +21,7 @@ searches:
   - title: Letters of a period
     sql: >-
       SELECT d.year, d.title, c.name AS author, d.institution FROM document d
-      LEFT JOIN creator c ON c.document_id = d.id WHERE d.year BETWEEN ? AND ? ORDER BY d.year
+      LEFT JOIN creator c ON c.document_id = d.id WHERE OVERLAPS(d.year, PERIOD(?, ?)) ORDER BY d.year
     parameters: [From year, To year]
   - title: All authors
     sql: SELECT name FROM creator ORDER BY name
