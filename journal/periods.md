@@ -36,6 +36,8 @@ Each accepted spelling begins with its first year, which is why `179X` and `c. 1
 the searched years. Earlier ranges are found by testing the earlier index entries for a slash inside SQLite. That is linear in the index. A partial index
 of ranges in snapshots would remove it, and was not built: see the row for one day below.
 
+On a server that test is a scan, so the years' prefixes join it in one statement. Two statements would return some rows twice.
+
 `ProbeBatch` hands rows to probes by their converted value, which a period's stored date or integer does not match. Period probes are not batched.
 
 ## Measurements
@@ -57,6 +59,8 @@ each including its start and connection. Six other jobs kept the 32 cores at a l
 | | `LIKE '1793%'` | 10,325 | 122 (103-186) | | |
 | | `OVERLAPS` one day | 475 | 16 (13-39) | 75 (56-116) | 639 (548-795) |
 | | The same day without an index | 475 | 842 (620-916) | | |
+
+In the console, a search for 1793 on the small network took 62 (38-131) ms from the click to the table, with the same query in each run.
 
 The probes gain a factor of 26 on live members and of about 50 on snapshots. Nothing was timed at 800 peers, since the generator has no uncertain dates.
 

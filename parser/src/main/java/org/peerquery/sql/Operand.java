@@ -161,14 +161,7 @@ record Operand(
       case TEXT, PERIOD -> expression;
       case DATE, INTEGER -> castTo(ValueType.TEXT).expression;
       case DECIMAL, BOOLEAN ->
-          throw createInvalid(
-              line,
-              name
-                  + " has type "
-                  + type.getWireName()
-                  + ", but "
-                  + targetName
-                  + " needs a period, a text, a date or an integer year");
+          throw createTypeError(targetName, "needs a period, a text, a date or an integer year");
     };
   }
 
@@ -227,19 +220,19 @@ record Operand(
   }
 
   PeerQueryException createTypeMismatch(ValueType targetType, String targetName) {
-    return createInvalid(
-        line,
-        name
-            + " has type "
-            + type.getWireName()
-            + ", but "
-            + targetName
-            + " has type "
+    return createTypeError(
+        targetName,
+        "has type "
             + targetType.getWireName()
             + "; write CAST("
             + name
             + " AS "
             + targetType
             + ")");
+  }
+
+  private PeerQueryException createTypeError(String targetName, String requirement) {
+    return createInvalid(
+        line, name + " has type " + type.getWireName() + ", but " + targetName + " " + requirement);
   }
 }

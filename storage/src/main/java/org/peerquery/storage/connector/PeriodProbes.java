@@ -88,10 +88,11 @@ final class PeriodProbes {
         }
       }
       case TEXT -> {
-        probes.add(planServerPrefixes(firstYear, lastYear));
+        List<Probe> parts = new ArrayList<>(planServerPrefixes(firstYear, lastYear));
         if (includesEarlierRanges) {
-          probes.add(createProbe(Probe.Kind.PATTERN, RANGE_PATTERN));
+          parts.add(createProbe(Probe.Kind.PATTERN, RANGE_PATTERN));
         }
+        probes.add(createProbe(Probe.Kind.UNION, parts.toArray()));
       }
       case INTEGER, DECIMAL -> probes.add(numbers);
       case DATE, TIMESTAMP ->
@@ -108,17 +109,15 @@ final class PeriodProbes {
   }
 
   /** Shortens the prefixes to decades or centuries until they fit in one statement. */
-  private Probe planServerPrefixes(int firstYear, int lastYear) {
+  private List<Probe> planServerPrefixes(int firstYear, int lastYear) {
     for (int length = 4; ; length--) {
       int prefixLength = length;
       int divisor = Math.powExact(10, 4 - length);
       if (lastYear / divisor - firstYear / divisor < ProbePlanner.MAX_UNION_PARTS) {
-        return createProbe(
-            Probe.Kind.UNION,
-            IntStream.rangeClosed(firstYear / divisor, lastYear / divisor)
-                .mapToObj(prefix -> formatYear(prefix * divisor).substring(0, prefixLength))
-                .map(prefix -> createProbe(Probe.Kind.PREFIX, prefix))
-                .toArray());
+        return IntStream.rangeClosed(firstYear / divisor, lastYear / divisor)
+            .mapToObj(prefix -> formatYear(prefix * divisor).substring(0, prefixLength))
+            .map(prefix -> createProbe(Probe.Kind.PREFIX, prefix))
+            .toList();
       }
     }
   }

@@ -37,7 +37,10 @@ public record Probe(Kind kind, int column, List<@Nullable Object> parameters) {
     PATTERN,
     /** The same, but ASCII letters match in either case. */
     CASELESS_PATTERN,
-    /** The rows of any of the parameters, which are prefixes or ranges. Only servers get it. */
+    /**
+     * The rows of any of the parameters, which are prefixes, ranges or patterns. Only servers get
+     * it.
+     */
     UNION,
     /** A range in index order. The engine may return only its first rows. */
     ASCENDING_RANGE,
@@ -66,9 +69,11 @@ public record Probe(Kind kind, int column, List<@Nullable Object> parameters) {
       case PREFIX, MATCHING_RANGE, CASE_PREFIX -> IndexUse.PREFIX;
       case RANGE, ASCENDING_RANGE, DESCENDING_RANGE -> IndexUse.ORDER;
       case UNION ->
-          listParts().stream().allMatch(part -> part.kind == Kind.PREFIX)
-              ? IndexUse.PREFIX
-              : IndexUse.ORDER;
+          listParts().stream().anyMatch(part -> part.findRequiredUse() == null)
+              ? null
+              : listParts().stream().allMatch(part -> part.kind == Kind.PREFIX)
+                  ? IndexUse.PREFIX
+                  : IndexUse.ORDER;
     };
   }
 
