@@ -30,7 +30,7 @@ public record WordDisjunction(List<Integer> variables, List<Domain> wordDomains)
     }
     List<Domain> wordDomains =
         source.listStoredWords(words).stream()
-            .sorted(Comparator.comparing(word -> -word.spellings().getFirst().length()))
+            .sorted(Comparator.comparingInt(word -> -word.spellings().getFirst().length()))
             .map(word -> Domain.ofPattern(new WordPattern(List.of(word), /* negated= */ false)))
             .toList();
     return variables.size() < 2 || wordDomains.isEmpty()
