@@ -74,6 +74,10 @@ final class RowHashSet implements AutoCloseable {
     hashes.clear();
   }
 
+  long getSize() {
+    return size;
+  }
+
   boolean containsHash(RowHash hash) {
     return getLow(segments, findSlot(hash.high(), hash.low())) != 0;
   }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Words;
 import org.peerquery.model.Layout;
@@ -176,13 +177,16 @@ public final class Snapshot implements SubqueryEvaluator {
     return isDamaged || !metadata.getTokenizerVersion().equals(Words.VERSION);
   }
 
-  void loadRowHashes(int tableIndex, RowHashSet hashes) throws IOException {
+  void loadRowHashes(int tableIndex, Predicate<RowHash> filter, RowHashSet hashes)
+      throws IOException {
     try (StoreConnection connection = StoreConnection.openForReading(file)) {
       List<RowHash> batch = new ArrayList<>();
       new RowHashTable(connection, tableIndex)
           .visitRows(
               (_, hash) -> {
-                batch.add(hash);
+                if (filter.test(hash)) {
+                  batch.add(hash);
+                }
                 if (batch.size() == RowHashSet.PREFETCH_COUNT) {
                   hashes.drainHashes(batch);
                 }

@@ -1,6 +1,5 @@
 package org.peerquery.storage.snapshot;
 
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Files;
@@ -26,8 +25,7 @@ import org.peerquery.wire.PackedValues;
  * snapshot. Equal rows are kept once, since answers are sets. Used once.
  */
 final class SnapshotExporter {
-  private static final int ROWS_PER_CHECK = 1024;
-  private static final int MAX_BATCHED_ROW_BYTES = 16 << 10;
+  static final int ROWS_PER_CHECK = 1024;
   private static final int MAX_LOCK_FREE_ATTEMPTS = 2;
   private static final int MAX_ATTEMPTS = 6;
   private static final long LOCK_TIMEOUT_MILLIS = 30_000;
@@ -140,57 +138,21 @@ final class SnapshotExporter {
   private SnapshotProto.SnapshotMetadata.Table exportTable(
       Session session, PublishedTable table, @Nullable Snapshot usedBase, DiffWriter diff)
       throws IOException, SQLException {
-    SnapshotProto.SnapshotMetadata.Table baseTable =
-        usedBase == null
-            ? SnapshotProto.SnapshotMetadata.Table.getDefaultInstance()
-            : usedBase.getMetadata().getTables(table.index());
-    TableDigest digest = new TableDigest(baseTable);
-    try (RowHashSet hashes =
-        new RowHashSet(Objects.requireNonNull(diffFile.getParent()), baseTable.getRowCount())) {
-      if (usedBase != null) {
-        usedBase.loadRowHashes(table.index(), hashes);
-      }
-      List<ByteString> batch = new ArrayList<>();
+    Path directory = Objects.requireNonNull(diffFile.getParent());
+    try (TableDiffer differ =
+        new TableDiffer(
+            usedBase, table.index(), diff, directory, TableDiffer.DEFAULT_MAX_HASH_COUNT)) {
       TableScan.scanCells(
           session,
           table,
           cells -> {
-            ByteString packedRow = PackedValues.packRow(table.convertRow(cells));
-            batch.add(packedRow);
-            if (batch.size() == RowHashSet.PREFETCH_COUNT
-                || packedRow.size() > MAX_BATCHED_ROW_BYTES) {
-              drainRows(batch, hashes, digest, diff);
-            }
+            differ.addRow(PackedValues.packRow(table.convertRow(cells)));
             if (++rowCount % ROWS_PER_CHECK == 0) {
               checkSession(session);
             }
           });
-      drainRows(batch, hashes, digest, diff);
-      hashes.visitUnmarkedHashes(
-          hash -> {
-            diff.deleteRow(hash);
-            digest.removeRow(hash);
-          });
+      return differ.finishTable(() -> checkSession(session));
     }
-    return digest.toProto().build();
-  }
-
-  /** Marks the rows of {@code batch}, writes the new ones, and clears it. */
-  private static void drainRows(
-      List<ByteString> batch, RowHashSet hashes, TableDigest digest, DiffWriter diff)
-      throws IOException {
-    List<RowHash> batchHashes = new ArrayList<>(batch.size());
-    for (ByteString packedRow : batch) {
-      batchHashes.add(RowHash.hashRow(packedRow));
-    }
-    hashes.prefetchSlots(batchHashes);
-    for (int index = 0; index < batch.size(); index++) {
-      if (hashes.markHash(batchHashes.get(index))) {
-        diff.insertRow(batch.get(index));
-        digest.addRow(batchHashes.get(index));
-      }
-    }
-    batch.clear();
   }
 
   /** Ends an attempt that is already invalid or delays a writer, and applies the load limit. */
