@@ -40,13 +40,14 @@ public final class FdwBenchmark {
   }
 
   /** Prints the result, and returns whether no answer was wrong. */
-  public boolean runBenchmark(int port, int poolSize, PrintWriter out) throws SQLException {
+  public boolean runBenchmark(int port, int poolSize, boolean isCentral, PrintWriter out)
+      throws SQLException {
     FdwFederation federation = new FdwFederation(network, port);
     federation.createDatabases();
     Workload workload = new Workload(network, profile.seed());
     try (ExecutorService executor = Executors.newFixedThreadPool(poolSize)) {
       for (int index = 0; index < poolSize; index++) {
-        Connection connection = federation.openHubConnection();
+        Connection connection = federation.openQueryConnection(isCentral);
         idleConnections.add(connection);
         // The first query opens this session's connections to all members.
         fetchRows(connection, workload.createFullQuery(0, 0));
@@ -71,7 +72,8 @@ public final class FdwBenchmark {
       ReportPrinter.printFailures(Report.groupFailures(result.samples()), out);
       out.printf(
           Locale.ROOT,
-          "postgres_fdw, %d members, %.0f queries/s: %s; %d complete, %d refused, %d wrong; %.1f rows; CPU %.2f ms per query%n",
+          "%s, %d members, %.0f queries/s: %s; %d complete, %d refused, %d wrong; %.1f rows; CPU %.2f ms per query%n",
+          isCentral ? "central PostgreSQL" : "postgres_fdw",
           network.getSpec().peerCount(),
           profile.rate(),
           total.latency().formatPercentiles(),

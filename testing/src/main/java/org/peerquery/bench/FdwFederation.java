@@ -8,6 +8,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.peerquery.generate.Field;
 import org.peerquery.generate.GeneratedNetwork;
 import org.peerquery.generate.LetterQuery;
@@ -16,7 +17,8 @@ import org.peerquery.model.Row;
 
 /**
  * The members of a generated network as databases of one local PostgreSQL server, and a hub
- * database that unites them through postgres_fdw.
+ * database that unites them through postgres_fdw. A central database holds all their letters in one
+ * table.
  *
  * <p>Every choice favors postgres_fdw: each member has one indexed table in a common layout, so
  * there are no joins and no translation; scans and commits run concurrently; plans are cached; no
@@ -72,8 +74,15 @@ final class FdwFederation {
       }
       for (int peer = 0; peer < network.getSpec().peerCount(); peer++) {
         statement.execute("CREATE DATABASE " + getMemberDatabase(peer));
-        fillMember(peer);
+        fillDatabase(getMemberDatabase(peer), network.listLettersAtPeer(peer, FIELDS));
       }
+      statement.execute("CREATE DATABASE " + getCentralDatabase());
+      fillDatabase(
+          getCentralDatabase(),
+          IntStream.range(0, network.getSpec().peerCount())
+              .boxed()
+              .flatMap(peer -> network.listLettersAtPeer(peer, FIELDS).stream())
+              .toList());
       statement.execute("CREATE DATABASE " + hubDatabase);
     }
     try (Connection hub = openConnection(hubDatabase);
@@ -92,8 +101,8 @@ final class FdwFederation {
     }
   }
 
-  Connection openHubConnection() throws SQLException {
-    Connection connection = openConnection(hubDatabase);
+  Connection openQueryConnection(boolean isCentral) throws SQLException {
+    Connection connection = openConnection(isCentral ? getCentralDatabase() : hubDatabase);
     try (Statement statement = connection.createStatement()) {
       statement.execute("SET plan_cache_mode = force_generic_plan; SET jit = off");
     }
@@ -112,28 +121,32 @@ final class FdwFederation {
     }
   }
 
-  private void fillMember(int peer) throws SQLException {
-    List<Row> letters = network.listLettersAtPeer(peer, FIELDS);
+  private void fillDatabase(String database, List<Row> letters) throws SQLException {
     String arrays =
         FIELDS.stream()
             .map(field -> field == Field.DATE ? "?::date[]" : "?")
             .collect(Collectors.joining(", "));
-    try (Connection member = openConnection(getMemberDatabase(peer));
-        Statement statement = member.createStatement();
+    try (Connection connection = openConnection(database);
+        Statement statement = connection.createStatement();
         PreparedStatement insert =
-            member.prepareStatement("INSERT INTO letter SELECT * FROM unnest(" + arrays + ")")) {
+            connection.prepareStatement(
+                "INSERT INTO letter SELECT * FROM unnest(" + arrays + ")")) {
       statement.execute("CREATE TABLE letter (" + COLUMNS + ")");
       for (int column = 0; column < FIELDS.size(); column++) {
         int columnIndex = column;
         insert.setArray(
             column + 1,
-            member.createArrayOf(
+            connection.createArrayOf(
                 "text", letters.stream().map(row -> row.get(columnIndex)).toArray()));
       }
       insert.execute();
       statement.execute("CREATE INDEX ON letter (sender)");
       statement.execute("VACUUM ANALYZE letter");
     }
+  }
+
+  private String getCentralDatabase() {
+    return hubDatabase + "_central";
   }
 
   private String getMemberDatabase(int peer) {

@@ -40,6 +40,11 @@ final class FdwBenchCommand extends ReportingCommand {
           "Connections to the hub database. Each holds one to every member. Default: ${DEFAULT-VALUE}.")
   private int poolSize = 16;
 
+  @Option(
+      names = "--central",
+      description = "Query one table that holds all members' letters, without postgres_fdw.")
+  private boolean isCentral;
+
   @Mixin private LoadOptions loadOptions;
 
   @Override
@@ -52,7 +57,9 @@ final class FdwBenchCommand extends ReportingCommand {
             new GeneratedNetwork(NetworkSpec.readManifest(networkDirectory)),
             loadOptions.createProfile());
     try {
-      return benchmark.runBenchmark(port, poolSize, getOut()) ? Main.EXIT_SUCCESS : Main.EXIT_ERROR;
+      return benchmark.runBenchmark(port, poolSize, isCentral, getOut())
+          ? Main.EXIT_SUCCESS
+          : Main.EXIT_ERROR;
     } catch (SQLException exception) {
       throw new PeerQueryException(
           ErrorCode.DATABASE_ERROR,

@@ -122,16 +122,16 @@ class BenchmarkTest {
   }
 
   @Test
-  void postgresFdwReturnsTheGeneratedLetters() throws Exception {
+  void postgresFdwAndTheCentralTableReturnTheGeneratedLetters() throws Exception {
     assertSuccess("generate NETWORK --peers 3 --size 100KB --no-data");
     try (DatabaseServer server = DatabaseServer.startServer(DatabaseServer.Engine.POSTGRESQL)) {
       int port = URI.create(server.getUrl("postgres").substring("jdbc:".length())).getPort();
-      assertThat(
-              assertSuccess(
-                  "bench-fdw NETWORK --port "
-                      + port
-                      + " --pool 2 --seed 1 --rate 20 --warm-up 0 --duration 1"))
-          .containsPattern("; [1-9]\\d* complete, 0 refused, 0 wrong");
+      String run =
+          "bench-fdw NETWORK --pool 2 --seed 1 --rate 20 --warm-up 0 --duration 1 --port " + port;
+      String allComplete = ".*; [1-9]\\d* complete, 0 refused, 0 wrong";
+      assertThat(assertSuccess(run)).containsPattern("postgres_fdw" + allComplete);
+      assertThat(assertSuccess(run + " --central"))
+          .containsPattern("central PostgreSQL" + allComplete);
     }
   }
 
