@@ -11,12 +11,13 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
+import org.peerquery.proto.DispatchProto.Call.Priority;
 import org.peerquery.transport.NettyTransport;
 
 /**
  * Chooses the relays for each {@link Delivery}. It avoids those that are down, slow or recovering,
- * and takes a detour to a peer that its relay cannot reach. Without relays the calls are direct.
- * Confined to the event loop.
+ * and the far ones for calls that are not batched. It takes a detour to a peer that its relay
+ * cannot reach. Without relays the calls are direct. Confined to the event loop.
  */
 final class TargetRouter {
   /** Batches the calls to one relay under load, as {@link Relay} batches those to one peer. */
@@ -31,6 +32,7 @@ final class TargetRouter {
   private final Map<String, CallChannel> channels = new HashMap<>();
   private final SlowStart slowStart = new SlowStart();
   private final RelayLatencies latencies = new RelayLatencies();
+  private final RelayDistances distances;
   private final Detours detours;
   private long slowProbeNanos = System.nanoTime();
 
@@ -44,6 +46,7 @@ final class TargetRouter {
             new FlushScheduler(
                 transport.getEventLoop(), BatchInterval.ofFixedMillis(INTERVAL_MILLIS)),
             relay -> channels.computeIfAbsent(relay, RelayChannel::new));
+    this.distances = new RelayDistances(transport::measureRoundTripNanos);
     this.detours = new Detours(transport.getEventLoop(), this::probePeers, this::listDetourRelays);
   }
 
@@ -64,6 +67,9 @@ final class TargetRouter {
         slowStart.selectAvoidedRelays(
             routes.getRelays(), unusable, startNanos, ThreadLocalRandom.current().nextDouble());
     excluded.or(unusable);
+    if (header.priority() == Priority.IMMEDIATE) {
+      excluded.or(distances.findFarRelays(routes.getRelays(), unusable, startNanos));
+    }
     Delivery delivery =
         new Delivery(
             context,
