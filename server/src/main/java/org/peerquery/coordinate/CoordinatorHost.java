@@ -10,6 +10,7 @@ import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.QueryBudget;
 import org.peerquery.proto.ServiceProto.QueryReply;
+import org.peerquery.transport.AddressBook;
 import org.peerquery.transport.Message;
 import org.peerquery.transport.Transport;
 
@@ -19,13 +20,18 @@ import org.peerquery.transport.Transport;
  */
 final class CoordinatorHost implements AutoCloseable {
   private final Transport transport;
+  private final AddressBook addressBook;
   private final CoordinatorRanking ranking;
   private final Supplier<Coordinator> coordinatorFactory;
   private @Nullable Coordinator coordinator;
 
   CoordinatorHost(
-      Transport transport, CoordinatorRanking ranking, Supplier<Coordinator> coordinatorFactory) {
+      Transport transport,
+      AddressBook addressBook,
+      CoordinatorRanking ranking,
+      Supplier<Coordinator> coordinatorFactory) {
     this.transport = transport;
+    this.addressBook = addressBook;
     this.ranking = ranking;
     this.coordinatorFactory = coordinatorFactory;
   }
@@ -44,14 +50,11 @@ final class CoordinatorHost implements AutoCloseable {
   }
 
   CompletableFuture<byte[]> handleForwardedQuery(Message message) {
-    if (!ranking.getCoordinators().contains(transport.getLocalName())) {
-      throw new PeerQueryException(
-          ErrorCode.UNAVAILABLE, "peer '" + transport.getLocalName() + "' is not a coordinator");
-    }
     CompletableFuture<Message> admitted = new CompletableFuture<>();
     CompletableFuture<byte[]> reply =
         admitted
             .thenApply(ForwardedQuery::decodeMessage)
+            .thenApply(this::checkRole)
             .thenCompose(
                 query -> coordinateQuery(query, message.deadline()).thenApply(query::encodeReply));
     RequestMemory.reserveRequest(MemoryPool.SHARED, message.payload().length, reply);
@@ -71,6 +74,16 @@ final class CoordinatorHost implements AutoCloseable {
                     .setServiceNanos(System.nanoTime() - startNanos)
                     .setWaitNanos(running.getMeanWaitNanos())
                     .build());
+  }
+
+  /** A query for a stand-in never has the option to decline. */
+  private ForwardedQuery checkRole(ForwardedQuery query) {
+    if (!ranking.getCoordinators().contains(transport.getLocalName())
+        && (query.mayDecline() || !StandIns.areAllowed(addressBook))) {
+      throw new PeerQueryException(
+          ErrorCode.UNAVAILABLE, "peer '" + transport.getLocalName() + "' is not a coordinator");
+    }
+    return query;
   }
 
   @Override

@@ -21,14 +21,11 @@ import org.peerquery.wire.Messages;
  * <p>A query only reads, so it can be sent again whatever became of an attempt. It goes to one
  * coordinator after another while they are down or starting, and to a second one if the first is
  * busy or cannot confirm the version. Those that were starting are then asked without the option to
- * decline. This peer runs the query itself only if no coordinator is alive, since that makes it
- * load the parser and the graph. In a large network it never does: an overload can make all
- * coordinators look silent, and hundreds of peers that then compile the graph would make it
- * permanent.
+ * decline. If no coordinator is alive, it goes to one of the {@link StandIns}, and last to this
+ * peer itself.
  */
 final class QueryForwarder implements AutoCloseable {
-  /** Up to this many members, compiling the graph takes about a second. */
-  private static final int MAX_SMALL_NETWORK_SIZE = 64;
+  private static final int MAX_REMOTE_STAND_IN_COUNT = 2;
 
   private static final long OVERLOAD_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -82,8 +79,7 @@ final class QueryForwarder implements AutoCloseable {
   }
 
   private boolean mayStandIn() {
-    return ranking.getCoordinators().isEmpty()
-        || addressBook.listMembers().size() <= MAX_SMALL_NETWORK_SIZE;
+    return ranking.getCoordinators().isEmpty() || StandIns.areAllowed(addressBook);
   }
 
   /** The attempts of one query, which never overlap. */
@@ -97,6 +93,7 @@ final class QueryForwarder implements AutoCloseable {
     private final Set<String> failedNames = new HashSet<>();
 
     private boolean wasDeclined;
+    private int standInCount;
 
     Route(QueryCall call, Deadline deadline, CompletableFuture<QueryResponse> response) {
       this.call = call;
@@ -127,7 +124,7 @@ final class QueryForwarder implements AutoCloseable {
                     + " coordinators responds; retry later, or give another member the coordinator role"));
         return;
       }
-      String target = chosen != null ? chosen : transport.getLocalName();
+      String target = chosen != null ? chosen : chooseStandIn();
       NameTable names = responseWriter.getNames();
       ForwardedQuery query =
           new ForwardedQuery(
@@ -161,14 +158,30 @@ final class QueryForwarder implements AutoCloseable {
                     if (failure == null) {
                       response.complete(written);
                     } else if (chosen != null
-                        && recordFailure(
-                            target, query.mayDecline(), QueryRouter.getErrorCode(failure))) {
+                        ? recordFailure(
+                            target, query.mayDecline(), QueryRouter.getErrorCode(failure))
+                        : canReplaceStandIn(target, QueryRouter.getErrorCode(failure))) {
                       counters.addCount(Counter.QUERIES_REROUTED, 1);
                       sendAttempt();
                     } else {
                       response.completeExceptionally(failure);
                     }
                   });
+    }
+
+    private String chooseStandIn() {
+      String standIn =
+          ranking.getCoordinators().isEmpty() || standInCount++ >= MAX_REMOTE_STAND_IN_COUNT
+              ? null
+              : StandIns.chooseStandIn(
+                  addressBook, name -> !triedNames.contains(name) && isAlive(name));
+      return standIn != null ? standIn : transport.getLocalName();
+    }
+
+    private boolean canReplaceStandIn(String standIn, ErrorCode code) {
+      return !standIn.equals(transport.getLocalName())
+          && !deadline.isExpired()
+          && (UNREACHABLE_CODES.contains(code) || code == ErrorCode.VERSION_UNCONFIRMED);
     }
 
     /** A large reply's time in transit says nothing about the next one's. */

@@ -78,7 +78,6 @@ final class QueryPipeline {
     MappingGraph graph = view.graph();
     String asker = call.request().asker();
     long startNanos = System.nanoTime();
-    boolean startsInTime = QueryBudget.hasTimeToExecute(deadline, call.body().timeoutMillis());
     try {
       checkNotCancelled(deadline);
       Query query =
@@ -92,6 +91,7 @@ final class QueryPipeline {
       if (call.request().kind() == QueryRequest.Kind.EXPLAIN) {
         return ExplanationWriter.writeExplanation(graph, query, plan, warnings);
       }
+      boolean startsInTime = QueryBudget.hasTimeToExecute(deadline, call.body().timeoutMillis());
       Answer answer = executor.executeQuery(view, asker, query, plan, deadline, permit);
       checkNotCancelled(deadline);
       if (!startsInTime && answer.unreached().containsValue(UnreachedReason.TIMEOUT)) {

@@ -44,6 +44,7 @@ public final class QueryRouter implements QueryService, AutoCloseable {
     this.host =
         new CoordinatorHost(
             transport,
+            addressBook,
             ranking,
             () -> new Coordinator(transport.getLocalName(), graphs, dispatcher, counters));
     this.forwarder = new QueryForwarder(transport, addressBook, ranking, host, counters);

@@ -179,6 +179,20 @@ final class QueryRouterTest {
   }
 
   @Test
+  void askersShareOneStandInAndReplaceIt() throws Exception {
+    List<Node> standIns = List.of(startNode("ulm"), startNode("trier"));
+    startCoordinators().forEach(Node::stopNode);
+    for (Node standIn : standIns) {
+      assertThat(requestAnswer(BODY).path("rows")).hasSize(2);
+      assertThat(standIn.deadlines).hasSize(1);
+      assertThat(asker.deadlines).isEmpty();
+      standIn.stopNode();
+    }
+    assertThat(requestAnswer(BODY).path("rows")).hasSize(2);
+    assertThat(asker.deadlines).hasSize(1);
+  }
+
+  @Test
   void askerInALargeNetworkWaitsForANewCoordinator() throws Exception {
     startCoordinators().forEach(Node::stopNode);
     for (int index = 0; index < 64; index++) {

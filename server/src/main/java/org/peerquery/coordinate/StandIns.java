@@ -1,0 +1,45 @@
+package org.peerquery.coordinate;
+
+import java.util.Comparator;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.transport.AddressBook;
+import org.peerquery.transport.Member;
+import org.peerquery.transport.Role;
+
+/**
+ * Chooses the member that runs queries while all coordinators are down.
+ *
+ * <p>All asking peers choose the same one, so that only one process loads the parser, compiles the
+ * graph and plans each query shape. See journal/coordinator-choice.md.
+ */
+final class StandIns {
+  /** Up to this many members, compiling the graph takes about a second. */
+  private static final int MAX_NETWORK_SIZE = 64;
+
+  /** A voter already holds the graph. */
+  private static final Comparator<Member> PREFERENCE =
+      Comparator.comparing((Member member) -> member.hasRole(Role.VOTER))
+          .thenComparing(member -> !member.address().usesGateways())
+          .thenComparing(Member::name);
+
+  private StandIns() {}
+
+  /**
+   * A large network has no stand-in: an overload can make all its coordinators look silent, and
+   * members that then compile the graph would make it permanent.
+   */
+  static boolean areAllowed(AddressBook addressBook) {
+    return addressBook.listMembers().size() <= MAX_NETWORK_SIZE;
+  }
+
+  static @Nullable String chooseStandIn(AddressBook addressBook, Predicate<String> isEligible) {
+    return addressBook.listMembers().stream()
+        .filter(member -> !member.hasRole(Role.COORDINATOR))
+        .sorted(PREFERENCE.reversed())
+        .map(Member::name)
+        .filter(isEligible)
+        .findFirst()
+        .orElse(null);
+  }
+}
