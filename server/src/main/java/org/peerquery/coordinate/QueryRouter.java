@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.coordinate.QueryCounters.Counter;
 import org.peerquery.coordinate.admission.AskerBackoff;
@@ -104,7 +105,10 @@ public final class QueryRouter implements QueryService, AutoCloseable {
     counters.addCount(Counter.QUERIES_ASKED, 1);
     CompletableFuture<QueryResponse> response = new CompletableFuture<>();
     backoff.recordStart(request.clientId());
-    var _ = response.whenComplete((_, failure) -> recordEnd(request.clientId(), failure));
+    AtomicBoolean isLimited = new AtomicBoolean();
+    var _ =
+        response.whenComplete(
+            (_, failure) -> recordEnd(request.clientId(), failure, isLimited.get()));
     try {
       RequestMemory.reserveRequest(MemoryPool.SHARED, request.body().length, response);
       QueryCall call =
@@ -129,7 +133,12 @@ public final class QueryRouter implements QueryService, AutoCloseable {
                 }
               });
       ranking.recordQuery();
-      forwarder.forwardQuery(call, deadline, response);
+      if (!forwarder.forwardQuery(call, deadline, response)) {
+        isLimited.set(true);
+        throw new PeerQueryException(
+            ErrorCode.OVERLOADED,
+            "this token's concurrent queries with this SQL overload a member; retry later, or add a condition or LIMIT");
+      }
       prober.refreshDistances();
     } catch (RuntimeException e) {
       response.completeExceptionally(e);
@@ -166,9 +175,10 @@ public final class QueryRouter implements QueryService, AutoCloseable {
     prober.refreshDistances();
   }
 
-  private void recordEnd(long clientId, @Nullable Throwable failure) {
+  /** A refusal for the limit of one SQL text does not hold other queries back. */
+  private void recordEnd(long clientId, @Nullable Throwable failure, boolean isLimited) {
     boolean wasRefused = failure != null && getErrorCode(failure) == ErrorCode.OVERLOADED;
-    backoff.recordEnd(clientId, wasRefused);
+    backoff.recordEnd(clientId, wasRefused && !isLimited);
     if (failure != null) {
       counters.addCount(wasRefused ? Counter.QUERIES_REFUSED : Counter.QUERIES_FAILED, 1);
     }
