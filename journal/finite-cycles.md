@@ -50,10 +50,26 @@ because the way back dropped the template's second argument.
 The first test stops at a cycle that only the planner accepted, and could miss that a new mapping makes it unbounded. It then repeats
 the proof with and without the new mapping.
 
-## Not built
+## Regular languages for the rest
 
-A case split on whether a separator lies in the value or in another argument. The shortest remaining refusals need
-it, as they build a text with one template and take it apart with another. The planner could not close those either.
+Most of the 91 built a text with one template and took it apart with another, until it was NULL in some later round. Each needed its own
+argument about where a separator can lie. But the texts that match a template exactly once are a regular language, and so are their parts and
+concatenations. `TemplateLanguage` computes that language for a nested term, and the planner drops a term whose language is empty. The
+check gains through its proof by the planner, so whatever it newly accepts also has a plan that closes.
+
+| Change, same 4,000 networks | Refused of 2,987 | Unbounded ones accepted |
+| --- | --- | --- |
+| Before | 91 | 0 |
+| Automata for terms of depth 2 or more | 25 | 0 |
+| **For depth 4 or more** | 25 | 0 |
+| The test repeats longer words before it calls a refusal false | 17 | 0 |
+| The same, for depth 6 or more | 18 | 0 |
+
+Eight of the 25 were right to refuse: they cut `ab`, `a` and `ab` in each round, and no sample had that period. Most of the other 17 fill a template with
+one text twice, which the automata take for two texts. Pushing the required language down to each variable would cover that, and was not built.
+
+Depth 2 ran the test three times as long as depth 4, side by side. Planning 60 queries on a generated network of 200 peers ran no proof at depth 4.
+The automata are our own 160 lines, because `dk.brics.automaton` cannot stop a subset construction, which a mapping could make exponential.
 
 Wrong guesses: `FORMAT_TEXT('{}, {}', x, y)` against a copy was a test of refusal, but is NULL the second time.
 The same template against `PARSE_TEXT('{} {}', x, 1)` looks finite, but adds a comma in each round.

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -31,7 +32,7 @@ final class RandomCycleTest {
   private static final int SAMPLE_COUNT = Integer.getInteger("sampleCount", 40);
   private static final int MAX_PATH_LENGTH = 30;
   private static final int MAX_TEXT_LENGTH = 20_000;
-  private static final int MAX_ROW_COUNT = 100 * SAMPLE_COUNT;
+  private static final int MAX_ROWS_PER_SAMPLE = 100;
   private static final int REPEAT_COUNT = 32;
   private static final Layout LAYOUT = TestLayouts.parseLayout("t: x, y");
 
@@ -74,17 +75,19 @@ final class RandomCycleTest {
           (name, sql) -> mappings.put(name, MappingParser.parseMapping(name, sql, layouts::get)));
       MappingGraph graph = new MappingGraph(1, layouts, mappings, new TreeMap<>());
       boolean isAccepted = MappingChecker.findUnboundedCycles(graph, mappings.keySet()).isEmpty();
-      boolean isBounded = reachesFixpoint(graph, random);
+      boolean isBounded = reachesFixpoint(graph, () -> drawText(random), SAMPLE_COUNT);
       assertThat(isBounded || !isAccepted).as("seed %d: %s", seed, sqlByName).isTrue();
       boundedCount += isBounded ? 1 : 0;
-      if (isBounded && !isAccepted) {
+      if (isBounded
+          && !isAccepted
+          && reachesFixpoint(graph, () -> drawPeriodicText(random), 10 * SAMPLE_COUNT)) {
         falseRefusals.add("seed " + seed + ": " + sqlByName.values());
       }
     }
     falseRefusals.forEach(System.out::println);
     System.out.println(boundedCount + " bounded networks, " + falseRefusals.size() + " refused");
     assertThat(boundedCount).isBetween(NETWORK_COUNT / 4, NETWORK_COUNT * 19 / 20);
-    assertThat(falseRefusals).hasSizeLessThan(boundedCount / 10);
+    assertThat(falseRefusals).hasSizeLessThan(boundedCount / 50);
   }
 
   private static Map<String, String> drawMappings(RandomGenerator random) {
@@ -132,16 +135,27 @@ final class RandomCycleTest {
     return text.toString();
   }
 
-  private static boolean reachesFixpoint(MappingGraph graph, RandomGenerator random) {
+  /** Repeats longer words, which a cycle of several cuts removes in each round. */
+  private static String drawPeriodicText(RandomGenerator random) {
+    List<String> affixes = List.of("a", "b", "ab");
+    StringBuilder word = new StringBuilder();
+    for (int count = random.nextInt(1, 5); count > 0; count--) {
+      word.append(affixes.get(random.nextInt(affixes.size())));
+    }
+    return word.toString().repeat(REPEAT_COUNT) + (random.nextBoolean() ? "" : drawText(random));
+  }
+
+  private static boolean reachesFixpoint(
+      MappingGraph graph, Supplier<String> texts, int sampleCount) {
     Set<Fact> facts = new HashSet<>();
-    for (int index = 0; index < SAMPLE_COUNT; index++) {
-      Row row = new Row(new Object[] {drawText(random), drawText(random)});
+    for (int index = 0; index < sampleCount; index++) {
+      Row row = new Row(new Object[] {texts.get(), texts.get()});
       graph.layouts().keySet().forEach(peer -> facts.add(new Fact(peer, row)));
     }
     List<Fact> newFacts = List.copyOf(facts);
     for (int length = 0; length < MAX_PATH_LENGTH && !newFacts.isEmpty(); length++) {
       newFacts = applyMappings(graph, newFacts).stream().filter(facts::add).toList();
-      if (facts.size() > MAX_ROW_COUNT
+      if (facts.size() > MAX_ROWS_PER_SAMPLE * sampleCount
           || newFacts.stream().anyMatch(RandomCycleTest::isOversized)) {
         return false;
       }

@@ -96,7 +96,7 @@ public final class TermSimplifier {
       }
     }
     Term.Call call = new Term.Call(function, arguments);
-    if (TemplateTerms.isAlwaysNull(call)) {
+    if (TemplateTerms.isAlwaysNull(call) || TemplateLanguage.isEmpty(call)) {
       return null;
     }
     Term part = function instanceof ParseText parse ? TemplateTerms.findPart(parse, first) : null;

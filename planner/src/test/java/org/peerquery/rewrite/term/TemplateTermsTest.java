@@ -44,6 +44,26 @@ final class TemplateTermsTest {
     assertThat(alwaysNullCount).isGreaterThan(1_000);
   }
 
+  @Test
+  void deepTemplatesWithAnEmptyLanguageHaveNoValue() {
+    int emptyCount = 0;
+    int knownValueCount = 0;
+    for (int trial = 0; trial < 3_000; trial++) {
+      Term term = drawTerm(4);
+      boolean isEmpty = term instanceof Term.Call call && TemplateLanguage.isEmpty(call);
+      emptyCount += isEmpty ? 1 : 0;
+      for (int sample = 0; sample < 200; sample++) {
+        Object[] values = {drawText(0, 6), drawText(0, 6)};
+        if (Terms.evaluateTerm(term, values) != null) {
+          assertThat(isEmpty).as(() -> term + " on " + List.of(values)).isFalse();
+          knownValueCount++;
+        }
+      }
+    }
+    assertThat(emptyCount).isGreaterThan(300);
+    assertThat(knownValueCount).isGreaterThan(30_000);
+  }
+
   private String drawText(int minTokenCount, int maxTokenCount) {
     return Stream.generate(() -> TOKENS.get(random.nextInt(TOKENS.size())))
         .limit(random.nextInt(minTokenCount, maxTokenCount + 1))
