@@ -60,6 +60,26 @@ attributes has 2^k unfoldings, none of which contains another. No containment te
 unions (nonrecursive Datalog), or an origin that chases its own rows through the cycle. The second is now [built](chase-fallback.md). Some of the rings without data
 may be recursions that the chains miss.
 
+## More evidence
+
+Of 312 enumerated networks with a limited plan, 41 had data within 2.5 s. **Wrong guess:** that the others were finite. Many differed from a refused
+one only in a value function or a second role. Two causes hid their data:
+
+- The frozen goal of the fourth round had more than 40 atoms, and was never tried.
+- Folding a goal at an attribute-value peer merges letters with persons, so its chains broke a key. At the other peer, the primary key on the identifier forbade the chain.
+
+A chain may now break natural keys. It is moved along the cycle, with a number for each key, to the first peer that can store it.
+
+| Change, alone; 28 networks without data whose plans were all limited; 4 s each | With data |
+| --- | --- |
+| None | 0 |
+| Frozen goals of up to 150 atoms | 7 |
+| Chains that break natural keys | 7 |
+| 32 records and 30,000 rows | 1, not kept |
+
+With the first two, 87 of the 312 have data. On 21 of the rest, ten times the row limit found 4 more, and 8 records, 600 atoms or 200 chains
+found none. With two roles, the rounds multiply rows until the limit. None of those was kept, since a save has 1.2 s.
+
 ## Two wrong answers that the random test found
 
 Seed 51093 lacked rows in a `complete` answer, with the earlier planner code too. One mapping made a natural key from `price` in

@@ -1,9 +1,11 @@
 package org.peerquery.reference;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +13,7 @@ import org.peerquery.model.Mapping;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.model.Row;
 import org.peerquery.model.Select;
+import org.peerquery.model.Table;
 
 /**
  * Moves rows along paths that the caller chooses, one mapping at a time, whatever its join scope.
@@ -39,6 +42,33 @@ public final class PathChase {
                 chase.applyMapping(mapping, arrival.instance, storedRows, unfinishedPeers));
       }
       return unfinishedPeers.isEmpty() ? arrival : null;
+    }
+
+    /** Returns the rows by table as the peer could store them, with a number for each key. */
+    public List<List<Row>> freezeRows() {
+      Map<Key, Long> numbers = new HashMap<>();
+      List<List<Row>> tables = new ArrayList<>();
+      for (Table table : graph.getLayout(peer).tables()) {
+        Set<Row> rows = new LinkedHashSet<>();
+        for (Row row : instance.tables().get(tables.size())) {
+          @Nullable Object[] cells = new Object[table.columns().size()];
+          for (int column = 0; column < cells.length; column++) {
+            cells[column] = row.get(column);
+            if (cells[column] instanceof Key key) {
+              Long number = numbers.computeIfAbsent(key, _ -> numbers.size() + 1L);
+              cells[column] =
+                  switch (table.columns().get(column).type()) {
+                    case INTEGER, DECIMAL -> number;
+                    case TEXT -> number.toString();
+                    case DATE, PERIOD, BOOLEAN -> null;
+                  };
+            }
+          }
+          rows.add(new Row(cells));
+        }
+        tables.add(List.copyOf(rows));
+      }
+      return tables;
     }
 
     /**

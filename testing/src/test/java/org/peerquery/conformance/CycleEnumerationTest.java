@@ -15,6 +15,8 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.peerquery.cluster.DemoNetwork;
 import org.peerquery.conformance.cycles.CycleEnumeration;
 import org.peerquery.conformance.cycles.CycleNetwork;
@@ -22,11 +24,13 @@ import org.peerquery.execute.Answer;
 import org.peerquery.execute.ExecutionLimits;
 import org.peerquery.lint.MappingChecker;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.MappingGraph;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Query;
 import org.peerquery.model.Row;
 import org.peerquery.reference.CaseFile;
 import org.peerquery.reference.CaseFile.CaseQuery;
+import org.peerquery.reference.NetworkData;
 import org.peerquery.reference.ReferenceEvaluator;
 import org.peerquery.reference.Rows;
 import org.peerquery.rewrite.GoalPlan;
@@ -96,6 +100,20 @@ final class CycleEnumerationTest {
           .as("networks that rewriting closes by itself")
           .isGreaterThan(networks.size() / 4);
     }
+  }
+
+  /** The first needs a large frozen goal, and the second a chain that breaks a natural key. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"pair_eav_authority_name_inner_order_2", "pair_authority_eav_name_left_case_1"})
+  void findsDataForRecursionsThroughAttributeValueLayouts(String name) {
+    CaseFile caseFile = CycleEnumeration.findNetworks(name).getFirst().generateCase();
+    MappingGraph graph = NetworkData.loadNetwork(caseFile.writeNetwork(scratchDirectory)).graph();
+    assertThat(
+            MappingChecker.streamRecursiveCycles(
+                    graph, Deadline.afterMillis(RECURSION_TIMEOUT_MILLIS))
+                .findFirst())
+        .isPresent();
   }
 
   private Outcome runNetwork(CaseFile caseFile) {

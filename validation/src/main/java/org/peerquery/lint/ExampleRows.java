@@ -29,10 +29,10 @@ import org.peerquery.rewrite.term.Variables;
 
 /**
  * Makes stored rows from a goal that has been around a cycle, in two ways. Each returns the rows by
- * table, or null if they would break a unique column or be too many.
+ * table, which can break a unique column.
  */
 final class ExampleRows {
-  private static final int MAX_FROZEN_ATOM_COUNT = 40;
+  private static final int MAX_FROZEN_ATOM_COUNT = 150;
 
   /** A round can double the distance over which records are linked. */
   private static final int RECORD_COUNT = 12;
@@ -57,7 +57,7 @@ final class ExampleRows {
     }
   }
 
-  /** Returns a row for each atom of the goal. */
+  /** Returns a row for each atom of the goal, or null if they are too many. */
   @Nullable List<List<Row>> freezeGoal() {
     List<Atom> atoms = goal.required().atoms();
     List<Set<Row>> tables = createTables();
@@ -75,7 +75,9 @@ final class ExampleRows {
    *
    * @param seed chooses the cells
    */
-  @Nullable List<List<Row>> chainRecords(int seed) {
+  List<List<Row>> chainRecords(int seed) {
+    // Such records can become valid at a later peer, whose layout has no such constraint.
+    boolean sharesNaturalKeys = seed % 3 == 0;
     RandomGenerator random = new SplittableRandom(seed);
     List<Set<Row>> tables = createTables();
     List<Atom> atoms = record.required().atoms();
@@ -97,9 +99,10 @@ final class ExampleRows {
         for (int column = 0; column < cells.length; column++) {
           int phase = phases[column];
           int owner;
-          if (isKey(table, column)) {
+          boolean isFree = sharesNaturalKeys && !table.columns().get(column).local();
+          if (!isFree && isKey(table, column)) {
             owner = keepsOriginal ? RECORD_COUNT + index : index;
-          } else if (phase == 2 || (!keepsOriginal && isJoined(atom, column))) {
+          } else if (phase == 2 || (!isFree && !keepsOriginal && isJoined(atom, column))) {
             owner = index;
           } else {
             owner = Math.max(0, index - (index + phase) % 2);
@@ -177,22 +180,32 @@ final class ExampleRows {
     return layout.tables().stream().<Set<Row>>map(_ -> new LinkedHashSet<>()).toList();
   }
 
-  private @Nullable List<List<Row>> finishTables(List<Set<Row>> tables) {
-    List<List<Row>> finished = new ArrayList<>();
-    for (Table table : layout.tables()) {
-      List<Row> rows =
-          Objects.requireNonNullElse(table.codeRows(), List.copyOf(tables.get(finished.size())));
-      if (hasDuplicates(rows, table.primaryKey())
+  private List<List<Row>> finishTables(List<Set<Row>> tables) {
+    return IntStream.range(0, tables.size())
+        .mapToObj(
+            index ->
+                Objects.requireNonNullElse(
+                    layout.tables().get(index).codeRows(), List.copyOf(tables.get(index))))
+        .toList();
+  }
+
+  /** Returns whether {@code tables} respect the keys and the code rows of {@code layout}. */
+  static boolean canStore(Layout layout, List<List<Row>> tables) {
+    for (int index = 0; index < tables.size(); index++) {
+      Table table = layout.tables().get(index);
+      List<Row> rows = tables.get(index);
+      List<Row> codeRows = table.codeRows();
+      if ((codeRows != null && !codeRows.containsAll(rows))
+          || hasDuplicates(rows, table.primaryKey())
           || IntStream.range(0, table.columns().size())
               .anyMatch(
                   column ->
                       table.columns().get(column).unique()
                           && hasDuplicates(rows, List.of(column)))) {
-        return null;
+        return false;
       }
-      finished.add(rows);
     }
-    return finished;
+    return true;
   }
 
   private static boolean hasDuplicates(List<Row> rows, List<Integer> key) {

@@ -34,11 +34,41 @@ record RecursionExample(
   static final int ROUND_COUNT = 4;
 
   /**
+   * Calls {@link #confirmRows} at the first peer of the cycle that can store {@code tables}, or
+   * what the mappings make of them.
+   */
+  static @Nullable RecursionExample confirmFirstValidRows(
+      PathChase chase,
+      MappingGraph graph,
+      String peer,
+      Query query,
+      RecursionFinder.Candidate candidate,
+      int firstOffset,
+      List<List<Row>> tables) {
+    List<Mapping> cycle = listMappings(graph, candidate.cycle());
+    List<List<Row>> rows = tables;
+    for (int count = 0; count < cycle.size(); count++) {
+      int offset = Math.floorMod(firstOffset - count, cycle.size());
+      String origin = findOrigin(graph, candidate, offset);
+      if (ExampleRows.canStore(graph.getLayout(origin), rows)) {
+        return confirmRows(chase, graph, peer, query, candidate, offset, rows);
+      }
+      Mapping next = cycle.get(Math.floorMod(-offset, cycle.size()));
+      PathChase.Arrival arrival = chase.startPath(origin, rows).followMappings(List.of(next));
+      if (arrival == null) {
+        return null;
+      }
+      rows = arrival.freezeRows();
+    }
+    return null;
+  }
+
+  /**
    * Chases {@code tables} from {@code offset} mappings before the start of the candidate's cycle,
    * {@code ROUND_COUNT} times around it, and after each round on to {@code peer}. Returns null
    * unless the last round gives {@code query} a new row.
    */
-  static @Nullable RecursionExample confirmRows(
+  private static @Nullable RecursionExample confirmRows(
       PathChase chase,
       MappingGraph graph,
       String peer,

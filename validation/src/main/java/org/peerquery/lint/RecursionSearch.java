@@ -125,7 +125,7 @@ final class RecursionSearch {
         RecursionExample example =
             tables == null
                 ? null
-                : RecursionExample.confirmRows(
+                : RecursionExample.confirmFirstValidRows(
                     chase, graph, peer, query, candidate, offset, tables);
         if (example != null) {
           return example;
