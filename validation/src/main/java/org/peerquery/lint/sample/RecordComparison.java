@@ -147,7 +147,8 @@ final class RecordComparison {
     DatePeriod storedPeriod = DatePeriod.parsePeriod(stored);
     // Two texts of four digits need not be years.
     if (period != null && storedPeriod != null && (text.contains("-") || stored.contains("-"))) {
-      return period.containsPeriod(storedPeriod);
+      // A range that returns as one of its ends, unchanged, has lost the other like a cell.
+      return period.containsPeriod(storedPeriod) || List.of(stored.split("/", -1)).contains(text);
     }
     Set<String> words = splitWords(text);
     return !Collections.disjoint(words, splitWords(stored))
