@@ -4,11 +4,13 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.proxy.HttpProxyHandler;
+import io.netty.handler.proxy.ProxyConnectException;
 import io.netty.util.AttributeKey;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.Future;
@@ -113,6 +115,16 @@ final class SocketOpener {
     return opening;
   }
 
+  /** Keeps Netty from logging a stack trace for each refusal, which the connect future reports. */
+  private static final class ProxyFailureFilter extends ChannelInboundHandlerAdapter {
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      if (!(cause instanceof ProxyConnectException)) {
+        context.fireExceptionCaught(cause);
+      }
+    }
+  }
+
   /** A class of its own, so that a peer without a proxy loads none of Netty's proxy classes. */
   private final class ProxyClient {
     private static final long RESPONSE_TIMEOUT_MILLIS = 5_000;
@@ -134,6 +146,7 @@ final class SocketOpener {
                     connectSocket(
                         InetSocketAddress.createUnresolved(address.host(), address.port()),
                         handler);
+                attempt.channel().pipeline().addLast(new ProxyFailureFilter());
                 return awaitChannel(attempt.channel(), attempt)
                     .thenCompose(channel -> awaitChannel(channel, handler.connectFuture()));
               })
