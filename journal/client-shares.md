@@ -24,4 +24,21 @@ of 10 s, in which two modest connections used the greedy client's token or their
 | 300 connections, 8,045 rows | 93 of 110 refused in the first run; then none, p50 11 and 25 ms | No refusal; p50 14 to 18 ms |
 
 In the first attempt the network answered all 4,400 queries a second, so no queue filled. In the second, only the first run had refusals.
-After it, over 90% of the greedy client's answers were partial and none was refused. The reasons of those answers were not recorded.
+After it, over 90% of the greedy client's answers were partial and none was refused.
+
+## Large queries that overload one member
+
+Those answers listed the slowest member as `overloaded`. Once saturated, it refuses at once, so no queue fills at the coordinator, and the other
+three members compute large results for partial answers. That refusal is what keeps a [weak member](weak-members.md) from slowing everybody, so it stays.
+
+300 connections sent `SELECT title FROM biblio` to the four catalogs, and waited 100 ms after a 429. Each range covers runs of 10 s, at load averages of 37 to 65
+on 32 cores. Runs on a cold cluster are left out; the first 10 s had 15 to 204 partial answers with the limit.
+
+| Option | Runs | Complete | Partial | Median 429 |
+| --- | --- | --- | --- | --- |
+| Before | 6 | 247 to 535 | 1,506 to 2,343 | 3 to 9 ms |
+| After such an answer, at most 64 queries for the asking peer | 3 | 156 to 196 | 753 to 783 | 12 ms |
+| A limit for the token's SQL text, halved by each large answer of that kind (chosen) | 6 | 381 to 820 | 0 to 29 | 1 to 7 ms |
+
+The member answered about 20 to 80 such queries a second, so 64 at once still saturated it. A lower limit for the whole peer would refuse its lookups
+whenever one member is weak.

@@ -55,3 +55,19 @@ may be the cause. Distance has unit tests only.
 
 A starting coordinator now plans the queries that it declines, instead of samples, so it fills its caches for the askers that will come. Its warm-up queries are no
 longer logged. The cold rows above show no gain from this: two runs of three were worse. A restart under load was not measured on a machine quiet enough to tell.
+
+## One stand-in
+
+The [history checker](history-checker.md) found answers that listed healthy peers as `timeout` while both coordinators were down. Each asking peer
+stood in for itself, so all of them loaded the parser, compiled the graph and planned every shape at the same moment. On one machine that starved the
+peers that they then asked.
+
+To force it, 12 peers got 60 queries a second with a timeout of 2 s, and both coordinators were paused for 7 s. Load averages were 45 to 110 on 32 cores.
+
+| Stand-in | Runs | Answers with all healthy peers, of 420 | Answers that lack one | Refused |
+| --- | --- | --- | --- | --- |
+| Each asking peer | 4 | 368; 221; 74; 13 | 5; 23; 39; 57 | 47; 176; 307; 350 |
+| One voter for all (chosen) | 4 | 420; 404; 269; 145 | 0; 1; 9; 1 | 0; 15; 142; 274 |
+
+Refusing a new stand-in's answers that have a timeout would have satisfied the checker without answering more, and was not built. The test for a late
+start now follows planning; its effect was not measured alone. One stand-in has less capacity than all peers together, and on separate machines it saves only the repeated planning.

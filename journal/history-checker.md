@@ -388,9 +388,9 @@ A model that had written none of the code repeated the check, with 12 peers, pha
 
 The last three have both changes below.
 
-**Open: stand-ins.** 49 of those 50 timeouts are in seven answers that began while both coordinators were down or paused. In six of them the asking peer was no coordinator. The guess is
-that its cold parser and planner used up the time after the query had started in time. Testing the remaining time after planning would then refuse them; that has not been tried.
-The other timeout is of a live member in a join while a relay was paused, and its cause is not established.
+**Stand-ins.** 49 of those 50 timeouts are in seven answers that began while both coordinators were down or paused. In six of them the asking peer was no coordinator. All asking peers
+had started cold planners at once; they now share [one stand-in](coordinator-choice.md#one-stand-in).
+The other timeout is of a live member in a join while a relay was paused. Its cause is not established: a forced pause of a relay left all of 420 answers whole.
 
 **A late start.** The four of seed 31 were in two joins that had waited 1.67 s of their 2 s in the socket of a paused asking peer. The remaining 70 ms
 did not suffice for two healthy members on servers. Seed 10 had shown the same before, and no fix had addressed it. The coordinator
@@ -407,6 +407,15 @@ with seed 33, one edit a second and no faults, relabelled each answer with the v
 | That, and a quarter fill `revision` (chosen) | 54 of 54 | 45 of 53 | 927 of 2,867 |
 
 So the `ONLY` rules alone halved the chance of finding a single stale answer. The column `revision` is NULL in stored rows, so `round_trip` accepts it on cycles.
+
+**That NULL hid lost paths.** A row with a revision subsumed its copy from a path without one, so no answer had to hold the latter. A rule that fills `revision` now drops
+`no_revision`, which makes the pair as distinct as the overwritten stamp was. Storing a value in `revision` would have brought the refusals back. The query variants, which
+had never read `revision`, select both and filter on them.
+
+To plant the fault, every row that a marked one had subsumed was removed from the lookups of a recorded run (seed 42, 12 peers). That changed 11,012 of 14,654 answers, of which the
+earlier checker could have reported none. `verify` reported 10,966; it requires no row of an unreached peer or of a concurrent write.
+
+**On release 0.1.0,** 45 s of the `databases` phase with 8 peers then gave 151 answers with missing rows. 46 overlapped a reload on PostgreSQL, 55 a table swap, and 50 an update of both tables.
 
 ## The enumeration of cycles
 
