@@ -22,7 +22,6 @@ public final class OutputSources {
 
   private static final int CONVERSION_VARIABLE_COUNT = 2;
   private static final int MAX_SOURCES = 64;
-  private static final int INVERSION_SLOT_COUNT = 64;
 
   /**
    * @param conversion the output as a term in which variable 0 is this column and variable 1 is any
@@ -33,19 +32,12 @@ public final class OutputSources {
   /** Tests stored columns against a domain. */
   public interface SourceTest {
     boolean excludesDomain(int tableIndex, int column, Domain domain);
+
+    /** May return the result for an equal {@code term} with another {@code variableCount}. */
+    default Preimages findPreimages(Term term, int variableCount, Domain domain) {
+      return Preimages.invertTerm(term, variableCount, domain);
+    }
   }
-
-  private record Inversion(
-      ByteString conversion,
-      Domain domain,
-      @Nullable Domain preimage,
-      @Nullable WordDisjunction words) {}
-
-  /**
-   * A relay needs the same few inversions for each of its peers in turn. Entries are immutable, so
-   * a race only loses one.
-   */
-  private static final @Nullable Inversion[] INVERSIONS = new Inversion[INVERSION_SLOT_COUNT];
 
   private OutputSources() {}
 
@@ -105,9 +97,10 @@ public final class OutputSources {
     for (SubqueryHeader.Source source : sources) {
       Domain preimage = domain;
       if (!source.getConversion().isEmpty()) {
-        Inversion inversion = findInversion(source.getConversion(), domain);
-        preimage = inversion.preimage();
-        words = inversion.words();
+        Term term = GoalCodec.decodeConversion(source.getConversion(), CONVERSION_VARIABLE_COUNT);
+        Preimages preimages = test.findPreimages(term, CONVERSION_VARIABLE_COUNT, domain);
+        preimage = preimages.byVariable()[0];
+        words = preimages.words();
       }
       isExcluded |= preimage != null && excludesSource(source, preimage, test);
     }
@@ -124,24 +117,6 @@ public final class OutputSources {
         checkIndex(source.getTableIndex(), GoalCodec.MAX_INDEX),
         checkIndex(source.getColumn(), GoalCodec.MAX_INDEX),
         domain);
-  }
-
-  @SuppressWarnings("ReferenceEquality") // The peers of one request share its domain.
-  private static Inversion findInversion(ByteString conversion, Domain domain) {
-    int slot =
-        (conversion.hashCode() + System.identityHashCode(domain)) & (INVERSION_SLOT_COUNT - 1);
-    Inversion last = INVERSIONS[slot];
-    if (last != null && last.domain() == domain && last.conversion().equals(conversion)) {
-      return last;
-    }
-    @Nullable Domain[] preimages = new Domain[CONVERSION_VARIABLE_COUNT];
-    Term term = GoalCodec.decodeConversion(conversion, preimages.length);
-    DomainPushdown.pushDomain(term, domain, preimages);
-    Inversion inversion =
-        new Inversion(
-            conversion, domain, preimages[0], WordDisjunction.findDisjunction(term, domain));
-    INVERSIONS[slot] = inversion;
-    return inversion;
   }
 
   static SubqueryHeader createHeader(Subquery subquery) {

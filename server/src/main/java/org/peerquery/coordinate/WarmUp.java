@@ -56,7 +56,7 @@ final class WarmUp {
   private static final int MAX_MAPPING_COUNT = 150;
   private static final int QUERIES_PER_MAPPING = 3;
   private static final Dispatcher EMPTY_DISPATCHER =
-      (_, subqueries, _, _) ->
+      (_, subqueries, _, _, _) ->
           CompletableFuture.completedFuture(
               Collections.nCopies(subqueries.size(), SubqueryResult.EMPTY));
 

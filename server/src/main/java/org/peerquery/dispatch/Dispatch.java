@@ -8,26 +8,26 @@ import org.peerquery.logic.SelectionCodec;
 import org.peerquery.model.QueryBudget;
 import org.peerquery.proto.DispatchProto.Call.Priority;
 import org.peerquery.storage.summary.DataSummary;
+import org.peerquery.storage.summary.RequestScreen;
 
 /** What the reads of live and of snapshot members share in one dispatch. */
 record Dispatch(
     TargetRouter router,
     SummaryStore summaries,
     Selection selection,
+    RequestScreen screen,
     RequestHeader header,
     ResultCollector collector,
     DispatchCounters counters) {
 
   /**
    * Returns null if {@code summary} excludes {@code subquery}. Otherwise assembles it, so the event
-   * loop must not call this.
+   * loop must not call this. Only the dispatching thread may pass a summary.
    */
   @SuppressWarnings("ReferenceEquality") // narrowFilters returns its argument if it drops nothing.
   @Nullable Target createTarget(PeerSubquery subquery, @Nullable DataSummary summary) {
     List<Selection.Filter> filters =
-        summary == null
-            ? selection.filters()
-            : summary.narrowFilters(subquery, selection.filters());
+        summary == null ? selection.filters() : screen.narrowFilters(subquery.body(), summary);
     if (filters == null) {
       return null;
     }

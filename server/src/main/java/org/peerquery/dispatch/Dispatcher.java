@@ -38,10 +38,15 @@ public interface Dispatcher {
    * @param asker the peer at which the query was asked, for fair admission
    * @param subqueries at most one for each peer, and never modified afterwards; a cached plan
    *     passes the same list instance
+   * @param listener receives events without waiting for the slowest peer
    * @return one result for each subquery, in order, by the deadline and never exceptionally
    */
   CompletableFuture<List<SubqueryResult>> dispatchSubqueries(
-      String asker, List<PeerSubquery> subqueries, Selection selection, Deadline deadline);
+      String asker,
+      List<PeerSubquery> subqueries,
+      Selection selection,
+      Deadline deadline,
+      ProgressListener listener);
 
   /**
    * Returns the dispatcher for one query. It reads each snapshot member in {@code manifests} from
@@ -51,13 +56,9 @@ public interface Dispatcher {
     return this;
   }
 
-  /** Also reports to {@code listener}, without waiting for the slowest peer. */
+  /** Dispatches without a listener. */
   default CompletableFuture<List<SubqueryResult>> dispatchSubqueries(
-      String asker,
-      List<PeerSubquery> subqueries,
-      Selection selection,
-      Deadline deadline,
-      ProgressListener listener) {
-    return dispatchSubqueries(asker, subqueries, selection, deadline);
+      String asker, List<PeerSubquery> subqueries, Selection selection, Deadline deadline) {
+    return dispatchSubqueries(asker, subqueries, selection, deadline, _ -> {});
   }
 }

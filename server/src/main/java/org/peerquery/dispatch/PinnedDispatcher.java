@@ -27,12 +27,6 @@ public record PinnedDispatcher(Dispatcher delegate, Map<String, UnreachedReason>
 
   @Override
   public CompletableFuture<List<SubqueryResult>> dispatchSubqueries(
-      String asker, List<PeerSubquery> subqueries, Selection selection, Deadline deadline) {
-    return dispatchSubqueries(asker, subqueries, selection, deadline, _ -> {});
-  }
-
-  @Override
-  public CompletableFuture<List<SubqueryResult>> dispatchSubqueries(
       String asker,
       List<PeerSubquery> subqueries,
       Selection selection,

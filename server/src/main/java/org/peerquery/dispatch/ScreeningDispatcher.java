@@ -10,6 +10,7 @@ import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.Manifest;
 import org.peerquery.model.Manifests;
+import org.peerquery.storage.summary.RequestScreen;
 
 /**
  * Sends subqueries only to the peers whose summary does not exclude them, and with only the listed
@@ -59,12 +60,6 @@ record ScreeningDispatcher(
 
   @Override
   public CompletableFuture<List<SubqueryResult>> dispatchSubqueries(
-      String asker, List<PeerSubquery> subqueries, Selection selection, Deadline deadline) {
-    return dispatchSubqueries(asker, subqueries, selection, deadline, _ -> {});
-  }
-
-  @Override
-  public CompletableFuture<List<SubqueryResult>> dispatchSubqueries(
       String asker,
       List<PeerSubquery> subqueries,
       Selection selection,
@@ -78,6 +73,7 @@ record ScreeningDispatcher(
             router,
             summaries,
             selection,
+            new RequestScreen(selection.filters()),
             RequestHeader.encodeHeader(asker, selection, deadline),
             collector,
             counters);

@@ -452,7 +452,11 @@ final class QueryRouterTest {
 
     @Override
     public CompletableFuture<List<SubqueryResult>> dispatchSubqueries(
-        String asker, List<PeerSubquery> subqueries, Selection selection, Deadline deadline) {
+        String asker,
+        List<PeerSubquery> subqueries,
+        Selection selection,
+        Deadline deadline,
+        ProgressListener listener) {
       deadlines.add(deadline);
       List<SubqueryResult> results =
           subqueries.stream()

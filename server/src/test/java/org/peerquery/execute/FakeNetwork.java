@@ -143,9 +143,8 @@ final class FakeNetwork implements Dispatcher {
     return new QueryPlan(joins, used);
   }
 
-  @Override
-  public CompletableFuture<List<SubqueryResult>> dispatchSubqueries(
-      String asker, List<PeerSubquery> subqueries, Selection selection, Deadline deadline) {
+  private CompletableFuture<List<SubqueryResult>> evaluateSubqueries(
+      List<PeerSubquery> subqueries, Selection selection, Deadline deadline) {
     selections.add(selection);
     List<SubqueryResult> results =
         subqueries.stream().map(subquery -> evaluateSubquery(subquery, selection)).toList();
@@ -168,7 +167,7 @@ final class FakeNetwork implements Dispatcher {
             subquery ->
                 evaluateSubquery(subquery, selection).failure() == UnreachedReason.ROW_LIMIT)
         .forEach(listener::handleOverflow);
-    return dispatchSubqueries(asker, subqueries, selection, deadline);
+    return evaluateSubqueries(subqueries, selection, deadline);
   }
 
   private SubqueryResult evaluateSubquery(PeerSubquery subquery, Selection selection) {

@@ -185,7 +185,7 @@ final class QueryExecutorTest {
     QueryPlan plan =
         network.createPlan(List.of(createJoin(List.of(createComponent(root, 0)), List.of(), 0)));
     Answer answer =
-        new QueryExecutor((_, _, _, _) -> new CompletableFuture<>())
+        new QueryExecutor((_, _, _, _, _) -> new CompletableFuture<>())
             .executeQuery("asker", ALL_ROWS, plan, Deadline.afterMillis(50));
     assertThat(answer.unreached()).isEqualTo(Map.of("bonn", UnreachedReason.TIMEOUT));
   }

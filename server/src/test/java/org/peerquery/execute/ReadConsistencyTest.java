@@ -240,7 +240,11 @@ final class ReadConsistencyTest implements Dispatcher {
 
   @Override
   public CompletableFuture<List<SubqueryResult>> dispatchSubqueries(
-      String asker, List<PeerSubquery> subqueries, Selection selection, Deadline deadline) {
+      String asker,
+      List<PeerSubquery> subqueries,
+      Selection selection,
+      Deadline deadline,
+      ProgressListener listener) {
     if (commitsBefore.test(selections.size())) {
       commitTransaction();
     }

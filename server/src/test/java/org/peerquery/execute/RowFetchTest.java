@@ -64,7 +64,7 @@ final class RowFetchTest {
     QueryPlan plan =
         network.createPlan(List.of(createJoin(List.of(createComponent(root, 0)), List.of(), 0)));
     Dispatcher repliesOnCancel =
-        (_, _, _, deadline) -> {
+        (_, _, _, deadline, _) -> {
           CompletableFuture<List<SubqueryResult>> reply = new CompletableFuture<>();
           deadline.addCancelListener(() -> reply.complete(List.of(SubqueryResult.EMPTY)));
           return reply;

@@ -7,10 +7,10 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Constraint;
 import org.peerquery.logic.Domain;
-import org.peerquery.logic.DomainPushdown;
 import org.peerquery.logic.Output;
+import org.peerquery.logic.OutputSources;
+import org.peerquery.logic.Preimages;
 import org.peerquery.logic.Term;
-import org.peerquery.logic.WordDisjunction;
 import org.peerquery.model.ValueFunction;
 import org.peerquery.rewrite.term.Guards;
 import org.peerquery.rewrite.term.TermSimplifier;
@@ -32,16 +32,6 @@ public final class Conversion {
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   public record Application(@Nullable Conversion conversion, int[] arguments) {}
 
-  @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  record Preimages(
-      Term term, Domain domain, @Nullable Domain[] byArgument, @Nullable WordDisjunction words) {}
-
-  /**
-   * A query needs the same few preimages for each peer in turn. Entries are immutable, so a race
-   * only loses one.
-   */
-  private static final @Nullable Preimages[] RECENT_PREIMAGES = new Preimages[256];
-
   private static final int[] NO_COVER = new int[0];
 
   /** Past this, a cover is searched only with the arguments in their given order. */
@@ -60,8 +50,6 @@ public final class Conversion {
   private final boolean isReversible;
   private final int guardCount;
 
-  private final int termHash;
-
   /** The variables of {@code output} are the arguments, from 0 to {@code arity - 1}. */
   Conversion(ConversionTable table, int id, Output output, int arity) {
     this.table = table;
@@ -73,7 +61,6 @@ public final class Conversion {
     isIdentity = output.getCopiedVariable() != Output.COMPUTED;
     guardCount = output.guards().size();
     isReversible = isReversible(output.term());
-    termHash = output.term().hashCode();
   }
 
   private static boolean isReversible(Term term) {
@@ -84,31 +71,13 @@ public final class Conversion {
   }
 
   /**
-   * Returns for each argument a domain that it lies in if the result lies in {@code domain}, or
-   * null. A column of codes has nearly every value that a filter asks for, so it gets null too.
+   * Returns what follows for the arguments if the result lies in {@code domain}. A column of codes
+   * has nearly every value that a filter asks for, so it gets no preimage.
    */
-  @SuppressWarnings("ReferenceEquality") // The peers of one request share its domain.
-  Preimages findPreimages(Domain domain) {
-    int slot = (termHash + System.identityHashCode(domain)) & (RECENT_PREIMAGES.length - 1);
-    Preimages known = RECENT_PREIMAGES[slot];
-    // Guards add arguments, so conversions with one term can differ in their arity.
-    if (known == null
-        || known.domain() != domain
-        || known.byArgument().length != arity
-        || !known.term().equals(output.term())) {
-      @Nullable Domain[] byArgument = new Domain[arity];
-      if (isReversible || !domain.listRequiredWords().isEmpty()) {
-        DomainPushdown.pushDomain(output.term(), domain, byArgument);
-      }
-      known =
-          new Preimages(
-              output.term(),
-              domain,
-              byArgument,
-              WordDisjunction.findDisjunction(output.term(), domain));
-      RECENT_PREIMAGES[slot] = known;
-    }
-    return known;
+  Preimages findPreimages(Domain domain, OutputSources.SourceTest test) {
+    return isReversible || !domain.listRequiredWords().isEmpty()
+        ? test.findPreimages(output.term(), arity, domain)
+        : Preimages.NONE;
   }
 
   int getId() {

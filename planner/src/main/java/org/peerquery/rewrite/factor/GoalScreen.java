@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.OutputSources;
+import org.peerquery.logic.Preimages;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.WordDisjunction;
 
@@ -37,9 +38,9 @@ public final class GoalScreen {
     if (conversion == null || filter.domain().isEmpty()) {
       return true;
     }
-    Conversion.Preimages preimages = conversion.findPreimages(filter.domain());
-    for (int index = 0; index < preimages.byArgument().length; index++) {
-      Domain preimage = preimages.byArgument()[index];
+    Preimages preimages = conversion.findPreimages(filter.domain(), test);
+    for (int index = 0; index < preimages.byVariable().length; index++) {
+      Domain preimage = preimages.byVariable()[index];
       if (preimage != null && excludesArgument(goal, filter.column(), index, preimage)) {
         return true;
       }

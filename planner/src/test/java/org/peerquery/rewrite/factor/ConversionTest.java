@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.peerquery.logic.Constraint;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Output;
+import org.peerquery.logic.OutputSources;
 import org.peerquery.rewrite.term.Variables;
 
 class ConversionTest {
@@ -18,9 +19,10 @@ class ConversionTest {
     Conversion binary =
         table.internOutput(new Output(0, Variables.getVariable(0), List.of(guard))).conversion();
     Domain filter = Domain.ofPoints(List.of("Weimar"));
+    OutputSources.SourceTest test = (_, _, _) -> false;
 
-    assertThat(unary.findPreimages(filter).byArgument()).containsExactly(filter);
-    assertThat(binary.findPreimages(filter).byArgument()).containsExactly(filter, null);
-    assertThat(unary.findPreimages(filter).byArgument()).containsExactly(filter);
+    assertThat(unary.findPreimages(filter, test).byVariable()).containsExactly(filter);
+    assertThat(binary.findPreimages(filter, test).byVariable()).containsExactly(filter, null);
+    assertThat(unary.findPreimages(filter, test).byVariable()).containsExactly(filter);
   }
 }

@@ -8,12 +8,7 @@ import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.peerquery.logic.Domain;
-import org.peerquery.logic.Interval;
 import org.peerquery.logic.LikePattern;
-import org.peerquery.logic.Prefixes;
-import org.peerquery.logic.TextPattern;
-import org.peerquery.logic.WordPattern;
 import org.peerquery.logic.Words;
 import org.peerquery.model.Values;
 import org.peerquery.wire.Messages;
@@ -155,82 +150,30 @@ final class BloomFilter {
     return words.length * Long.BYTES;
   }
 
-  /** Returns true only if no value is in {@code domain}. */
-  boolean excludesDomain(Domain domain) {
-    List<TextPattern> patterns = domain.patterns();
-    for (int index = 0; index < patterns.size(); index++) {
-      List<String> literals =
-          patterns.get(index) instanceof LikePattern like && !like.negated()
-              ? like.listLiterals()
-              : List.of();
-      for (int literalIndex = 0; literalIndex < literals.size(); literalIndex++) {
-        if (excludesLiteral(
-            literals.get(literalIndex), literalIndex == 0, literalIndex == literals.size() - 1)) {
-          return true;
-        }
-      }
-    }
-    return findNextInterval(domain, 0) < 0;
-  }
-
-  /**
-   * Returns the index of the first interval from {@code startIndex} that may hold a value, or -1.
-   */
-  int findNextInterval(Domain domain, int startIndex) {
-    List<Interval> intervals = domain.intervals();
-    int[] hashes = PointHashes.findHashes(domain);
-    for (int index = startIndex; index < intervals.size(); index++) {
-      if (hashes != null ? mayContain(hashes[index]) : !excludesInterval(intervals.get(index))) {
-        return index;
-      }
-    }
-    return -1;
-  }
-
-  /** Returns true only if no value has {@code word}. */
-  boolean excludesWord(WordPattern.Word word) {
-    for (String spelling : word.spellings()) {
-      if (!excludesLiteral(spelling, true, !word.isPrefix())) {
+  boolean mayContainAll(int[] hashes) {
+    for (int hash : hashes) {
+      if (!mayContain(mixHash(hash))) {
         return false;
       }
     }
     return true;
   }
 
-  /** Returns true only if no value is in {@code interval}. */
-  boolean excludesInterval(Interval interval) {
-    Object value = interval.low();
-    if (value != null && interval.isPoint()) {
-      return !mayContain(hashValue(value));
+  /** Returns the first index from {@code startIndex} whose hash may be an entry, or -1. */
+  int findNextEntry(long[] mixedHashes, int startIndex) {
+    for (int index = startIndex; index < mixedHashes.length; index++) {
+      if (mayContain(mixedHashes[index])) {
+        return index;
+      }
     }
-    String prefix = Prefixes.findPrefix(interval);
-    if (prefix != null) {
-      return excludesLiteral(prefix, true, false);
-    }
-    List<LocalDate> days = interval.listDays();
-    return days != null && days.stream().noneMatch(day -> mayContain(hashValue(day)));
-  }
-
-  /** Returns whether a filter could exclude {@code domain}. */
-  static boolean appliesTo(Domain domain) {
-    Interval interval = domain.intervals().isEmpty() ? Interval.ALL : domain.intervals().getFirst();
-    return domain.patterns().size() > (domain.findRequiredPeriod() == null ? 0 : 1)
-        || interval.isPoint()
-        || Prefixes.findPrefix(interval) != null
-        || interval.listDays() != null;
-  }
-
-  private boolean excludesLiteral(String literal, boolean startsText, boolean endsText) {
-    boolean[] isExcluded = {false};
-    visitWords(literal, startsText, endsText, hash -> isExcluded[0] |= !mayContain(hash));
-    return isExcluded[0];
+    return -1;
   }
 
   /**
    * Visits the hashes of the words and word prefixes of every text that contains {@code literal}. A
    * word is a run of characters from {@code A} upwards, so numbers add no entries.
    */
-  private static void visitWords(
+  static void visitWords(
       String literal, boolean startsText, boolean endsText, IntConsumer visitor) {
     boolean isStartKnown = startsText;
     int length = 0;
@@ -272,8 +215,7 @@ final class BloomFilter {
     words[index] |= selectBits(mixed);
   }
 
-  private boolean mayContain(int hash) {
-    long mixed = mixHash(hash);
+  private boolean mayContain(long mixed) {
     return (selectBits(mixed) & ~words[(int) mixed & (words.length - 1)]) == 0;
   }
 

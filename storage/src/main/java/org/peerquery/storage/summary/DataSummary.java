@@ -2,22 +2,13 @@ package org.peerquery.storage.summary;
 
 import static org.peerquery.wire.Messages.checkIndex;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
-import org.peerquery.logic.Domain;
 import org.peerquery.logic.EncodedSubquery;
-import org.peerquery.logic.OutputSources;
-import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.SubqueryResult;
-import org.peerquery.logic.WordPattern;
 import org.peerquery.logic.Words;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.proto.SummaryProto;
@@ -44,7 +35,6 @@ public final class DataSummary {
 
   private final BloomFilter[] filters;
   private final LongConsumer missingFilterListener;
-  private final OutputSources.SourceTest sourceTest = this::excludesDomain;
 
   private DataSummary(
       long stateId,
@@ -143,69 +133,11 @@ public final class DataSummary {
   /** Returns true only if {@code subquery} has no row in {@code selection}. */
   public boolean excludesRequest(EncodedSubquery subquery, Selection selection) {
     try {
-      return OutputSources.excludesFilters(subquery, fingerprint, selection.filters(), sourceTest);
+      return new RequestScreen(selection.filters()).excludesSubquery(subquery, this);
     } catch (PeerQueryException malformed) {
       // The worker decodes the subquery and reports it.
       return false;
     }
-  }
-
-  /**
-   * Returns filters that select the same rows of {@code subquery} in this version as {@code
-   * requested}, without the listed values that it cannot have. Returns null if it has no such row,
-   * and {@code requested} itself if no value is dropped.
-   */
-  public @Nullable List<Selection.Filter> narrowFilters(
-      PeerSubquery subquery, List<Selection.Filter> requested) {
-    if (subquery.excludesFilters(fingerprint, requested, sourceTest)) {
-      return null;
-    }
-    List<Selection.Filter> narrowed = requested;
-    for (int index = 0; index < requested.size(); index++) {
-      Domain domain = narrowDomain(subquery, requested.get(index));
-      if (domain != null) {
-        narrowed = new ArrayList<>(narrowed);
-        narrowed.set(index, new Selection.Filter(requested.get(index).column(), domain));
-      }
-    }
-    return narrowed;
-  }
-
-  /** Returns null unless the domain of {@code filter} has an interval to drop. */
-  @SuppressWarnings("ReferenceEquality") // An equal preimage can be of a permutation of the values.
-  private @Nullable Domain narrowDomain(PeerSubquery subquery, Selection.Filter filter) {
-    Domain domain = filter.domain();
-    if (domain.intervals().size() < 2) {
-      return null;
-    }
-    // If excluding the collected columns excludes the subquery, each value is from one of them.
-    Set<BloomFilter> sources = new HashSet<>();
-    OutputSources.SourceTest collector =
-        (tableIndex, column, preimage) -> {
-          BloomFilter source = findFilter(createKey(tableIndex, column));
-          if (source == null || preimage != domain) {
-            return false;
-          }
-          sources.add(source);
-          return true;
-        };
-    if (!subquery.excludesFilters(fingerprint, List.of(filter), collector)) {
-      return null;
-    }
-    BitSet remaining = new BitSet();
-    for (BloomFilter source : sources) {
-      for (int index = source.findNextInterval(domain, 0);
-          index >= 0;
-          index = source.findNextInterval(domain, index + 1)) {
-        remaining.set(index);
-      }
-    }
-    return remaining.cardinality() == domain.intervals().size()
-        ? null
-        : new Domain(
-            domain.allowsKeys(),
-            remaining.stream().mapToObj(domain.intervals()::get).toList(),
-            domain.patterns());
   }
 
   long getFingerprint() {
@@ -268,22 +200,11 @@ public final class DataSummary {
     return (long) tableIndex << Integer.SIZE | column;
   }
 
-  private boolean excludesDomain(int tableIndex, int column, Domain domain) {
-    long key = createKey(tableIndex, column);
-    BloomFilter filter = findFilter(key);
-    if (filter == null && BloomFilter.appliesTo(domain)) {
-      missingFilterListener.accept(key);
-    }
-    if (filter == null) {
-      return false;
-    }
-    if (hasSpellings && !domain.patterns().isEmpty()) {
-      for (WordPattern.Word word : domain.listRequiredWords()) {
-        if (filter.excludesWord(word)) {
-          return true;
-        }
-      }
-    }
-    return filter.excludesDomain(domain);
+  boolean hasSpellings() {
+    return hasSpellings;
+  }
+
+  void recordMissingFilter(long key) {
+    missingFilterListener.accept(key);
   }
 }

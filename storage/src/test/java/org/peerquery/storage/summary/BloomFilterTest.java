@@ -24,10 +24,10 @@ class BloomFilterTest {
     values.forEach(entries::addValue);
     BloomFilter filter = entries.createFilter();
     for (String value : values) {
-      assertThat(filter.excludesDomain(Domain.ofPoints(List.of(value, "absent")))).isFalse();
+      assertThat(excludesDomain(filter, Domain.ofPoints(List.of(value, "absent")))).isFalse();
       for (int length = 0; length <= value.length(); length++) {
         String pattern = value.substring(0, length).replaceAll("[\\\\%_]", "\\\\$0") + "%";
-        assertThat(filter.excludesDomain(Domain.ofPattern(new LikePattern(pattern, false, false))))
+        assertThat(excludesDomain(filter, Domain.ofPattern(new LikePattern(pattern, false, false))))
             .as(pattern)
             .isFalse();
       }
@@ -36,7 +36,7 @@ class BloomFilterTest {
             IntStream.range(5000, 15_000)
                 .filter(
                     index ->
-                        !filter.excludesDomain(Domain.ofPoints(List.of("Name" + index + ", J.")))))
+                        !excludesDomain(filter, Domain.ofPoints(List.of("Name" + index + ", J.")))))
         .hasSizeLessThan(200);
   }
 
@@ -46,10 +46,10 @@ class BloomFilterTest {
     assertThat(IntStream.range(0, 1_000_000).allMatch(index -> entries.addValue(index + ", J.")))
         .isTrue();
     BloomFilter filter = entries.createFilter();
-    assertThat(filter.excludesDomain(Domain.ofPoints(List.of("999999, J.")))).isFalse();
+    assertThat(excludesDomain(filter, Domain.ofPoints(List.of("999999, J.")))).isFalse();
     assertThat(
             IntStream.range(1_000_000, 1_010_000)
-                .filter(index -> !filter.excludesDomain(Domain.ofPoints(List.of(index + ", J.")))))
+                .filter(index -> !excludesDomain(filter, Domain.ofPoints(List.of(index + ", J.")))))
         .hasSizeLessThan(500);
   }
 
@@ -60,12 +60,12 @@ class BloomFilterTest {
     BloomFilter filter = entries.createFilter();
 
     for (String pattern : List.of("therese łew%", "% ŁEWONBACH", "%wonb%", "_herese %", "th%")) {
-      assertThat(filter.excludesDomain(Domain.ofPattern(new LikePattern(pattern, true, false))))
+      assertThat(excludesDomain(filter, Domain.ofPattern(new LikePattern(pattern, true, false))))
           .as(pattern)
           .isFalse();
     }
     for (String pattern : List.of("therese łewski%", "% gijanbach%", "% łewonb")) {
-      assertThat(filter.excludesDomain(Domain.ofPattern(new LikePattern(pattern, true, false))))
+      assertThat(excludesDomain(filter, Domain.ofPattern(new LikePattern(pattern, true, false))))
           .as(pattern)
           .isTrue();
     }
@@ -81,9 +81,13 @@ class BloomFilterTest {
     for (int offset = -9; offset < 3; offset++) {
       Interval week =
           new Interval(stored.plusDays(offset), true, stored.plusDays(offset + 6L), true);
-      assertThat(filter.excludesDomain(Domain.ofIntervals(List.of(week))))
+      assertThat(excludesDomain(filter, Domain.ofIntervals(List.of(week))))
           .as("%s", week)
           .isEqualTo(offset < -6 || offset > 0);
     }
+  }
+
+  private static boolean excludesDomain(BloomFilter filter, Domain domain) {
+    return new DomainProbe(domain).isExcludedBy(filter, true);
   }
 }

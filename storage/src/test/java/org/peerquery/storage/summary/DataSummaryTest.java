@@ -55,12 +55,16 @@ class DataSummaryTest {
             .withFilter(DataSummary.createKey(0, 0), createFilter(Stream.of("Goethe")))
             .withFilter(DataSummary.createKey(1, 0), createFilter(Stream.of("Kant")));
     List<Selection.Filter> requested = createFilters("Goethe", "Herder", "Kant");
-    assertThat(summary.narrowFilters(selectTables(0), requested))
+    RequestScreen screen = new RequestScreen(requested);
+    assertThat(screen.narrowFilters(selectTables(0).body(), summary))
         .isEqualTo(createFilters("Goethe"));
-    assertThat(summary.narrowFilters(selectTables(0, 1), requested))
+    assertThat(screen.narrowFilters(selectTables(0, 1).body(), summary))
         .isEqualTo(createFilters("Goethe", "Kant"));
-    assertThat(summary.narrowFilters(selectTables(0, 2), requested)).isSameAs(requested);
-    assertThat(summary.narrowFilters(selectTables(1), createFilters("Goethe", "Herder"))).isNull();
+    assertThat(screen.narrowFilters(selectTables(0, 2).body(), summary)).isSameAs(requested);
+    assertThat(
+            new RequestScreen(createFilters("Goethe", "Herder"))
+                .narrowFilters(selectTables(1).body(), summary))
+        .isNull();
   }
 
   @Test

@@ -1,0 +1,20 @@
+package org.peerquery.logic;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What follows for the variables of a term whose value lies in a domain.
+ *
+ * @param byVariable a domain that each variable lies in, or null; never modified
+ * @param words the words that one of several variables has, or null
+ */
+@SuppressWarnings("ArrayRecordComponent") // Never compared.
+public record Preimages(@Nullable Domain[] byVariable, @Nullable WordDisjunction words) {
+  public static final Preimages NONE = new Preimages(new Domain[0], null);
+
+  static Preimages invertTerm(Term term, int variableCount, Domain domain) {
+    @Nullable Domain[] byVariable = new Domain[variableCount];
+    DomainPushdown.pushDomain(term, domain, byVariable);
+    return new Preimages(byVariable, WordDisjunction.findDisjunction(term, domain));
+  }
+}
