@@ -54,7 +54,11 @@ final class LocalDispatcher implements Dispatcher {
 
   @Override
   public CompletableFuture<List<SubqueryResult>> dispatchSubqueries(
-      String asker, List<PeerSubquery> subqueries, Selection selection, Deadline deadline) {
+      String asker,
+      List<PeerSubquery> subqueries,
+      Selection selection,
+      Deadline deadline,
+      ProgressListener listener) {
     Selection received = SelectionCodec.decodeSelection(SelectionCodec.encodeSelection(selection));
     List<SubqueryResult> results = new ArrayList<>();
     for (PeerSubquery subquery : subqueries) {

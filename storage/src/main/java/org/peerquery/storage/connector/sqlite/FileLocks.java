@@ -1,6 +1,5 @@
 package org.peerquery.storage.connector.sqlite;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.foreign.ValueLayout.JAVA_SHORT;
@@ -8,12 +7,9 @@ import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
-import java.nio.charset.Charset;
+import java.lang.ref.Reference;
 import java.nio.file.Path;
 import java.util.Set;
 
@@ -25,18 +21,6 @@ import java.util.Set;
  * the process, so SQLite's would release them. These belong to the descriptor.
  */
 final class FileLocks implements Closeable {
-  /** Linking takes tens of milliseconds, so it waits for the first call. */
-  private static final class Library {
-    /** The functions ignore surplus arguments, so they share one generated stub. */
-    static final MethodHandle STUB =
-        Linker.nativeLinker()
-            .downcallHandle(FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, ADDRESS));
-
-    static final MemorySegment OPEN = Linker.nativeLinker().defaultLookup().findOrThrow("open");
-    static final MemorySegment CLOSE = Linker.nativeLinker().defaultLookup().findOrThrow("close");
-    static final MemorySegment FCNTL = Linker.nativeLinker().defaultLookup().findOrThrow("fcntl");
-  }
-
   private static final MemoryLayout FLOCK =
       MemoryLayout.structLayout(
           JAVA_SHORT.withName("l_type"),
@@ -47,6 +31,8 @@ final class FileLocks implements Closeable {
           JAVA_INT.withName("l_pid"),
           MemoryLayout.paddingLayout(4));
   private static final long TYPE_OFFSET = findOffset("l_type");
+  private static final long WHENCE_OFFSET = findOffset("l_whence");
+  private static final long PID_OFFSET = findOffset("l_pid");
   private static final long START_OFFSET = findOffset("l_start");
   private static final long LENGTH_OFFSET = findOffset("l_len");
 
@@ -67,12 +53,8 @@ final class FileLocks implements Closeable {
 
   FileLocks(Path path) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
-      MemorySegment name =
-          arena.allocateFrom(
-              path.toString(), Charset.forName(System.getProperty("sun.jnu.encoding", "UTF-8")));
-      descriptor = callFunction(Library.OPEN, name.address(), O_RDONLY_CLOEXEC, MemorySegment.NULL);
-    } catch (IllegalArgumentException e) {
-      throw new IOException("the locale's encoding cannot be used for the path " + path, e);
+      MemorySegment name = CLibrary.encodePath(path, arena);
+      descriptor = CLibrary.callFunction(CLibrary.OPEN, name.address(), O_RDONLY_CLOEXEC, 0);
     }
     if (descriptor < 0) {
       throw new IOException("open failed for " + path);
@@ -86,7 +68,10 @@ final class FileLocks implements Closeable {
 
   /** Returns whether a writer holds the PENDING or the EXCLUSIVE lock. */
   boolean excludesReaders() throws IOException {
-    return hasConflict(F_RDLCK, PENDING_BYTE, 1) || hasConflict(F_RDLCK, SHARED_FIRST, SHARED_SIZE);
+    // One call covers both ranges, but also the RESERVED byte between them, which admits readers.
+    return hasConflict(F_RDLCK, PENDING_BYTE, SHARED_FIRST + SHARED_SIZE - PENDING_BYTE)
+        && (hasConflict(F_RDLCK, PENDING_BYTE, 1)
+            || hasConflict(F_RDLCK, SHARED_FIRST, SHARED_SIZE));
   }
 
   /** Returns whether a connection holds any lock. In WAL mode each open connection does. */
@@ -105,7 +90,7 @@ final class FileLocks implements Closeable {
   /** Also drops the locks of all SQLite connections that this process has to the file. */
   @Override
   public void close() {
-    callFunction(Library.CLOSE, descriptor, 0, MemorySegment.NULL);
+    CLibrary.callFunction(CLibrary.CLOSE, descriptor, 0, 0);
   }
 
   private boolean hasConflict(short type, long start, long length) throws IOException {
@@ -116,25 +101,19 @@ final class FileLocks implements Closeable {
   }
 
   private boolean callFcntl(long command, short type, long start, long length) {
-    lock.fill((byte) 0);
+    lock.set(JAVA_INT, PID_OFFSET, 0);
+    lock.set(JAVA_SHORT, WHENCE_OFFSET, (short) 0);
     lock.set(JAVA_SHORT, TYPE_OFFSET, type);
     lock.set(JAVA_LONG, START_OFFSET, start);
     lock.set(JAVA_LONG, LENGTH_OFFSET, length);
-    return callFunction(Library.FCNTL, descriptor, command, lock) == 0;
+    try {
+      return CLibrary.callFunction(CLibrary.FCNTL, descriptor, command, lock.address()) == 0;
+    } finally {
+      Reference.reachabilityFence(lock);
+    }
   }
 
   private static long findOffset(String field) {
     return FLOCK.byteOffset(MemoryLayout.PathElement.groupElement(field));
-  }
-
-  private static int callFunction(
-      MemorySegment function, long first, long second, MemorySegment third) {
-    try {
-      return (int) Library.STUB.invokeExact(function, first, second, third);
-    } catch (RuntimeException | Error e) {
-      throw e;
-    } catch (Throwable e) {
-      throw new IllegalStateException("a downcall threw a checked exception", e);
-    }
   }
 }

@@ -20,7 +20,7 @@ import java.util.regex.Pattern;
  *
  * @param path where SQLite finds the file, after it has resolved a symbolic link
  */
-record FileStatus(Path path, Object fileKey, long size, Instant changeTime) {
+record FileStatus(Path path, Object fileKey, long size, Instant changeTime, FileTime modifiedTime) {
   /** File times come from a clock that advances once for each timer tick, of at most 10 ms. */
   private static final Duration TICK_MARGIN = Duration.ofMillis(20);
 
@@ -33,7 +33,9 @@ record FileStatus(Path path, Object fileKey, long size, Instant changeTime) {
   static FileStatus readStatus(Path path) throws IOException {
     Map<String, Object> attributes =
         Files.readAttributes(
-            path, "unix:isSymbolicLink,fileKey,size,ctime", LinkOption.NOFOLLOW_LINKS);
+            path,
+            "unix:isSymbolicLink,fileKey,size,ctime,lastModifiedTime",
+            LinkOption.NOFOLLOW_LINKS);
     if (Boolean.TRUE.equals(attributes.get("isSymbolicLink"))) {
       return readStatus(path.toRealPath());
     }
@@ -41,7 +43,8 @@ record FileStatus(Path path, Object fileKey, long size, Instant changeTime) {
         path,
         Objects.requireNonNull(attributes.get("fileKey")),
         (Long) Objects.requireNonNull(attributes.get("size")),
-        ((FileTime) Objects.requireNonNull(attributes.get("ctime"))).toInstant());
+        ((FileTime) Objects.requireNonNull(attributes.get("ctime"))).toInstant(),
+        (FileTime) Objects.requireNonNull(attributes.get("lastModifiedTime")));
   }
 
   /**

@@ -7,7 +7,6 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -111,6 +110,9 @@ public final class SqliteFileWatch implements StateWatch {
     }
   }
 
+  /** The {@code -wal} and {@code -shm} files beside {@code databasePath}. */
+  private record Companions(Path databasePath, StatusReader log, StatusReader index) {}
+
   /** A SHARED lock: nobody can change the journal mode, or delete the log. */
   interface SharedLock {
     void releaseLock();
@@ -119,6 +121,8 @@ public final class SqliteFileWatch implements StateWatch {
   private final Path path;
   private final List<Closeable> retiredDescriptors = new ArrayList<>();
   private final KeptLog keptLog = new KeptLog();
+  private @Nullable StatusReader databaseReader;
+  private @Nullable Companions companions;
   private @Nullable OpenFile file;
   private @Nullable RandomAccessFile index;
   private @Nullable Object indexKey;
@@ -155,7 +159,7 @@ public final class SqliteFileWatch implements StateWatch {
   public Status checkVersion(StateWatch.Version version) {
     try {
       Observation observation = observeFiles();
-      if (!version.equals(observation.version())) {
+      if (!Objects.equals(version, observation.version())) {
         return Status.CHANGED;
       }
       return observation.isLocked() ? Status.UNKNOWN : Status.CURRENT;
@@ -195,7 +199,7 @@ public final class SqliteFileWatch implements StateWatch {
     Observation observation = readObservation(previous, now);
     boolean mayBeAnotherWriter =
         previous != null
-            && !previous.database().equals(observation.database())
+            && !Objects.equals(previous.database(), observation.database())
             && now.isAfter(lastTime.plusMillis(WRITER_WAIT_MILLIS));
     if (observation.isSelfContained()) {
       writerDeadline = null;
@@ -221,14 +225,14 @@ public final class SqliteFileWatch implements StateWatch {
 
   private Observation readObservation(@Nullable Observation previous, Instant now)
       throws IOException {
-    FileStatus database = FileStatus.readStatus(path);
+    FileStatus database = readDatabaseStatus();
     OpenFile opened = openFile(database);
     boolean isLocked = opened.locks != null && opened.locks.excludesReaders();
     LogStatus log = readLogStatus(database);
     Version version = previous == null ? null : previous.version();
     if (previous != null
         && version != null
-        && version.database().equals(database)
+        && Objects.equals(version.database(), database)
         && Objects.equals(version.log(), log)) {
       boolean isSelfContained =
           previous.isSelfContained() || (log == null && !isLocked && !hasJournal(database.path()));
@@ -301,6 +305,15 @@ public final class SqliteFileWatch implements StateWatch {
     }
   }
 
+  private FileStatus readDatabaseStatus() throws IOException {
+    if (databaseReader == null) {
+      databaseReader = new StatusReader(path);
+    }
+    FileStatus status = databaseReader.findStatus();
+    // The JDK's exception names the cause.
+    return status != null ? status : FileStatus.readStatus(path);
+  }
+
   private OpenFile openFile(FileStatus database) throws IOException {
     if (file == null || !file.fileKey.equals(database.fileKey())) {
       retireFile();
@@ -316,20 +329,26 @@ public final class SqliteFileWatch implements StateWatch {
   }
 
   private @Nullable LogStatus readLogStatus(FileStatus database) throws IOException {
-    Path logPath = database.resolveCompanion("-wal");
-    BasicFileAttributes log = logPath.toFile().length() == 0 ? null : findAttributes(logPath);
-    if (log == null) {
+    if (companions == null || !companions.databasePath.equals(database.path())) {
+      companions =
+          new Companions(
+              database.path(),
+              new StatusReader(database.resolveCompanion("-wal")),
+              new StatusReader(database.resolveCompanion("-shm")));
+    }
+    FileStatus log = companions.log.findStatus();
+    if (log == null || log.size() == 0) {
       return null;
     }
-    Path indexPath = database.resolveCompanion("-shm");
-    BasicFileAttributes indexAttributes = findAttributes(indexPath);
+    FileStatus indexStatus = companions.index.findStatus();
     byte[] header = new byte[INDEX_HEADER_BYTES];
-    if (indexAttributes != null) {
-      if (index == null || !indexAttributes.fileKey().equals(indexKey)) {
+    if (indexStatus != null) {
+      if (index == null || !indexStatus.fileKey().equals(indexKey)) {
         retireIndex();
+        Path indexPath = indexStatus.path();
         try {
           index = new RandomAccessFile(indexPath.toFile(), "r");
-          indexKey = indexAttributes.fileKey();
+          indexKey = indexStatus.fileKey();
         } catch (IOException e) {
           if (Files.exists(indexPath) && !Files.isReadable(indexPath)) {
             throw e;
@@ -342,15 +361,7 @@ public final class SqliteFileWatch implements StateWatch {
       var _ = index.read(header);
     }
     return new LogStatus(
-        log.fileKey(), log.size(), log.lastModifiedTime(), HexFormat.of().formatHex(header));
-  }
-
-  private static @Nullable BasicFileAttributes findAttributes(Path path) throws IOException {
-    try {
-      return Files.readAttributes(path, BasicFileAttributes.class);
-    } catch (NoSuchFileException missing) {
-      return null;
-    }
+        log.fileKey(), log.size(), log.modifiedTime(), HexFormat.of().formatHex(header));
   }
 
   private synchronized void releaseDeletedFile() {
