@@ -34,7 +34,8 @@ public final class DemoNetwork {
         if (Files.isDirectory(file)) {
           Files.createDirectories(copy);
         } else if (file.endsWith("catalog.sql")) {
-          createCatalog(copy.resolveSibling("catalog.db"), Files.readString(file));
+          executeScript(
+              copy.resolveSibling("catalog.db"), "BEGIN;" + Files.readString(file) + "COMMIT;");
         } else {
           Files.copy(file, copy);
         }
@@ -53,12 +54,12 @@ public final class DemoNetwork {
     }
   }
 
-  private static void createCatalog(Path file, String script) throws IOException {
+  static void executeScript(Path file, String script) throws IOException {
     try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + file);
         Statement statement = connection.createStatement()) {
-      statement.executeUpdate("BEGIN;" + script + "COMMIT;");
+      statement.executeUpdate(script);
     } catch (SQLException exception) {
-      throw new IOException("cannot create " + file + ": " + exception.getMessage(), exception);
+      throw new IOException("cannot write " + file + ": " + exception.getMessage(), exception);
     }
   }
 }

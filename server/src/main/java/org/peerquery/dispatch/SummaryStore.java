@@ -41,7 +41,8 @@ final class SummaryStore {
   /** Fetching this much counts as one subquery. */
   private static final int BYTES_PER_SUBQUERY = 8 << 10;
 
-  private static final int MAX_CONCURRENT_FETCHES = 16;
+  /** Missing summaries overload a cold network, in which each fetch is slow in turn. */
+  private static final int MAX_CONCURRENT_FETCHES = 64;
 
   /** The filters that no query has needed yet may take this fraction of the budget. */
   private static final int SPECULATIVE_SHARE_DIVISOR = 16;
