@@ -9,8 +9,12 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.peerquery.client.PeerClient;
+import org.peerquery.model.Json;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.reference.NetworkDirectory;
 
@@ -21,8 +25,15 @@ import org.peerquery.reference.NetworkDirectory;
  * ordinary peer thus never loads the SQL parser, the planner or the Raft library.
  */
 public final class CacheTrainer {
+  private static final int QUERY_COUNT = 1200;
+  private static final int CONCURRENT_QUERY_COUNT = 8;
   private static final long RECORDING_GRACE_MILLIS = 120_000;
   private static final String CLI_CACHE_NAME = "cli";
+  private static final List<String> QUERIES =
+      List.of(
+          DemoNetwork.QUERY,
+          "SELECT d.title FROM document d JOIN creator c ON c.document_id = d.id WHERE c.name LIKE ? AND d.year BETWEEN 1700 AND 1900 ORDER BY d.title LIMIT 5",
+          "SELECT DISTINCT e.title FROM creator c JOIN document d ON d.id = c.document_id JOIN document e ON e.institution = d.institution WHERE c.name = ?");
 
   /** Peers take roles in name order: bonn is the voter, dresden the relay, jena the coordinator. */
   private static final RoleCounts ROLE_COUNTS = new RoleCounts(1, 1, 1);
@@ -87,7 +98,6 @@ public final class CacheTrainer {
   private static void recordProcesses(Path workDirectory, Consumer<String> log)
       throws IOException, InterruptedException {
     NetworkDirectory network = DemoNetwork.createNetwork(workDirectory.resolve("network"));
-    TrainingLoad load = new TrainingLoad(network);
     Path state = workDirectory.resolve("state");
     new ClusterInitializer(network, state, ROLE_COUNTS).initializeLoopback(null);
     List<String> jvmOptions = new ArrayList<>();
@@ -96,13 +106,11 @@ public final class CacheTrainer {
       jvmOptions.add(role + "=-XX:AOTMode=record");
       jvmOptions.add(role + "=" + formatRecordingOption(workDirectory, profile.getCacheName()));
     }
-    // As on an ordinary peer, a method counts as hot after a fifth of the usual calls.
-    jvmOptions.add("relay=-XX:CompileThresholdScaling=0.2");
     try (Cluster cluster = new Cluster(state, log);
         ClusterClient client = new ClusterClient(new ClusterDirectory(state))) {
       ClusterFile running = cluster.startAll(network, null, jvmOptions);
       try {
-        load.sendRequests(running, client);
+        sendRequests(running, client);
         Cluster.stopPeers(List.of(running.getPeer("vienna")), RECORDING_GRACE_MILLIS);
         runJava(
             workDirectory,
@@ -120,6 +128,38 @@ public final class CacheTrainer {
         Cluster.stopPeers(ClusterFile.readFile(state).peers(), RECORDING_GRACE_MILLIS);
       }
     }
+  }
+
+  private static void sendRequests(ClusterFile cluster, ClusterClient client) throws IOException {
+    PeerClient asker = client.getPeerClient(cluster.getPeer(DemoNetwork.ASKING_PEER));
+    PeerClient relay = client.getPeerClient(cluster.getPeer("dresden"));
+    Parallel.mapAll(
+        IntStream.range(0, QUERY_COUNT).boxed().toList(),
+        CONCURRENT_QUERY_COUNT,
+        index -> {
+          int shape = index % (QUERIES.size() + 1);
+          return shape == QUERIES.size()
+              ? askQuery(relay, "SELECT title FROM correspondence WHERE last_name = ?", "Goethe")
+              : askQuery(asker, QUERIES.get(shape), shape == 1 ? "Goethe%" : DemoNetwork.PERSON);
+        });
+    relay.sendRequest("GET", "/metrics", "");
+    relay.sendRequest("GET", "/v1/network", "");
+    relay.deleteMapping("prague_to_dresden");
+    askQuery(asker, DemoNetwork.QUERY, DemoNetwork.PERSON);
+  }
+
+  /**
+   * Returns the HTTP status. A refusal on a slow machine is as good a training input as an answer.
+   */
+  private static int askQuery(PeerClient client, String sql, String parameter) throws IOException {
+    return client
+        .sendRequest(
+            "POST",
+            "/v1/query",
+            Json.MAPPER.writeValueAsString(Map.of("sql", sql, "params", List.of(parameter))),
+            "Accept-Encoding",
+            parameter.equals(DemoNetwork.PERSON) ? "gzip" : "identity")
+        .statusCode();
   }
 
   private static String formatRecordingOption(Path workDirectory, String cacheName) {

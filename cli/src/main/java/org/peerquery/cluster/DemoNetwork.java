@@ -34,8 +34,7 @@ public final class DemoNetwork {
         if (Files.isDirectory(file)) {
           Files.createDirectories(copy);
         } else if (file.endsWith("catalog.sql")) {
-          executeScript(
-              copy.resolveSibling("catalog.db"), "BEGIN;" + Files.readString(file) + "COMMIT;");
+          createCatalog(copy.resolveSibling("catalog.db"), Files.readString(file));
         } else {
           Files.copy(file, copy);
         }
@@ -54,12 +53,12 @@ public final class DemoNetwork {
     }
   }
 
-  static void executeScript(Path file, String script) throws IOException {
+  private static void createCatalog(Path file, String script) throws IOException {
     try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + file);
         Statement statement = connection.createStatement()) {
-      statement.executeUpdate(script);
+      statement.executeUpdate("BEGIN;" + script + "COMMIT;");
     } catch (SQLException exception) {
-      throw new IOException("cannot write " + file + ": " + exception.getMessage(), exception);
+      throw new IOException("cannot create " + file + ": " + exception.getMessage(), exception);
     }
   }
 }
