@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ import org.peerquery.server.StateDirectory;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.config.PeerConfig;
 import org.peerquery.transport.Address;
+import org.peerquery.transport.Role;
 
 /** Starts and stops this host's peers of an initialized cluster. */
 public final class Cluster implements AutoCloseable {
@@ -35,6 +37,9 @@ public final class Cluster implements AutoCloseable {
    * each peer of this host.
    */
   private static final int MIN_PEER_COUNT_FOR_TRAINING = 24;
+
+  /** More peers than this, woken at once, would preempt the relay that is still sending to them. */
+  private static final int MAX_PREEMPTING_PEERS_PER_CORE = 8;
 
   private final ClusterDirectory directory;
   private final ClusterClient client;
@@ -241,12 +246,16 @@ public final class Cluster implements AutoCloseable {
     }
     MemberDirectory members = MemberDirectory.loadDirectory(state.path());
     Path configFile = Path.of(cluster.network(), "peers", peer.name(), PeerConfig.FILE_NAME);
-    ProcessHandle process =
-        PeerProcesses.startDetached(
-            launcher.createProcessBuilder(peer.name(), members, state, configFile),
-            directory.getLogFile(peer.name()));
-    return peer.withProcess(process.pid(), state.path())
-        .withRoles(PeerLauncher.getRoles(peer.name(), members));
+    Set<Role> roles = PeerLauncher.getRoles(peer.name(), members);
+    ProcessBuilder builder = launcher.createProcessBuilder(peer.name(), members, state, configFile);
+    long localCount =
+        cluster.peers().stream().filter(other -> other.host().equals(peer.host())).count();
+    if (roles.isEmpty()
+        && localCount > (long) MAX_PREEMPTING_PEERS_PER_CORE * Parallel.CORE_COUNT) {
+      PeerProcesses.useBatchScheduling(builder);
+    }
+    ProcessHandle process = PeerProcesses.startDetached(builder, directory.getLogFile(peer.name()));
+    return peer.withProcess(process.pid(), state.path()).withRoles(roles);
   }
 
   private Peer addPeer(ClusterFile cluster, String name) throws IOException {

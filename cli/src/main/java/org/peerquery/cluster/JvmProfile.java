@@ -22,7 +22,7 @@ enum JvmProfile {
       JvmProfile.SERIAL_OPTIONS
           + " -Xms20m -Xmn4m -Xmx512m -XX:+UseTransparentHugePages -XX:TrimNativeHeapInterval=30000 -XX:AsyncDeflationInterval=0"),
   /** Handles the subqueries of a whole group, so its code is hot. Its pauses delay every query. */
-  RELAY("evaluation", JvmProfile.G1_OPTIONS + " -Xms64m -Xmx768m"),
+  RELAY("evaluation", JvmProfile.G1_OPTIONS + " -Xmn96m -Xms160m -Xmx768m"),
   /** Holds the log and compiles each change. A pause here delays every query. */
   VOTER("planning", JvmProfile.G1_OPTIONS + " -Xms64m -Xmx1g"),
   /**
@@ -32,7 +32,7 @@ enum JvmProfile {
   COORDINATOR(
       "planning",
       JvmProfile.G1_OPTIONS
-          + " -Xms256m -Xmn128m -XX:MaxRAMPercentage=60 -XX:ErgoHeapSizeLimit=5g"),
+          + " -Xms256m -Xmn128m -XX:MinHeapFreeRatio=60 -XX:MaxHeapFreeRatio=80 -XX:MaxRAMPercentage=60 -XX:ErgoHeapSizeLimit=5g"),
   /** Does every job, in a network that has no coordinator. */
   GENERAL("planning", JvmProfile.SERIAL_OPTIONS + " -XX:CICompilerCount=2 -Xms32m -Xmx2g");
 
@@ -73,6 +73,12 @@ enum JvmProfile {
    */
   private static final String C1_OPTIONS =
       "-XX:TieredStopAtLevel=1 -XX:CICompilerCount=1 -XX:+UnlockExperimentalVMOptions -XX:+AOTCompileEagerly -XX:CompileThresholdScaling=0.2 -XX:Tier3BackEdgeThreshold=2500";
+
+  /** A coordinator's pauses delay every query; see journal/tail-latency.md. */
+  private static final String LARGE_HOST_OPTIONS =
+      "-XX:ParallelGCThreads=8 -XX:ConcGCThreads=2 -XX:CICompilerCount=6";
+
+  private static final int MIN_LARGE_HOST_CORE_COUNT = 16;
 
   private static final String ALL_PROFILES = "all";
 
@@ -122,7 +128,11 @@ enum JvmProfile {
   }
 
   List<String> listOptions(int coreCount) {
-    return List.of((usesC2(coreCount) ? options : options + " " + C1_OPTIONS).split(" "));
+    String hostOptions = usesC2(coreCount) ? "" : C1_OPTIONS;
+    if (this == COORDINATOR && coreCount >= MIN_LARGE_HOST_CORE_COUNT) {
+      hostOptions = LARGE_HOST_OPTIONS;
+    }
+    return List.of((options + " " + hostOptions).split(" "));
   }
 
   /**

@@ -40,6 +40,28 @@ public final class PeerProcesses {
         .toHandle();
   }
 
+  /** Selects {@code SCHED_BATCH}, which keeps a woken thread from preempting, where possible. */
+  static void useBatchScheduling(ProcessBuilder builder) {
+    if (BatchScheduling.IS_AVAILABLE) {
+      builder.command().addAll(0, BatchScheduling.PREFIX);
+    }
+  }
+
+  private static final class BatchScheduling {
+    static final List<String> PREFIX = List.of("chrt", "--batch", "0");
+    static final boolean IS_AVAILABLE = tryPrefix();
+
+    private static boolean tryPrefix() {
+      ProcessBuilder builder = new ProcessBuilder("true");
+      builder.command().addAll(0, PREFIX);
+      try {
+        return builder.start().onExit().join().exitValue() == 0;
+      } catch (IOException missingProgram) {
+        return false;
+      }
+    }
+  }
+
   /**
    * Checks the command line too, because the recorded pid may have been reused by another program.
    */

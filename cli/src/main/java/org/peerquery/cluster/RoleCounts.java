@@ -18,10 +18,13 @@ public record RoleCounts(
   public static final RoleCounts AUTOMATIC = new RoleCounts(null, null, null);
 
   /**
-   * On a shared host, further relays and coordinators add no capacity. Each compiles the same code,
-   * and coordinators repeat each other's plans.
+   * On a shared host, further coordinators add no capacity. Each compiles the same code, and
+   * repeats the others' plans.
    */
-  private static final int CORES_PER_ROLE_HOLDER = 8;
+  private static final int CORES_PER_COORDINATOR = 8;
+
+  /** A relay sends and evaluates on one thread; see journal/tail-latency.md. */
+  private static final int CORES_PER_RELAY = 4;
 
   /**
    * Each relay costs every query two more messages, and each further JVM compiles the query path
@@ -37,15 +40,10 @@ public record RoleCounts(
    * different hosts, so members get two roles only when there are too few of them.
    */
   List<Set<Role>> assignRoles(int memberCount, int hostCount) {
-    int maxCountOnSharedHosts =
-        Math.min(
-            hostCount * Parallel.CORE_COUNT / CORES_PER_ROLE_HOLDER,
-            memberCount / MEMBERS_PER_ROLE_HOLDER);
-    int maxCount = Math.max(2, Math.max(hostCount / 2, maxCountOnSharedHosts));
-    int groupCount = Math.min(maxCount, RoleTargets.getTargetCount(Role.RELAY, memberCount));
+    int groupCount = computeCount(Role.RELAY, CORES_PER_RELAY, memberCount, hostCount);
     int coordinatorCount =
         Math.max(
-            Math.min(maxCount, RoleTargets.getTargetCount(Role.COORDINATOR, memberCount)),
+            computeCount(Role.COORDINATOR, CORES_PER_COORDINATOR, memberCount, hostCount),
             Math.min(hostCount, memberCount) / HOSTS_PER_COORDINATOR);
     int oddCount = RoleTargets.getTargetCount(Role.VOTER, memberCount);
     List<Set<Role>> roles =
@@ -76,5 +74,14 @@ public record RoleCounts(
       }
     }
     return roles;
+  }
+
+  private static int computeCount(Role role, int coresPerHolder, int memberCount, int hostCount) {
+    int maxCountOnSharedHosts =
+        Math.min(
+            hostCount * Parallel.CORE_COUNT / coresPerHolder,
+            memberCount / MEMBERS_PER_ROLE_HOLDER);
+    int maxCount = Math.max(2, Math.max(hostCount / 2, maxCountOnSharedHosts));
+    return Math.min(maxCount, RoleTargets.getTargetCount(role, memberCount));
   }
 }
