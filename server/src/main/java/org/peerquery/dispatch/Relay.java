@@ -2,6 +2,7 @@ package org.peerquery.dispatch;
 
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -71,34 +72,39 @@ final class Relay {
    * Obtains each target's result, and returns the action that cancels the unanswered subqueries.
    */
   Runnable startCalls(RequestHeader header, List<Target> targets, ResultListener listener) {
-    FlushScheduler scheduler = selectScheduler(header.priority(), targets.size());
+    BitSet sent = new BitSet();
+    for (int index = 0; index < targets.size(); index++) {
+      Target target = targets.get(index);
+      byte[] cached =
+          target.subquery() == null ? null : cache.findResult(target, header.specializeFor(target));
+      if (cached == null) {
+        sent.set(index);
+      } else {
+        listener.handleResult(index, cached, /* isCached= */ true);
+      }
+    }
+    FlushScheduler scheduler = selectScheduler(header.priority(), sent.cardinality());
     scheduler.recordQuery();
     List<Runnable> cancellations = new ArrayList<>();
-    for (int index = 0; index < targets.size(); index++) {
+    for (int index = sent.nextSetBit(0); index >= 0; index = sent.nextSetBit(index + 1)) {
       Target target = targets.get(index);
       if (target.subquery() == null) {
         getChannel(target.peer()).requestCheck(index, listener, scheduler);
-        continue;
-      }
-      RequestHeader targetHeader = header.specializeFor(target);
-      byte[] cached = cache.findResult(target, targetHeader);
-      if (cached != null) {
-        listener.handleResult(index, cached, /* isCached= */ true);
       } else {
         cancellations.add(
             getChannel(target.peer())
-                .sendSubquery(targetHeader, target, index, listener, scheduler));
+                .sendSubquery(header.specializeFor(target), target, index, listener, scheduler));
       }
     }
     return () -> cancellations.forEach(Runnable::run);
   }
 
   /** Under overload every call is urgent, so only one that adds few messages is treated as such. */
-  private FlushScheduler selectScheduler(Priority priority, int targetCount) {
+  private FlushScheduler selectScheduler(Priority priority, int sentCount) {
     if (priority == Priority.IMMEDIATE) {
       return immediateScheduler;
     }
-    return priority == Priority.URGENT && 2 * targetCount < channels.size()
+    return priority == Priority.URGENT && 2 * sentCount < channels.size()
         ? urgentScheduler
         : batchingScheduler;
   }
