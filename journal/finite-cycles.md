@@ -68,6 +68,8 @@ check gains through its proof by the planner, so whatever it newly accepts also 
 Eight of the 25 were right to refuse: they cut `ab`, `a` and `ab` in each round, and no sample had that period. Most of the other 17 fill a template with
 one text twice, which the automata take for two texts. Pushing the required language down to each variable would cover that, and was not built.
 
+Of the accepted networks, one still has a limited plan, for seven before. The test now counts those.
+
 Depth 2 ran the test three times as long as depth 4, side by side. Planning 60 queries on a generated network of 200 peers ran no proof at depth 4.
 The automata are our own 160 lines, because `dk.brics.automaton` cannot stop a subset construction, which a mapping could make exponential.
 

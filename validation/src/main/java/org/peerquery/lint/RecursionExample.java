@@ -33,25 +33,19 @@ record RecursionExample(
   /** A finite cycle can add rows in its first rounds. */
   static final int ROUND_COUNT = 4;
 
-  /**
-   * Calls {@link #confirmRows} at the first peer of the cycle that can store {@code tables}, or
-   * what the mappings make of them.
-   */
-  static @Nullable RecursionExample confirmFirstValidRows(
-      PathChase chase,
-      MappingGraph graph,
-      String peer,
-      Query query,
-      RecursionFinder.Candidate candidate,
-      int firstOffset,
-      List<List<Row>> tables) {
+  /** Stored rows at the peer {@code offset} mappings before the start of a candidate's cycle. */
+  record Start(int offset, List<List<Row>> tables) {}
+
+  /** Moves {@code first} along the cycle to the first peer that can store the rows, if any. */
+  static @Nullable Start findValidStart(
+      PathChase chase, MappingGraph graph, RecursionFinder.Candidate candidate, Start first) {
     List<Mapping> cycle = listMappings(graph, candidate.cycle());
-    List<List<Row>> rows = tables;
+    List<List<Row>> rows = first.tables();
     for (int count = 0; count < cycle.size(); count++) {
-      int offset = Math.floorMod(firstOffset - count, cycle.size());
+      int offset = Math.floorMod(first.offset() - count, cycle.size());
       String origin = findOrigin(graph, candidate, offset);
       if (ExampleRows.canStore(graph.getLayout(origin), rows)) {
-        return confirmRows(chase, graph, peer, query, candidate, offset, rows);
+        return new Start(offset, rows);
       }
       Mapping next = cycle.get(Math.floorMod(-offset, cycle.size()));
       PathChase.Arrival arrival = chase.startPath(origin, rows).followMappings(List.of(next));
@@ -64,18 +58,19 @@ record RecursionExample(
   }
 
   /**
-   * Chases {@code tables} from {@code offset} mappings before the start of the candidate's cycle,
-   * {@code ROUND_COUNT} times around it, and after each round on to {@code peer}. Returns null
-   * unless the last round gives {@code query} a new row.
+   * Chases the rows of {@code start} to the start of the candidate's cycle, {@code ROUND_COUNT}
+   * times around it, and after each round on to {@code peer}. Returns null unless the last round
+   * gives {@code query} a new row.
    */
-  private static @Nullable RecursionExample confirmRows(
+  static @Nullable RecursionExample confirmRows(
       PathChase chase,
       MappingGraph graph,
       String peer,
       Query query,
       RecursionFinder.Candidate candidate,
-      int offset,
-      List<List<Row>> tables) {
+      Start start) {
+    int offset = start.offset();
+    List<List<Row>> tables = start.tables();
     List<Mapping> cycle = listMappings(graph, candidate.cycle());
     List<Mapping> prefix = listMappings(graph, candidate.prefix());
     String origin = findOrigin(graph, candidate, offset);

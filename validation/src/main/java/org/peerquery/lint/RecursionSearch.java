@@ -122,11 +122,15 @@ final class RecursionSearch {
         ExampleRows source = sources.get(offset);
         List<List<Row>> tables =
             source == null ? null : trial == 0 ? source.freezeGoal() : source.chainRecords(trial);
-        RecursionExample example =
+        RecursionExample.Start start =
             tables == null
                 ? null
-                : RecursionExample.confirmFirstValidRows(
-                    chase, graph, peer, query, candidate, offset, tables);
+                : RecursionExample.findValidStart(
+                    chase, graph, candidate, new RecursionExample.Start(offset, tables));
+        RecursionExample example =
+            start == null
+                ? null
+                : RecursionExample.confirmRows(chase, graph, peer, query, candidate, start);
         if (example != null) {
           return example;
         }

@@ -15,12 +15,16 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.peerquery.logic.Functions;
+import org.peerquery.model.Deadline;
 import org.peerquery.model.Expression;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Mapping;
 import org.peerquery.model.MappingGraph;
+import org.peerquery.model.Query;
 import org.peerquery.model.Row;
+import org.peerquery.rewrite.RecursionFinder;
 import org.peerquery.sql.MappingParser;
+import org.peerquery.sql.QueryParser;
 import org.peerquery.sql.TestLayouts;
 
 /**
@@ -34,6 +38,7 @@ final class RandomCycleTest {
   private static final int MAX_TEXT_LENGTH = 20_000;
   private static final int MAX_ROWS_PER_SAMPLE = 100;
   private static final int REPEAT_COUNT = 32;
+  private static final long TIMEOUT_MILLIS = 10_000;
   private static final Layout LAYOUT = TestLayouts.parseLayout("t: x, y");
 
   /** In each, {@code $} is a column or another function. */
@@ -65,6 +70,7 @@ final class RandomCycleTest {
   void acceptsNoUnboundedCycleAndMostBoundedOnes() {
     int boundedCount = 0;
     List<String> falseRefusals = new ArrayList<>();
+    List<String> limitedPlans = new ArrayList<>();
     for (int seed = 0; seed < NETWORK_COUNT; seed++) {
       RandomGenerator random = new SplittableRandom(seed);
       Map<String, String> sqlByName = drawMappings(random);
@@ -77,6 +83,9 @@ final class RandomCycleTest {
       boolean isAccepted = MappingChecker.findUnboundedCycles(graph, mappings.keySet()).isEmpty();
       boolean isBounded = reachesFixpoint(graph, () -> drawText(random), SAMPLE_COUNT);
       assertThat(isBounded || !isAccepted).as("seed %d: %s", seed, sqlByName).isTrue();
+      if (isAccepted && !closesRewriting(graph)) {
+        limitedPlans.add("limited seed " + seed + ": " + sqlByName.values());
+      }
       boundedCount += isBounded ? 1 : 0;
       if (isBounded
           && !isAccepted
@@ -85,9 +94,22 @@ final class RandomCycleTest {
       }
     }
     falseRefusals.forEach(System.out::println);
+    limitedPlans.forEach(System.out::println);
     System.out.println(boundedCount + " bounded networks, " + falseRefusals.size() + " refused");
     assertThat(boundedCount).isBetween(NETWORK_COUNT / 4, NETWORK_COUNT * 19 / 20);
     assertThat(falseRefusals).hasSizeLessThan(boundedCount / 50);
+    assertThat(limitedPlans).hasSizeLessThan(boundedCount / 50);
+  }
+
+  private static boolean closesRewriting(MappingGraph graph) {
+    RecursionFinder finder = new RecursionFinder();
+    for (String peer : graph.layouts().keySet()) {
+      Query query = new QueryParser().parseQuery("SELECT x, y FROM t", List.of(), peer, LAYOUT);
+      if (!finder.closesRewriting(graph, peer, query, Deadline.afterMillis(TIMEOUT_MILLIS))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static Map<String, String> drawMappings(RandomGenerator random) {
