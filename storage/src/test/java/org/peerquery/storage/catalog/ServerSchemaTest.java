@@ -139,7 +139,7 @@ class ServerSchemaTest {
           .isTrue();
       assertThat(scanRows(openCatalog(directory, draft.replace("tables: []", "tables: all")), 0))
           .containsExactly(
-              "[1, 5, 1792-06-01, 1792-06-01]", "[2, 18446744073709551615, 1792-06-00, null]");
+              "[1, 5, 1792-06-01, 1792-06-01]", "[2, 18446744073709551615, 1792-06, null]");
     }
 
     @ParameterizedTest
