@@ -57,3 +57,6 @@ Clock skew can pick the wrong winner, but both processes compare the same two nu
 
 The loser closes its transport, or it would take over during the original's next restart. The test also found that an announced address applied again
 when the saved one changed back within 30 s, so that the copy's rows were still served.
+
+A voter that had taken its address back stayed behind for good, yet showed as a follower: the leader counted what the copy had acknowledged, and MicroRaft never
+lowers that index. A follower that rejects the same append for 3 s now repeats the recovery of a start. That needs no change of address, so it also covers gateways.

@@ -130,6 +130,35 @@ class AddressCommandTest {
     waitUntilCovered("gotha");
   }
 
+  @Test
+  void pausedVoterRecoversTheEntriesThatItsCopyAcknowledged() throws Exception {
+    checkSuccess(network.createState("gotha", joinCommand + "--host 127.0.0.1"));
+    startAndLink("gotha");
+    network.createCatalog("jena");
+    checkSuccess(
+        network.createState(
+            "jena", "join " + network.invitePeer("bonn", "jena") + " --host 127.0.0.1"));
+    network.startPeer("jena");
+    network.waitUntilReady("jena");
+    checkSuccess(network.callPeer("bonn", "peer role grant voter gotha"));
+    checkSuccess(network.callPeer("bonn", "peer role grant voter jena"));
+    network.sendSignal("gotha", "STOP");
+    copyState();
+    network.startPeer("copy");
+    network.waitUntilReady("copy");
+    // Without jena, an acknowledged change is in the log of gotha's process.
+    network.sendSignal("jena", "STOP");
+    network.invitePeer("bonn", "ulm");
+    network.sendSignal("jena", "CONT");
+
+    network.sendSignal("gotha", "CONT");
+    waitUntil(
+        "gotha has recovered its log again",
+        () -> network.readLog("gotha").split("recovered the registry's log", -1).length > 2);
+    network.killPeer("jena");
+    assertThat(network.invitePeer("bonn", "trier")).isNotEmpty();
+  }
+
   private void startAndLink(String peer) throws IOException {
     network.startPeer(peer);
     network.waitUntilReady(peer);

@@ -277,6 +277,7 @@ final class Replica implements StateMachine {
 
   private final class RaftTransport implements io.microraft.transport.Transport {
     private final Transport transport;
+    private final RejectionTimer rejections = new RejectionTimer();
 
     RaftTransport(Transport transport) {
       this.transport = transport;
@@ -286,6 +287,10 @@ final class Replica implements StateMachine {
     public void send(RaftEndpoint target, RaftMessage message) {
       if (disruptsElection(message)) {
         return;
+      }
+      if (rejections.recordMessage(message)) {
+        LOGGER.warn("this voter's log lacks entries that the leader does not send; recovering it");
+        termination.complete(true);
       }
       if (message instanceof VoteRequest
           || (message instanceof VoteResponse vote && vote.isGranted())) {
