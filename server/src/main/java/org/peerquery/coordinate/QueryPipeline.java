@@ -94,11 +94,12 @@ final class QueryPipeline {
       boolean startsInTime = QueryBudget.hasTimeToExecute(deadline, call.body().timeoutMillis());
       Answer answer = executor.executeQuery(view, asker, query, plan, deadline, permit);
       checkNotCancelled(deadline);
-      if (!startsInTime && answer.unreached().containsValue(UnreachedReason.TIMEOUT)) {
-        // A partial answer would report healthy peers for the time that was lost before this call.
+      if ((!startsInTime || deadline.isExpired())
+          && answer.unreached().containsValue(UnreachedReason.TIMEOUT)) {
+        // A partial answer would report healthy peers for a late start or a pause of this process.
         throw new PeerQueryException(
             ErrorCode.DEADLINE_EXCEEDED,
-            "the query started too late to ask all peers within timeout_ms; retry, or raise timeout_ms");
+            "the coordinator was too late to ask all peers within timeout_ms; retry, or raise timeout_ms");
       }
       if (call.request().kind() == QueryRequest.Kind.TRACE) {
         // Each subgraph has its own planner, since it would evict the shared one's compiled graph.

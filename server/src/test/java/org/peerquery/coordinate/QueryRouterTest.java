@@ -129,6 +129,22 @@ final class QueryRouterTest {
   }
 
   @Test
+  void coordinatorThatIsPausedBeyondTheDeadlineGivesARefusalInsteadOfTimeouts() throws Exception {
+    asker.failure = UnreachedReason.TIMEOUT;
+    requestAnswer(BODY);
+    byte[] body = BODY.replace("60000", "100").getBytes(StandardCharsets.UTF_8);
+    QueryRequest request =
+        new QueryRequest(QueryRequest.Kind.QUERY, "bonn", body, System.nanoTime(), false);
+    asker.pause = Deadline.afterMillis(1_000);
+    var reply =
+        asker
+            .router
+            .getCoordinator()
+            .submitQuery(new QueryCall(1, request, QueryBody.parseBody(body)), false, asker.pause);
+    assertThatThrownBy(reply::join).hasMessageContaining("too late");
+  }
+
+  @Test
   void errorFromAStaleGraphIsDiscarded() throws Exception {
     asker.graphs.latestGraph =
         new MappingGraph(0, new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
@@ -412,6 +428,7 @@ final class QueryRouterTest {
     final Member member;
     volatile boolean repliesOnlyOnCancel;
     volatile UnreachedReason failure;
+    volatile Deadline pause = Deadline.afterMillis(0);
     private boolean stopped;
 
     Node(String name, StaticAddressBook addressBook) {
@@ -458,6 +475,7 @@ final class QueryRouterTest {
         Deadline deadline,
         ProgressListener listener) {
       deadlines.add(deadline);
+      waitUntil("the pause has ended", pause::isExpired);
       List<SubqueryResult> results =
           subqueries.stream()
               .map(
