@@ -495,7 +495,7 @@ components:
         data_version: {type: integer, description: Fixes the snapshot of every snapshot member.}
         columns: {$ref: "#/components/schemas/Strings"}
         rows: {type: array, items: {type: array}}
-        limit_reached: {type: boolean, description: "True if the answer has as many rows as its LIMIT, so that more may match. Otherwise absent."}
+        limit_reached: {type: boolean, description: "True if LIMIT has cut off rows that follow those of the answer. Otherwise absent."}
         sources: {$ref: "#/components/schemas/StringLists"}
         warnings: {$ref: "#/components/schemas/Strings"}
         covered:

@@ -45,7 +45,7 @@ export function createStatusBanner(answer, onSelectPeers, onRetry) {
       createElement(
         "b",
         { className: "limit" },
-        `The list ends at its LIMIT of ${formatCount(answer.rows.length, "row")}. More may match.`,
+        `The list ends at its LIMIT of ${formatCount(answer.rows.length, "row")}. More rows match.`,
       ),
     );
   }

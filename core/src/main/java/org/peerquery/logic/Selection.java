@@ -11,6 +11,7 @@ import org.peerquery.model.SortKey;
  *
  * @param rowLimit the most rows to return; without a page, more is {@code ROW_LIMIT}
  * @param isProbe whether a result that fails with {@code ROW_LIMIT} omits its rows
+ * @param count null for the rows themselves
  * @param snapshot null if any snapshot that began after the query will do
  */
 public record Selection(
@@ -18,6 +19,7 @@ public record Selection(
     @Nullable Page page,
     int rowLimit,
     boolean isProbe,
+    @Nullable Count count,
     @Nullable SharedSnapshot snapshot) {
   public Selection {
     filters = List.copyOf(filters);
@@ -28,15 +30,33 @@ public record Selection(
   }
 
   public Selection(List<Filter> filters, @Nullable Page page, int rowLimit, boolean isProbe) {
-    this(filters, page, rowLimit, isProbe, null);
+    this(filters, page, rowLimit, isProbe, null, null);
   }
 
   public Selection withFilters(List<Filter> newFilters) {
-    return new Selection(newFilters, page, rowLimit, isProbe, snapshot);
+    return new Selection(newFilters, page, rowLimit, isProbe, count, snapshot);
   }
 
   public Selection withSnapshot(SharedSnapshot sharedSnapshot) {
-    return new Selection(filters, page, rowLimit, isProbe, sharedSnapshot);
+    return new Selection(filters, page, rowLimit, isProbe, count, sharedSnapshot);
+  }
+
+  public Selection withCount(@Nullable Count newCount) {
+    return new Selection(filters, page, rowLimit, isProbe, newCount, snapshot);
+  }
+
+  /**
+   * Asks for the number of distinct record ids in each group, without a page. A record is not in a
+   * group that another of its groups subsumes.
+   *
+   * <p>A result row has the group values, the {@linkplain org.peerquery.model.Records#getOrigin
+   * origin} of its records, and their number. A row without an origin reports that some row had no
+   * record.
+   */
+  public record Count(List<Integer> groupColumns, int recordColumn) {
+    public Count {
+      groupColumns = List.copyOf(groupColumns);
+    }
   }
 
   /**

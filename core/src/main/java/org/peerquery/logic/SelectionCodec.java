@@ -40,6 +40,14 @@ public final class SelectionCodec {
     if (page != null) {
       encoded.setPage(encodePage(page));
     }
+    Selection.Count count = selection.count();
+    if (count != null) {
+      encoded
+          .setRequiredRevision(Math.max(encoded.getRequiredRevision(), Messages.COUNT_REVISION))
+          .getCountBuilder()
+          .addAllGroupColumns(count.groupColumns())
+          .setRecordColumn(count.recordColumn());
+    }
     Selection.SharedSnapshot snapshot = selection.snapshot();
     if (snapshot != null) {
       encoded
@@ -59,6 +67,7 @@ public final class SelectionCodec {
         selection.hasPage() ? decodePage(selection.getPage()) : null,
         checkUnsigned(selection.getRowLimit()),
         selection.getIsProbe(),
+        selection.hasCount() ? decodeCount(selection.getCount()) : null,
         selection.hasSnapshot() ? decodeSnapshot(selection.getSnapshot()) : null);
   }
 
@@ -115,6 +124,13 @@ public final class SelectionCodec {
             key ->
                 new SortKey(checkIndex(key.getColumn(), GoalCodec.MAX_INDEX), key.getDescending())),
         page.hasAfter() ? PackedValues.unpackRow(page.getAfter()) : null);
+  }
+
+  private static Selection.Count decodeCount(SubqueryProto.Selection.Count count) {
+    checkIndex(count.getGroupColumnsCount(), GoalCodec.MAX_INDEX);
+    return new Selection.Count(
+        convertAll(count.getGroupColumnsList(), column -> checkIndex(column, GoalCodec.MAX_INDEX)),
+        checkIndex(count.getRecordColumn(), GoalCodec.MAX_INDEX));
   }
 
   private static Selection.SharedSnapshot decodeSnapshot(

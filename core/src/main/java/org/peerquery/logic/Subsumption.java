@@ -84,7 +84,8 @@ public final class Subsumption {
     return kept;
   }
 
-  private static boolean hasKnownCellsOf(Row row, Row other) {
+  /** Returns whether {@code row} equals or subsumes {@code other}. */
+  public static boolean hasKnownCellsOf(Row row, Row other) {
     for (int column = 0; column < row.size(); column++) {
       Object cell = other.get(column);
       if (cell != null && !cell.equals(row.get(column))) {

@@ -24,6 +24,16 @@ public record Aggregation(int groupCount, List<Output> outputs, boolean isDistin
     MAX
   }
 
+  /** Returns whether each output is a group value or the number of records. */
+  public boolean countsOnlyRecords() {
+    return outputs.stream()
+        .allMatch(output -> output.function() == Function.GROUP_VALUE || isRecordCount(output));
+  }
+
+  public boolean isRecordCount(Output output) {
+    return output.function() == Function.COUNT_DISTINCT && output.column() == getRecordColumn();
+  }
+
   public int getRecordColumn() {
     return groupCount;
   }

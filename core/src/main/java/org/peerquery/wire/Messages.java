@@ -28,8 +28,11 @@ public final class Messages {
   /** The revision that added period patterns. */
   public static final int PERIOD_REVISION = 2;
 
+  /** The revision that added counts. */
+  public static final int COUNT_REVISION = 3;
+
   /** The newest revision of subqueries and selections that this release understands. */
-  private static final int REVISION = PERIOD_REVISION;
+  private static final int REVISION = COUNT_REVISION;
 
   /** Bounds the stack. */
   private static final int MAX_NESTING_DEPTH = 160;

@@ -43,7 +43,7 @@ final class AnswerWriter {
               JsonFragment.writeStrings(json, "columns", query.columnNames());
               writeRows(json, answer.rows());
               JsonFragment.writeStringLists(json, "sources", answer.sources());
-              if (query.limit().orElse(-1) == answer.rows().size()) {
+              if (answer.isTruncated()) {
                 json.writeBooleanField("limit_reached", true);
               }
               JsonFragment.writeStrings(json, "warnings", warnings);

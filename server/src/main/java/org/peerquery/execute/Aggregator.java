@@ -11,7 +11,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.RowOrder;
@@ -23,12 +22,12 @@ import org.peerquery.model.Values;
 
 /** Computes the groups and aggregates of one query. Not thread-safe. */
 final class Aggregator {
-  /** A row of the result, and the peers whose rows are in its group. */
-  record ResultRow(Row row, BitSet sources) {}
-
   private static final class Group {
     final List<Row> rows = new ArrayList<>();
     final BitSet sources = new BitSet();
+
+    /** The records that peers have counted, which are not among {@code rows}. */
+    long recordCount;
   }
 
   private final Aggregation aggregation;
@@ -46,17 +45,18 @@ final class Aggregator {
    * Adds input rows, which must include all those of their records. A row is left out if another
    * has its record and group values, and knows more of them.
    */
-  void addRows(List<Row> rows, Function<Row, BitSet> sources) {
+  void addRows(List<SourcedRow> rows) {
     int recordColumn = aggregation.getRecordColumn();
     Set<Row> members = new HashSet<>();
-    rows.forEach(row -> members.add(row.getPrefix(recordColumn + 1)));
+    rows.forEach(row -> members.add(row.row().getPrefix(recordColumn + 1)));
     Set<Row> keptMembers = new HashSet<>(Subsumption.removeSubsumed(members));
-    for (Row row : rows) {
+    for (SourcedRow input : rows) {
+      Row row = input.row();
       if (keptMembers.contains(row.getPrefix(recordColumn + 1))) {
         Group group =
             groups.computeIfAbsent(row.getPrefix(aggregation.groupCount()), _ -> new Group());
         group.rows.add(row);
-        group.sources.or(sources.apply(row));
+        group.sources.or(input.sources());
         if (row.get(recordColumn) instanceof String recordId) {
           origins.add(Records.getOrigin(recordId));
         }
@@ -64,29 +64,34 @@ final class Aggregator {
     }
   }
 
-  List<ResultRow> listResultRows(RowOrder order) {
-    List<ResultRow> rows = new ArrayList<>(groups.size());
+  /** Adds a row of a {@link org.peerquery.logic.Selection.Count}, whose records are in no other. */
+  void addCount(Row row, BitSet sources) {
+    int groupCount = aggregation.groupCount();
+    Group group = groups.computeIfAbsent(row.getPrefix(groupCount), _ -> new Group());
+    group.sources.or(sources);
+    origins.add((String) Objects.requireNonNull(row.get(groupCount)));
+    group.recordCount += (Long) Objects.requireNonNull(row.get(groupCount + 1));
+  }
+
+  List<SourcedRow> listResultRows(RowOrder order) {
+    List<SourcedRow> rows = new ArrayList<>(groups.size());
     groups.forEach(
-        (values, group) -> rows.add(new ResultRow(aggregateGroup(values, group), group.sources)));
+        (values, group) -> rows.add(new SourcedRow(aggregateGroup(values, group), group.sources)));
     if (aggregation.isDistinct()) {
       SourcedRows distinctRows = new SourcedRows();
       rows.forEach(row -> distinctRows.addRow(row.row(), row.sources()));
       rows.clear();
       distinctRows
           .getEntries()
-          .forEach(entry -> rows.add(new ResultRow(entry.getKey(), entry.getValue())));
+          .forEach(entry -> rows.add(new SourcedRow(entry.getKey(), entry.getValue())));
     }
-    rows.sort(Comparator.comparing(ResultRow::row, order));
+    rows.sort(Comparator.comparing(SourcedRow::row, order));
     return rows;
   }
 
   /** Names each peer whose counted records come from several tables. */
   List<String> listWarnings() {
-    if (!aggregation
-        .outputs()
-        .contains(
-            new Aggregation.Output(
-                Aggregation.Function.COUNT_DISTINCT, aggregation.getRecordColumn()))) {
+    if (aggregation.outputs().stream().noneMatch(aggregation::isRecordCount)) {
       return List.of();
     }
     Map<String, Set<String>> tablesByPeer = new TreeMap<>();
@@ -112,7 +117,7 @@ final class Aggregator {
       cells[index] =
           switch (output.function()) {
             case GROUP_VALUE -> groupValues.get(output.column());
-            case COUNT_DISTINCT -> values.distinct().count();
+            case COUNT_DISTINCT -> group.recordCount + values.distinct().count();
             case MIN -> values.min(Values::compareValues).orElse(null);
             case MAX -> values.max(Values::compareValues).orElse(null);
           };

@@ -11,6 +11,7 @@ import org.peerquery.model.UnreachedReason;
  * @param rows in the order of the query, if it has {@code ORDER BY}, {@code LIMIT} or {@code
  *     OFFSET}
  * @param sources for each row, the sorted names of the peers whose stored rows derive it
+ * @param isTruncated whether {@code LIMIT} has cut off rows that follow these
  * @param coverage the peers that the plan involves
  * @param unreached the peers of {@code coverage} whose rows may be missing
  * @param warnings those that depend on the rows; the plan has the others
@@ -18,6 +19,7 @@ import org.peerquery.model.UnreachedReason;
 public record Answer(
     List<Row> rows,
     List<List<String>> sources,
+    boolean isTruncated,
     Coverage coverage,
     SortedMap<String, UnreachedReason> unreached,
     List<String> warnings) {

@@ -100,14 +100,21 @@ public final class QueryExecutor {
               deadline,
               fallback.hasOrigins() || hasSeveralRounds(input, plan));
       QueryPlan remaining = fallback.chaseOrigins(execution, deadline);
-      RootTables tables = new RootTables(execution, remaining, statistics);
-      fallback.addRows(execution, tables, deadline);
-      RowMerger merger =
-          new RowMerger(execution, tables, new RowOrder(input.orderBy()), countNeededRows(input));
-      List<Row> merged =
-          merger.mergeJoins(
-              plan.joins(),
-              !input.orderBy().isEmpty() || input.limit().isPresent() || input.offset() > 0);
+      Aggregation aggregation = query.aggregation();
+      List<SourcedRow> rows;
+      List<String> warnings = List.of();
+      if (aggregation == null) {
+        rows = mergeRows(execution, fallback, remaining, input, deadline);
+      } else {
+        Aggregator aggregator = new Aggregator(aggregation);
+        PeerCounts counts =
+            fallback.hasOrigins() ? null : PeerCounts.planCounts(remaining, aggregation);
+        if (counts == null || !counts.collectCounts(execution, aggregator)) {
+          aggregator.addRows(mergeRows(execution, fallback, remaining, input, deadline));
+        }
+        rows = aggregator.listResultRows(new RowOrder(query.orderBy()));
+        warnings = aggregator.listWarnings();
+      }
       execution.confirmSkippedPeers(remaining);
       if (!readLog.confirmAttempt(execution)) {
         return null;
@@ -115,27 +122,37 @@ public final class QueryExecutor {
       for (GoalPlan goalPlan : remaining.goalPlans().values()) {
         goalPlan.unplanned().forEach(peer -> execution.markUnreached(peer.peer(), peer.reason()));
       }
-      Aggregation aggregation = query.aggregation();
-      if (aggregation == null) {
-        List<Row> rows = selectPage(merged, query);
-        return new Answer(
-            rows,
-            rows.stream().map(row -> execution.listPeers(merger.getSources(row))).toList(),
-            coverage,
-            execution.getUnreached(),
-            List.of());
-      }
-      Aggregator aggregator = new Aggregator(aggregation);
-      aggregator.addRows(merged, merger::getSources);
-      List<Aggregator.ResultRow> groups =
-          selectPage(aggregator.listResultRows(new RowOrder(query.orderBy())), query);
+      List<SourcedRow> page = selectPage(rows, query);
       return new Answer(
-          groups.stream().map(Aggregator.ResultRow::row).toList(),
-          groups.stream().map(group -> execution.listPeers(group.sources())).toList(),
+          page.stream().map(SourcedRow::row).toList(),
+          page.stream().map(row -> execution.listPeers(row.sources())).toList(),
+          !page.isEmpty() && rows.size() > countNeededRows(query),
           coverage,
           execution.getUnreached(),
-          aggregator.listWarnings());
+          warnings);
     }
+  }
+
+  /**
+   * Returns the rows of {@code query} up to its {@code LIMIT}, and at least one more if it has any.
+   */
+  private List<SourcedRow> mergeRows(
+      Execution execution, ChaseFallback fallback, QueryPlan plan, Query query, Deadline deadline) {
+    RootTables tables = new RootTables(execution, plan, statistics);
+    fallback.addRows(execution, tables, deadline);
+    long neededRowCount = countNeededRows(query);
+    boolean looksAhead = neededRowCount > 0 && neededRowCount < limits.maxRowCount();
+    RowMerger merger =
+        new RowMerger(
+            execution,
+            tables,
+            new RowOrder(query.orderBy()),
+            neededRowCount + (looksAhead ? 1 : 0));
+    List<Row> rows =
+        merger.mergeJoins(
+            plan.joins(),
+            !query.orderBy().isEmpty() || query.limit().isPresent() || query.offset() > 0);
+    return rows.stream().map(row -> new SourcedRow(row, merger.getSources(row))).toList();
   }
 
   /** Returns the sum of {@code OFFSET} and {@code LIMIT}. */

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.PeerSubquery;
+import org.peerquery.logic.Selection;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.UnreachedReason;
 
@@ -32,6 +33,7 @@ final class RowFetch {
 
   private final Execution execution;
   private final Filters filters;
+  private final Selection.@Nullable Count count;
   private final SourcedRows target;
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
   private final Set<String> overflowedPeers = new HashSet<>();
@@ -47,7 +49,9 @@ final class RowFetch {
   /** Why {@code target} takes no more rows. */
   private @Nullable UnreachedReason refusal;
 
-  private RowFetch(Execution execution, Filters filters, SourcedRows target) {
+  private RowFetch(
+      Execution execution, Filters filters, Selection.@Nullable Count count, SourcedRows target) {
+    this.count = count;
     this.execution = execution;
     this.filters = filters;
     this.target = target;
@@ -56,16 +60,29 @@ final class RowFetch {
   /** Adds all rows of {@code subqueries} that pass {@code filters} to {@code target}. */
   static CompletableFuture<Void> fetchRows(
       Execution execution, List<PeerSubquery> subqueries, Filters filters, SourcedRows target) {
-    RowFetch fetch = new RowFetch(execution, filters, target);
+    return new RowFetch(execution, filters, null, target).startFirstRound(subqueries);
+  }
+
+  /** Like {@link #fetchRows}, for each peer's {@code count} of those rows. */
+  static CompletableFuture<Void> fetchCounts(
+      Execution execution,
+      List<PeerSubquery> subqueries,
+      Filters filters,
+      Selection.Count count,
+      SourcedRows target) {
+    return new RowFetch(execution, filters, count, target).startFirstRound(subqueries);
+  }
+
+  private CompletableFuture<Void> startFirstRound(List<PeerSubquery> subqueries) {
     return execution
         .dispatchSubqueries(
             subqueries,
-            filters.createProbe(execution.getLimits().probeRowCount()),
+            filters.createProbe(execution.getLimits().probeRowCount()).withCount(count),
             subquery -> {
-              fetch.enqueueOverflow(subquery);
-              fetch.startRequests();
+              enqueueOverflow(subquery);
+              startRequests();
             })
-        .thenCompose(results -> fetch.finishFirstRound(subqueries, results));
+        .thenCompose(results -> finishFirstRound(subqueries, results));
   }
 
   private CompletableFuture<Void> finishFirstRound(
@@ -127,9 +144,10 @@ final class RowFetch {
         execution
             .dispatchSubqueries(
                 List.of(request.subquery()),
-                request.isProbe()
-                    ? filters.createProbe(rowCount)
-                    : filters.createSelection(null, freeRowCount))
+                (request.isProbe()
+                        ? filters.createProbe(rowCount)
+                        : filters.createSelection(null, freeRowCount))
+                    .withCount(count))
             .thenAcceptAsync(
                 results -> {
                   activeCount--;

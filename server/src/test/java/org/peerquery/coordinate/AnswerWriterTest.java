@@ -262,6 +262,7 @@ final class AnswerWriterTest {
           new Answer(
               List.of(ROW),
               List.of(List.of(ASKER)),
+              false,
               Coverage.collectCoverage(plan),
               unreached,
               List.of());

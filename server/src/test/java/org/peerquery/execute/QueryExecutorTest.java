@@ -111,12 +111,15 @@ final class QueryExecutorTest {
     List<Row> remote = List.of(createRow(null, "a"), createRow(null, "b"));
     RootGoal root = network.addRoot(2, Map.of("weimar", local, "bonn", remote));
     JoinPlan join = createJoin(List.of(createComponent(root, 0, 1)), List.of(), 0, 1);
-    Answer answer = executeJoins(createQuery(List.of(), OptionalLong.of(50), 0), join);
-    assertThat(answer.rows()).isEqualTo(local);
+    Answer answer = executeJoins(createQuery(List.of(), OptionalLong.of(49), 0), join);
+    assertThat(answer.rows()).isEqualTo(local.subList(0, 49));
+    assertThat(answer.isTruncated()).isTrue();
     assertThat(answer.isComplete()).isTrue();
     assertThat(network.shippedRowCount).isEqualTo(50);
     assertThat(executeJoins(createQuery(List.of(), OptionalLong.of(2), 49), join).rows())
         .containsExactly(local.getLast(), remote.getFirst());
+    assertThat(executeJoins(createQuery(List.of(), OptionalLong.of(2), 50), join).isTruncated())
+        .isFalse();
   }
 
   @Test

@@ -22,6 +22,14 @@ public record AnswerChecker(ReferenceEvaluator reference, String peer, Query que
   public @Nullable String findViolation(Answer answer, Set<String> failingPeers) {
     ReferenceAnswer expected = reference.evaluateQuery(peer, query);
     List<Row> rows = answer.rows();
+    if (answer.isComplete()
+        && expected.isFinal()
+        && query.aggregation() == null
+        && answer.isTruncated()
+            != (!rows.isEmpty()
+                && expected.unlimitedRows().size() > query.offset() + rows.size())) {
+      return "wrong limit_reached: " + rows + " of " + expected.unlimitedRows();
+    }
     if (query.aggregation() != null) {
       return findWrongAggregates(answer, expected, failingPeers);
     }

@@ -48,7 +48,7 @@ public final class AnswerPrinter {
           "hint: raise --timeout-ms, or run 'peerquery explain' with the same SQL to find missing indexes");
     }
     if (answer.path("limit_reached").asBoolean()) {
-      out.println("note: the answer has reached its LIMIT, so more rows may match");
+      out.println("note: LIMIT has cut the answer; more rows match");
     }
     printWarnings(answer, out);
   }

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * <p>It has no object for an entry, so the garbage collector has little to copy or trace. A pause
  * of any relay delays every query; see journal/predicted-results.md.
  */
-final class ByteMap {
-  record Value(int tag, ByteString bytes) {}
+public final class ByteMap {
+  public record Value(int tag, ByteString bytes) {}
 
   private static final int FIRST_CHUNK_BYTES = 1 << 10;
   private static final int CHUNK_BYTES = 64 << 10;
@@ -34,12 +34,12 @@ final class ByteMap {
   private int entryCount;
   private long chunkBytes;
 
-  long getByteCount() {
+  public long getByteCount() {
     return chunkBytes + (long) Long.BYTES * slots.length;
   }
 
   @SuppressWarnings("ByteBufferBackingArray") // Each chunk is a whole array.
-  @Nullable Value findValue(byte[] key) {
+  public @Nullable Value findValue(byte[] key) {
     long slot = slots[findSlot(hashKey(key), key)];
     if (slot == 0) {
       return null;
@@ -55,7 +55,7 @@ final class ByteMap {
   }
 
   /** A value that this replaces keeps its memory. */
-  void putValue(byte[] key, int tag, ByteString value) {
+  public void putValue(byte[] key, int tag, ByteString value) {
     int length = HEADER_BYTES + key.length + value.size();
     if (chunks.isEmpty() || chunks.getLast().remaining() < length) {
       if (chunks.size() == MAX_CHUNK_COUNT) {

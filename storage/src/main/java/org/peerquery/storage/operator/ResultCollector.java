@@ -18,7 +18,7 @@ import org.peerquery.wire.EncodedRows;
 
 /**
  * Collects the distinct rows of one task. For a page it keeps only the first rows, plus one that
- * shows that more follow.
+ * shows that more follow. For a count, the row limit bounds the groups.
  */
 final class ResultCollector {
   /** Wide rows count as more work, so a time slice also bounds the size of a result. */
@@ -42,6 +42,8 @@ final class ResultCollector {
   /** The first of {@code unorderedRows}, before encoding. */
   private final List<Row> firstRows = new ArrayList<>();
 
+  private final @Nullable RecordCounter counter;
+
   private long bytes;
   private boolean mayCompact = true;
 
@@ -52,6 +54,8 @@ final class ResultCollector {
                 selection.rowLimit(),
                 Math.min(MAX_REDUCED_ROW_COUNT, (long) selection.rowLimit() * goalCount));
     this.selection = selection;
+    Selection.Count count = selection.count();
+    this.counter = count == null ? null : new RecordCounter(count);
     this.memoryLimit = memoryLimit;
     this.budget = budget;
   }
@@ -64,7 +68,9 @@ final class ResultCollector {
    * Returns a number of bindings that probably ends a probe, and else one that is never reached.
    */
   long estimateFirstBlockSize() {
-    return selection.isProbe() ? 2 * (selection.rowLimit() + 1L) : Integer.MAX_VALUE;
+    return selection.isProbe() && counter == null
+        ? 2 * (selection.rowLimit() + 1L)
+        : Integer.MAX_VALUE;
   }
 
   long getMemoryLimit() {
@@ -73,7 +79,13 @@ final class ResultCollector {
 
   void addRow(Row row) {
     Selection.Page page = selection.page();
-    if (page == null) {
+    if (counter != null) {
+      counter.addRow(row);
+      bytes = counter.getByteCount();
+      if (counter.getGroupCount() > selection.rowLimit()) {
+        throw budget.stopAtRowLimit();
+      }
+    } else if (page == null) {
       if (unorderedRows == null) {
         unorderedRows = new EncodedRows();
       } else if (mayCompact && unorderedRows.size() == selection.rowLimit()) {
@@ -128,6 +140,9 @@ final class ResultCollector {
   }
 
   SubqueryResult buildResult() {
+    if (counter != null) {
+      return new SubqueryResult(counter.listCounts(), false, null);
+    }
     if (pageRows == null) {
       return unorderedRows == null
           ? SubqueryResult.EMPTY

@@ -75,6 +75,12 @@ public final class SubqueryExecution {
       checkColumn(filters.get(index).column());
     }
     Selection.Page page = selection.page();
+    Selection.Count count = selection.count();
+    if (count != null) {
+      CompiledSubquery.checkSubquery(page == null, "its selection has both a page and a count");
+      count.groupColumns().forEach(this::checkColumn);
+      checkColumn(count.recordColumn());
+    }
     evaluateFamilies(listAllGoals(), page == null ? filters : boundPage(page), null);
     return task.collector().buildResult();
   }

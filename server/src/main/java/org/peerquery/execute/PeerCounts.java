@@ -1,0 +1,82 @@
+package org.peerquery.execute;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.Constraint;
+import org.peerquery.logic.Output;
+import org.peerquery.logic.Selection;
+import org.peerquery.logic.Term;
+import org.peerquery.model.Aggregation;
+import org.peerquery.model.Records;
+import org.peerquery.model.Row;
+import org.peerquery.rewrite.GoalPlan;
+import org.peerquery.rewrite.JoinPlan;
+import org.peerquery.rewrite.QueryPlan;
+
+/**
+ * Lets each peer count its own records, so that it sends a row for each group and not for each
+ * record.
+ *
+ * <p>The sum is exact if one result holds all rows of a record. The plan must therefore be one root
+ * goal, which has one subquery for each peer. And each peer must have counted only records that it
+ * stores, which the origins in its result show. A relayed row of a code table fails that test.
+ */
+record PeerCounts(GoalPlan goalPlan, JoinPlan join, Selection.Count count) {
+  /** Returns null if the coordinator needs the rows. */
+  static @Nullable PeerCounts planCounts(QueryPlan plan, Aggregation aggregation) {
+    if (plan.joins().size() != 1 || plan.joins().getFirst().components().size() != 1) {
+      return null;
+    }
+    JoinPlan join = plan.joins().getFirst();
+    JoinPlan.Component component = join.components().getFirst();
+    GoalPlan goalPlan = Objects.requireNonNull(plan.goalPlans().get(component.root()));
+    if (!goalPlan.derivations().isEmpty()
+        || !aggregation.countsOnlyRecords()
+        || !join.constraints().stream().allMatch(PeerCounts::isFilter)) {
+      return null;
+    }
+    List<Integer> columns = new ArrayList<>();
+    for (int column = 0; column <= aggregation.getRecordColumn(); column++) {
+      Output output = JoinState.findOutput(join, column);
+      if (output == null || output.getCopiedVariable() == Output.COMPUTED) {
+        return null;
+      }
+      columns.add(component.variables().indexOf(output.getCopiedVariable()));
+    }
+    int recordColumn = columns.removeLast();
+    return new PeerCounts(goalPlan, join, new Selection.Count(columns, recordColumn));
+  }
+
+  /** Adds the peers' counts to {@code aggregator} and returns true, unless they may overlap. */
+  boolean collectCounts(Execution execution, Aggregator aggregator) {
+    Filters filters =
+        JoinState.startJoin(execution, join, Filters.NONE).getFilters(join.components().getFirst());
+    SourcedRows counts = new SourcedRows();
+    execution.awaitFuture(
+        RowFetch.fetchCounts(execution, goalPlan.subqueries(), filters, count, counts));
+    for (Map.Entry<Row, BitSet> entry : counts.getEntries()) {
+      if (!isOwnCount(entry.getKey(), execution.listPeers(entry.getValue()))) {
+        return false;
+      }
+    }
+    counts.getEntries().forEach(entry -> aggregator.addCount(entry.getKey(), entry.getValue()));
+    return true;
+  }
+
+  private boolean isOwnCount(Row row, List<String> senders) {
+    int originColumn = count.groupColumns().size();
+    return senders.size() == 1
+        && row.size() == originColumn + 2
+        && row.get(originColumn) instanceof String origin
+        && origin.startsWith(Records.formatPrefix(senders.getFirst()))
+        && row.get(originColumn + 1) instanceof Long;
+  }
+
+  private static boolean isFilter(Constraint constraint) {
+    return constraint instanceof Constraint.Member member && member.term() instanceof Term.Variable;
+  }
+}
