@@ -3,51 +3,9 @@
  * Usage: time-console.js RUN_COUNT table|json|csv|draft|check|save SQL_OR_NAME
  */
 import { findButton, launchBrowser, signIn } from "../server/src/test/console/browser.js";
+import { openView, timeClick, timeDownload, timeQuery } from "./console-actions.js";
 
 /** @import { Page } from "playwright-core" */
-
-/**
- * Returns the time from a click to the first frame that shows `selector`.
- * @param {Page} page @param {string} buttonName @param {string} selector
- */
-function timeClick(page, buttonName, selector) {
-  return findButton(page, buttonName).evaluate(async (button, selector) => {
-    const startMillis = performance.now();
-    /** @type {HTMLElement} */ (button).click();
-    while (!document.querySelector(selector)) {
-      const failure = document.querySelector(".message.error, .banner.partial");
-      if (failure) throw new Error(failure.textContent);
-      await new Promise(requestAnimationFrame);
-    }
-    await new Promise((resolve) => setTimeout(resolve));
-    return performance.now() - startMillis;
-  }, selector);
-}
-
-/** @param {Page} page @param {string} name */
-function openView(page, name) {
-  return page.getByRole("link", { name, exact: true }).click();
-}
-
-/** @param {Page} page @param {string} sql */
-async function timeQuery(page, sql) {
-  await openView(page, "SQL");
-  await page.getByLabel("SQL query").fill(sql);
-  return timeClick(page, "Run", ".banner.complete");
-}
-
-/** @param {Page} page @param {string} sql @param {string} format */
-async function timeDownload(page, sql, format) {
-  const queryMillis = await timeQuery(page, sql);
-  const button = await findButton(page, `Download ${format}`).elementHandle();
-  const startMillis = performance.now();
-  const [download] = await Promise.all([
-    page.waitForEvent("download"),
-    button?.dispatchEvent("click"),
-  ]);
-  await download.path();
-  return queryMillis + performance.now() - startMillis;
-}
 
 /** @param {Page} page @param {string} source */
 async function timeDraft(page, source) {

@@ -40,6 +40,10 @@ record Conventions(
         : cell;
   }
 
+  String formatYear(String dateColumn) {
+    return (textDates ? "YEAR(CAST(%s AS date))" : "YEAR(%s)").formatted(dateColumn);
+  }
+
   boolean hasSplitNames() {
     return spelling.nameForm() == Spelling.NameForm.SPLIT;
   }

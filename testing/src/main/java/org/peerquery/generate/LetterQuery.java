@@ -111,8 +111,7 @@ public record LetterQuery(
     String facet =
         grouping == Grouping.ARCHIVE
             ? "RECORD_PEER(" + FromClause.LETTER_ALIAS + ")"
-            : (schema.conventions().textDates() ? "YEAR(CAST(%s AS date))" : "YEAR(%s)")
-                .formatted(from.joinTerms(Field.DATE, true).getFirst());
+            : schema.conventions().formatYear(from.joinTerms(Field.DATE, true).getFirst());
     return "SELECT " + facet + " AS facet, " + count + from.formatSql(false) + "\nGROUP BY facet";
   }
 

@@ -40,7 +40,8 @@ public final class NetworkWriter {
     for (int peer = 0; peer < network.getSpec().peerCount(); peer++) {
       Files.writeString(
           Files.createDirectories(getPeerDirectory(peer)).resolve("peer.yaml"),
-          network.getSchema(peer).declarations().yaml());
+          network.getSchema(peer).declarations().yaml()
+              + (peer == 0 ? SavedSearchWriter.formatSearches(network, peer) : ""));
     }
     Path mappingDirectory = Files.createDirectories(directory.resolve("mappings"));
     for (MappingSpec mapping : network.getMappings()) {
