@@ -37,6 +37,9 @@ CREATE TABLE pg_type (oid int, typname text, typlen int, typcategory text, typna
 
 INSERT INTO pg_type (oid, typname, typlen, typcategory) SELECT oid, name, byte_count, category FROM layout_type;
 
+-- The JDBC driver reads the longest identifier's length from this type.
+INSERT INTO pg_type (oid, typname, typlen, typcategory) VALUES (19, 'name', 64, 'S');
+
 CREATE TABLE pg_class (oid int PRIMARY KEY, relname text, relnatts int, relnamespace int DEFAULT 2200,
   reltype int DEFAULT 0, reloftype int DEFAULT 0, relowner int DEFAULT 10, relam int DEFAULT 0,
   reltablespace int DEFAULT 0, relpages int DEFAULT 0, reltuples int DEFAULT -1, reltoastrelid int DEFAULT 0,

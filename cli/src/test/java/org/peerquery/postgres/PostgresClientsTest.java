@@ -125,6 +125,7 @@ class PostgresClientsTest {
       assertThat(connection.getTransactionIsolation())
           .isEqualTo(Connection.TRANSACTION_READ_COMMITTED);
       assertThat(metadata.getSQLKeywords()).contains("ilike");
+      assertThat(metadata.getMaxColumnNameLength()).isEqualTo(63);
       assertThat(readCells(metadata.getCatalogs(), "TABLE_CAT")).containsExactly("bonn");
       assertThat(readCells(metadata.getSchemas(), "TABLE_SCHEM")).contains("public");
       assertThat(readCells(metadata.getTypeInfo(), "TYPE_NAME")).contains("date", "numeric");

@@ -101,14 +101,16 @@ final class AggregationBinder {
 
   private Operand bindCountedRecord(Syntax.Call call) {
     int line = call.line();
-    if (call.arguments().size() != 1
-        || !(call.arguments().getFirst() instanceof Syntax.Star star)) {
+    Syntax argument = call.arguments().size() == 1 ? call.arguments().getFirst() : null;
+    // Database tools write COUNT(1) for COUNT(*).
+    boolean isConstant = argument instanceof Syntax.Constant constant && constant.value() != null;
+    if (!isConstant && !(argument instanceof Syntax.Star)) {
       throw createUnsupported(
           line,
           "COUNT of a value is not supported, because a row can arrive by several paths; write COUNT(alias.*) to count records, or COUNT(DISTINCT value)");
     }
     Scope scope = branch.getScope();
-    Identifier alias = star.table();
+    Identifier alias = argument instanceof Syntax.Star star ? star.table() : null;
     if (alias == null && scope.getTableCount() > 1) {
       throw createInvalid(
           line,

@@ -55,7 +55,7 @@ final class PeerCountTest {
 
   @Test
   void countsEachRecordOnceBeyondTheRowLimit() {
-    assertThat(listRows("SELECT COUNT(*) FROM letter")).isEqualTo("[[900]]");
+    assertThat(listRows("SELECT COUNT(*), COUNT(1) FROM letter")).isEqualTo("[[900, 900]]");
     assertThat(listRows("SELECT COUNT(*) FROM letter WHERE MATCH(title, 'letter 1*')"))
         .isEqualTo("[[333]]");
     assertThat(listRows("SELECT RECORD_PEER(l), COUNT(*) FROM letter l GROUP BY 1"))
