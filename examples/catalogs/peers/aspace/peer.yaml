@@ -1,3 +1,4 @@
+full_name: ArchivesSpace Example Archive
 tables: all
 types: {date.begin: period, date.end: period}
 code_tables: [enumeration_value]

@@ -1,3 +1,4 @@
+full_name: AtoM Example Archive
 tables: [actor, actor_i18n, event, event_i18n, information_object_i18n, relation, term, term_i18n]
 views:
   # Resolves the inherited repository, which needs a range join, and adds the publication status.

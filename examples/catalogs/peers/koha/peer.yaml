@@ -1,3 +1,4 @@
+full_name: Koha Example Library
 tables: all
 types: {marc_date.date_from: period, marc_date.date_to: period}
 records: {items: biblionumber, marc_name: biblionumber, marc_date: biblionumber}

@@ -1,3 +1,4 @@
+full_name: Omeka Example Collection
 tables: all
 code_tables: [property, resource_class]
 defaults: {resource.is_public: true}

@@ -1,3 +1,4 @@
+full_name: Bonn Letter Archive
 tables: [document, creator]
 links: {document: "https://bonn.example.org/letters/{id}"}
 searches:

@@ -1,1 +1,2 @@
+full_name: Dresden Gallery Files
 tables: [correspondence]

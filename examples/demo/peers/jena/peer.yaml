@@ -1,3 +1,4 @@
+full_name: Jena Faculty Records
 tables: [brief]
 searches:
   - title: Briefe einer Person

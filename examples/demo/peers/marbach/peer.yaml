@@ -1,1 +1,2 @@
+full_name: Marbach Estate Papers
 tables: [manuscript]

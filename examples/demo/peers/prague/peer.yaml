@@ -1,1 +1,2 @@
+full_name: Prague Mineral Cabinet
 tables: [rukopis]

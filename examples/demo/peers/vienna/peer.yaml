@@ -1,1 +1,2 @@
+full_name: Vienna Music Autographs
 tables: [autograph]

@@ -1,2 +1,3 @@
+full_name: Weimar Court Papers
 tables: [person, repository, letter]
 links: {letter: "https://weimar.example.org/letters/{id}"}

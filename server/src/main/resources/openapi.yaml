@@ -101,7 +101,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/members:
     get:
-      summary: Lists the members with their addresses, roles and key fingerprints. A member with `gateways` has an empty `host` and the `port` 0.
+      summary: Lists the members with their full names, addresses, roles and key fingerprints. A member with `gateways` has an empty `host` and the `port` 0.
       x-access: query
       responses:
         "200": {$ref: "#/components/responses/Object"}
@@ -497,6 +497,7 @@ components:
         rows: {type: array, items: {type: array}}
         limit_reached: {type: boolean, description: "True if LIMIT has cut off rows that follow those of the answer. Otherwise absent."}
         sources: {$ref: "#/components/schemas/StringLists"}
+        full_names: {type: object, additionalProperties: {type: string}, description: The full name of each source and each unreached peer that has one.}
         warnings: {$ref: "#/components/schemas/Strings"}
         covered:
           type: array

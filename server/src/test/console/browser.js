@@ -70,7 +70,7 @@ export async function signIn(page, url, token) {
   await page.keyboard.press("Enter");
 }
 
-/** @param {Page} page @param {string} name */
+/** @param {Page} page @param {string | RegExp} name */
 export function findButton(page, name) {
   return page.getByRole("button", { name, exact: true });
 }

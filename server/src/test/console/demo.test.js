@@ -71,7 +71,11 @@ test("the demo's link leads to a saved search, by keyboard", async (context) => 
     "Snapshots",
   ]);
 
-  for (let count = 0; (await page.locator(":focus").textContent()) !== "vienna"; count++) {
+  for (
+    let count = 0;
+    (await page.locator(":focus").textContent()) !== "Vienna Music Autographs";
+    count++
+  ) {
     assert.ok(count < 80, "Tab does not reach the source of the row from vienna");
     await page.keyboard.press("Tab");
   }
@@ -81,7 +85,10 @@ test("the demo's link leads to a saved search, by keyboard", async (context) => 
 
   await findButton(page, "year").press("Enter");
   await page.keyboard.press("Enter");
-  assert.deepEqual((await readColumn(page, 4)).slice(0, 2), ["prague", "bonn"]);
+  assert.deepEqual((await readColumn(page, 4)).slice(0, 2), [
+    "Prague Mineral Cabinet",
+    "Bonn Letter Archive",
+  ]);
 
   await page.setViewportSize({ width: 380, height: 700 });
   assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 380);
@@ -163,7 +170,10 @@ test("stored text stays text, and 64-bit integers stay exact", async (context) =
   assert.match((await downloadFile(page, "JSON")).text, /,9223372036854775807]/);
 
   const { text } = await downloadFile(page, "CSV");
-  assert.match(text, /^\uFEFF"title".*"'=1\+1","9007199254740992","jena","complete"/s);
+  assert.match(
+    text,
+    /^\uFEFF"title".*"'=1\+1","9007199254740992","jena","Jena Faculty Records","complete"/s,
+  );
   assert.equal(text.slice(1), await downloadByCommand("csv", sql, param));
 
   const skip = !findProgram("soffice") && "soffice is not on PATH";
@@ -183,7 +193,7 @@ test("Why this row? shows the stored values and the path", async (context) => {
   await row.getByText("Why this row?").press("Enter");
   await waitForText(
     page,
-    /Stored at vienna, and translated by vienna_to_prague → .* → weimar_to_bonn/,
+    /Stored at Vienna Music Autographs, and translated by vienna_to_prague → .* → weimar_to_bonn/,
   );
   await waitForText(page, /As stored in vienna.*On music for Egmont/);
   assert.equal(await page.locator(".arrow.selected").count(), 6);
@@ -192,16 +202,17 @@ test("Why this row? shows the stored values and the path", async (context) => {
   assert.equal(await page.locator(".trace").count(), 0);
 });
 
-test("an answer says when it has reached its LIMIT", async (context) => {
+test("an answer says when its LIMIT has cut off rows, and only then", async (context) => {
   const sql = "SELECT title FROM document LIMIT ?";
   const page = await openBonn(context, { view: "sql", sql, param: "3" });
   await waitForText(page, "ends at its LIMIT of 3 rows");
   const csv = (await downloadFile(page, "CSV")).text;
   assert.equal(csv.match(/,"true",/g)?.length, 3);
   assert.equal(csv.slice(1), await downloadByCommand("csv", sql, "3"));
-  await page.getByLabel("Parameter 1").fill("300");
+  const { rows } = JSON.parse(await downloadByCommand("json", sql, "300"));
+  await page.getByLabel("Parameter 1").fill(String(rows.length));
   await page.keyboard.press("Enter");
-  await waitForText(page, /Complete answer\d\d rows/);
+  await waitForText(page, `Complete answer${rows.length} rows`);
   assert.equal(await page.getByText("ends at its LIMIT").count(), 0);
 });
 
@@ -239,7 +250,7 @@ test("an administrator edits a mapping, and a link keeps its version", async (co
   await waitForText(reader, /8 rows.*version 1/);
   await findButton(reader, "Use the current mappings").press("Enter");
   await waitForText(reader, "Mappings version 2");
-  assert.ok(!(await readColumn(reader, 3)).includes("vienna"));
+  assert.ok(!(await readColumn(reader, 3)).includes("Vienna Music Autographs"));
 
   const { url, admin_token } = demo.getPeer("bonn");
   await fetch(`${url}/v1/mappings/weimar_to_bonn`, {
@@ -280,7 +291,7 @@ test("a draft cannot replace a mapping, and can be saved and deleted", async (co
 
 test("an administrator suspends a mapping on a row's path, and its owner sees that", async (context) => {
   const page = await openBonn(context, GOETHE_SEARCH, "admin_token");
-  await findButton(page, "weimar").first().press("Enter");
+  await findButton(page, "Weimar Court Papers").first().press("Enter");
   await page.getByText("Suspend a mapping on these paths").press("Enter");
   await page.getByLabel("Wrong mapping").selectOption("weimar_to_bonn");
   await page.getByLabel("Reason").fill("wrong <years>");
@@ -300,10 +311,10 @@ test("a partial answer says so in the page, the picture and the downloads", asyn
   const page = await openBonn(context, GOETHE_SEARCH);
   await waitForText(
     page,
-    /Partial answer.*7 rows.*1 of 8 archives.*Could not be contacted: vienna/,
+    /Partial answer.*7 rows.*1 of 8 archives.*Could not be contacted: Vienna Music Autographs/,
   );
-  await findButton(page, "vienna").press("Enter");
-  await waitForText(page, "vienna: could not be contacted");
+  await findButton(page, "Vienna Music Autographs").press("Enter");
+  await waitForText(page, "Vienna Music Autographs: could not be contacted");
   assert.deepEqual(await page.locator(".peer.unreached title").allTextContents(), ["vienna"]);
   await saveScreenshot(page, "partial");
   const csv = await downloadFile(page, "CSV");
@@ -316,7 +327,7 @@ test("a partial answer says so in the page, the picture and the downloads", asyn
   const emptyCsv = (await downloadFile(emptyPage, "CSV")).text.slice(1);
   assert.match(
     emptyCsv,
-    /\n,"","partial","\d+","\d+","false","vienna \(unreachable\)","SELECT.*","\[""1""]"\r\n$/,
+    /\n,"","","partial","\d+","\d+","false","vienna \(unreachable\)","SELECT.*","\[""1""]"\r\n$/,
   );
   assert.equal(emptyCsv, await downloadByCommand("csv", sql, param));
   for (const json of [

@@ -242,10 +242,10 @@ for (const [browserName, browser] of Object.entries(browsers)) {
     await waitForHeading("1 letter of 1811");
     assert.deepEqual(await readColumn(page, 1), ["On music for Egmont"]);
     await findButton(page, "All years").click();
-    await findButton(page, "bonn: 1 letter").click();
-    await waitForHeading("1 letter at bonn");
+    await findButton(page, "Bonn Letter Archive: 1 letter").click();
+    await waitForHeading("1 letter at Bonn Letter Archive");
     await page.reload();
-    await waitForHeading("1 letter at bonn");
+    await waitForHeading("1 letter at Bonn Letter Archive");
     assert.deepEqual(await readColumn(page, 1), ["On a visit to the Rhine"]);
   });
 

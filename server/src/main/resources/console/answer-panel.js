@@ -103,7 +103,7 @@ export function createAnswerPanel(session, errorView) {
     const table = createResultTable(answer, coverage.selectPeers, async (row) => {
       const trace = await session.client.traceRow({ ...query, version: answer.version }, row);
       coverage.selectPaths(trace.paths);
-      return createTraceDescription(session, trace);
+      return createTraceDescription(session, answer, trace);
     });
     const linkArea = createElement("div");
     const toolbar = createToolbar(

@@ -1,4 +1,5 @@
 /** States whether an answer is complete, its version, and what is missing. */
+import { getFullName } from "./api.js";
 import { createButton, createElement, formatCount } from "./dom.js";
 
 const MAX_NAMED_PEERS_PER_REASON = 8;
@@ -56,7 +57,9 @@ export function createStatusBanner(answer, onSelectPeers, onRetry) {
     const peers = answer.unreached
       .filter((entry) => entry.reason === reason)
       .map((entry) => entry.peer);
-    const buttons = peers.map((peer) => createButton(peer, () => onSelectPeers([peer]), "link"));
+    const buttons = peers.map((peer) =>
+      createButton(getFullName(answer, peer), () => onSelectPeers([peer]), "link"),
+    );
     const item = createElement(
       "li",
       {},

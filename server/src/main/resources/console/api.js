@@ -10,7 +10,7 @@ import { formatExactJson, parseExactJson } from "./cells.js";
  * @typedef {{status: "complete" | "partial", version: number, columns: string[], rows: Cell[][],
  *   sources: string[][], warnings: string[], covered: PeerCoverage[], unreached: PeerCoverage[],
  *   excluded?: Exclusion[], path_tree: PathTree, data_version: {digits: string},
- *   limit_reached?: boolean}} Answer
+ *   limit_reached?: boolean, full_names?: Record<string, string>}} Answer
  * @typedef {{peer: string, mappings: string[]}} TracedPath
  * @typedef {{paths: TracedPath[], records: {id: string, url: string | null}[], warnings: string[],
  *   stored_rows: {peer: string, table: string, columns: string[], rows: Cell[][]}[]}} Trace
@@ -280,4 +280,9 @@ function parseAnswer(json) {
 /** @param {string} name */
 function getMappingPath(name) {
   return `v1/mappings/${encodeURIComponent(name)}`;
+}
+
+/** Returns the short name of a peer that has no other. @param {Answer} answer @param {string} peer */
+export function getFullName({ full_names: fullNames = {} }, peer) {
+  return Object.hasOwn(fullNames, peer) ? fullNames[peer] : peer;
 }

@@ -1,4 +1,5 @@
 /** Shows the number of records of a search, and its counts by year and by archive as filters. */
+import { getFullName } from "./api.js";
 import { formatCell } from "./cells.js";
 import {
   createButton,
@@ -36,7 +37,8 @@ export function createCountSummary(noun, byArchive, byYear, filters, onFilter) {
   function createBar(name, value, count, maxCount) {
     const isSelected = filters[name] === value;
     const bar = createButton("", () => onFilter({ [name]: isSelected ? undefined : value }), "bar");
-    bar.title = bar.ariaLabel = `${value}: ${formatCount(count, noun)}`;
+    bar.title =
+      bar.ariaLabel = `${name === "archive" ? getFullName(byArchive, value) : value}: ${formatCount(count, noun)}`;
     bar.ariaPressed = String(isSelected);
     bar.disabled = count === 0;
     bar.style.setProperty("--fraction", String(count / maxCount));
@@ -71,7 +73,7 @@ export function createCountSummary(noun, byArchive, byYear, filters, onFilter) {
     const bars = archiveCounts.map(([archive, count]) => {
       const bar = createBar("archive", archive, count, archiveCounts[0][1]);
       bar.append(
-        createElement("span", {}, archive),
+        createElement("span", {}, getFullName(byArchive, archive)),
         createElement("b", {}, count.toLocaleString("en")),
       );
       return bar;
@@ -91,7 +93,7 @@ export function createCountSummary(noun, byArchive, byYear, filters, onFilter) {
     byArchive.status === "partial" && "At least",
     formatCount(total, noun),
     byYear && filters.year !== undefined && `of ${filters.year}`,
-    filters.archive !== undefined && `at ${filters.archive}`,
+    filters.archive !== undefined && `at ${getFullName(byArchive, filters.archive)}`,
   ];
   return createElement(
     "div",

@@ -1,7 +1,7 @@
 /** Shows which peers an answer covers, and the paths from the selected peers. */
 
 import { describeReason } from "./answer-status.js";
-import { listPathMappings } from "./api.js";
+import { getFullName, listPathMappings } from "./api.js";
 import { createElement, createErrorBox, createNote, formatCount } from "./dom.js";
 import { drawGraph } from "./graph-picture.js";
 import { createSuspensionForm } from "./suspension-form.js";
@@ -113,7 +113,7 @@ export function createCoveragePanel(session, answer) {
       : STATE_LABELS[getPeerState(peer)];
     const omittedCount = listPaths(peer).length - paths.length;
     return [
-      createElement("p", {}, createElement("b", {}, peer), `: ${state}`),
+      createElement("p", {}, createElement("b", {}, getFullName(answer, peer)), `: ${state}`),
       ...paths.map((path) =>
         createElement(
           "p",

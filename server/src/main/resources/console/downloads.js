@@ -1,5 +1,5 @@
 /** Saves an answer as a file whose name and content both state its status and version, with its query. */
-import { listPathMappings } from "./api.js";
+import { getFullName, listPathMappings } from "./api.js";
 import { formatCell, formatExactJson } from "./cells.js";
 import { createElement } from "./dom.js";
 
@@ -13,6 +13,7 @@ const OBJECT_URL_LIFETIME_MILLIS = 60_000;
 
 const PROVENANCE_COLUMNS = [
   "(source)",
+  "(source name)",
   "(status)",
   "(version)",
   "(data version)",
@@ -27,8 +28,12 @@ const PROVENANCE_COLUMNS = [
  * @param {Query} query @param {Answer} answer @param {number[]} rowOrder the row indexes in the table's order
  */
 export function downloadCsv(query, answer, rowOrder) {
-  const rows = rowOrder.map((index) => [...answer.rows[index], answer.sources[index].join(", ")]);
-  if (rows.length === 0) rows.push([...answer.columns.map(() => null), ""]);
+  const rows = rowOrder.map((index) => [
+    ...answer.rows[index],
+    answer.sources[index].join(", "),
+    answer.sources[index].map((peer) => getFullName(answer, peer)).join(" | "),
+  ]);
+  if (rows.length === 0) rows.push([...answer.columns.map(() => null), "", ""]);
   const shortCells = [
     answer.status,
     String(answer.version),

@@ -1,4 +1,5 @@
 /** A sortable, paged table of an answer's rows. Only the current page has elements. */
+import { getFullName } from "./api.js";
 import { compareCells, formatCell, isNumber } from "./cells.js";
 import {
   createButton,
@@ -56,7 +57,7 @@ export function createResultTable(answer, onSelectPeers, explainRow) {
     const keys =
       columnIndex < columns.length
         ? answer.rows.map((row) => row[columnIndex])
-        : answer.sources.map((peers) => peers.join());
+        : answer.sources.map((peers) => peers.map((peer) => getFullName(answer, peer)).join());
     rowOrder.sort((left, right) => compareCells(keys[left], keys[right], direction));
     showPage(0);
   }
@@ -90,8 +91,10 @@ export function createResultTable(answer, onSelectPeers, explainRow) {
     const peers = answer.sources[rowIndex];
     const omittedCount = peers.length - MAX_NAMED_SOURCES;
     const label =
-      peers.slice(0, MAX_NAMED_SOURCES).join(", ") +
-      (omittedCount > 0 ? ` and ${omittedCount} more` : "");
+      peers
+        .slice(0, MAX_NAMED_SOURCES)
+        .map((peer) => getFullName(answer, peer))
+        .join(", ") + (omittedCount > 0 ? ` and ${omittedCount} more` : "");
     const row = createElement(
       "tr",
       { className: rowIndex === selectedRowIndex ? "selected" : "" },

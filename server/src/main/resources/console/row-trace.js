@@ -1,10 +1,12 @@
 /** Answers "Why this row?" with the path that produced the row, and the stored values. */
+import { getFullName } from "./api.js";
 import { createElement, createTable, createWarningBoxes } from "./dom.js";
 import { createCellContent, createRecordLink } from "./result-table.js";
 import { createSuspensionForm } from "./suspension-form.js";
 
-/** @param {import("./sign-in.js").Session} session @param {import("./api.js").Trace} trace */
-export function createTraceDescription(session, trace) {
+/** @param {import("./sign-in.js").Session} session
+ * @param {import("./api.js").Answer} answer @param {import("./api.js").Trace} trace */
+export function createTraceDescription(session, answer, trace) {
   const mappingNames = [...new Set(trace.paths.flatMap((path) => path.mappings))];
   return createElement(
     "div",
@@ -14,7 +16,7 @@ export function createTraceDescription(session, trace) {
         "p",
         {},
         "Stored at ",
-        createElement("b", {}, peer),
+        createElement("b", {}, getFullName(answer, peer)),
         mappings.length === 0
           ? ", in this archive's own tables."
           : `, and translated by ${mappings.toReversed().join(" → ")}.`,

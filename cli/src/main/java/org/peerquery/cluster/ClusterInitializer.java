@@ -28,6 +28,7 @@ import org.peerquery.storage.config.PeerConfig;
 import org.peerquery.storage.config.Publishing;
 import org.peerquery.storage.snapshot.Snapshot;
 import org.peerquery.transport.Member;
+import org.peerquery.transport.Offer;
 import org.peerquery.transport.Role;
 
 /**
@@ -121,6 +122,8 @@ public final class ClusterInitializer {
             Parallel.CORE_COUNT,
             index -> {
               ClusterFile.Peer peer = peers.get(index);
+              PeerConfig config = layouts.isEmpty() ? null : loadConfig(peer.name());
+              // Without these settings, each peer's first start would save a new directory.
               return new Member(
                       peer.name(),
                       peer.host(),
@@ -129,9 +132,9 @@ public final class ClusterInitializer {
                       Identity.loadFile(directory.getPeerState(peer.name()).getIdentityFile())
                           .getFingerprint())
                   .replaceMirrorCapacity(
-                      // Otherwise each peer's first start would send all others a new directory.
-                      (layouts.isEmpty() ? getDefaults() : loadConfig(peer.name()).publishing())
-                          .mirrorCapacityBytes());
+                      (config == null ? getDefaults() : config.publishing()).mirrorCapacityBytes())
+                  .replaceOffer(
+                      config == null ? Offer.NONE : Offer.fromSettings(config.volunteering()));
             });
     NetworkBootstrap bootstrap =
         NetworkBootstrap.createNetwork(

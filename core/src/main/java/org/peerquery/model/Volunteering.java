@@ -3,22 +3,23 @@ package org.peerquery.model;
 import java.util.List;
 
 /**
- * The settings {@code volunteer} and {@code contact} of {@code peer.yaml}.
+ * The settings {@code volunteer}, {@code contact} and {@code full_name} of {@code peer.yaml}.
  *
  * @param roleNames elements of {@link #ROLE_NAMES}
  * @param contact empty if the file has none
+ * @param fullName empty if the file has none
  */
-public record Volunteering(List<String> roleNames, String contact) {
-  public static final Volunteering NONE = new Volunteering(List.of(), "");
+public record Volunteering(List<String> roleNames, String contact, String fullName) {
+  public static final Volunteering NONE = new Volunteering(List.of(), "", "");
   public static final List<String> ROLE_NAMES = List.of("voter", "relay", "coordinator");
-  private static final int MAX_CONTACT_LENGTH = 200;
-  public static final String CONTACT_RULE =
-      "`contact` must be one line of at most "
-          + MAX_CONTACT_LENGTH
-          + " characters, such as an email address.";
+  private static final int MAX_LINE_LENGTH = 200;
 
-  public static boolean isValidContact(String contact) {
-    return contact.length() <= MAX_CONTACT_LENGTH
-        && contact.chars().noneMatch(Character::isISOControl);
+  /** Tests a value of {@code contact} or {@code full_name}. */
+  public static boolean isValidLine(String text) {
+    return text.length() <= MAX_LINE_LENGTH && text.chars().noneMatch(Character::isISOControl);
+  }
+
+  public static String formatLineRule(String setting) {
+    return "`" + setting + "` must be one line of at most " + MAX_LINE_LENGTH + " characters.";
   }
 }

@@ -10,9 +10,10 @@ import org.peerquery.proto.TransportProto;
  *
  * @param roles the roles that it volunteers for
  * @param contact how to reach its administrator; empty if it names nobody
+ * @param fullName the name of its institution; empty if it gives none
  */
-public record Offer(Set<Role> roles, String contact) {
-  public static final Offer NONE = new Offer(Set.of(), "");
+public record Offer(Set<Role> roles, String contact, String fullName) {
+  public static final Offer NONE = new Offer(Set.of(), "", "");
 
   public Offer {
     roles = Set.copyOf(roles);
@@ -21,19 +22,22 @@ public record Offer(Set<Role> roles, String contact) {
   public static Offer fromSettings(Volunteering settings) {
     return new Offer(
         settings.roleNames().stream().map(Role::parseRole).collect(Collectors.toSet()),
-        settings.contact());
+        settings.contact(),
+        settings.fullName());
   }
 
   public static Offer fromProto(TransportProto.Offer offer) {
     return offer.getSerializedSize() == 0
         ? NONE
-        : new Offer(Member.decodeRoles(offer.getRolesList()), offer.getContact());
+        : new Offer(
+            Member.decodeRoles(offer.getRolesList()), offer.getContact(), offer.getFullName());
   }
 
   public TransportProto.Offer toProto() {
     return TransportProto.Offer.newBuilder()
         .addAllRoles(Member.encodeRoles(roles))
         .setContact(contact)
+        .setFullName(fullName)
         .build();
   }
 }

@@ -5,7 +5,10 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.peerquery.coordinate.coverage.CoverageEncoder;
 import org.peerquery.coordinate.coverage.NameIndex;
 import org.peerquery.execute.Answer;
@@ -23,6 +26,13 @@ import org.peerquery.rewrite.QueryPlan;
 final class AnswerWriter {
   private final LoadingCache<MappingGraph, NameIndex> namesByGraph =
       Caffeine.newBuilder().executor(Runnable::run).weakKeys().build(NameIndex::new);
+
+  private final UnaryOperator<String> fullNames;
+
+  /** {@code fullNames} returns the empty text for a peer without one. */
+  AnswerWriter(UnaryOperator<String> fullNames) {
+    this.fullNames = fullNames;
+  }
 
   ServiceProto.QueryReply writeAnswer(
       QueryCall call,
@@ -43,6 +53,7 @@ final class AnswerWriter {
               JsonFragment.writeStrings(json, "columns", query.columnNames());
               writeRows(json, answer.rows());
               JsonFragment.writeStringLists(json, "sources", answer.sources());
+              writeFullNames(json, answer);
               if (answer.isTruncated()) {
                 json.writeBooleanField("limit_reached", true);
               }
@@ -55,6 +66,20 @@ final class AnswerWriter {
             CoverageEncoder.encodeCoverage(
                 namesByGraph.get(graph), call.request().asker(), plan, answer.unreached()))
         .build();
+  }
+
+  /** Names only the sources and the unreached peers, since an answer can cover hundreds more. */
+  private void writeFullNames(JsonGenerator json, Answer answer) throws IOException {
+    Set<String> peers = new LinkedHashSet<>(answer.unreached().keySet());
+    answer.sources().forEach(peers::addAll);
+    json.writeObjectFieldStart("full_names");
+    for (String peer : peers) {
+      String fullName = fullNames.apply(peer);
+      if (!fullName.isEmpty()) {
+        json.writeStringField(peer, fullName);
+      }
+    }
+    json.writeEndObject();
   }
 
   static void writeRows(JsonGenerator json, List<Row> rows) throws IOException {

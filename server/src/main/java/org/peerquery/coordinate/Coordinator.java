@@ -4,6 +4,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.coordinate.QueryCounters.Counter;
 import org.peerquery.coordinate.admission.AdmissionController;
@@ -37,6 +38,7 @@ final class Coordinator implements AutoCloseable {
   private final GraphSource graphs;
   private final Dispatcher dispatcher;
   private final QueryCounters counters;
+  private final UnaryOperator<String> fullNames;
   private final AdmissionController admission =
       new AdmissionController(Runtime.getRuntime().availableProcessors());
   private final ConfirmationBatcher firstConfirmations;
@@ -47,7 +49,13 @@ final class Coordinator implements AutoCloseable {
   private volatile @Nullable WarmUp warmUp;
   private volatile Deadline neededUntil = Deadline.afterMillis(0);
 
-  Coordinator(String name, GraphSource graphs, Dispatcher dispatcher, QueryCounters counters) {
+  Coordinator(
+      String name,
+      GraphSource graphs,
+      Dispatcher dispatcher,
+      QueryCounters counters,
+      UnaryOperator<String> fullNames) {
+    this.fullNames = fullNames;
     this.name = name;
     this.graphs = graphs;
     this.dispatcher = dispatcher;
@@ -247,7 +255,7 @@ final class Coordinator implements AutoCloseable {
     synchronized (pipelineLock) {
       QueryPipeline current = pipeline;
       if (current == null) {
-        current = new QueryPipeline(dispatcher, counters);
+        current = new QueryPipeline(dispatcher, counters, fullNames);
         graphs.addGraphListener(current::prepareGraph);
         pipeline = current;
       }

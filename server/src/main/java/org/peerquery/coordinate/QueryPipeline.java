@@ -1,6 +1,7 @@
 package org.peerquery.coordinate;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.peerquery.coordinate.QueryCounters.Counter;
 import org.peerquery.dispatch.Dispatcher;
@@ -36,28 +37,30 @@ final class QueryPipeline {
   private final QueryLog log = new QueryLog();
   private final boolean logsAnswers;
   private volatile boolean hasAnswered;
-  private final AnswerWriter answerWriter = new AnswerWriter();
+  private final AnswerWriter answerWriter;
 
-  QueryPipeline(Dispatcher dispatcher, QueryCounters counters) {
-    this(new QueryParser(), new Planner(), dispatcher, counters, true);
+  QueryPipeline(Dispatcher dispatcher, QueryCounters counters, UnaryOperator<String> fullNames) {
+    this(new QueryParser(), new Planner(), new AnswerWriter(fullNames), dispatcher, counters, true);
   }
 
   private QueryPipeline(
       QueryParser parser,
       Planner planner,
+      AnswerWriter answerWriter,
       Dispatcher dispatcher,
       QueryCounters counters,
       boolean logsAnswers) {
     this.logsAnswers = logsAnswers;
     this.parser = parser;
     this.planner = planner;
+    this.answerWriter = answerWriter;
     this.executor = new QueryExecutor(dispatcher);
     this.counters = counters;
   }
 
   /** Returns a pipeline that shares this one's planner, but neither counts nor logs its answers. */
   QueryPipeline withDispatcher(Dispatcher dispatcher) {
-    return new QueryPipeline(parser, planner, dispatcher, new QueryCounters(), false);
+    return new QueryPipeline(parser, planner, answerWriter, dispatcher, new QueryCounters(), false);
   }
 
   void prepareGraph(MappingGraph graph) {

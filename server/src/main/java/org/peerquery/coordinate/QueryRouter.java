@@ -20,6 +20,7 @@ import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.QueryBudget;
 import org.peerquery.registry.GraphSource;
 import org.peerquery.transport.AddressBook;
+import org.peerquery.transport.Member;
 import org.peerquery.transport.Transport;
 
 /** Passes the queries that are asked at this peer to a {@link QueryForwarder}. */
@@ -47,8 +48,15 @@ public final class QueryRouter implements QueryService, AutoCloseable {
             transport,
             addressBook,
             ranking,
-            () -> new Coordinator(transport.getLocalName(), graphs, dispatcher, counters));
+            () ->
+                new Coordinator(
+                    transport.getLocalName(), graphs, dispatcher, counters, this::findFullName));
     this.forwarder = new QueryForwarder(transport, addressBook, ranking, host, counters);
+  }
+
+  private String findFullName(String peer) {
+    Member member = addressBook.findMember(peer);
+    return member == null ? "" : member.offer().fullName();
   }
 
   /** Registers the router with {@code transport}, which must not listen yet. */

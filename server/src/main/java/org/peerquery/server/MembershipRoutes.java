@@ -123,6 +123,7 @@ final class MembershipRoutes {
               members,
               member -> {
                 json.writeStringField("name", member.name());
+                json.writeStringField("full_name", member.offer().fullName());
                 json.writeStringField("host", member.address().host());
                 json.writeNumberField("port", member.address().port());
                 writeStrings(json, "gateways", member.address().gateways());

@@ -58,7 +58,7 @@ final class AnswerWriterTest {
           });
 
   private final Random random = new Random(1);
-  private final AnswerWriter answerWriter = new AnswerWriter();
+  private final AnswerWriter answerWriter = new AnswerWriter(_ -> "");
   private final ResponseWriter responseWriter = new ResponseWriter();
 
   @AfterEach

@@ -10,12 +10,14 @@ import org.peerquery.cli.query.AnswerPrinter;
 import org.peerquery.client.PeerClient;
 import picocli.CommandLine.Command;
 
-@Command(name = "list", description = "Lists the members with their addresses and roles.")
+@Command(
+    name = "list",
+    description = "Lists the members with their addresses, roles and full names.")
 final class PeerListCommand extends ClientCommand {
   @Override
   protected int callPeer(PeerClient client) throws IOException {
     JsonNode directory = client.getJson("/v1/members");
-    TextTable table = new TextTable(List.of("name", "host", "port", "roles"));
+    TextTable table = new TextTable(List.of("name", "host", "port", "roles", "full_name"));
     for (JsonNode member : directory.path("members")) {
       List<String> gateways = AnswerPrinter.listTexts(member.path("gateways"));
       table.addRow(
@@ -25,7 +27,8 @@ final class PeerListCommand extends ClientCommand {
                   ? member.path("host").asText()
                   : "via " + String.join(", ", gateways),
               gateways.isEmpty() ? member.path("port").asText() : "",
-              String.join(", ", AnswerPrinter.listTexts(member.path("roles")))));
+              String.join(", ", AnswerPrinter.listTexts(member.path("roles"))),
+              member.path("full_name").asText()));
     }
     table.printTo(getOut());
     if (!directory.path("confirmed").asBoolean()) {

@@ -38,6 +38,7 @@ final class CsvPrinter {
   private static final List<String> PROVENANCE_COLUMNS =
       List.of(
           "(source)",
+          "(source name)",
           "(status)",
           "(version)",
           "(data version)",
@@ -77,7 +78,12 @@ final class CsvPrinter {
             .collect(Collectors.joining(", "));
     for (int index = 0; index < rows.size(); index++) {
       ArrayNode row = (ArrayNode) rows.get(index);
-      row.add(String.join(", ", AnswerPrinter.listTexts(answer.path("sources").path(index))));
+      List<String> sources = AnswerPrinter.listTexts(answer.path("sources").path(index));
+      row.add(String.join(", ", sources));
+      row.add(
+          sources.stream()
+              .map(peer -> answer.path("full_names").path(peer).asText(peer))
+              .collect(Collectors.joining(" | ")));
       row.add(answer.get("status")).add(answer.get("version")).add(answer.get("data_version"));
       row.add(answer.path("limit_reached").asBoolean());
       if (index == 0) {

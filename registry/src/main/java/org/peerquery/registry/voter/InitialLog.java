@@ -71,7 +71,8 @@ public final class InitialLog {
                           member.address(),
                           member.roles(),
                           member.fingerprint())
-                      .replaceMirrorCapacity(member.mirrorCapacityBytes()))));
+                      .replaceMirrorCapacity(member.mirrorCapacityBytes())
+                      .replaceOffer(member.offer()))));
       if (layouts.containsKey(name)) {
         revisions.add(
             Revision.createInitial(

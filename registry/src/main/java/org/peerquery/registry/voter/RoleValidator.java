@@ -16,10 +16,15 @@ final class RoleValidator {
   private RoleValidator() {}
 
   static Proposal validateOffer(Member author, Offer offer) {
-    if (!Volunteering.isValidContact(offer.contact())) {
-      throw new PeerQueryException(ErrorCode.INVALID_REQUEST, Volunteering.CONTACT_RULE);
-    }
+    checkLine("contact", offer.contact());
+    checkLine("full_name", offer.fullName());
     return MemberValidator.proposeMember(author, author.replaceOffer(offer));
+  }
+
+  private static void checkLine(String setting, String text) {
+    if (!Volunteering.isValidLine(text)) {
+      throw new PeerQueryException(ErrorCode.INVALID_REQUEST, Volunteering.formatLineRule(setting));
+    }
   }
 
   static Proposal validateApproval(

@@ -70,7 +70,7 @@ class RolePolicyTest {
         states -> states.indexOf(state) >= 0 ? Set.of(role) : Set.of();
     return new Member(String.valueOf(index), "localhost", 1, Set.of(), "key")
         .replaceRoles(selectRole.apply("HVLWPQ"), selectRole.apply("VWPQc"))
-        .replaceOffer(new Offer(selectRole.apply("VPQc"), ""));
+        .replaceOffer(new Offer(selectRole.apply("VPQc"), "", ""));
   }
 
   private static List<String> listNames(String states, String selectedStates) {

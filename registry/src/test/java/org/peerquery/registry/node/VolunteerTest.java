@@ -25,7 +25,7 @@ import org.peerquery.transport.Role;
 
 class VolunteerTest {
   private static final Offer OFFER =
-      new Offer(Set.of(Role.VOTER, Role.COORDINATOR), "it@example.org");
+      new Offer(Set.of(Role.VOTER, Role.COORDINATOR), "it@example.org", "Stadtarchiv Görlitz");
 
   @TempDir Path directory;
 
@@ -104,7 +104,7 @@ class VolunteerTest {
           network.getNode("a").approveRole("b", Role.RELAY, createDeadline()),
           ErrorCode.INVALID_REQUEST);
       assertFails(
-          volunteer.publishOffer(new Offer(Set.of(), "two\nlines"), createDeadline()),
+          volunteer.publishOffer(new Offer(Set.of(), "two\nlines", ""), createDeadline()),
           ErrorCode.INVALID_REQUEST);
     }
   }

@@ -95,6 +95,7 @@ final class PeerConfigParser {
           "mirror_capacity",
           "volunteer",
           "contact",
+          "full_name",
           "searches");
 
   private final Path file;
@@ -259,12 +260,19 @@ final class PeerConfigParser {
   }
 
   private Volunteering parseVolunteering(Map<String, Node> settings) {
-    Node node = settings.get("contact");
-    String contact = node == null || isNull(node) ? "" : readText(node).strip();
-    if (node != null && !Volunteering.isValidContact(contact)) {
-      throw createError(node, Volunteering.CONTACT_RULE);
+    return new Volunteering(
+        readList(settings.get("volunteer"), this::parseRoleName),
+        readLine(settings, "contact"),
+        readLine(settings, "full_name"));
+  }
+
+  private String readLine(Map<String, Node> settings, String setting) {
+    Node node = settings.get(setting);
+    String text = node == null || isNull(node) ? "" : readText(node).strip();
+    if (node != null && !Volunteering.isValidLine(text)) {
+      throw createError(node, Volunteering.formatLineRule(setting));
     }
-    return new Volunteering(readList(settings.get("volunteer"), this::parseRoleName), contact);
+    return text;
   }
 
   private String parseRoleName(Node node) {

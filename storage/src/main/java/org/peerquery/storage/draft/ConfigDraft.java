@@ -163,6 +163,9 @@ public final class ConfigDraft {
         # The disk space that you offer for other members' copies:
         # mirror_capacity: 50GB
 
+        # The name that answers show for your records:
+        # full_name: Stadtarchiv Beispielstadt
+
         # The roles that this machine can take for the network once a voter approves, and whom to tell if it is down:
         # volunteer: [voter, relay, coordinator]
         # contact: it@archive.example.org

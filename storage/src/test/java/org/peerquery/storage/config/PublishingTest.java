@@ -60,6 +60,8 @@ class PublishingTest {
         "volunteer: [voters]",
         "volunteer: voter",
         "contact: \"two\\nlines\"",
+        "full_name: \"two\\nlines\"",
+        "full_name: [Stadtarchiv]",
         "mirror_capacity: 1.000GB"
       })
   void namesTheLineOfAnInvalidValue(String line) {
