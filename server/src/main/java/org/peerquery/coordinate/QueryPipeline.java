@@ -8,6 +8,7 @@ import org.peerquery.dispatch.Dispatcher;
 import org.peerquery.execute.Answer;
 import org.peerquery.execute.ExecutionPermit;
 import org.peerquery.execute.QueryExecutor;
+import org.peerquery.model.Askers;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.MappingGraph;
@@ -95,7 +96,8 @@ final class QueryPipeline {
         return ExplanationWriter.writeExplanation(graph, query, plan, warnings);
       }
       boolean startsInTime = QueryBudget.hasTimeToExecute(deadline, call.body().timeoutMillis());
-      Answer answer = executor.executeQuery(view, asker, query, plan, deadline, permit);
+      String client = Askers.formatAsker(asker, call.request().clientId());
+      Answer answer = executor.executeQuery(view, client, query, plan, deadline, permit);
       checkNotCancelled(deadline);
       if ((!startsInTime || deadline.isExpired())
           && answer.unreached().containsValue(UnreachedReason.TIMEOUT)) {
@@ -110,7 +112,7 @@ final class QueryPipeline {
             (subgraph, peer, probe) ->
                 executor.executeQuery(
                     view,
-                    asker,
+                    client,
                     probe,
                     new Planner().planQuery(subgraph, peer, probe, deadline),
                     deadline,

@@ -35,7 +35,8 @@ public interface Dispatcher {
    * <p>Cancelling {@code deadline} cancels the work on every peer. Once the replies together exceed
    * the bound on buffered rows, further peers fail with {@code ROW_LIMIT}.
    *
-   * @param asker the peer at which the query was asked, for fair admission
+   * @param asker the {@linkplain org.peerquery.model.Askers asking peer and its client}, for fair
+   *     admission
    * @param subqueries at most one for each peer, and never modified afterwards; a cached plan
    *     passes the same list instance
    * @param listener receives events without waiting for the slowest peer

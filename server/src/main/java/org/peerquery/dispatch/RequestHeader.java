@@ -15,7 +15,7 @@ import org.peerquery.wire.Messages;
 /**
  * What all subqueries of one dispatch share. Relays pass the selection on as they received it.
  *
- * @param asker the name of the asking peer in UTF-8
+ * @param asker the {@linkplain org.peerquery.model.Askers asking peer and its client} in UTF-8
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 record RequestHeader(ByteString asker, byte[] selection, Deadline deadline, Priority priority) {

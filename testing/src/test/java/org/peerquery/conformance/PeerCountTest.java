@@ -13,6 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.peerquery.execute.Answer;
 import org.peerquery.execute.ExecutionLimits;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.reference.CaseFile;
 
 /** Each of three peers stores more letters than the row limit. */
 final class PeerCountTest {

@@ -1,6 +1,5 @@
 package org.peerquery.storage.scheduler;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -15,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Askers;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.storage.scheduler.SubqueryEvaluator.Completion;
@@ -22,8 +22,9 @@ import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
 
 /**
  * Runs single tasks that used up their time slice in the previous queue, and groups of tasks that
- * share a snapshot. Askers take turns, and a full queue drops a task of the asker that has the
- * most. Threads and connections exist only while there is work. Thread-safe.
+ * share a snapshot. Asking peers take turns, and so do the {@linkplain Askers clients} of each. A
+ * full queue drops a task of the one that has the most. Threads and connections exist only while
+ * there is work. Thread-safe.
  *
  * <p>Once a task has waited here until its deadline, the queue is <i>saturated</i>: while it has a
  * backlog, it refuses new tasks at once, so that their queries need not wait for a failure.
@@ -64,7 +65,7 @@ final class FairQueue {
   private final int maxThreadCount;
   private final long sliceNanos;
   private final @Nullable FairQueue nextQueue;
-  private final LinkedHashMap<String, ArrayDeque<Group>> queuesByAsker = new LinkedHashMap<>();
+  private final LinkedHashMap<String, ClientQueue<Group>> queuesByAsker = new LinkedHashMap<>();
 
   private final Set<Thread> threads = new HashSet<>();
   private @Nullable Semaphore sharedPermits;
@@ -113,7 +114,7 @@ final class FairQueue {
     synchronized (this) {
       closed = true;
       runningThreads = List.copyOf(threads);
-      queuesByAsker.values().forEach(dropped::addAll);
+      queuesByAsker.values().forEach(queue -> queue.removeMatches(dropped::add));
       queuesByAsker.clear();
       threads.forEach(Thread::interrupt);
     }
@@ -131,26 +132,30 @@ final class FairQueue {
     if (closed) {
       return group;
     }
-    for (ArrayDeque<Group> queue : queuesByAsker.values()) {
-      queue.removeIf(queued -> queued.getFirstTask().deadline().isExpired() && expired.add(queued));
+    for (ClientQueue<Group> queue : queuesByAsker.values()) {
+      queue.removeMatches(
+          queued -> queued.getFirstTask().deadline().isExpired() && expired.add(queued));
     }
-    queuesByAsker.values().removeIf(ArrayDeque::isEmpty);
+    queuesByAsker.values().removeIf(ClientQueue::isEmpty);
     queuedCount -= expired.size();
     expired.forEach(this::recordExpiry);
     if (shedsTask(group.getFirstTask())) {
       saturationEnd = Deadline.afterMillis(SATURATION_MILLIS);
       return group;
     }
-    queuesByAsker.computeIfAbsent(group.getFirstTask().asker(), _ -> new ArrayDeque<>()).add(group);
+    String asker = group.getFirstTask().asker();
+    queuesByAsker
+        .computeIfAbsent(Askers.getPeer(asker), _ -> new ClientQueue<>())
+        .addElement(asker, group);
     queuedCount++;
     Group refused = null;
     if (queuedCount > MAX_QUEUED_TASKS) {
       refused =
-          Collections.max(queuesByAsker.values(), Comparator.comparingInt(ArrayDeque::size))
-              .removeLast();
+          Collections.max(queuesByAsker.values(), Comparator.comparingInt(ClientQueue::getSize))
+              .removeExcess();
       queuedCount--;
     }
-    queuesByAsker.values().removeIf(ArrayDeque::isEmpty);
+    queuesByAsker.values().removeIf(ClientQueue::isEmpty);
     if (threads.size() < maxThreadCount && queuedCount > idleThreadCount) {
       threads.add(Thread.ofPlatform().name("subquery-slow").daemon().start(this::runTasks));
     }
@@ -164,13 +169,16 @@ final class FairQueue {
     }
   }
 
-  /** The backlog of a single asker keeps no other asker out, since they take turns. */
+  /**
+   * The backlog of a single asking peer keeps no other peer or client out, since they take turns.
+   */
   private boolean shedsTask(Task task) {
     return !saturationEnd.isExpired()
         && !task.waitsForSlowPeers()
-        && (queuesByAsker.size() > 1 || queuesByAsker.containsKey(task.asker()))
+        && (queuesByAsker.size() > 1
+            || queuesByAsker.values().stream().anyMatch(queue -> queue.hasClient(task.asker())))
         && queuesByAsker.values().stream()
-            .anyMatch(queue -> queue.getFirst().hasWaited(MIN_BACKLOG_MILLIS));
+            .anyMatch(queue -> queue.testOldest(group -> group.hasWaited(MIN_BACKLOG_MILLIS)));
   }
 
   private void runTasks() {
@@ -249,12 +257,12 @@ final class FairQueue {
       Thread.currentThread().interrupt();
     }
     idleThreadCount--;
-    Map.Entry<String, ArrayDeque<Group>> first = queuesByAsker.pollFirstEntry();
+    Map.Entry<String, ClientQueue<Group>> first = queuesByAsker.pollFirstEntry();
     if (first == null) {
       threads.remove(Thread.currentThread());
       return null;
     }
-    Group group = first.getValue().remove();
+    Group group = first.getValue().removeNext();
     if (!first.getValue().isEmpty()) {
       queuesByAsker.put(first.getKey(), first.getValue());
     }

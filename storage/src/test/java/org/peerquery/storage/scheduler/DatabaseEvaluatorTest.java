@@ -30,6 +30,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.peerquery.logic.Atom;
 import org.peerquery.logic.Conjunction;
 import org.peerquery.logic.Constraint;
@@ -537,8 +539,9 @@ class DatabaseEvaluatorTest {
         null);
   }
 
-  @Test
-  void askersTakeTurnsAndTheGreedyOneIsRefused() {
+  @ParameterizedTest
+  @CsvSource({"greedy, modest", "peer/1, peer/2", "greedy/%d, modest/1"})
+  void askersAndTheirClientsTakeTurnsAndTheGreedyOneIsRefused(String greedy, String modest) {
     FairQueue queue = createSingleWorkerQueue();
     Task blocker =
         withDeadline(
@@ -552,7 +555,7 @@ class DatabaseEvaluatorTest {
     for (int index = 0; index <= 300; index++) {
       String asker = index < 300 ? "greedy" : "modest";
       queue.submitTask(
-          withDeadline(task, asker, task.deadline()),
+          withDeadline(task, index < 300 ? greedy.formatted(index) : modest, task.deadline()),
           completions ->
               (completions.getFirst().result().failure() == null ? served : refused).add(asker));
     }
