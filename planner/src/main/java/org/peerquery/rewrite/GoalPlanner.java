@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ import org.peerquery.rewrite.search.Recursion;
 import org.peerquery.rewrite.search.Rewriting;
 import org.peerquery.rewrite.search.RewritingSearch;
 import org.peerquery.rewrite.search.SearchContext;
+import org.peerquery.rewrite.search.SearchSpace;
 import org.peerquery.rewrite.search.SearchTrace;
 import org.peerquery.rewrite.search.TraceReplay;
 import org.peerquery.rewrite.search.WorkQueue;
@@ -49,6 +51,9 @@ final class GoalPlanner {
    * @param subqueries those that follow from their own peer's goals alone, ordered by peer name
    */
   record RepairBase(SearchTrace trace, List<PeerSubquery> subqueries) {}
+
+  /** A repair of so many paths takes about 20 ms, which is too short to wait behind searches. */
+  private static final int MAX_UNSCHEDULED_LOSS_COUNT = 1_000;
 
   private final CompiledGraph graph;
   private final RootGoal root;
@@ -74,18 +79,35 @@ final class GoalPlanner {
     this.root = root;
     abortDeadline = QueryBudget.createAbortDeadline(deadline);
     strictColumns = GoalFactorizer.findStrictColumns(root.goal());
-    context = new SearchContext(strictColumns, abortDeadline);
+    context =
+        new SearchContext(
+            new SearchSpace(
+                graph.getNodeCount(),
+                graph.getEdges().size(),
+                root.goal().columnCount(),
+                strictColumns),
+            abortDeadline);
     workspace = context.getWorkspace();
     search = new RewritingSearch(graph, context, deadline);
   }
 
-  /** With a {@code base}, searches only where {@code graph} differs from the version of that. */
+  /**
+   * With a {@code base}, searches only where {@code graph} differs from the version of that. All
+   * but a small repair run through {@code searches}.
+   */
   static Result planGoal(
-      CompiledGraph graph, RootGoal root, @Nullable RepairBase base, Deadline deadline) {
+      CompiledGraph graph,
+      RootGoal root,
+      @Nullable RepairBase base,
+      Deadline deadline,
+      SearchScheduler searches) {
+    Supplier<Result> search = () -> new GoalPlanner(graph, root, base, deadline).planUntilAborted();
     try {
-      return new GoalPlanner(graph, root, base, deadline).planUntilAborted();
+      return base != null && base.trace().countLostEntries(graph) <= MAX_UNSCHEDULED_LOSS_COUNT
+          ? search.get()
+          : searches.runSearch(search);
     } catch (TraceReplay.MismatchException e) {
-      return new GoalPlanner(graph, root, deadline).planUntilAborted();
+      return planGoal(graph, root, null, deadline, searches);
     }
   }
 
@@ -220,8 +242,10 @@ final class GoalPlanner {
                     peerIndex, Objects.requireNonNull(builders.get(peerIndex)), threadContext));
     for (int peerIndex = 0; peerIndex < subqueries.length; peerIndex++) {
       if (subqueries[peerIndex] == null) {
-        builders.put(peerIndex, new SubqueryBuilder(graph.getPeer(peerIndex)));
-        peers.addTask(peerIndex);
+        builders.put(
+            peerIndex,
+            new SubqueryBuilder(graph.getPeer(peerIndex), context.getSpace().createTable()));
+        peers.addTask(peerIndex, 0);
       }
     }
     peers.runTasks(context);
@@ -283,8 +307,8 @@ final class GoalPlanner {
   private List<Rewriting> listCodeTableGoals(int peerIndex) {
     List<Rewriting> rewritings = new ArrayList<>();
     if (graph.getPeer(peerIndex).getName().equals(root.peer())) {
-      rewritings.add(
-          search.createRoot(factorizeRoot(root.goal()), graph.getNodes(peerIndex).getFirst()));
+      rewritings.addAll(
+          search.createRoots(factorizeRoot(root.goal()), graph.getNodes(peerIndex).getFirst()));
     }
     for (CompiledGraph.Edge edge : graph.getOutgoingEdges(peerIndex)) {
       if (edge.transition() != null && edge.kind() != CompiledGraph.Kind.NETWORK_SCOPE) {
@@ -321,7 +345,8 @@ final class GoalPlanner {
     long workLimit = workspace.getSpentWork() + Workspace.WORK_LIMIT;
     for (int index = 0; index < steps.size(); index++) {
       RewritingSearch.Gap step = steps.get(index);
-      Goal goal = GoalAssembler.assembleGoal(step.parent().getGoal(), strictColumns, workspace);
+      Goal goal =
+          GoalAssembler.assembleGoal(step.parent().toFactoredGoal(), strictColumns, workspace);
       if (workspace.getSpentWork() > workLimit) {
         gaps.add(step);
       } else if (goal != null) {
@@ -365,7 +390,11 @@ final class GoalPlanner {
               search.getRewritings(edge.source(), context).stream()
                   .anyMatch(each -> edge.equals(each.getEdge()));
           stops.put(
-              edge.mapping(), Stop.ofRewriting(edge, Collections.min(parents), reachesStoredRows));
+              edge.mapping(),
+              Stop.ofRewriting(
+                  edge,
+                  Collections.min(parents, Comparator.comparingLong(Rewriting::getPriority)),
+                  reachesStoredRows));
         }
       }
     }

@@ -1,9 +1,10 @@
 package org.peerquery.rewrite;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.Goal;
@@ -14,7 +15,8 @@ import org.peerquery.logic.Selection;
 import org.peerquery.logic.Subquery;
 import org.peerquery.rewrite.factor.FactoredGoal;
 import org.peerquery.rewrite.factor.GoalAssembler;
-import org.peerquery.rewrite.factor.GoalScreen;
+import org.peerquery.rewrite.feature.GoalList;
+import org.peerquery.rewrite.feature.GoalScreen;
 import org.peerquery.rewrite.term.GoalHalver;
 import org.peerquery.rewrite.unfold.GoalUnion;
 import org.peerquery.rewrite.unfold.Workspace;
@@ -28,11 +30,11 @@ final class LazySubquery implements PeerSubquery.Body {
   private static final int MAX_COMPARED_GOAL_COUNT = 16;
 
   private final long layoutFingerprint;
-  private final FactoredGoal[] goals;
+  private final GoalList goals;
   private final BitSet strictColumns;
   private volatile @Nullable EncodedSubquery encoding;
 
-  LazySubquery(long layoutFingerprint, FactoredGoal[] goals, BitSet strictColumns) {
+  LazySubquery(long layoutFingerprint, GoalList goals, BitSet strictColumns) {
     this.layoutFingerprint = layoutFingerprint;
     this.goals = goals;
     this.strictColumns = strictColumns;
@@ -54,16 +56,18 @@ final class LazySubquery implements PeerSubquery.Body {
    */
   private List<Goal> assembleGoals() {
     Workspace workspace = new Workspace();
-    List<Goal> assembled = new ArrayList<>(goals.length);
-    for (FactoredGoal factored : goals) {
+    List<Goal> assembled = new ArrayList<>();
+    List<FactoredGoal> factoredGoals = goals.listFactoredGoals();
+    Set<Integer> anchorTables =
+        factoredGoals.stream().map(FactoredGoal::getAnchorTable).collect(Collectors.toSet());
+    for (FactoredGoal factored : factoredGoals) {
       Goal goal = GoalAssembler.assembleGoal(factored, strictColumns, workspace);
       if (goal != null) {
-        assembled.add(countAnchorAtoms(goal) > 1 ? workspace.minimizeGoal(goal) : goal);
+        assembled.add(
+            countAnchorAtoms(goal, anchorTables) > 1 ? workspace.minimizeGoal(goal) : goal);
       }
     }
-    boolean sharesAnchor =
-        Arrays.stream(goals).allMatch(goal -> goal.getAnchorTable() == goals[0].getAnchorTable());
-    if (!sharesAnchor && goals.length <= MAX_COMPARED_GOAL_COUNT) {
+    if (anchorTables.size() > 1 && factoredGoals.size() <= MAX_COMPARED_GOAL_COUNT) {
       for (Goal goal : List.copyOf(assembled)) {
         assembled.remove(goal);
         if (assembled.stream().noneMatch(other -> workspace.containsGoal(other, goal))) {
@@ -78,27 +82,15 @@ final class LazySubquery implements PeerSubquery.Body {
         .toList();
   }
 
-  private long countAnchorAtoms(Goal goal) {
+  private static long countAnchorAtoms(Goal goal, Set<Integer> anchorTables) {
     return goal.required().atoms().stream()
-        .filter(
-            atom ->
-                Arrays.stream(goals)
-                    .anyMatch(each -> each.getAnchorTable() == atom.getTableIndex()))
+        .filter(atom -> anchorTables.contains(atom.getTableIndex()))
         .count();
   }
 
   @Override
   public boolean excludesFilters(
       long fingerprint, List<Selection.Filter> filters, OutputSources.SourceTest test) {
-    if (fingerprint != layoutFingerprint) {
-      return false;
-    }
-    GoalScreen screen = new GoalScreen(test);
-    for (FactoredGoal goal : goals) {
-      if (!screen.excludesGoal(goal, filters)) {
-        return false;
-      }
-    }
-    return true;
+    return fingerprint == layoutFingerprint && new GoalScreen(test).excludesGoals(goals, filters);
   }
 }

@@ -84,7 +84,7 @@ final class PlanCache {
           ErrorCode.OVERLOADED, "a query of the same shape is still being planned; retry later");
     }
     try {
-      return updatePlan(root, entry, graph, search, searches);
+      return updatePlan(root, entry, graph, search);
     } finally {
       entry.lock.unlock();
     }
@@ -115,16 +115,14 @@ final class PlanCache {
   }
 
   private GoalPlanner.Result updatePlan(
-      RootGoal root, Entry entry, CompiledGraph graph, Search search, SearchScheduler searches) {
+      RootGoal root, Entry entry, CompiledGraph graph, Search search) {
     GoalPlanner.Result cached = findCurrentPlan(entry, graph);
     if (cached != null) {
       return cached;
     }
     VersionedPlan previous = entry.plan;
     GoalPlanner.RepairBase base = previous == null ? null : previous.result().repairBase();
-    // Most repairs are too short to wait behind searches.
-    GoalPlanner.Result result =
-        base != null ? search.planGoal(base) : searches.runSearch(() -> search.planGoal(null));
+    GoalPlanner.Result result = search.planGoal(base);
     long version = graph.getGraph().version();
     if (!result.timedOut()
         && graph.getMemoIdentity().equals(memoIdentity)

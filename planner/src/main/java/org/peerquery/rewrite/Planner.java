@@ -118,7 +118,7 @@ public final class Planner {
                     .getPlan(
                         root,
                         graph,
-                        base -> searchGoal(root, graph, base, deadline),
+                        base -> searchGoal(root, graph, base, deadline, searches),
                         deadline,
                         searches),
         GoalPlanner.Result::plan);
@@ -128,8 +128,9 @@ public final class Planner {
       RootGoal root,
       CompiledGraph graph,
       GoalPlanner.@Nullable RepairBase base,
-      Deadline deadline) {
-    GoalPlanner.Result result = GoalPlanner.planGoal(graph, root, base, deadline);
+      Deadline deadline,
+      SearchScheduler searches) {
+    GoalPlanner.Result result = GoalPlanner.planGoal(graph, root, base, deadline, searches);
     (graph.tracksRecords() ? recordGraphs : graphs).limitMemos(graph);
     return result;
   }

@@ -49,8 +49,10 @@ record Stop(
     CompiledGraph.Edge lastEdge = rewriting.getEdge();
     return new Stop(
         edge,
-        rewriting.getGoal(),
-        parent == null || lastEdge == null ? null : new Step(lastEdge.mapping(), parent.getGoal()),
+        rewriting.toFactoredGoal(),
+        parent == null || lastEdge == null
+            ? null
+            : new Step(lastEdge.mapping(), parent.toFactoredGoal()),
         reachesStoredRows);
   }
 

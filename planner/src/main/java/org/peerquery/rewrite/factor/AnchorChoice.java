@@ -37,24 +37,28 @@ final class AnchorChoice {
   }
 
   /**
-   * A row whose record key joins several branches comes first. Next is the one that spreads the
-   * slots over the most factors, where a join by its key counts as one more, and then the largest
-   * table.
+   * A row whose record key joins several branches comes first. Next is the one with slots in the
+   * most directions, of which its own columns are one. Then comes the one that spreads the slots
+   * over the most factors, where a join by its key counts as one more, and then the largest table.
    */
   private static int[] scoreAnchor(Goal anchored, Table table, Layout layout) {
     List<Integer> key = table.getRecordKey();
     int outputFactorCount = 0;
+    int outputBranchCount = 0;
     int keyJoinCount = 0;
     for (Goal factor : FactorSplitter.splitGoal(anchored, new BitSet())) {
-      outputFactorCount += FactorOrder.orderColumns(factor).length > 0 ? 1 : 0;
+      boolean hasSlots = FactorOrder.orderColumns(factor).length > 0;
       boolean isBranch =
           factor.required().getAtomArray().length + factor.getGroupArrays().length > 1;
+      outputFactorCount += hasSlots ? 1 : 0;
+      outputBranchCount += hasSlots && isBranch ? 1 : 0;
       Atom anchor = Objects.requireNonNull(Anchors.findAnchor(factor));
       keyJoinCount +=
           isBranch && key.size() == 1 && anchor.getVariable(key.getFirst()) != Atom.UNUSED ? 1 : 0;
     }
     return new int[] {
       keyJoinCount > 1 ? 1 : 0,
+      Math.min(outputFactorCount, outputBranchCount + 1),
       outputFactorCount + Math.min(keyJoinCount, 1),
       measureTable(table, layout)
     };

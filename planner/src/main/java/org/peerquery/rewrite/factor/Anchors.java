@@ -75,6 +75,18 @@ public final class Anchors {
   }
 
   /**
+   * Returns the goal that requires each alternative of {@code goal}, and outputs only its anchor.
+   */
+  static Goal requireAllParts(Goal goal) {
+    ConjunctionBuilder builder = new ConjunctionBuilder();
+    Goals.listParts(goal).forEach(part -> builder.addBody(part, IntUnaryOperator.identity()));
+    Output row =
+        Objects.requireNonNull(Outputs.findOutput(goal.required().getOutputArray(), ANCHOR_COLUMN));
+    return new Goal(
+        goal.variableCount(), 1, builder.buildConjunction(new Output[] {row}), List.of());
+  }
+
+  /**
    * Outputs {@code count} positions of the anchor after its row, which the rule for it must fill.
    */
   public static Goal appendAnchorColumns(Goal goal, int count) {

@@ -13,7 +13,6 @@ public final class ColumnMap {
   private final @Nullable Conversion[] conversions;
   private final int[] firstCells;
   private final int[] cells;
-  private final long knownColumns;
 
   /**
    * Takes ownership of the arrays.
@@ -25,11 +24,6 @@ public final class ColumnMap {
     this.conversions = conversions;
     this.firstCells = firstCells;
     this.cells = cells;
-    long known = 0;
-    for (int column = 0; column < conversions.length; column++) {
-      known |= conversions[column] == null ? 0 : 1L << column;
-    }
-    knownColumns = known;
   }
 
   public static int packCell(int factorIndex, int slot) {
@@ -54,21 +48,6 @@ public final class ColumnMap {
 
   public int getCell(int column, int argumentIndex) {
     return cells[firstCells[column] + argumentIndex];
-  }
-
-  /** Returns the arguments of all columns, in an array that the caller must not modify. */
-  int[] getCells() {
-    return cells;
-  }
-
-  /** Returns a bit for each column that can have a value. Past 64 columns the bits repeat. */
-  public long getKnownColumns() {
-    return knownColumns;
-  }
-
-  /** Returns this map with {@code newCells} in place of {@link #getCells}, one by one. */
-  ColumnMap withCells(int[] newCells) {
-    return new ColumnMap(conversions, firstCells, newCells);
   }
 
   @Override

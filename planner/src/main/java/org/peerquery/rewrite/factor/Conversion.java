@@ -32,6 +32,8 @@ public final class Conversion {
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   public record Application(@Nullable Conversion conversion, int[] arguments) {}
 
+  public static final Application ALWAYS_NULL = new Application(null, new int[0]);
+
   private static final int[] NO_COVER = new int[0];
 
   /** Past this, a cover is searched only with the arguments in their given order. */
@@ -74,13 +76,13 @@ public final class Conversion {
    * Returns what follows for the arguments if the result lies in {@code domain}. A column of codes
    * has nearly every value that a filter asks for, so it gets no preimage.
    */
-  Preimages findPreimages(Domain domain, OutputSources.SourceTest test) {
+  public Preimages findPreimages(Domain domain, OutputSources.SourceTest test) {
     return isReversible || !domain.listRequiredWords().isEmpty()
         ? test.findPreimages(output.term(), arity, domain)
         : Preimages.NONE;
   }
 
-  int getId() {
+  public int getId() {
     return id;
   }
 
@@ -92,7 +94,7 @@ public final class Conversion {
     return depth;
   }
 
-  int getGuardCount() {
+  public int getGuardCount() {
     return guardCount;
   }
 
@@ -144,7 +146,7 @@ public final class Conversion {
    * value that {@code covered} shows, or null.
    */
   @SuppressWarnings("ReferenceEquality") // Conversions are interned, and NO_COVER is a marker.
-  int @Nullable [] findCover(Conversion covered, Workspace workspace) {
+  public int @Nullable [] findCover(Conversion covered, Workspace workspace) {
     if (covered == this) {
       return ownArguments;
     }

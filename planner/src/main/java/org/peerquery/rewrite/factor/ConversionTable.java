@@ -18,12 +18,10 @@ import org.peerquery.rewrite.term.Variables;
 /** Interns {@link Conversion}s, which do not depend on any layout. Thread-safe. */
 public final class ConversionTable {
   private static final int CONVERSION_BYTES = 600;
-  private static final int COLUMN_MAP_BYTES = 140;
-  private static final Conversion.Application ALWAYS_NULL =
-      new Conversion.Application(null, new int[0]);
+  private static final int SLOT_MAP_BYTES = 300;
 
   private final Map<Output, Conversion> conversions = new ConcurrentHashMap<>();
-  private final Map<ColumnMap, ColumnMap> columnMaps = new ConcurrentHashMap<>();
+  private final Map<SlotMap.Key, SlotMap> slotMaps = new ConcurrentHashMap<>();
   private final AtomicInteger nextId = new AtomicInteger();
   private final AtomicLong byteCount = new AtomicLong();
   private final Conversion identity = internCanonical(new Output(0, Variables.getVariable(0)), 1);
@@ -35,7 +33,7 @@ public final class ConversionTable {
   /** Returns {@code output} as a conversion of its variables. Null stands for NULL. */
   Conversion.Application internOutput(@Nullable Output output) {
     if (output == null) {
-      return ALWAYS_NULL;
+      return Conversion.ALWAYS_NULL;
     }
     if (output.getCopiedVariable() != Output.COMPUTED) {
       return new Conversion.Application(identity, new int[] {output.getCopiedVariable()});
@@ -66,12 +64,12 @@ public final class ConversionTable {
         variables.stream().mapToInt(Integer::intValue).toArray());
   }
 
-  ColumnMap internColumns(ColumnMap columns) {
-    return columnMaps.computeIfAbsent(
-        columns,
-        _ -> {
-          addBytes(COLUMN_MAP_BYTES);
-          return columns;
+  SlotMap internSlotMap(FactoredGoal goal) {
+    return slotMaps.computeIfAbsent(
+        new SlotMap.Key(goal),
+        key -> {
+          addBytes(SLOT_MAP_BYTES);
+          return new SlotMap(nextId.getAndIncrement(), key);
         });
   }
 

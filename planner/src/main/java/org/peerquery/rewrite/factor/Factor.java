@@ -27,10 +27,11 @@ import org.peerquery.rewrite.unfold.Workspace;
  * about it. A {@link FactorTable} interns it. Thread-safe.
  */
 public final class Factor {
-  static final long NO_SOURCE = -1;
+  public static final long NO_SOURCE = -1;
 
   private static final Transfer[] NO_TRANSFERS = new Transfer[0];
   private static final int TRANSFER_BYTES = 60;
+  private static final int MAX_BODY_PART_COUNT = 32;
 
   private final int id;
   private final FactorTable table;
@@ -48,6 +49,7 @@ public final class Factor {
   /** The memo of {@link FactorPremises}. */
   private volatile long[] verdicts = Verdicts.EMPTY;
 
+  private volatile @Nullable Factor body;
   private int verdictCount;
   private final long[] slotSources;
   private final int partCount;
@@ -122,12 +124,32 @@ public final class Factor {
    * Returns the column that the required part copies {@code slot} from, with its table's index in
    * the high half, or {@link #NO_SOURCE}.
    */
-  long getSlotSource(int slot) {
+  public long getSlotSource(int slot) {
     return slotSources[slot];
   }
 
+  /** Returns whether each anchor row has one value for both slots, in all results. */
+  @SuppressWarnings("ReferenceEquality") // Factors are interned.
+  public boolean sharesValue(int slot, Factor other, int otherSlot) {
+    return readsAnchorAlone
+        && other.readsAnchorAlone
+        && ((other == this && slot == otherSlot)
+            || (slotSources[slot] != NO_SOURCE
+                && slotSources[slot] == other.slotSources[otherSlot]));
+  }
+
+  SlotMap.FactorShape getShape() {
+    return new SlotMap.FactorShape(
+        slotCount, knownSlots, anchorTable == Anchors.NO_TABLE || !isFunctional());
+  }
+
+  /** Returns a bit for each filtered column of the anchor. Past 64 columns the bits repeat. */
+  public long getFilterSignature() {
+    return filterSignature;
+  }
+
   /** Counts the parts beside the required conjunction and its anchor, which factors share. */
-  int getPartCount() {
+  public int getPartCount() {
     return partCount;
   }
 
@@ -173,6 +195,15 @@ public final class Factor {
     updated[ruleIndex] = transfer;
     transfers = updated;
     return transfer;
+  }
+
+  /** Reads all transfers, so that their cache misses overlap. The result means nothing. */
+  public int prefetchTransfers() {
+    int sum = 0;
+    for (Transfer transfer : transfers) {
+      sum += transfer == null ? 0 : transfer.getSlotMapId();
+    }
+    return sum;
   }
 
   int findVerdict(long key) {
@@ -226,27 +257,27 @@ public final class Factor {
   }
 
   /** See {@link Signatures#signGuarantees}. */
-  long getGuarantees() {
+  public long getGuarantees() {
     return guarantees;
   }
 
   /** See {@link Signatures#signConditions}. */
-  long getConditions() {
+  public long getConditions() {
     return conditions;
   }
 
   /** Counts the ranges, value lists and constraints on calls in the required part. */
-  int getFilterCount() {
+  public int getFilterCount() {
     return filterCount;
   }
 
   /** Returns the atoms and the nesting of functions in the largest match. */
-  int getSize() {
+  public int getSize() {
     return size;
   }
 
   /** Returns whether both factors restrict one column of the anchor to disjoint values. */
-  boolean contradicts(Factor other) {
+  public boolean contradicts(Factor other) {
     return (filterSignature & other.filterSignature) != 0
         && Arrays.stream(anchorColumns)
             .anyMatch(
@@ -275,7 +306,7 @@ public final class Factor {
   }
 
   /** Returns this factor with NULL in each slot that has no bit in {@code slots}. */
-  Factor retainSlots(long slots, Workspace workspace) {
+  public Factor retainSlots(long slots, Workspace workspace) {
     if ((knownSlots & ~slots) == 0 || getSlotCount() >= Long.SIZE) {
       return this;
     }
@@ -290,6 +321,21 @@ public final class Factor {
         key,
         table.internFactor(
             workspace.minimizeGoal(Goals.selectColumns(goal, columns)), strictSlots));
+  }
+
+  /**
+   * Returns a factor without slots that requires all parts of this one. Returns null if that is
+   * large, or if a condition on another row of the anchor's table could hold for the anchor itself.
+   */
+  @Nullable Factor findBody() {
+    Factor known = body;
+    if (known == null && anchorTable != Anchors.NO_TABLE && partCount <= MAX_BODY_PART_COUNT) {
+      known = table.internFactor(Anchors.requireAllParts(goal), new BitSet());
+      body = known;
+    }
+    return known == null || (conditions & Signatures.ANCHOR_BITS & ~known.guarantees) != 0
+        ? null
+        : known;
   }
 
   @Override

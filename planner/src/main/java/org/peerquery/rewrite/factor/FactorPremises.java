@@ -57,10 +57,10 @@ final class FactorPremises {
 
   /**
    * Returns whether each result of these factors is subsumed by one of {@code container} for the
-   * same anchor row. Its slot i stands for the slot {@code images[firstImage + i]} of the join, or
-   * for NULL if that is negative.
+   * same anchor row. Its slot i stands for the slot {@code images[i]} of the join, or for NULL if
+   * that is negative.
    */
-  boolean implyFactor(Factor container, int[] images, int firstImage) {
+  boolean implyFactor(Factor container, int[] images) {
     if ((container.getRequiredTables() & ~requiredTables) != 0) {
       return false;
     }
@@ -74,15 +74,32 @@ final class FactorPremises {
       key = key << ID_BITS | factors[index].getId();
     }
     for (int slot = 0; slot < imageCount; slot++) {
-      key = key << IMAGE_BITS | (images[firstImage + slot] + 1);
+      key = key << IMAGE_BITS | (images[slot] + 1);
     }
     int verdict = fits ? container.findVerdict(key) : Verdicts.UNKNOWN;
     return verdict == Verdicts.UNKNOWN
         ? decideContainment(
-            new Factor[] {container},
-            Arrays.copyOfRange(images, firstImage, firstImage + imageCount),
-            fits ? key : 0)
+            new Factor[] {container}, Arrays.copyOf(images, imageCount), fits ? key : 0)
         : verdict == Verdicts.TRUE;
+  }
+
+  /**
+   * Returns false if no further premise can make {@link #implyFactor} true. None offers more than a
+   * copy of the container's own body, so that one test replaces those with all their combinations.
+   */
+  boolean admitSupport(Factor container, int[] images) {
+    Factor body = container.findBody();
+    if (body == null) {
+      return true;
+    }
+    long oldGuarantees = guarantees;
+    long oldRequiredTables = requiredTables;
+    addFactor(body);
+    boolean admitsSupport = implyFactor(container, images);
+    count--;
+    guarantees = oldGuarantees;
+    requiredTables = oldRequiredTables;
+    return admitsSupport;
   }
 
   /** As {@link #implyFactor}, for a join with its anchor in another table, and any row of that. */

@@ -33,61 +33,9 @@ public final class FactoredGoal {
     return columns;
   }
 
-  /** Returns a hash that tells apart the goals over one {@link FactorTable}. */
-  public int computeHash() {
-    int hash = factors.length;
-    for (Factor factor : factors) {
-      hash = mixHash(hash, factor.getId());
-    }
-    for (int column = 0; column < columns.getColumnCount(); column++) {
-      Conversion conversion = columns.getConversion(column);
-      hash = mixHash(hash, conversion == null ? -1 : conversion.getId());
-    }
-    for (int cell : columns.getCells()) {
-      hash = mixHash(hash, cell);
-    }
-    return hash;
-  }
-
-  private static int mixHash(int hash, int value) {
-    int product = (hash ^ value) * 0x9E3779B1;
-    return (product ^ product >>> 15) + 1;
-  }
-
-  /** Returns the size of the largest factor plus the depth of the deepest conversion. */
-  public int measureSize() {
-    int size = 0;
-    for (Factor factor : factors) {
-      size = Math.max(size, factor.getSize());
-    }
-    int depth = 0;
-    for (int column = 0; column < columns.getColumnCount(); column++) {
-      Conversion conversion = columns.getConversion(column);
-      depth = Math.max(depth, conversion == null ? 0 : conversion.getDepth());
-    }
-    return size + depth;
-  }
-
-  /** Returns about the {@link Goals#countParts parts} of the assembled goal. */
-  public int countParts() {
-    int count = 0;
-    for (Factor factor : factors) {
-      count += factor.getPartCount();
-    }
-    return count;
-  }
-
-  /** Counts the filters and guards, each of which can cost rows or cells. */
-  public int countRestrictions() {
-    int count = 0;
-    for (Factor factor : factors) {
-      count += factor.getFilterCount();
-    }
-    for (int column = 0; column < columns.getColumnCount(); column++) {
-      Conversion conversion = columns.getConversion(column);
-      count += conversion == null ? 0 : conversion.getGuardCount();
-    }
-    return count;
+  /** Returns the conversion that copies its argument. */
+  public Conversion getIdentity() {
+    return factors[0].getTable().getConversions().getIdentity();
   }
 
   @Override

@@ -29,6 +29,8 @@ final class Signatures {
   /** One premise suffices for each of these bits. */
   static final long NOT_NULL_BITS = -1L << FIRST_NOT_NULL_BIT;
 
+  static final long ANCHOR_BITS = -1L << FIRST_FILTER_BIT;
+
   private Signatures() {}
 
   /** Returns what the required part of {@code goal} guarantees. */

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * whether it is independent of them, and its unfoldings. Thread-safe.
  *
  * <p>A search mostly waits for memory. So the first unfolding, usually the only one, is in this
- * object, and the rule's own factors and the column map are instances that other transfers share.
+ * object, and the rule's own factors and the slot map are instances that other transfers share.
  * Further unfoldings are transfers in a linked list.
  */
 public final class Transfer {
@@ -25,11 +25,19 @@ public final class Transfer {
   private boolean isComplete;
   private @Nullable Factor firstFactor;
   private Factor[] otherFactors = NO_FACTORS;
-  private @Nullable ColumnMap columns;
+  private @Nullable SlotMap slotMap;
+  private int slotMapId;
   private @Nullable Transfer next;
 
   public Transfer(long branches) {
     this.branches = branches;
+  }
+
+  /** Returns a transfer that no factor keeps, whose only unfolding is {@code goal}. */
+  public static Transfer ofGoal(FactoredGoal goal) {
+    Transfer transfer = new Transfer(0);
+    transfer.setGoal(goal);
+    return transfer;
   }
 
   public long getBranches() {
@@ -59,6 +67,7 @@ public final class Transfer {
       Transfer transfer = this;
       for (int index = 0; index < goals.size(); index++) {
         transfer.setGoal(goals.get(index));
+        transfer.getFactor(0).getTable().addBytes(BYTES);
         if (index + 1 < goals.size()) {
           transfer.next = new Transfer(branches);
           transfer = transfer.next;
@@ -72,11 +81,11 @@ public final class Transfer {
   private void setGoal(FactoredGoal goal) {
     List<Factor> factors = List.of(goal.getFactors());
     FactorTable table = factors.getFirst().getTable();
-    table.addBytes(BYTES);
     firstFactor = factors.getFirst();
     otherFactors =
         factors.size() == 1 ? NO_FACTORS : table.internFactors(factors.subList(1, factors.size()));
-    columns = table.getConversions().internColumns(goal.getColumns());
+    slotMap = table.getConversions().internSlotMap(goal);
+    slotMapId = slotMap.getId();
   }
 
   public boolean isComplete() {
@@ -88,17 +97,17 @@ public final class Transfer {
     return firstFactor == null;
   }
 
-  public Factor getFirstFactor() {
-    return Objects.requireNonNull(firstFactor);
+  public Factor getFactor(int index) {
+    return index == 0 ? Objects.requireNonNull(firstFactor) : otherFactors[index - 1];
   }
 
-  /** Returns an array that the caller must not modify. */
-  public Factor[] getOtherFactors() {
-    return otherFactors;
+  /** Does not read the slot map. */
+  public int getSlotMapId() {
+    return slotMapId;
   }
 
-  public ColumnMap getColumns() {
-    return Objects.requireNonNull(columns);
+  public SlotMap getSlotMap() {
+    return Objects.requireNonNull(slotMap);
   }
 
   /** Returns the next unfolding, or null. */

@@ -5,12 +5,13 @@ import java.lang.invoke.VarHandle;
 
 /**
  * Operations on a hash table from positive keys to booleans, in one {@code long[]} that only grows.
- * A read takes no lock, and may miss a concurrent write. Writers must exclude each other.
+ * Its length is a power of two. A read takes no lock, and may miss a concurrent write. Writers must
+ * exclude each other.
  */
-final class Verdicts {
-  static final int UNKNOWN = -1;
+public final class Verdicts {
+  public static final int UNKNOWN = -1;
   static final int FALSE = 0;
-  static final int TRUE = 1;
+  public static final int TRUE = 1;
   static final int KEY_BITS = Long.SIZE - 1;
 
   /** The estimated heap use of one entry. */
@@ -22,7 +23,7 @@ final class Verdicts {
 
   private Verdicts() {}
 
-  static int findVerdict(long[] table, long key) {
+  public static int findVerdict(long[] table, long key) {
     for (int index = MemoTable.hashKey(key); ; index++) {
       long entry = (long) ENTRY.getOpaque(table, index & (table.length - 1));
       if (entry == 0 || entry >>> 1 == key) {
@@ -32,7 +33,7 @@ final class Verdicts {
   }
 
   /** Adds an entry to a table that has had {@code size} insertions, and returns the new table. */
-  static long[] addVerdict(long[] table, int size, long key, boolean verdict) {
+  public static long[] addVerdict(long[] table, int size, long key, boolean verdict) {
     long[] result = table;
     if (3 * (size + 1) > 2 * table.length) {
       result = new long[Math.max(4, 2 * table.length)];

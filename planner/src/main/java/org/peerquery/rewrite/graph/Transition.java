@@ -74,7 +74,7 @@ public final class Transition {
    * Returns the count of the {@link #getAnchorRules rules} for {@code tableIndex} in the high half,
    * and the first one's index in the low half. A warm search then reads no rule.
    */
-  long getRuleIndexes(int tableIndex) {
+  public long getRuleIndexes(int tableIndex) {
     long recent = recentIndexes;
     if (recent >> TABLE_SHIFT == tableIndex) {
       return recent & ((1L << TABLE_SHIFT) - 1);
@@ -88,6 +88,35 @@ public final class Transition {
       recentIndexes = (long) tableIndex << TABLE_SHIFT | indexes;
     }
     return indexes;
+  }
+
+  /** Returns a bit for each branch of the rule with {@code ruleIndex} that {@code factor} reads. */
+  public long findBranches(Factor factor, int ruleIndex) {
+    return getTransfer(factor, ruleIndex).getBranches();
+  }
+
+  /** See {@link AnchorRule#decideIndependence}. */
+  public boolean isIndependent(Factor factor, int ruleIndex, Workspace workspace) {
+    Boolean known = getTransfer(factor, ruleIndex).getIndependence();
+    return known != null ? known : getRule(factor, ruleIndex).decideIndependence(factor, workspace);
+  }
+
+  /** Returns the transfer of {@code factor}, with its unfoldings. */
+  public Transfer transferFactor(Factor factor, int ruleIndex, Workspace workspace) {
+    Transfer known = factor.findTransfer(ruleIndex);
+    return known != null && known.isUnfolded()
+        ? known
+        : getRule(factor, ruleIndex).transferFactor(factor, workspace);
+  }
+
+  private Transfer getTransfer(Factor factor, int ruleIndex) {
+    Transfer known = factor.findTransfer(ruleIndex);
+    return known != null ? known : getRule(factor, ruleIndex).getTransfer(factor);
+  }
+
+  private AnchorRule getRule(Factor factor, int ruleIndex) {
+    AnchorRule[] tableRules = getAnchorRules(factor.getAnchorTable());
+    return tableRules[ruleIndex - tableRules[0].getIndex()];
   }
 
   FactorTable getSourceFactors() {

@@ -1,6 +1,7 @@
 package org.peerquery.rewrite.search;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -10,9 +11,9 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
-import org.peerquery.rewrite.factor.FactorContainment;
-import org.peerquery.rewrite.factor.FactoredGoal;
-import org.peerquery.rewrite.factor.GoalIndex;
+import org.peerquery.rewrite.feature.FeatureTable;
+import org.peerquery.rewrite.feature.GoalContainment;
+import org.peerquery.rewrite.feature.GoalIndex;
 import org.peerquery.rewrite.graph.CompiledGraph;
 
 /**
@@ -36,11 +37,15 @@ final class CycleProbe {
 
   private record Probe(List<String> mappings, int size) {}
 
+  private record Frontier(CompiledGraph.Edge edge, List<int[]> goals) {}
+
   private final KeptGoals kept;
+  private final SearchSpace space;
   private final Set<Probe> closedProbes = ConcurrentHashMap.newKeySet();
 
-  CycleProbe(KeptGoals kept) {
+  CycleProbe(KeptGoals kept, SearchSpace space) {
     this.kept = kept;
+    this.space = space;
   }
 
   /**
@@ -48,21 +53,37 @@ final class CycleProbe {
    * goals that no earlier one contains. Returns null otherwise, and when {@code deadline} expires.
    */
   @Nullable Recursion findRecursion(Rewriting rewriting, Deadline deadline, SearchContext context) {
-    Rewriting start = Objects.requireNonNull(rewriting.getPreviousVisit());
-    List<Recursion.Step> steps = new ArrayList<>();
+    int startDepth = Objects.requireNonNull(rewriting.getPreviousVisit()).getDepth();
+    List<Frontier> steps = new ArrayList<>();
     for (Rewriting step = rewriting; step.getParent() != null; step = step.getParent()) {
-      steps.addFirst(
-          new Recursion.Step(Objects.requireNonNull(step.getEdge()), List.of(step.getGoal())));
+      steps.add(new Frontier(Objects.requireNonNull(step.getEdge()), List.of(step.getGoal())));
     }
-    List<CompiledGraph.Edge> cycle =
-        steps.stream().skip(start.getDepth()).map(Recursion.Step::edge).toList();
+    Collections.reverse(steps);
+    List<CompiledGraph.Edge> cycle = steps.stream().skip(startDepth).map(Frontier::edge).toList();
     List<String> mappings = cycle.stream().map(CompiledGraph.Edge::mapping).toList();
-    int size = rewriting.getGoal().measureSize();
-    if (!closedProbes.add(new Probe(mappings, size))) {
+    if (!closedProbes.add(new Probe(mappings, rewriting.measureSize()))
+        || closesCycle(rewriting, cycle, steps, deadline, context)) {
       return null;
     }
-    Map<CompiledGraph.Node, List<FactoredGoal>> seen = new HashMap<>();
-    List<FactoredGoal> frontier = List.of(rewriting.getGoal());
+    return new Recursion(rewriting, mappings, steps.stream().map(this::createStep).toList());
+  }
+
+  private Recursion.Step createStep(Frontier frontier) {
+    FeatureTable table = space.getTable(frontier.edge().source());
+    return new Recursion.Step(
+        frontier.edge(), frontier.goals().stream().map(table::toFactoredGoal).toList());
+  }
+
+  /** Appends the steps of its rounds to {@code steps}. */
+  private boolean closesCycle(
+      Rewriting rewriting,
+      List<CompiledGraph.Edge> cycle,
+      List<Frontier> steps,
+      Deadline deadline,
+      SearchContext context) {
+    int size = rewriting.measureSize();
+    Map<CompiledGraph.Node, GoalIndex<int[]>> seen = new HashMap<>();
+    List<int[]> frontier = List.of(rewriting.getGoal());
     for (int roundCount = 0, growingCount = 0;
         growingCount < (size > MAX_SMALL_SIZE ? MAX_LARGE_ROUND_COUNT : MAX_GROWING_ROUND_COUNT)
             && roundCount < MAX_ROUND_COUNT;
@@ -72,64 +93,56 @@ final class CycleProbe {
             followEdge(
                 frontier,
                 edge,
-                seen.computeIfAbsent(edge.source(), _ -> new ArrayList<>()),
+                seen.computeIfAbsent(edge.source(), node -> new GoalIndex<>(space.getTable(node))),
                 deadline,
                 context);
         if (frontier == null) {
-          return new Recursion(rewriting, mappings, steps);
+          return false;
         }
         if (frontier.isEmpty() || deadline.isExpired()) {
-          return null;
+          return true;
         }
-        steps.add(new Recursion.Step(edge, frontier));
+        steps.add(new Frontier(edge, frontier));
       }
-      growingCount += frontier.getFirst().measureSize() > size ? 1 : 0;
-      size = Math.max(size, frontier.getFirst().measureSize());
+      int roundSize = rewriting.getTable().measureSize(frontier.getFirst());
+      growingCount += roundSize > size ? 1 : 0;
+      size = Math.max(size, roundSize);
     }
-    return new Recursion(rewriting, mappings, steps);
-  }
-
-  private boolean isKept(
-      FactoredGoal goal, CompiledGraph.Node node, FactorContainment containment) {
-    GoalIndex<Rewriting> index = kept.getIndex(node, containment);
-    synchronized (index) {
-      return index.containsGoal(goal, containment);
-    }
+    return false;
   }
 
   /** Returns the largest new goals, the largest first, or null if an unfolding was cut short. */
-  private @Nullable List<FactoredGoal> followEdge(
-      List<FactoredGoal> goals,
+  private @Nullable List<int[]> followEdge(
+      List<int[]> goals,
       CompiledGraph.Edge edge,
-      List<FactoredGoal> seen,
+      GoalIndex<int[]> seen,
       Deadline deadline,
       SearchContext context) {
-    FactorContainment containment = context.getContainment();
-    List<FactoredGoal> added = new ArrayList<>();
-    List<FactoredGoal> results = new ArrayList<>();
+    GoalContainment containment = context.getContainment();
+    List<int[]> added = new ArrayList<>();
     for (int index = 0;
         index < goals.size() && added.size() < MAX_FRONTIER_SIZE && !deadline.isExpired();
         index++) {
-      results.clear();
-      if (!context
-          .getUnfolder()
-          .unfoldGoal(goals.get(index), Objects.requireNonNull(edge.transition()), results)) {
+      List<int[]> results = new ArrayList<>();
+      if (!context.unfoldGoal(goals.get(index), edge, results)) {
         return null;
       }
-      for (FactoredGoal raw : results) {
-        boolean isNew =
-            !deadline.isExpired()
-                && !isKept(raw, edge.source(), containment)
-                && seen.stream().noneMatch(other -> containment.containsGoal(other, raw));
-        FactoredGoal goal = isNew ? containment.minimizeGoal(raw) : null;
-        if (goal != null) {
-          added.removeIf(other -> containment.containsGoal(goal, other));
-          added.add(goal);
-          seen.add(goal);
+      GoalIndex<Rewriting> keptGoals = kept.getIndex(edge.source(), containment);
+      synchronized (seen.getTable()) {
+        for (int[] raw : results) {
+          boolean isNew =
+              !deadline.isExpired()
+                  && !keptGoals.containsGoal(raw, containment)
+                  && !seen.containsGoal(raw, containment);
+          int[] goal = isNew ? containment.minimizeGoal(seen.getTable(), raw) : null;
+          if (goal != null) {
+            seen.addGoal(goal, goal, added::remove, containment);
+            added.add(goal);
+          }
         }
       }
     }
-    added.sort(Comparator.comparingInt(FactoredGoal::measureSize).reversed());
+    added.sort(Comparator.comparingInt(seen.getTable()::measureSize).reversed());
     return added.subList(0, Math.min(added.size(), MAX_FRONTIER_SIZE));
   }
 }

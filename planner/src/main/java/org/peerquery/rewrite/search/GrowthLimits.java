@@ -70,11 +70,11 @@ final class GrowthLimits {
   /** Behind a recursion a goal may go around a cycle once, and be no larger than known ones. */
   boolean exceedsLimits(Rewriting rewriting, List<Rewriting> others) {
     Rewriting previous = rewriting.getPreviousVisit();
-    int size = rewriting.getGoal().measureSize();
+    int size = rewriting.measureSize();
     return (previous != null && previous.getPreviousVisit() != null)
         || (!others.isEmpty()
             && Stream.concat(others.stream(), recursions.stream().map(Recursion::rewriting))
-                .allMatch(other -> other.getGoal().measureSize() < size));
+                .allMatch(other -> other.measureSize() < size));
   }
 
   /** Records a kept goal whose path has been at its node before, with what its probe found. */
@@ -82,7 +82,7 @@ final class GrowthLimits {
     CompiledGraph.Node node = rewriting.getNode();
     Rewriting previous = Objects.requireNonNull(rewriting.getPreviousVisit());
     boolean isFull =
-        rewriting.getGoal().measureSize() > previous.getGoal().measureSize()
+        rewriting.measureSize() > previous.measureSize()
             && ++returnCounts[node.getIndex()] == MAX_RETURNS_PER_NODE;
     if (recursion != null) {
       recursions.add(recursion);

@@ -1,19 +1,22 @@
 package org.peerquery.rewrite.search;
 
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
-import org.peerquery.rewrite.factor.FactorContainment;
-import org.peerquery.rewrite.factor.GoalIndex;
+import org.peerquery.rewrite.feature.FeatureTable;
+import org.peerquery.rewrite.feature.GoalContainment;
+import org.peerquery.rewrite.feature.GoalIndex;
 import org.peerquery.rewrite.graph.CompiledGraph;
 
 /**
  * For each node, the goals of one search that no other there contains. A search that repairs an
  * earlier one starts with that one's goals, and restores those of a node when it first needs them.
- * Thread-safe where the caller holds the lock of the node, which is its index.
+ * Thread-safe where the caller holds the lock of the node, which is its {@link FeatureTable}.
  */
 final class KeptGoals {
   private final CompiledGraph graph;
+  private final SearchSpace space;
   private final AtomicReferenceArray<GoalIndex<Rewriting>> indexes;
 
   /** By node, the goal with the shortest path. */
@@ -24,7 +27,8 @@ final class KeptGoals {
 
   private @Nullable TraceReplay replay;
 
-  KeptGoals(CompiledGraph graph) {
+  KeptGoals(CompiledGraph graph, SearchSpace space) {
+    this.space = space;
     this.graph = graph;
     indexes = new AtomicReferenceArray<>(graph.getNodeCount());
     shortestRewritings = new Rewriting[graph.getNodeCount()];
@@ -37,18 +41,23 @@ final class KeptGoals {
     earlierGoals.getPeersWithLosses().stream().forEach(peerIndex -> isChanged[peerIndex] = true);
   }
 
-  GoalIndex<Rewriting> getIndex(CompiledGraph.Node node, FactorContainment containment) {
+  @Nullable GoalIndex<Rewriting> findIndex(CompiledGraph.Node node) {
+    return indexes.get(node.getIndex());
+  }
+
+  GoalIndex<Rewriting> getIndex(CompiledGraph.Node node, GoalContainment containment) {
     GoalIndex<Rewriting> index = indexes.get(node.getIndex());
     return index != null ? index : createIndex(node, containment);
   }
 
   private synchronized GoalIndex<Rewriting> createIndex(
-      CompiledGraph.Node node, FactorContainment containment) {
+      CompiledGraph.Node node, GoalContainment containment) {
     GoalIndex<Rewriting> index = indexes.get(node.getIndex());
     if (index == null) {
-      index = new GoalIndex<>();
-      if (replay != null) {
-        for (Rewriting rewriting : replay.restoreRewritings(node)) {
+      index = new GoalIndex<>(space.getTable(node));
+      List<Rewriting> restored = replay == null ? List.of() : replay.restoreRewritings(node);
+      synchronized (index.getTable()) {
+        for (Rewriting rewriting : restored) {
           if (rewriting.isSuperseded() || index.containsGoal(rewriting.getGoal(), containment)) {
             rewriting.markSuperseded();
           } else {
@@ -62,8 +71,8 @@ final class KeptGoals {
     return index;
   }
 
-  /** Adds the rewriting whose goal the index of its node has just not found. */
-  void addRewriting(Rewriting rewriting, FactorContainment containment) {
+  /** Adds the rewriting whose goal the index of its node does not contain. */
+  void addRewriting(Rewriting rewriting, GoalContainment containment) {
     getIndex(rewriting.getNode(), containment)
         .addGoal(rewriting.getGoal(), rewriting, Rewriting::markSuperseded, containment);
     offerShortest(rewriting);
@@ -80,7 +89,7 @@ final class KeptGoals {
     return isChanged[peerIndex];
   }
 
-  @Nullable Rewriting findShortestRewriting(int peerIndex, FactorContainment containment) {
+  @Nullable Rewriting findShortestRewriting(int peerIndex, GoalContainment containment) {
     Rewriting shortest = null;
     for (CompiledGraph.Node node : graph.getNodes(peerIndex)) {
       getIndex(node, containment);
@@ -90,7 +99,7 @@ final class KeptGoals {
   }
 
   /** Call it once, after the search. */
-  SearchTrace createTrace(FactorContainment containment) {
+  SearchTrace createTrace(GoalContainment containment) {
     BitSet changedPeers = new BitSet();
     for (int peerIndex = 0; peerIndex < isChanged.length; peerIndex++) {
       changedPeers.set(peerIndex, isChanged[peerIndex]);
@@ -104,7 +113,7 @@ final class KeptGoals {
     return trace;
   }
 
-  private void addEntries(int peerIndex, SearchTrace trace, FactorContainment containment) {
+  private void addEntries(int peerIndex, SearchTrace trace, GoalContainment containment) {
     Rewriting shortest = findShortestRewriting(peerIndex, containment);
     if (shortest != null) {
       trace.setState(addEntry(shortest, trace), SearchTrace.SHORTEST);
@@ -124,7 +133,7 @@ final class KeptGoals {
           trace.addEntry(
               parent == null ? SearchTrace.NONE : addEntry(parent, trace),
               edge == null ? SearchTrace.NONE : edge.index(),
-              rewriting.getGoal().computeHash()));
+              rewriting.getTable().computeHash(rewriting.getGoal())));
     }
     return rewriting.getTraceEntry();
   }

@@ -3,13 +3,16 @@ package org.peerquery.rewrite.search;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.MappingPath;
 import org.peerquery.rewrite.factor.FactoredGoal;
+import org.peerquery.rewrite.feature.FeatureTable;
 import org.peerquery.rewrite.graph.CompiledGraph;
 
 /** A goal that one search reached at a node, and the path that led there. */
-public final class Rewriting implements Comparable<Rewriting> {
+public final class Rewriting {
   private static final int PRIORITY_FIELD_BITS = 12;
+  private static final int SECOND_FILTER_SIZE = 63;
 
-  private final FactoredGoal goal;
+  private final FeatureTable table;
+  private final int[] goal;
   private final CompiledGraph.Node node;
   private final @Nullable Rewriting parent;
   private final CompiledGraph.@Nullable Edge edge;
@@ -20,40 +23,67 @@ public final class Rewriting implements Comparable<Rewriting> {
   private volatile boolean superseded;
   private int traceEntry = SearchTrace.NONE;
 
-  /** A bit for each node of the path. The bits repeat after 64 nodes. */
-  private final long pathNodes;
+  // A Bloom filter of the path's nodes, which spares most walks along the path.
+  private final long firstNodeBits;
+  private final long secondNodeBits;
 
-  /** {@code sequenceNumber} breaks ties, which makes the search deterministic. */
+  /** The caller must hold the lock of {@code table} while other threads search. */
   Rewriting(
-      FactoredGoal goal,
+      FeatureTable table,
+      int[] goal,
       CompiledGraph.Node node,
       @Nullable Rewriting parent,
-      CompiledGraph.@Nullable Edge edge,
-      int sequenceNumber) {
+      CompiledGraph.@Nullable Edge edge) {
+    this.table = table;
     this.goal = goal;
     this.node = node;
     this.parent = parent;
     this.edge = edge;
-    long nodeBit = 1L << node.getIndex();
-    long earlierNodes = parent == null ? 0 : parent.pathNodes;
-    pathNodes = earlierNodes | nodeBit;
-    Rewriting ancestor = (earlierNodes & nodeBit) == 0 ? null : parent;
+    long firstBit = 1L << node.getIndex();
+    long secondBit = 1L << (node.getIndex() % SECOND_FILTER_SIZE);
+    firstNodeBits = firstBit | (parent == null ? 0 : parent.firstNodeBits);
+    secondNodeBits = secondBit | (parent == null ? 0 : parent.secondNodeBits);
+    Rewriting ancestor =
+        parent != null
+                && (parent.firstNodeBits & firstBit) != 0
+                && (parent.secondNodeBits & secondBit) != 0
+            ? parent
+            : null;
     while (ancestor != null && !ancestor.node.equals(node)) {
       ancestor = ancestor.parent;
     }
     previousVisit = ancestor;
     depth = parent == null ? 0 : parent.depth + 1;
-    long order = Long.bitCount(~goal.getColumns().getKnownColumns());
-    order = appendField(appendField(order, goal.countRestrictions()), depth);
-    priority = order << Integer.SIZE | sequenceNumber;
+    long order = Long.bitCount(~table.getKnownColumns(goal));
+    priority = appendField(appendField(order, table.countRestrictions(goal)), depth);
+  }
+
+  /**
+   * Is lowest for the fewest lost columns, then the fewest restrictions, then the shortest path.
+   */
+  public long getPriority() {
+    return priority;
   }
 
   private static long appendField(long order, int value) {
     return order << PRIORITY_FIELD_BITS | Math.min(value, (1 << PRIORITY_FIELD_BITS) - 1);
   }
 
-  public FactoredGoal getGoal() {
+  public FeatureTable getTable() {
+    return table;
+  }
+
+  /** Returns features of {@link #getTable}, in an array that the caller must not modify. */
+  public int[] getGoal() {
     return goal;
+  }
+
+  public FactoredGoal toFactoredGoal() {
+    return table.toFactoredGoal(goal);
+  }
+
+  int measureSize() {
+    return table.measureSize(goal);
   }
 
   public CompiledGraph.Node getNode() {
@@ -105,11 +135,5 @@ public final class Rewriting implements Comparable<Rewriting> {
   /** Returns the last earlier rewriting on the path at the same node, or null. */
   @Nullable Rewriting getPreviousVisit() {
     return previousVisit;
-  }
-
-  /** Orders by the fewest lost columns, then the fewest restrictions, then the shortest path. */
-  @Override
-  public int compareTo(Rewriting other) {
-    return Long.compare(priority, other.priority);
   }
 }

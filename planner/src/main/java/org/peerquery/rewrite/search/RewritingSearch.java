@@ -1,5 +1,6 @@
 package org.peerquery.rewrite.search;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,11 +16,12 @@ import org.peerquery.model.Deadline;
 import org.peerquery.model.QueryBudget;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.rewrite.GoalPlan;
-import org.peerquery.rewrite.factor.FactorContainment;
 import org.peerquery.rewrite.factor.FactoredGoal;
-import org.peerquery.rewrite.factor.GoalIndex;
+import org.peerquery.rewrite.feature.FeatureTable;
+import org.peerquery.rewrite.feature.GoalContainment;
+import org.peerquery.rewrite.feature.GoalIndex;
+import org.peerquery.rewrite.feature.StepTable;
 import org.peerquery.rewrite.graph.CompiledGraph;
-import org.peerquery.rewrite.graph.Transition;
 import org.peerquery.rewrite.term.Goals;
 
 /**
@@ -35,6 +37,7 @@ public final class RewritingSearch {
 
   private final CompiledGraph graph;
   private final SearchContext callerContext;
+  private final SearchSpace space;
   private final Deadline deadline;
   private final Deadline cutoff;
   private final GrowthLimits limits;
@@ -51,11 +54,12 @@ public final class RewritingSearch {
   public RewritingSearch(CompiledGraph graph, SearchContext callerContext, Deadline deadline) {
     this.graph = graph;
     this.callerContext = callerContext;
+    space = callerContext.getSpace();
     this.deadline = deadline;
     cutoff = QueryBudget.createCutoffDeadline(deadline);
     limits = new GrowthLimits(graph);
-    kept = new KeptGoals(graph);
-    cycleProbe = new CycleProbe(kept);
+    kept = new KeptGoals(graph, space);
+    cycleProbe = new CycleProbe(kept, space);
   }
 
   /** Makes the search end at its first recursion, which leaves no usable plan. */
@@ -66,21 +70,23 @@ public final class RewritingSearch {
   /** Starts with the goals of {@code earlierTrace}, if any, whose paths still exist. */
   public void searchFrom(
       List<FactoredGoal> roots, int peerIndex, @Nullable SearchTrace earlierTrace) {
+    List<Rewriting> rootRewritings = new ArrayList<>();
+    for (CompiledGraph.Node node : graph.getRelayNodes(peerIndex)) {
+      roots.forEach(root -> rootRewritings.addAll(createRoots(root, node)));
+    }
     TraceReplay replay = null;
     if (earlierTrace != null) {
       replay =
-          new TraceReplay(earlierTrace, graph, roots, peerIndex, callerContext.createSibling());
+          new TraceReplay(
+              earlierTrace, graph, rootRewritings, peerIndex, callerContext.createSibling());
       kept.setReplay(replay);
     }
-    FactorContainment containment = callerContext.getContainment();
-    for (CompiledGraph.Node node : graph.getRelayNodes(peerIndex)) {
-      for (FactoredGoal root : roots) {
-        rewritingCount.increment();
-        if (!kept.getIndex(node, containment).containsGoal(root, containment)) {
-          Rewriting rewriting = createRoot(root, node);
-          keepRewriting(rewriting, callerContext);
-          queue.addTask(rewriting);
-        }
+    GoalContainment containment = callerContext.getContainment();
+    for (Rewriting root : rootRewritings) {
+      rewritingCount.increment();
+      if (!kept.getIndex(root.getNode(), containment).containsGoal(root.getGoal(), containment)) {
+        keepRewriting(root, callerContext);
+        queue.addTask(root, root.getPriority());
       }
     }
     if (replay != null) {
@@ -134,9 +140,11 @@ public final class RewritingSearch {
         : kept.createTrace(callerContext.getContainment());
   }
 
-  /** Returns {@code goal} with the empty path. */
-  public Rewriting createRoot(FactoredGoal goal, CompiledGraph.Node node) {
-    return new Rewriting(goal, node, null, null, callerContext.takeSequenceNumber());
+  /** Returns {@code root} with the empty path, unless it has no row. */
+  public List<Rewriting> createRoots(FactoredGoal root, CompiledGraph.Node node) {
+    FeatureTable table = space.getTable(node);
+    int[] goal = callerContext.getUnfolder().splitRoot(root, table);
+    return goal == null ? List.of() : List.of(new Rewriting(table, goal, node, null, null));
   }
 
   /**
@@ -144,16 +152,15 @@ public final class RewritingSearch {
    * They take no part in the search.
    */
   public List<Rewriting> unfoldWithCodeTables(Rewriting parent, CompiledGraph.Edge edge) {
-    List<FactoredGoal> results = callerContext.clearResults();
-    Transition transition = graph.getUnreplacedTransition(edge.mapping());
-    if (!callerContext.getUnfolder().unfoldGoal(parent.getGoal(), transition, results)) {
+    FeatureTable table = space.getTable(edge.source());
+    StepTable steps =
+        new StepTable(graph.getUnreplacedTransition(edge.mapping()), parent.getTable(), table);
+    List<int[]> results = callerContext.clearResults();
+    if (!callerContext.getUnfolder().unfoldGoal(parent.getGoal(), steps, results)) {
       gaps.add(new Gap(parent, edge, UnreachedReason.REWRITING_LIMIT));
     }
     return results.stream()
-        .map(
-            goal ->
-                new Rewriting(
-                    goal, edge.source(), parent, edge, callerContext.takeSequenceNumber()))
+        .map(goal -> new Rewriting(table, goal, edge.source(), parent, edge))
         .toList();
   }
 
@@ -182,6 +189,9 @@ public final class RewritingSearch {
   }
 
   private void expandRewriting(Rewriting parent, SearchContext context) {
+    if (!parent.isSuperseded()) {
+      context.consumeSum(prefetchSteps(parent));
+    }
     List<CompiledGraph.Edge> edges = parent.getNode().getEdges();
     for (int index = 0; index < edges.size() && !parent.isSuperseded(); index++) {
       if (stopsAtRecursion && (timedOut || !getRecursions().isEmpty())) {
@@ -191,40 +201,50 @@ public final class RewritingSearch {
     }
   }
 
+  /**
+   * Reads what the expansion of {@code parent} will need. A search mostly waits for memory, and a
+   * cache miss costs an eighth as much in a short loop, where it overlaps with others.
+   */
+  private long prefetchSteps(Rewriting parent) {
+    long sum = parent.getTable().prefetchTransfers(parent.getGoal());
+    List<CompiledGraph.Edge> edges = parent.getNode().getEdges();
+    for (int index = 0; index < edges.size(); index++) {
+      StepTable steps = space.findSteps(edges.get(index));
+      GoalIndex<Rewriting> goals = kept.findIndex(edges.get(index).source());
+      sum += steps == null || goals == null ? 0 : steps.prefetchArrays() + goals.prefetchArrays();
+    }
+    return sum;
+  }
+
   private void expandEdge(Rewriting parent, CompiledGraph.Edge edge, SearchContext context) {
-    Transition transition = edge.transition();
-    if (transition == null) {
-      if (readsAffectedTable(parent.getGoal(), edge)) {
+    if (edge.transition() == null) {
+      if (readsAffectedTable(parent, edge)) {
         gaps.add(new Gap(parent, edge, UnreachedReason.LAYOUT_CHANGED));
       }
     } else if (edge.kind() != CompiledGraph.Kind.NETWORK_SCOPE
-        && !followEdge(parent, edge, transition, context)
+        && !followEdge(parent, edge, context)
         && !limits.isLimited(edge.source())) {
       gaps.add(new Gap(parent, edge, UnreachedReason.REWRITING_LIMIT));
     }
   }
 
-  /**
-   * Returns whether a broken rule of {@code edge}'s mapping could have given {@code goal} a row.
-   */
-  private boolean readsAffectedTable(FactoredGoal goal, CompiledGraph.Edge edge) {
+  /** Returns whether a broken rule of {@code edge}'s mapping could have given the goal a row. */
+  private boolean readsAffectedTable(Rewriting rewriting, CompiledGraph.Edge edge) {
     BrokenMapping broken =
         Objects.requireNonNull(graph.getGraph().brokenMappings().get(edge.mapping()));
     return broken.targetTables() == null
-        || Arrays.stream(goal.getFactors())
+        || Arrays.stream(rewriting.toFactoredGoal().getFactors())
             .flatMap(factor -> Goals.listParts(factor.getGoal()).stream())
             .flatMap(part -> part.atoms().stream())
             .anyMatch(atom -> broken.affectsTable(atom.getTableIndex()));
   }
 
   /** Returns false if a limit left out a goal. */
-  private boolean followEdge(
-      Rewriting parent, CompiledGraph.Edge edge, Transition transition, SearchContext context) {
+  private boolean followEdge(Rewriting parent, CompiledGraph.Edge edge, SearchContext context) {
     limits.recordWork(context.takeSpentWork());
-    List<FactoredGoal> results = context.clearResults();
+    List<int[]> results = context.clearResults();
     boolean complete =
-        !isClosed(edge.source(), context)
-            && context.getUnfolder().unfoldGoal(parent.getGoal(), transition, results);
+        !isClosed(edge.source(), context) && context.unfoldGoal(parent.getGoal(), edge, results);
     for (int index = 0; index < results.size(); index++) {
       if (index > 0 && isClosed(edge.source(), context)) {
         return false;
@@ -240,7 +260,7 @@ public final class RewritingSearch {
     }
     if (timedOut || limits.isClosed(node)) {
       GoalIndex<Rewriting> index = kept.getIndex(node, context.getContainment());
-      synchronized (index) {
+      synchronized (index.getTable()) {
         return isCutOff() || !index.isEmpty();
       }
     }
@@ -249,28 +269,22 @@ public final class RewritingSearch {
 
   /** Tests containment before it minimizes, because most goals are pruned. */
   private void offerGoal(
-      FactoredGoal raw, Rewriting parent, CompiledGraph.Edge edge, SearchContext context) {
+      int[] raw, Rewriting parent, CompiledGraph.Edge edge, SearchContext context) {
     rewritingCount.increment();
     CompiledGraph.Node node = edge.source();
-    FactorContainment containment = context.getContainment();
-    // A goal that goes back over a two-way link is mostly contained in the one that it came from.
-    Rewriting origin = parent.getParent();
-    if (origin != null
-        && origin.getNode().equals(node)
-        && !origin.isSuperseded()
-        && containment.containsGoal(origin.getGoal(), raw)) {
-      return;
-    }
+    GoalContainment containment = context.getContainment();
     boolean isLimited = limits.isLimited(node);
     GoalIndex<Rewriting> index = kept.getIndex(node, containment);
     Rewriting rewriting;
-    synchronized (index) {
-      FactoredGoal goal =
-          index.containsGoal(raw, containment) ? null : containment.minimizeGoal(raw);
+    synchronized (index.getTable()) {
+      int[] goal =
+          index.containsGoal(raw, containment)
+              ? null
+              : containment.minimizeGoal(index.getTable(), raw);
       if (goal == null) {
         return;
       }
-      rewriting = new Rewriting(goal, node, parent, edge, context.takeSequenceNumber());
+      rewriting = new Rewriting(index.getTable(), goal, node, parent, edge);
       if (isLimited && limits.exceedsLimits(rewriting, index)) {
         return;
       }
@@ -281,7 +295,7 @@ public final class RewritingSearch {
           rewriting, isLimited ? null : cycleProbe.findRecursion(rewriting, deadline, context));
     }
     if (!node.getEdges().isEmpty()) {
-      queue.addTask(rewriting);
+      queue.addTask(rewriting, rewriting.getPriority());
     }
   }
 

@@ -1,61 +1,72 @@
 package org.peerquery.rewrite.search;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import org.peerquery.model.Deadline;
-import org.peerquery.rewrite.factor.FactorContainment;
-import org.peerquery.rewrite.factor.FactoredGoal;
-import org.peerquery.rewrite.graph.FactorUnfolder;
+import org.peerquery.rewrite.feature.GoalContainment;
+import org.peerquery.rewrite.feature.GoalUnfolder;
+import org.peerquery.rewrite.graph.CompiledGraph;
+import org.peerquery.rewrite.term.WorkMeter;
 import org.peerquery.rewrite.unfold.Workspace;
 
 /** The buffers and algorithms of one thread that works on one root goal. */
 public final class SearchContext {
-  private final BitSet strictColumns;
+  private final SearchSpace space;
   private final Deadline abortDeadline;
   private final Workspace workspace = new Workspace();
-  private final FactorUnfolder unfolder;
-  private final FactorContainment containment = new FactorContainment(workspace);
-  private final List<FactoredGoal> results = new ArrayList<>();
-  private int sequenceNumber;
+  private final GoalUnfolder unfolder;
+  private final GoalContainment containment = new GoalContainment(workspace);
+  private final List<int[]> results = new ArrayList<>();
   private long reportedWork;
 
+  @SuppressWarnings("UnusedVariable") // See consumeSum.
+  private long consumedSum;
+
   /**
-   * @param strictColumns the columns without whose value a goal has no row
    * @param abortDeadline see {@link WorkMeter#setDeadline}
    */
-  public SearchContext(BitSet strictColumns, Deadline abortDeadline) {
-    this.strictColumns = strictColumns;
+  public SearchContext(SearchSpace space, Deadline abortDeadline) {
+    this.space = space;
     this.abortDeadline = abortDeadline;
     workspace.setDeadline(abortDeadline);
-    unfolder = new FactorUnfolder(workspace, strictColumns);
+    unfolder = new GoalUnfolder(workspace, space.getProjections());
   }
 
   /** Returns a context for another thread. */
   SearchContext createSibling() {
-    return new SearchContext(strictColumns, abortDeadline);
+    return new SearchContext(space, abortDeadline);
+  }
+
+  public SearchSpace getSpace() {
+    return space;
   }
 
   public Workspace getWorkspace() {
     return workspace;
   }
 
-  public FactorUnfolder getUnfolder() {
+  public GoalUnfolder getUnfolder() {
     return unfolder;
   }
 
-  public FactorContainment getContainment() {
+  public GoalContainment getContainment() {
     return containment;
   }
 
   /** Returns the same empty list each time. */
-  public List<FactoredGoal> clearResults() {
+  public List<int[]> clearResults() {
     results.clear();
     return results;
   }
 
-  int takeSequenceNumber() {
-    return ++sequenceNumber;
+  /** See {@link GoalUnfolder#unfoldGoal}. {@code edge} must have a transition. */
+  boolean unfoldGoal(int[] goal, CompiledGraph.Edge edge, List<int[]> unfoldings) {
+    return unfolder.unfoldGoal(goal, space.getSteps(edge), unfoldings);
+  }
+
+  /** Keeps the compiler from removing the reads that gave {@code sum}. */
+  void consumeSum(long sum) {
+    consumedSum += sum;
   }
 
   /** Returns the work since the last call. */

@@ -1,8 +1,10 @@
 package org.peerquery.rewrite.search;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.peerquery.rewrite.graph.CompiledGraph;
+import org.peerquery.rewrite.graph.EdgeDiff;
 
 /**
  * The tree of paths that a finished search has kept, from which {@link KeptGoals} restores any of
@@ -31,6 +33,19 @@ public final class SearchTrace {
   SearchTrace(List<CompiledGraph.Edge> edges, int capacity) {
     this.edges = edges;
     resizeArrays(capacity);
+  }
+
+  /** Counts the entries whose paths {@code graph} lacks, which is about what a repair must redo. */
+  public int countLostEntries(CompiledGraph graph) {
+    EdgeDiff diff = graph.compareEdges(edges);
+    BitSet lost = new BitSet();
+    for (int entry = 0; entry < size; entry++) {
+      if (parents[entry] != NONE
+          && (lost.get(parents[entry]) || diff.findSuccessor(edgeIndexes[entry]) == null)) {
+        lost.set(entry);
+      }
+    }
+    return lost.cardinality();
   }
 
   List<CompiledGraph.Edge> getEdges() {

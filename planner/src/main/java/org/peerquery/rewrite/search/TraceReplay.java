@@ -6,7 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.peerquery.rewrite.factor.FactoredGoal;
+import org.peerquery.rewrite.feature.FeatureTable;
 import org.peerquery.rewrite.graph.CompiledGraph;
 import org.peerquery.rewrite.graph.EdgeDiff;
 
@@ -22,7 +22,7 @@ public final class TraceReplay {
 
   private final SearchTrace trace;
   private final EdgeDiff diff;
-  private final List<FactoredGoal> roots;
+  private final List<Rewriting> roots;
   private final SearchContext context;
   private final BitSet lostEntries = new BitSet();
   private final BitSet peersWithLosses = new BitSet();
@@ -35,7 +35,7 @@ public final class TraceReplay {
   TraceReplay(
       SearchTrace trace,
       CompiledGraph graph,
-      List<FactoredGoal> roots,
+      List<Rewriting> roots,
       int askerIndex,
       SearchContext context) {
     this.trace = trace;
@@ -49,7 +49,7 @@ public final class TraceReplay {
     for (int entry = 0; entry < trace.getSize(); entry++) {
       if (trace.getParent(entry) != SearchTrace.NONE) {
         indexEntry(entry, graph);
-      } else if (findRoot(entry) == null) {
+      } else if (findRoot(entry, null) == null) {
         lostEntries.set(entry);
         peersWithLosses.set(askerIndex);
       }
@@ -120,13 +120,15 @@ public final class TraceReplay {
       return rewriting;
     }
     if (trace.getParent(entry) == SearchTrace.NONE) {
-      rewriting = new Rewriting(Objects.requireNonNull(findRoot(entry)), node, null, null, entry);
+      Rewriting root = Objects.requireNonNull(findRoot(entry, node));
+      synchronized (root.getTable()) {
+        rewriting = new Rewriting(root.getTable(), root.getGoal(), node, null, null);
+      }
     } else {
       CompiledGraph.Edge edge =
           Objects.requireNonNull(diff.findSuccessor(trace.getEdgeIndex(entry)));
-      Rewriting parent = restoreRewriting(trace.getParent(entry), edge.target());
       rewriting =
-          new Rewriting(unfoldGoal(entry, parent.getGoal(), edge), node, parent, edge, entry);
+          unfoldRewriting(entry, restoreRewriting(trace.getParent(entry), edge.target()), edge);
     }
     if (trace.getState(entry) != SearchTrace.KEPT || rewriting.getParent() == null) {
       rewriting.markSuperseded();
@@ -136,21 +138,26 @@ public final class TraceReplay {
     return rewriting;
   }
 
-  private FactoredGoal unfoldGoal(int entry, FactoredGoal parent, CompiledGraph.Edge edge) {
-    List<FactoredGoal> results = context.clearResults();
-    context.getUnfolder().unfoldGoal(parent, Objects.requireNonNull(edge.transition()), results);
-    for (FactoredGoal raw : results) {
-      FactoredGoal goal = context.getContainment().minimizeGoal(raw);
-      if (goal != null && goal.computeHash() == trace.getGoalHash(entry)) {
-        return goal;
+  private Rewriting unfoldRewriting(int entry, Rewriting parent, CompiledGraph.Edge edge) {
+    List<int[]> results = context.clearResults();
+    context.unfoldGoal(parent.getGoal(), edge, results);
+    FeatureTable table = context.getSpace().getTable(edge.source());
+    synchronized (table) {
+      for (int[] raw : results) {
+        int[] goal = context.getContainment().minimizeGoal(table, raw);
+        if (goal != null && table.computeHash(goal) == trace.getGoalHash(entry)) {
+          return new Rewriting(table, goal, edge.source(), parent, edge);
+        }
       }
     }
     throw new MismatchException();
   }
 
-  private @Nullable FactoredGoal findRoot(int entry) {
+  /** A null {@code node} stands for any. */
+  private @Nullable Rewriting findRoot(int entry, CompiledGraph.@Nullable Node node) {
     return roots.stream()
-        .filter(root -> root.computeHash() == trace.getGoalHash(entry))
+        .filter(root -> node == null || root.getNode().equals(node))
+        .filter(root -> root.getTable().computeHash(root.getGoal()) == trace.getGoalHash(entry))
         .findFirst()
         .orElse(null);
   }

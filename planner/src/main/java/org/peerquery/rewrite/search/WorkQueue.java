@@ -1,17 +1,18 @@
 package org.peerquery.rewrite.search;
 
-import java.util.PriorityQueue;
+import java.util.ArrayDeque;
+import java.util.TreeMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs tasks, which can add further ones, in their natural order on the calling thread. If they
- * take long, threads of the common pool take some too, for as long as the machine has idle cores.
- * Used once.
+ * Runs tasks, which can add further ones, in the order of their priorities and then of their
+ * arrival, on the calling thread. If they take long, threads of the common pool take some too, for
+ * as long as the machine has idle cores. Used once.
  */
-public final class WorkQueue<T extends Comparable<T>> {
+public final class WorkQueue<T> {
   /**
    * How often a thread decides on a further helper. Most searches end before the first decision,
    * and are then deterministic.
@@ -23,7 +24,11 @@ public final class WorkQueue<T extends Comparable<T>> {
       Math.min(7, ForkJoinPool.getCommonPoolParallelism() - 1);
 
   private final BiConsumer<T, SearchContext> action;
-  private final PriorityQueue<T> tasks = new PriorityQueue<>();
+
+  /** There are few priorities, so this reads far less memory than a heap of the tasks. */
+  private final TreeMap<Long, ArrayDeque<T>> tasksByPriority = new TreeMap<>();
+
+  private int waitingCount;
 
   private int runningCount;
   private int helperCount;
@@ -34,8 +39,10 @@ public final class WorkQueue<T extends Comparable<T>> {
     this.action = action;
   }
 
-  public synchronized void addTask(T task) {
-    tasks.add(task);
+  /** The lowest {@code priority} runs first. */
+  public synchronized void addTask(T task, long priority) {
+    tasksByPriority.computeIfAbsent(priority, _ -> new ArrayDeque<>()).add(task);
+    waitingCount++;
     if (isCallerWaiting) {
       notifyAll();
     }
@@ -79,7 +86,7 @@ public final class WorkQueue<T extends Comparable<T>> {
   }
 
   private synchronized @Nullable T takeTask(boolean hasFinishedTask, boolean continues) {
-    T task = continues && failure == null ? tasks.poll() : null;
+    T task = continues && failure == null && waitingCount > 0 ? removeFirstTask() : null;
     runningCount += (task == null ? 0 : 1) - (hasFinishedTask ? 1 : 0);
     if (task == null) {
       notifyAll();
@@ -87,9 +94,18 @@ public final class WorkQueue<T extends Comparable<T>> {
     return task;
   }
 
+  private T removeFirstTask() {
+    ArrayDeque<T> tasks = tasksByPriority.firstEntry().getValue();
+    if (tasks.size() == 1) {
+      tasksByPriority.pollFirstEntry();
+    }
+    waitingCount--;
+    return tasks.removeFirst();
+  }
+
   private synchronized void recruitHelper(SearchContext context) {
     if (helperCount < MAX_HELPER_COUNT
-        && tasks.size() >= MIN_TASKS_PER_HELPER * (helperCount + 1)) {
+        && waitingCount >= MIN_TASKS_PER_HELPER * (helperCount + 1)) {
       ForkJoinPool.commonPool().execute(() -> runHelper(context));
       helperCount++;
     }
@@ -108,7 +124,7 @@ public final class WorkQueue<T extends Comparable<T>> {
   private synchronized boolean awaitTask() {
     boolean isInterrupted = false;
     isCallerWaiting = true;
-    while (runningCount > 0 && (tasks.isEmpty() || failure != null)) {
+    while (runningCount > 0 && (waitingCount == 0 || failure != null)) {
       try {
         wait();
       } catch (InterruptedException e) {
@@ -119,6 +135,6 @@ public final class WorkQueue<T extends Comparable<T>> {
     if (isInterrupted) {
       Thread.currentThread().interrupt();
     }
-    return failure == null && !tasks.isEmpty();
+    return failure == null && waitingCount > 0;
   }
 }

@@ -20,16 +20,16 @@ class WorkQueueTest {
   private static final int TASK_COUNT = 2_000;
 
   private final SearchContext context =
-      new SearchContext(new BitSet(), Deadline.afterMillis(60_000));
+      new SearchContext(new SearchSpace(0, 0, 1, new BitSet()), Deadline.afterMillis(60_000));
   private WorkQueue<Integer> queue;
 
   @Test
-  void runsFewTasksInOrder() {
+  void runsFewTasksByPriorityAndArrival() {
     List<Integer> order = new ArrayList<>();
     queue = new WorkQueue<>((task, _) -> order.add(task));
-    List.of(3, 1, 2).forEach(queue::addTask);
+    List.of(30, 11, 20, 10).forEach(task -> queue.addTask(task, task / 10));
     queue.runTasks(context);
-    assertThat(order).containsExactly(1, 2, 3);
+    assertThat(order).containsExactly(11, 10, 20, 30);
   }
 
   @Test
@@ -44,10 +44,10 @@ class WorkQueueTest {
               LockSupport.parkNanos(100_000);
               IntStream.of(2 * task + 1, 2 * task + 2)
                   .filter(child -> child < TASK_COUNT)
-                  .forEach(queue::addTask);
+                  .forEach(child -> queue.addTask(child, child));
               finished.add(task);
             });
-    queue.addTask(0);
+    queue.addTask(0, 0);
     queue.runTasks(context);
     assertThat(finished.stream().sorted().toList())
         .isEqualTo(IntStream.range(0, TASK_COUNT).boxed().toList());
@@ -68,7 +68,7 @@ class WorkQueueTest {
               runningCount.decrementAndGet();
               finishedCount.incrementAndGet();
             });
-    IntStream.range(0, TASK_COUNT).forEach(queue::addTask);
+    IntStream.range(0, TASK_COUNT).forEach(task -> queue.addTask(task, 0));
     assertThatThrownBy(() -> queue.runTasks(context)).hasMessage("task " + TASK_COUNT / 2);
     assertThat(runningCount).hasValue(0);
     assertThat(finishedCount).hasValueGreaterThanOrEqualTo(TASK_COUNT / 2);

@@ -1,0 +1,65 @@
+package org.peerquery.rewrite.feature;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.rewrite.factor.ColumnMap;
+import org.peerquery.rewrite.factor.Conversion;
+
+/** Replaces the slots that a column reads by what an unfolding makes them from. */
+final class CellComposer {
+  private CellComposer() {}
+
+  /**
+   * Returns the conversion of {@code cell} over the {@link ColumnMap#packCell packed cells} of
+   * {@code unfolding}, which has a column for each slot.
+   */
+  static Conversion.Application composeCell(Projection.Cell cell, ColumnMap unfolding) {
+    // A slot that awaits its replacement is inverted.
+    Conversion.Application result =
+        new Conversion.Application(
+            cell.conversion(), Arrays.stream(cell.slots()).map(slot -> ~slot).toArray());
+    for (int index = 0; result.conversion() != null && index < result.arguments().length; index++) {
+      if (result.arguments()[index] < 0) {
+        result = replaceArgument(result.conversion(), result.arguments(), index, unfolding);
+        // A composition can reorder the arguments.
+        index = -1;
+      }
+    }
+    return mergeEqualArguments(result);
+  }
+
+  private static Conversion.Application replaceArgument(
+      Conversion conversion, int[] arguments, int index, ColumnMap unfolding) {
+    int slot = ~arguments[index];
+    @Nullable Conversion inner = unfolding.getConversion(slot);
+    if (inner == null) {
+      return Conversion.ALWAYS_NULL;
+    }
+    int[] candidates = Arrays.copyOf(arguments, arguments.length + inner.getArity());
+    for (int innerIndex = 0; innerIndex < inner.getArity(); innerIndex++) {
+      candidates[arguments.length + innerIndex] = unfolding.getCell(slot, innerIndex);
+    }
+    return selectArguments(conversion.substituteArgument(index, inner), candidates);
+  }
+
+  private static Conversion.Application mergeEqualArguments(Conversion.Application application) {
+    Conversion conversion = application.conversion();
+    int[] arguments = application.arguments();
+    for (int index = 1; conversion != null && index < arguments.length; index++) {
+      for (int other = 0; other < index; other++) {
+        if (arguments[index] == arguments[other]) {
+          return mergeEqualArguments(
+              selectArguments(conversion.equateArguments(index, other), arguments));
+        }
+      }
+    }
+    return application;
+  }
+
+  private static Conversion.Application selectArguments(
+      Conversion.Application application, int[] candidates) {
+    return new Conversion.Application(
+        application.conversion(),
+        Arrays.stream(application.arguments()).map(index -> candidates[index]).toArray());
+  }
+}
