@@ -57,13 +57,14 @@ public final class CheckNetwork {
       "SELECT a.shelfmark, b.label FROM letter a JOIN bundle b ON b.code = a.bundle_code WHERE a.sender = ?";
 
   /**
-   * A lookup, a page, two joins across peers, and one within each peer. Text columns that end in
+   * A lookup, two pages, two joins across peers, and one within each peer. Text columns that end in
    * "shelfmark" identify stored rows.
    */
   static final List<String> QUERIES =
       List.of(
           "SELECT shelfmark, year, stamp, revision, no_revision FROM letter WHERE sender = ?",
           "SELECT shelfmark, year, stamp, revision, no_revision FROM letter WHERE sender = ? ORDER BY year DESC LIMIT 5",
+          "SELECT shelfmark, year, stamp, revision, no_revision FROM letter WHERE sender = ? ORDER BY year DESC LIMIT 10",
           "SELECT a.shelfmark, a.stamp, a.revision, a.no_revision, b.shelfmark AS first_shelfmark, b.year FROM letter a JOIN letter b ON b.shelfmark = a.reply_to WHERE a.sender = ?",
           "SELECT a.shelfmark, b.shelfmark AS first_shelfmark FROM letter a LEFT JOIN letter b ON b.shelfmark = a.reply_to WHERE a.sender = ?",
           BUNDLE_QUERY);

@@ -6,8 +6,7 @@ import java.util.List;
 import java.util.Random;
 
 /**
- * Draws queries that differ in their columns, conditions and joins, so that a large network plans
- * them as projections of one wide plan.
+ * Draws queries that differ in their columns, conditions and joins.
  *
  * <p>Each asks about one sender and has no condition that a mapping contradicts, as {@link
  * AnswerVerifier} requires.
@@ -51,7 +50,10 @@ final class QueryVariants {
         + " WHERE a.sender = ?"
         + Recorder.pickElement(conditions, random)
         + (join.isEmpty() && random.nextBoolean()
-            ? " ORDER BY " + columns.getFirst() + " LIMIT 3"
+            ? " ORDER BY "
+                + columns.getFirst()
+                + " LIMIT "
+                + Recorder.pickElement(List.of(3, 6), random)
             : "");
   }
 }
