@@ -25,6 +25,9 @@ final class TemplateDomains {
         }
       } else {
         String prefix = Prefixes.findPrefix(interval);
+        if (prefix != null && Templates.areDisjoint(segments, List.of(prefix, ""))) {
+          continue;
+        }
         Part part = prefix == null ? null : findPart(segments, partIndex, prefix, false);
         intervals.add(
             part == null

@@ -325,6 +325,20 @@ class DatabaseEvaluatorTest {
   }
 
   @Test
+  void conditionOnAnotherPeersRecordsReadsNoRow() {
+    Term record =
+        new Term.Call(
+            new ValueFunction.FormatText(List.of("weimar/", "")), List.of(new Term.Variable(0)));
+    Term peer =
+        new Term.Call(
+            ValueFunction.OneWay.SPLIT_PART,
+            List.of(record, new Term.Constant("/"), new Term.Constant(1L)));
+    Goal goal = createGoal(List.of(createAtom(PERSON, UNUSED, 0)), List.of(), List.of(peer));
+    assertThat(countFetchedRows(1 << 20, selectValue(0, "jena"), goal).getValue()).isZero();
+    assertThat(formatRows(runGoals(selectValue(0, "weimar"), goal))).containsExactly("[weimar]");
+  }
+
+  @Test
   void existenceTestStopsAtTheFirstMatch() {
     Goal goal =
         createGoal(
