@@ -42,3 +42,18 @@ on 32 cores. Runs on a cold cluster are left out; the first 10 s had 15 to 204 p
 
 The member answered about 20 to 80 such queries a second, so 64 at once still saturated it. A lower limit for the whole peer would refuse its lookups
 whenever one member is weak.
+
+## Turns at the members
+
+`bench/token-shares.js` showed that the turns at the coordinator do not suffice. Three clients with 300, 60 and 4 connections overloaded 8 peers on 3 cores. With a token each, all
+had the same p50: 1.5, 1.4 and 1.5 s for a query of rows, and 4.0, 3.6 and 3.1 s for a count. The wait was in the members' queues, which knew only the asking peer. A query
+that waits for its last peer also gives up its permit, so the coordinator does not bound those queues.
+
+The asker of a subquery now names its client too, and each asking peer's turn at a member goes round its clients. The count, in alternating rounds of 15 s at load averages of 70 to 260:
+
+| Tokens | 300 connections: complete | 60 connections: complete | 4 connections: complete; p50; failed |
+| --- | --- | --- | --- |
+| One for all | 25, 164, 156 | 0, 32, 59 | 0, 5, 7; none, 6.4, 3.6 s; 52, 108, 140 |
+| One each | 61, 103, 73 | 46, 61, 40 | 27, 26, 13; 1.2, 1.5, 3.1 s; 1, 1, 3 |
+
+The shares are not equal: five times the connections still get 1.3 to 1.8 times the answers. A member's first queue, for subqueries of under 10 ms, stays first in, first out.

@@ -129,3 +129,33 @@ peer filled its own tables sequentially. In any other order, each young collecti
 
 Three alternating runs on 32 reserved threads, with another range of rows, gave medians of 1,001, 986 and 951 ms for `081d02a`,
 and 739, 761 and 729 ms for `fa11e08`.
+
+## A researcher's work
+
+`time-features research PEERS` and `research-at NAME`, one run each, at load averages of 50 to 260 on 32 cores. The figures are therefore upper bounds, and
+two columns cannot be compared. A cell has the medians of five repeats through HTTP, psql and the console, in milliseconds. The repeats ask for the same
+name, so they can use cached results. The name had 141 rows at 8 peers and 1,980 at 100. The networks held 12,583, 245,000 and 200,908 letters.
+
+| Task | 8 live peers | 100 live peers | 100 snapshot members | The four catalogs |
+| --- | --- | --- | --- | --- |
+| Word search, with record links | 19 / 26 / 54 | 66 / 64 / 94 | 63 / 62 / 148 | 75 / 53 / 147 |
+| Count by archive | 19 / 17 / 39 | 31 / 38 / 73 | 53 / 39 / 78 | 102 / 122 / 70 |
+| Count by year | 18 / 23 / 50 | 37 / 28 / 99 | 73 / 23 / 74 | 39 / 66 / 71 |
+| Search with both counts | 36 / 60 / 75 | 147 / 164 / 198 | 104 / 130 / 141 | 249 / 143 / 132 |
+| Narrowed to one archive | 27 / 51 / 69 | 160 / 136 / 199 | 54 / 46 / 113 | 95 / 129 / 97 |
+| Why this row? | 113 / – / 112 | 276 / – / 243 | 119 / – / 198 | 214 / – / 150 |
+| Word search to a CSV file | – / 74 / 78 | – / 152 / 180 | – / 112 / 133 | – / 104 / 82 |
+| Count of all records | 88 / 57 / 63 | failed / 866 / 719 | 705 / 529 / 650 | 1112 / 849 / 2039 |
+| List the tables | 10 / 69 / 209 | 9 / 79 / 192 | 14 / 68 / 270 | 21 / 138 / 178 |
+| Create, use and revoke a token | 18 / 84 / – | 15 / 87 / – | 20 / 102 / – | 38 / 163 / – |
+| Public search | 16 / – / 156 | 47 / – / 260 | 73 / – / 236 | not run |
+
+The failed cell had one peer unreached with `timeout`, long before the query's 60 s, at a load average above 200. The failure detector reports a silent
+peer that way, but the cause was not confirmed, and it did not recur.
+
+Narrowing to one archive cost as much as the whole search, because every member evaluated it. A prefix that contradicts a template's first segment now
+gives an empty domain, so the other members read no row. Counting one catalog's letters took 400 and 650 ms of CPU time at two of the other members
+before, and 60 ms at each after. Only the last column has this change.
+
+A count of all records stays the slowest task, at about 14 µs of CPU time a record in the catalogs, and 40 µs by year. Decoding only the key and link columns
+for a record gained nothing (2.8 s before and after; by year 8.5 and 7.8 s), and was dropped. Thread dumps show the time spread over the joins.

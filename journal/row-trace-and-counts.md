@@ -14,7 +14,7 @@ The rejected options were judged by design, not measured.
 | A row's path | Bisect the source's paths, running the narrowed query on their subgraph | A path tag in each row would stop peers from merging the goals of all paths, for every query. |
 | Stored values | Run the first mapping's rule bodies at the source, restricted to the row's records | The record's own row lacks the names in joined tables. Following foreign keys shows columns that no mapping reads. |
 | The search box | A saved search with `counts`, from whose SQL the page derives two counts | A separate setting and view would repeat the form, links and errors of saved searches. |
-| The `LIMIT` cue | The row count equals the limit | Fetching one more row tells for certain, but changes every paged query. |
+| The `LIMIT` cue | Fetch one more row | Comparing the row count with the limit was the first choice, and reported a cut for an answer that just fitted. |
 | A misspelled keyword | Try the keywords one edit away, near the parser's position, and keep one that parses further | Edit distance alone blames a column named `form`. |
 
 ## Measurements

@@ -8,15 +8,42 @@ words for the test, the word index and the Bloom filters. The reference evaluato
 The filters hash spellings as they hash the words of `LIKE`, so a text of ASCII letters adds no entry. A separate hash would have doubled the
 word entries. A summary names its spelling version, because an earlier filter would wrongly exclude `soemmerring`.
 
-`WordSource` pushes words through templates that read one column. With two columns, each word may be in either. Domains by variable cannot
-express that disjunction, so such members scan.
+`WordSource` pushes words through templates and concatenations that keep them whole. With several columns, each word may be in any of them.
+Domains by variable cannot express that, so `WordDisjunction` does: a summary excludes a member if all columns lack one word, and the evaluator
+starts from one word's rows in each column. Expanding all assignments of k words to the columns would need 2^k starts.
+
+A live SQLite member has no word index, and scanned the table for every search that its summary did not exclude.
+
+| Option | Outcome |
+| --- | --- |
+| A `LIKE` pattern for SQLite | Not built. Any letter can be stored with an accent, so a sound pattern excludes almost nothing. |
+| An FTS index beside the member's file | Not built. A live member writes nothing, and each commit would invalidate it. |
+| The column's distinct texts in memory, with a 64-bit signature each | Chosen. The matches become keys for the member's own index. It is built by the first search of a state, in place of a scan. |
+
+A search with `LIMIT` first walked the whole index of the sort column if its words had over 64 KB of rows. At 40 peers and 30 searches a second, one member then used
+0.45 cores, and thread dumps showed only that walk. Words now get the read-ahead of an equality. The gains of these changes were not measured separately.
 
 ## Counts
 
-The coordinator aggregates the rows of an ordinary query for the group values, the record and the arguments. The planner needed no change,
-but the row limit bounds a count.
+The coordinator can aggregate the rows of an ordinary query for the group values, the record and the arguments. That needed no change of the
+planner, but the row limit bounds it.
 
-Not built: a peer could send a count for each group where the plan is one root goal without derivations, and the records are its own. `OR`
-across columns makes several root goals, whose counts overlap.
+All rows of a record come from the peer that stores it, unless a code table is relayed or peers are joined. So for a plan with one root goal, each peer now
+counts (`RecordCounter`) and the coordinator adds (`PeerCounts`).
 
-Neither feature has been benchmarked.
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| How to know that a sum is exact | Each count names the peer and table of its records. If one is not the sender's, the query falls back to rows. | Proving it from the plan needs an analysis of every goal's record term. |
+| A record with and without its year, by two paths | The peer keeps each record's maximal groups, in about 50 bytes | A count for each goal would count it twice. A 64-bit hash of the id would be smaller, but not exact. |
+| `MIN`, `MAX` and `COUNT(DISTINCT)` | They use rows | They read only the rows whose group is not subsumed, so the peer would hold the values by record. Not built. |
+
+On the catalogs, the count of 200,908 letters equals the flat oracle's, and takes 0.7 to 1.4 s. Listing those letters exceeds the row limit.
+
+## In the benchmark
+
+Surnames that differ in an accent share a spelling, and every surname occurs among the filler letters, whose number depends on the size of the databases.
+The workload therefore draws only patterns that match no private person, and so needed no new data.
+
+The first checker required a count's sources to be exactly the peers of its letters. That was wrong: a join on an authority number also names the peers that store the sender.
+
+One run of the mix at 40 live peers and 40 queries a second, on a loaded machine, had a p50 of 120 ms for word search, 112 ms for counts and 117 ms for all, and no wrong answer.
