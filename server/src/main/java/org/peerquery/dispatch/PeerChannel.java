@@ -57,10 +57,12 @@ final class PeerChannel extends CallChannel {
   Runnable sendSubquery(
       RequestHeader header,
       Target target,
+      boolean fillsCache,
       int targetIndex,
       ResultListener listener,
       FlushScheduler scheduler) {
-    SubqueryCall call = new SubqueryCall(header, target, new Waiter(targetIndex, listener));
+    SubqueryCall call =
+        new SubqueryCall(header, target, fillsCache, new Waiter(targetIndex, listener));
     submitCall(call, scheduler);
     return () -> {
       if (!call.isFinished) {
@@ -117,10 +119,12 @@ final class PeerChannel extends CallChannel {
   private final class SubqueryCall extends Call {
     private final RequestHeader header;
     private final Target target;
+    private final boolean fillsCache;
     private final Waiter waiter;
     private boolean isFinished;
 
-    SubqueryCall(RequestHeader header, Target target, Waiter waiter) {
+    SubqueryCall(RequestHeader header, Target target, boolean fillsCache, Waiter waiter) {
+      this.fillsCache = fillsCache;
       this.header = header;
       this.target = target;
       this.waiter = waiter;
@@ -134,7 +138,7 @@ final class PeerChannel extends CallChannel {
     @Override
     void writeRequest(DispatchProto.Call.Builder request, StreamDictionary dictionary) {
       header.writeTo(request);
-      request.setReportsLookups(target.summaryId() != 0);
+      request.setReportsLookups(fillsCache && target.summaryId() != 0);
       request.addTargets(dictionary.encodeTarget(target.reduceForPeer()));
     }
 

@@ -31,6 +31,9 @@ final class Relay {
   /** How long results wait for a slow peer, beyond the time that a batch normally takes. */
   private static final long HOLD_MILLIS = 15;
 
+  /** Batches the subqueries of snapshots that exceed the {@link EvaluationBudget}. */
+  private static final long OFFLOAD_INTERVAL_MILLIS = 10;
+
   private static final long CACHE_BYTES = Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 5);
 
   /** Unused lookups are dropped after one or two such intervals. */
@@ -44,6 +47,8 @@ final class Relay {
   private final FlushScheduler batchingScheduler;
   private final FlushScheduler urgentScheduler;
   private final FlushScheduler immediateScheduler;
+  private final FlushScheduler offloadScheduler;
+  private final EvaluationBudget budget = new EvaluationBudget(System.nanoTime());
 
   Relay(NettyTransport transport) {
     EventLoop eventLoop = transport.getEventLoop();
@@ -51,6 +56,8 @@ final class Relay {
     this.batchingScheduler = new FlushScheduler(eventLoop, interval);
     this.urgentScheduler = new FlushScheduler(eventLoop, interval, URGENT_FLUSHES_PER_INTERVAL);
     this.immediateScheduler = new FlushScheduler(eventLoop, BatchInterval.ofFixedMillis(0));
+    this.offloadScheduler =
+        new FlushScheduler(eventLoop, BatchInterval.ofFixedMillis(OFFLOAD_INTERVAL_MILLIS));
     var _ =
         eventLoop.scheduleWithFixedDelay(
             cache::removeUnusedEntries, CACHE_SWEEP_MINUTES, CACHE_SWEEP_MINUTES, TimeUnit.MINUTES);
@@ -72,18 +79,23 @@ final class Relay {
    * Obtains each target's result, and returns the action that cancels the unanswered subqueries.
    */
   Runnable startCalls(RequestHeader header, List<Target> targets, ResultListener listener) {
+    long startNanos = System.nanoTime();
+    boolean isOffloaded = header.priority() == Priority.IMMEDIATE && budget.isExhausted(startNanos);
     BitSet sent = new BitSet();
     for (int index = 0; index < targets.size(); index++) {
       Target target = targets.get(index);
       byte[] cached =
-          target.subquery() == null ? null : cache.findResult(target, header.specializeFor(target));
+          target.subquery() == null || (isOffloaded && !transport.isSuspected(target.peer()))
+              ? null
+              : cache.findResult(target, header.specializeFor(target));
       if (cached == null) {
         sent.set(index);
       } else {
         listener.handleResult(index, cached, /* isCached= */ true);
       }
     }
-    FlushScheduler scheduler = selectScheduler(header.priority(), sent.cardinality());
+    FlushScheduler scheduler =
+        isOffloaded ? offloadScheduler : selectScheduler(header.priority(), sent.cardinality());
     scheduler.recordQuery();
     List<Runnable> cancellations = new ArrayList<>();
     for (int index = sent.nextSetBit(0); index >= 0; index = sent.nextSetBit(index + 1)) {
@@ -93,8 +105,17 @@ final class Relay {
       } else {
         cancellations.add(
             getChannel(target.peer())
-                .sendSubquery(header.specializeFor(target), target, index, listener, scheduler));
+                .sendSubquery(
+                    header.specializeFor(target),
+                    target,
+                    !isOffloaded,
+                    index,
+                    listener,
+                    scheduler));
       }
+    }
+    if (!isOffloaded) {
+      budget.recordEvaluation(startNanos, System.nanoTime());
     }
     return () -> cancellations.forEach(Runnable::run);
   }
