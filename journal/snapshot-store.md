@@ -35,7 +35,7 @@ first publish is a diff from nothing. That also ends the database's transaction 
 | A row is identified by its hash; tables are sets | Primary keys | Views and many tables have none. Answers are sets. |
 | The id hashes the layout and each table's sum of row hashes | A hash of the sorted rows | A mirror verifies a diff without reading the other rows, and no order matters. |
 | XXH3, 126 bits | SHA-256 | For a row of 130 bytes under C1, which ordinary peers run: 0.18 µs against 2.4 µs, or 28 s for each pass over 11.7 million rows. Murmur3 took 0.10 µs, but has known collisions under every seed. Neither resists someone who can write crafted rows to the member's database. |
-| The base's hashes go into a mapped hash table | Sort and merge | No unchanged row is spooled, and the heap stays at 128 MB. Not measured once that table exceeds the memory. |
+| The base's hashes go into a mapped hash table | Sort and merge | No unchanged row is spooled, and the heap stays at 128 MB. It is [bounded](#wall-time-and-a-larger-source) at 40 million rows. |
 
 ## Indexes
 
@@ -93,7 +93,17 @@ export ended after 10.8 of 15.9 s; SQLite's `step` was 28% of the CPU samples, a
 
 14.2 GB took 1,393 s, or 98 s a GB as at 2 GB, with 28.5 GB of disk at the peak. At that ratio 40 GB need 120 GB of disk with their source, which the machine lacked.
 `RLIMIT_DATA` was 4 GiB, but it bounds neither mapped files nor the page cache, and the resident set reached 6.1 GiB. That fits a hash table that grows from 2 to 4 GiB.
-So this run does not show that such a publish works on a machine with 4 GiB. Partitioning the hashes by their first bits would bound that memory; it has not been tried.
+So this run does not show that such a publish works on a machine with 4 GiB. 
+`TableDiffer` now bounds the set at 40 million hashes, and spills the other rows for further passes. The same source then had a peak resident set of 1,657 MiB, mapped
+pages included, and the same 28.5 GB of disk. It took 1,869 s, while six other jobs loaded the machine, so the cost of the passes is not known. The bound does not depend on the source's size.
+
+| Alternative | Why not |
+| --- | --- |
+| Scan the table once for each partition | It multiplies the load on the member's database, and a first publish does not know the row count. |
+| Sort and merge | Every table would be spooled, also the small ones. |
+
+40 GB remain unmeasured: 73 GB of disk were free. Extrapolated, they take 65 to 88 minutes and 80 GB beside the source. A refresh of a table above the bound has a test, but no timing.
+The set of deleted hashes in `TableWriter` is still unbounded, at 20 to 60 bytes for each deleted row of one table.
 
 ## Protocol
 

@@ -34,6 +34,13 @@ final class Relay {
   /** Batches the subqueries of snapshots that exceed the {@link EvaluationBudget}. */
   private static final long OFFLOAD_INTERVAL_MILLIS = 10;
 
+  /**
+   * Only then does the {@link EvaluationBudget} apply. Offloading relieves the relay but costs more
+   * CPU time in all, which harms peers that share its machine; see
+   * journal/snapshots-on-machines.md.
+   */
+  private static final boolean HAS_ONE_CORE = Runtime.getRuntime().availableProcessors() == 1;
+
   private static final long CACHE_BYTES = Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 5);
 
   /** Unused lookups are dropped after one or two such intervals. */
@@ -80,7 +87,8 @@ final class Relay {
    */
   Runnable startCalls(RequestHeader header, List<Target> targets, ResultListener listener) {
     long startNanos = System.nanoTime();
-    boolean isOffloaded = header.priority() == Priority.IMMEDIATE && budget.isExhausted(startNanos);
+    boolean isOffloaded =
+        HAS_ONE_CORE && header.priority() == Priority.IMMEDIATE && budget.isExhausted(startNanos);
     BitSet sent = new BitSet();
     for (int index = 0; index < targets.size(); index++) {
       Target target = targets.get(index);
