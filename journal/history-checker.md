@@ -417,6 +417,23 @@ earlier checker could have reported none. `verify` reported 10,966; it requires 
 
 **On release 0.1.0,** 45 s of the `databases` phase with 8 peers then gave 151 answers with missing rows. 46 overlapped a reload on PostgreSQL, 55 a table swap, and 50 an update of both tables.
 
+## Under other load
+
+Mixed runs of 12 peers with phases of 90 s, on 24 of 32 shared cores. None had a violation of promises 1, 2, 3 or 5, or a late response.
+
+| Build | Seed | Load average | Queries | Those with an event without a cause | Finding |
+| --- | --- | --- | --- | --- | --- |
+| Before the shared stand-in | 42 | About 40 | 24,502 | 0 | The earlier failure needs more contention. |
+| With it | 41 | About 50 | 24,829 | 0 | |
+| With it | 42 | Up to 109 | 23,760 | 13 | All in 30 s without a fault, while the median query took 100 to 530 ms. |
+| With it | 42 | About 50 | 24,688 | 1 | The coordinator was paused during the query, and then listed every peer as `timeout`. Such a query now gets 503. |
+| With it | 43 | Up to 76 | 25,626 | 2 | A coordinator that had just restarted took all queries, since the other was down. |
+| With that 503 too | 41; 42 | 100 to 158 | 23,315; 22,998 | 131; 126 | Most were in the first 30 s, before any fault. |
+| With that 503 too | 44; 45 | 90 to 135 | 24,297; 24,232 | 12; 21 | Not analysed. |
+
+**Open.** The last build has not run on a machine with idle cores. Refusing every timeout of a coordinator that still warms up would remove the finding of seed 43, but
+also the `partial` answers of a network that has just started with a slow member.
+
 ## The enumeration of cycles
 
 With the same shelfmarks and identifiers at all peers, a sample of 200 networks did not finish in 280 s. The time went to the
