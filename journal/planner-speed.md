@@ -44,6 +44,7 @@ thirds of all cold tests, and one premise would have sufficed for 95% of their s
 | Loops that touch a peer's memos first, so that their misses overlap | 10 to 60% slower. |
 
 The wrong guess was that the work repeated within a search was the cost. Even at 40 peers, where everything fits in the cache, a rewriting takes 2 µs.
+[A second try](feature-search.md) gained for wide queries.
 
 ## Not built
 
