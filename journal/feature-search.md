@@ -44,7 +44,8 @@ same tables. One test with a copy of the container's own body decides that. It c
 
 **The anchor mattered more than all of these** for the queries that it hit. Where a name has three columns and the letter few, the person had the most factors and became the
 anchor. The letter and all its joins were then one factor, which no other query shared. Counting the anchor's own columns as one direction first changed two such
-queries from 81,000 and 62,000 rewritings to 11,000 and 9,400, and their first plans from 6.9 and 3.5 s to 33 and 188 ms. Three of 700 queries were of that kind.
+queries from 81,000 and 62,000 rewritings to 11,000 and 9,400, and their first plans from 6.9 and 3.5 s to 33 and 188 ms. Three of 700 queries were of that kind. Among rows with as many directions, the largest table then replaced the count of factors. On seeds 62 to 64, with 900 queries at 100 peers,
+that alone saved 21, 4 and 9% of the first unfoldings, and 29, 1 and 17% of the first containment tests.
 
 ## What remains
 

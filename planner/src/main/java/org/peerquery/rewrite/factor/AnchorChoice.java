@@ -38,8 +38,7 @@ final class AnchorChoice {
 
   /**
    * A row whose record key joins several branches comes first. Next is the one with slots in the
-   * most directions, of which its own columns are one. Then comes the one that spreads the slots
-   * over the most factors, where a join by its key counts as one more, and then the largest table.
+   * most directions, of which its own columns are one, and then the largest table.
    */
   private static int[] scoreAnchor(Goal anchored, Table table, Layout layout) {
     List<Integer> key = table.getRecordKey();
@@ -59,7 +58,6 @@ final class AnchorChoice {
     return new int[] {
       keyJoinCount > 1 ? 1 : 0,
       Math.min(outputFactorCount, outputBranchCount + 1),
-      outputFactorCount + Math.min(keyJoinCount, 1),
       measureTable(table, layout)
     };
   }

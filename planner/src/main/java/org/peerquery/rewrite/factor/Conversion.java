@@ -13,6 +13,7 @@ import org.peerquery.logic.Preimages;
 import org.peerquery.logic.Term;
 import org.peerquery.model.ValueFunction;
 import org.peerquery.rewrite.term.Guards;
+import org.peerquery.rewrite.term.Outputs;
 import org.peerquery.rewrite.term.TermSimplifier;
 import org.peerquery.rewrite.term.Variables;
 import org.peerquery.rewrite.unfold.Workspace;
@@ -104,6 +105,27 @@ public final class Conversion {
 
   /** Returns the output for {@code column} of the converted {@code arguments}, or null for NULL. */
   @Nullable Output applyTo(int column, IntFunction<Output> arguments) {
+    int[] variables = new int[arity];
+    for (int index = 0; index < arity; index++) {
+      variables[index] = arguments.apply(index).getCopiedVariable();
+      if (variables[index] == Output.COMPUTED || repeatsEarlierElement(variables, index)) {
+        return substituteArguments(column, arguments);
+      }
+    }
+    // Distinct variables leave nothing to simplify.
+    return Outputs.moveOutput(Variables.renameOutput(output, index -> variables[index]), column);
+  }
+
+  private static boolean repeatsEarlierElement(int[] elements, int index) {
+    for (int other = 0; other < index; other++) {
+      if (elements[other] == elements[index]) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private @Nullable Output substituteArguments(int column, IntFunction<Output> arguments) {
     List<Constraint.Member> guards = new ArrayList<>();
     IntFunction<@Nullable Term> replacements =
         index -> {
@@ -181,7 +203,8 @@ public final class Conversion {
     return compositions.put(
         key,
         table.internOutput(
-            applyTo(0, argument -> argument == index ? replacement : copyArgument(argument))));
+            substituteArguments(
+                0, argument -> argument == index ? replacement : copyArgument(argument))));
   }
 
   private static Output copyArgument(int index) {

@@ -57,6 +57,7 @@ public final class MemoTable<V> {
   }
 
   static int hashKey(long key) {
-    return (int) ((key * 0x9E3779B97F4A7C15L) >>> 33);
+    // A product alone leaves the high bits of a key out of the low bits that index a table.
+    return (int) (((key ^ key >>> 31) * 0x9E3779B97F4A7C15L) >>> 33);
   }
 }
