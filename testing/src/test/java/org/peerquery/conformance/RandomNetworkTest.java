@@ -69,7 +69,7 @@ final class RandomNetworkTest {
                 .map(counter -> counter + "=" + runner.getCount(counter))
                 .toList());
     failures.forEach(
-        failure -> System.out.println(failure.caseFile() + " " + failure.violation().getKind()));
+        failure -> System.out.println(failure.caseFile() + " " + "%.300s".formatted(failure.violation().message())));
 
     assertThat(failures.size())
         .as("failed networks, of which the first are %s", saveCounterexamples(failures))
