@@ -69,7 +69,9 @@ final class RandomNetworkTest {
                 .map(counter -> counter + "=" + runner.getCount(counter))
                 .toList());
     failures.forEach(
-        failure -> System.out.println(failure.caseFile() + " " + "%.300s".formatted(failure.violation().message())));
+        failure ->
+            System.out.println(
+                failure.caseFile() + " " + "%.300s".formatted(failure.violation().message())));
 
     assertThat(failures.size())
         .as("failed networks, of which the first are %s", saveCounterexamples(failures))
