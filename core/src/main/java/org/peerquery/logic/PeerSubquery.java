@@ -9,6 +9,11 @@ public record PeerSubquery(String peer, Body body, List<MappingPath> paths) {
   public interface Body {
     EncodedSubquery getEncoding();
 
+    /** Returns whether {@link #getEncoding} has no work left. */
+    default boolean isAssembled() {
+      return true;
+    }
+
     boolean excludesFilters(
         long layoutFingerprint, List<Selection.Filter> filters, OutputSources.SourceTest test);
   }

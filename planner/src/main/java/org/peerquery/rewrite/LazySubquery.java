@@ -50,6 +50,11 @@ final class LazySubquery implements PeerSubquery.Body {
     return known;
   }
 
+  @Override
+  public boolean isAssembled() {
+    return encoding != null;
+  }
+
   /**
    * Factors are minimal, and compared, only around their anchor. If a goal reads the table of an
    * anchor a second time, an anchor or a whole goal can be redundant.

@@ -19,6 +19,8 @@ record Dispatch(
     RequestHeader header,
     ResultCollector collector,
     DispatchCounters counters) {
+  /** One core assembles so many goals in about 100 ms. */
+  private static final int MIN_PARALLEL_GOAL_COUNT = 3_000;
 
   /**
    * Returns null if {@code summary} excludes {@code subquery}. Otherwise assembles it, so the event
@@ -40,6 +42,34 @@ record Dispatch(
             : SelectionCodec.encodeSelection(selection.withFilters(filters)),
         summary != null && summary.hasRepeatableResults() ? summary.getId() : 0,
         "");
+  }
+
+  /**
+   * Assembles on several cores the subqueries that no summary excludes, if they have many goals.
+   * Only the dispatching thread may call it.
+   */
+  void assembleWidePlan(List<PeerSubquery> subqueries) {
+    if (countUnassembledGoals(subqueries) >= MIN_PARALLEL_GOAL_COUNT) {
+      List<PeerSubquery> matching = subqueries.stream().filter(this::mayMatch).toList();
+      if (countUnassembledGoals(matching) >= MIN_PARALLEL_GOAL_COUNT) {
+        matching.parallelStream()
+            .filter(_ -> !header.deadline().isExpired())
+            .forEach(PeerSubquery::subquery);
+      }
+    }
+  }
+
+  private boolean mayMatch(PeerSubquery subquery) {
+    DataSummary summary = summaries.findSummary(subquery.peer());
+    return summary == null || !screen.excludesSubquery(subquery.body(), summary);
+  }
+
+  private static int countUnassembledGoals(List<PeerSubquery> subqueries) {
+    int count = 0;
+    for (PeerSubquery subquery : subqueries) {
+      count += subquery.body().isAssembled() ? 0 : subquery.paths().size();
+    }
+    return count;
   }
 
   /** On the event loop. The calls end with the dispatch. */

@@ -78,6 +78,7 @@ record ScreeningDispatcher(
             collector,
             counters);
     counters.planned.add(subqueries.size());
+    dispatch.assembleWidePlan(subqueries);
     LiveReads liveReads = new LiveReads(dispatch, subqueries, checker, eventLoop);
     SnapshotReads snapshotReads = new SnapshotReads(dispatch, replicas);
     for (int index = 0; index < subqueries.size() && !deadline.isExpired(); index++) {
