@@ -191,6 +191,11 @@ try {
   );
   console.log("| Task | HTTP | psql | Console |\n| --- | --- | --- | --- |");
   await printQueryRow("Word search, with record links", rows);
+  const date = /^YEAR\((.*)\)$/i.exec(counts.year ?? "")?.[1];
+  if (date) {
+    const sql = rows.sql.replace("\nWHERE ", `\nWHERE OVERLAPS(${date}, '1750/1799-06') AND `);
+    await printQueryRow("The same within a period", { ...rows, sql });
+  }
   await printQueryRow("Count by archive", byArchive);
   if (byYear) await printQueryRow("Count by year", byYear);
   await printSearchRow("Search with both counts", {}, timeSearch);
