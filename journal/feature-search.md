@@ -58,3 +58,8 @@ The first such query of each choice of columns also makes 100,000 to 200,000 con
 | --- | --- |
 | Features that all searches share, with their conversions | 170 searches met 290,000, and each further one 1,000 new ones. Without conversions there were 87,000. |
 | Flat arrays for all shared memos | Estimated at seven dependent misses for a rewriting, or about 2 µs against 2.5 to 4. |
+
+## Checks
+
+`RandomNetworkTest` on 9,000 networks from seed 7,700,000, and on 2,500 others, gave no wrong row. One network with periods, seed 7,700,343, fails another promise: its network-scoped mappings are
+recursive, and the answer is `partial` with `row_limit` at a healthy peer. Seed 7,312,275 did the same before this search. Neither is fixed.
