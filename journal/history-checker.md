@@ -579,7 +579,7 @@ The runs on 12 machines had an earlier build, one SQLite table at each peer, and
 ## On a quieter machine
 
 At `bc699e53`, seeds 41, 42 and the new 47 ran side by side at a load of 25 to 30, each pinned to its own cores. None had a violation;
-[the guarantees](../docs/guarantees.md#results) have the counts. Seed 42 had failed in each earlier run, so load explains what the two fixes left.
+[the guarantees](../docs/guarantees.md#results) have the counts. Seed 42 had failed in each earlier run, all at higher loads.
 
 An independent review compared the checker with that before the marked revisions, on 600 pairs of random networks with planted faults. It caught all 18,918 wrong answers and all 39,486
 lost rows. But copies of one letter now fill a short page, so that `LIMIT 5` showed a deleted letter 180 times for 263. Pages of 6 and 10 rows, which restore that, are now drawn too.
