@@ -1,10 +1,11 @@
 package org.peerquery.reference;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.text.Normalizer;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.function.BiPredicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -26,26 +27,45 @@ final class WordMatcher {
           "ß", "ss", "æ", "ae", "œ", "oe", "þ", "th", "ø", "o", "ł", "l", "đ", "d", "ð", "d", "ı",
           "i", "ς", "σ");
 
+  private static final int MAX_CACHED_CHARACTERS = 100_000;
+
+  /** A join tests the same texts and the same pattern for each combination of rows. */
+  private static final LoadingCache<String, List<Word>> WORDS_BY_TEXT =
+      Caffeine.newBuilder()
+          .maximumWeight(MAX_CACHED_CHARACTERS)
+          .<String, List<Word>>weigher((text, _) -> text.length())
+          .build(WordMatcher::findWords);
+
+  private record Word(List<String> spellings, boolean isPrefix) {}
+
   private WordMatcher() {}
 
   static boolean matchWords(String text, String pattern) {
-    List<String> actualSpellings =
-        findWords(text).stream().flatMap(WordMatcher::streamSpellings).toList();
-    List<MatchResult> words = findWords(pattern);
-    return !words.isEmpty() && words.stream().allMatch(word -> hasWord(actualSpellings, word));
+    List<Word> actualWords = WORDS_BY_TEXT.get(text);
+    List<Word> expectedWords = WORDS_BY_TEXT.get(pattern);
+    return !expectedWords.isEmpty()
+        && expectedWords.stream().allMatch(expected -> hasWord(actualWords, expected));
   }
 
-  private static boolean hasWord(List<String> actualSpellings, MatchResult word) {
-    BiPredicate<String, String> test =
-        word.group(2).isEmpty() ? String::equals : String::startsWith;
-    return streamSpellings(word)
-        .anyMatch(
-            expected -> actualSpellings.stream().anyMatch(actual -> test.test(actual, expected)));
+  private static boolean hasWord(List<Word> actualWords, Word expectedWord) {
+    for (Word actualWord : actualWords) {
+      for (String actual : actualWord.spellings()) {
+        for (String expected : expectedWord.spellings()) {
+          if (expectedWord.isPrefix() ? actual.startsWith(expected) : actual.equals(expected)) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
   }
 
-  private static List<MatchResult> findWords(String text) {
+  private static List<Word> findWords(String text) {
     String normalized = Normalizer.normalize(text, Normalizer.Form.NFKD).toLowerCase(Locale.ROOT);
-    return WORD.matcher(normalized.replaceAll("[\\x98\\x9C]", "")).results().toList();
+    return WORD.matcher(normalized.replaceAll("[\\x98\\x9C]", ""))
+        .results()
+        .map(match -> new Word(streamSpellings(match).toList(), !match.group(2).isEmpty()))
+        .toList();
   }
 
   private static Stream<String> streamSpellings(MatchResult word) {
