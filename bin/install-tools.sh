@@ -11,7 +11,7 @@ has_program() {
 # On a terminal, asks first, and lets sudo ask for a password. Exits if the packages stay missing.
 install_system_packages() {
   [ $# -gt 0 ] || return 0
-  local reply apt=(env DEBIAN_FRONTEND=noninteractive apt-get -q) sudo=(sudo --non-interactive)
+  local reply apt=(env DEBIAN_FRONTEND=noninteractive apt-get -q -o DPkg::Lock::Timeout=300) sudo=(sudo --non-interactive)
   if [ -t 0 ] && has_program apt-get; then
     read -r -p "peerquery: install the system packages $* with apt? [y/N] " reply || true
     if [[ $reply != [yY]* ]]; then
