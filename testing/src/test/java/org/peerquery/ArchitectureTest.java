@@ -70,7 +70,7 @@ final class ArchitectureTest {
   void rewritingDoesNoInputOrOutput() {
     noClasses()
         .that()
-        .resideInAnyPackage(ROOT + "logic", ROOT + "rewrite..")
+        .resideInAnyPackage(ROOT + "logic..", ROOT + "rewrite..")
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(
@@ -86,7 +86,7 @@ final class ArchitectureTest {
         .resideInAnyPackage(ROOT + "reference..", ROOT + "generate..")
         .should()
         .dependOnClassesThat()
-        .resideInAnyPackage(ROOT + "logic", ROOT + "rewrite..", ROOT + "execute")
+        .resideInAnyPackage(ROOT + "logic..", ROOT + "rewrite..", ROOT + "execute..")
         .check(CLASSES);
   }
 

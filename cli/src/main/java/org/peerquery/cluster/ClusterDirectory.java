@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import org.peerquery.security.Secrets;
 import org.peerquery.server.PeerSettings;
 import org.peerquery.server.StateDirectory;
-import org.peerquery.server.Tokens;
+import org.peerquery.server.http.Tokens;
 
 /**
  * The paths under a cluster's {@code --state} directory. Each peer's keys and tokens are also kept

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import org.peerquery.client.PeerClient;
 import org.peerquery.model.Json;
+import org.peerquery.server.http.Routes;
 
 /** Compares a running peer with the OpenAPI description that it serves. */
 public final class OpenApiChecker {

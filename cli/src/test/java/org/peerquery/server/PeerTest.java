@@ -19,6 +19,7 @@ import org.peerquery.dispatch.DispatchMode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.security.CertificateAuthority;
 import org.peerquery.security.Identity;
+import org.peerquery.server.http.RenewableTlsContext;
 
 class PeerTest {
   @TempDir Path directory;

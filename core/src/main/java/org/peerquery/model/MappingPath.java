@@ -20,12 +20,4 @@ public sealed interface MappingPath {
     }
     return steps.reversed();
   }
-
-  default int countSteps() {
-    int count = 0;
-    for (MappingPath path = this; path instanceof Step step; path = step.prefix()) {
-      count++;
-    }
-    return count;
-  }
 }

@@ -17,7 +17,7 @@ final class Connector {
 
   private final TransportContext context;
   private final Dialer dialer;
-  private final SilenceDetector detector;
+  private final FailureDetector detector;
   private final SslContext tlsContext;
 
   private boolean isClosed;
@@ -25,7 +25,7 @@ final class Connector {
   Connector(TransportContext context, Dialer dialer) {
     this.context = context;
     this.dialer = dialer;
-    this.detector = new SilenceDetector(context);
+    this.detector = new FailureDetector(context);
     this.tlsContext = TlsContexts.createPeerClientContext(context.identity());
   }
 

@@ -25,7 +25,7 @@ final class OutboundConnection extends Connection {
       Frame frame, MessageType type, CompletableFuture<byte[]> response, Future<?> timeout) {}
 
   private final PeerLink link;
-  private final SilenceDetector.Watch watch;
+  private final FailureDetector.Watch watch;
   private final Map<Integer, PendingRequest> pendingRequests = new HashMap<>();
   private final Map<Integer, MessageStream.Listener> streamListeners = new HashMap<>();
   private final List<Frame> queuedFrames = new ArrayList<>();
@@ -36,7 +36,7 @@ final class OutboundConnection extends Connection {
   private boolean isEstablished;
   private boolean isClosed;
 
-  OutboundConnection(TransportContext context, PeerLink link, SilenceDetector detector) {
+  OutboundConnection(TransportContext context, PeerLink link, FailureDetector detector) {
     super(context);
     this.link = link;
     this.watch = detector.createWatch(this, link.getOutages());
@@ -46,7 +46,7 @@ final class OutboundConnection extends Connection {
     destination = member;
   }
 
-  SilenceDetector.Watch getWatch() {
+  FailureDetector.Watch getWatch() {
     return watch;
   }
 

@@ -13,6 +13,10 @@ import org.peerquery.model.Layout;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.proto.LayoutProto;
 import org.peerquery.registry.Registry;
+import org.peerquery.server.http.Access;
+import org.peerquery.server.http.ApiCall;
+import org.peerquery.server.http.ApiResponse;
+import org.peerquery.server.http.Routes;
 import org.peerquery.wire.LayoutCodec;
 import org.peerquery.wire.Messages;
 

@@ -11,6 +11,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.server.http.Access;
+import org.peerquery.server.http.ApiResponse;
+import org.peerquery.server.http.Routes;
 import org.peerquery.storage.config.PeerConfig.SavedSearch;
 
 /**

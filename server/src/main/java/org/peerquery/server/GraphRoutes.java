@@ -23,6 +23,10 @@ import org.peerquery.registry.NetworkListing;
 import org.peerquery.registry.Registry;
 import org.peerquery.registry.RemovalMode;
 import org.peerquery.registry.SavedChange;
+import org.peerquery.server.http.Access;
+import org.peerquery.server.http.ApiCall;
+import org.peerquery.server.http.ApiResponse;
+import org.peerquery.server.http.Routes;
 
 /** The endpoints that read and change mappings, layouts and membership in the registry. */
 final class GraphRoutes {

@@ -4,6 +4,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import org.peerquery.server.http.HttpCounters;
 
 /**
  * Starts a full collection once the heap has grown well past its live size. Serial GC by itself

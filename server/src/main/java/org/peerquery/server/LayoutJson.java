@@ -13,6 +13,7 @@ import org.peerquery.model.Manifest;
 import org.peerquery.model.Row;
 import org.peerquery.model.Table;
 import org.peerquery.model.Values;
+import org.peerquery.server.http.ApiResponse;
 
 /** Writes a layout as the schema {@code Layout} of openapi.yaml. */
 final class LayoutJson {

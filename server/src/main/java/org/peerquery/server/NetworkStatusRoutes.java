@@ -10,6 +10,10 @@ import java.util.List;
 import org.peerquery.registry.MappingProblem;
 import org.peerquery.registry.NetworkStatus;
 import org.peerquery.registry.Registry;
+import org.peerquery.server.http.Access;
+import org.peerquery.server.http.ApiResponse;
+import org.peerquery.server.http.Metrics;
+import org.peerquery.server.http.Routes;
 import org.peerquery.transport.Member;
 import org.peerquery.transport.Role;
 

@@ -10,6 +10,10 @@ import org.peerquery.coordinate.QueryRequest;
 import org.peerquery.coordinate.QueryService;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.server.http.Access;
+import org.peerquery.server.http.ApiCall;
+import org.peerquery.server.http.ApiResponse;
+import org.peerquery.server.http.Routes;
 import org.peerquery.storage.config.PeerConfig.SavedSearch;
 
 /**

@@ -9,6 +9,9 @@ import java.util.concurrent.CompletableFuture;
 import org.peerquery.model.Manifest;
 import org.peerquery.publish.PublishStatus;
 import org.peerquery.publish.Publisher;
+import org.peerquery.server.http.Access;
+import org.peerquery.server.http.ApiResponse;
+import org.peerquery.server.http.Routes;
 import org.peerquery.storage.snapshot.Snapshot;
 
 /** The endpoints that publish this peer's snapshot and report on that. */

@@ -6,6 +6,10 @@ import org.peerquery.coordinate.QueryRequest;
 import org.peerquery.coordinate.QueryResponse;
 import org.peerquery.coordinate.QueryService;
 import org.peerquery.model.ErrorCode;
+import org.peerquery.server.http.Access;
+import org.peerquery.server.http.ApiCall;
+import org.peerquery.server.http.ApiResponse;
+import org.peerquery.server.http.Routes;
 
 /** The endpoints that pass a query's bytes to the {@link QueryService}. */
 final class QueryRoutes {

@@ -10,6 +10,9 @@ import org.peerquery.model.Manifest;
 import org.peerquery.model.Manifests;
 import org.peerquery.model.MirrorSet;
 import org.peerquery.registry.ManifestRegistry;
+import org.peerquery.server.http.Access;
+import org.peerquery.server.http.ApiResponse;
+import org.peerquery.server.http.Routes;
 import org.peerquery.storage.snapshot.Snapshot;
 
 /** Lists the age and the copies of snapshots, as the schema {@code Snapshot} of openapi.yaml. */

@@ -16,6 +16,8 @@ import org.peerquery.security.CertificateAuthority;
 import org.peerquery.security.Identity;
 import org.peerquery.security.Secrets;
 import org.peerquery.security.TlsContexts;
+import org.peerquery.server.http.RenewableTlsContext;
+import org.peerquery.server.http.Tokens;
 
 /** The files in a peer's state directory that identify it. The registry adds its own. */
 public record StateDirectory(Path path) {

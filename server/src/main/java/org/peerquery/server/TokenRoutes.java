@@ -4,6 +4,11 @@ import static org.peerquery.server.JsonArrays.writeObjects;
 
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.server.http.Access;
+import org.peerquery.server.http.ApiCall;
+import org.peerquery.server.http.ApiResponse;
+import org.peerquery.server.http.PersonalTokens;
+import org.peerquery.server.http.Routes;
 
 /** The endpoints that create, list and revoke {@link PersonalTokens}. */
 final class TokenRoutes {

@@ -13,6 +13,10 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.peerquery.coordinate.QueryRequest;
 import org.peerquery.coordinate.QueryResponse;
+import org.peerquery.server.http.ApiResponse;
+import org.peerquery.server.http.AuthorizedRequest;
+import org.peerquery.server.http.Client;
+import org.peerquery.server.http.Routes;
 import org.peerquery.storage.config.PeerConfig.SavedSearch;
 
 class PublicSearchRoutesTest {

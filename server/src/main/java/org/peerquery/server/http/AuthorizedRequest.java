@@ -1,4 +1,4 @@
-package org.peerquery.server;
+package org.peerquery.server.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -15,7 +15,7 @@ import org.peerquery.model.PeerQueryException;
 /**
  * A request that its token permits. It collects the body for its route's handler. Not thread-safe.
  */
-final class AuthorizedRequest {
+public final class AuthorizedRequest {
   static final int MAX_BODY_BYTES = 4 << 20;
 
   private final Routes.Match match;
@@ -36,7 +36,8 @@ final class AuthorizedRequest {
    * Refuses a request without a route, beyond the rights of {@code client}, or with too long a
    * body.
    */
-  static AuthorizedRequest authorizeRequest(HttpRequest request, Client client, Routes routes) {
+  public static AuthorizedRequest authorizeRequest(
+      HttpRequest request, Client client, Routes routes) {
     // A server must accept a request target in absolute form too (RFC 9112, section 3.2.2).
     QueryStringDecoder uri =
         new QueryStringDecoder(
@@ -74,7 +75,7 @@ final class AuthorizedRequest {
   }
 
   /** Authenticates again, since the token can be revoked while the body arrives. */
-  CompletableFuture<ApiResponse> callHandler(
+  public CompletableFuture<ApiResponse> callHandler(
       Authenticator authenticator,
       long arrivalNanos,
       long transferNanos,

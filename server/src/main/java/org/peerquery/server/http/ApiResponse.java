@@ -1,4 +1,4 @@
-package org.peerquery.server;
+package org.peerquery.server.http;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -51,7 +51,7 @@ public record ApiResponse(
     return new ApiResponse(200, TEXT_TYPE, text.getBytes(StandardCharsets.UTF_8), Map.of());
   }
 
-  static ApiResponse ofError(ErrorCode code, String message) {
+  public static ApiResponse ofError(ErrorCode code, String message) {
     ApiResponse response =
         ofFields(
             code.getHttpStatus(),

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * therefore counts as one check, and accuses nobody. Nothing runs while no reply is owed.
  * journal/failure-detection.md has the reasons for the limits.
  */
-final class SilenceDetector {
+final class FailureDetector {
   private static final long CHECK_INTERVAL_MILLIS = 50;
   private static final long PING_AFTER_MILLIS = 100;
   private static final long SILENCE_LIMIT_MILLIS =
@@ -40,7 +40,7 @@ final class SilenceDetector {
   /** The watch whose pong was late most recently. */
   private @Nullable Watch lastLateWatch;
 
-  SilenceDetector(TransportContext context) {
+  FailureDetector(TransportContext context) {
     this.context = context;
   }
 

@@ -1,4 +1,4 @@
-package org.peerquery.server;
+package org.peerquery.server.http;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.SslContext;
@@ -27,9 +27,9 @@ import org.slf4j.LoggerFactory;
  * Serves the certificate that two files hold now, or else the peer's generated one. A new
  * connection checks the files' attributes, at most once a second. Thread-safe.
  */
-final class RenewableTlsContext extends SslContext {
+public final class RenewableTlsContext extends SslContext {
   private static final Logger LOGGER = LoggerFactory.getLogger(RenewableTlsContext.class);
-  static final long CHECK_INTERVAL_MILLIS = 1_000;
+  public static final long CHECK_INTERVAL_MILLIS = 1_000;
 
   private final Path chainFile;
   private final Path keyFile;
@@ -38,11 +38,11 @@ final class RenewableTlsContext extends SslContext {
   private Deadline nextCheck = Deadline.afterMillis(0);
 
   /** Creates the context of the generated certificate. */
-  interface Fallback {
+  public interface Fallback {
     SslContext loadContext() throws IOException;
   }
 
-  RenewableTlsContext(Path chainFile, Path keyFile, Fallback fallback) throws IOException {
+  public RenewableTlsContext(Path chainFile, Path keyFile, Fallback fallback) throws IOException {
     this.chainFile = chainFile;
     this.keyFile = keyFile;
     loadedAttributes = List.of(readAttributes(chainFile), readAttributes(keyFile));

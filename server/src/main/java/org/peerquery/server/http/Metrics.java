@@ -1,4 +1,4 @@
-package org.peerquery.server;
+package org.peerquery.server.http;
 
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -20,7 +20,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /** The samples of one scrape of {@code /metrics}. */
-final class Metrics {
+public final class Metrics {
   static final String PREFIX = "peerquery_";
 
   private static final Path MEMORY_FILE = Path.of("/proc/self/smaps_rollup");
@@ -28,23 +28,23 @@ final class Metrics {
   private final List<MetricSnapshot> snapshots = new ArrayList<>();
   private final Map<String, Map<Labels, Long>> gauges = new HashMap<>();
 
-  void addGauge(String name, long value) {
+  public void addGauge(String name, long value) {
     addGaugeSample(PREFIX + name, value);
   }
 
-  void addGauge(String name, Labels labels, long value) {
+  public void addGauge(String name, Labels labels, long value) {
     gauges.computeIfAbsent(PREFIX + name, _ -> new HashMap<>()).put(labels, value);
   }
 
-  void addCounter(String name, long value) {
+  public void addCounter(String name, long value) {
     addCounterSample(PREFIX + name, value);
   }
 
-  void addCounters(Map<String, Long> counters) {
+  public void addCounters(Map<String, Long> counters) {
     counters.forEach(this::addCounter);
   }
 
-  void addProcessMetrics() {
+  public void addProcessMetrics() {
     ProcessHandle.current()
         .info()
         .totalCpuDuration()
@@ -66,13 +66,13 @@ final class Metrics {
     }
   }
 
-  void addHttpMetrics(HttpCounters counters) {
+  public void addHttpMetrics(HttpCounters counters) {
     addGauge("http_active_requests", counters.activeRequests.get());
     snapshots.add(counters.responses.collect());
     snapshots.add(counters.latency.collect());
   }
 
-  ApiResponse toResponse() {
+  public ApiResponse toResponse() {
     ByteArrayOutputStream body = new ByteArrayOutputStream();
     try {
       PrometheusTextFormatWriter.create().write(body, collectSnapshots());

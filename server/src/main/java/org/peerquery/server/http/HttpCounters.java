@@ -1,4 +1,4 @@
-package org.peerquery.server;
+package org.peerquery.server.http;
 
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
@@ -7,8 +7,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The state that the connections of one server share, for its limits and metrics. Thread-safe. */
-final class HttpCounters {
-  final AtomicInteger activeRequests = new AtomicInteger();
+public final class HttpCounters {
+  public final AtomicInteger activeRequests = new AtomicInteger();
   final AtomicLong bufferedBodyBytes = new AtomicLong();
   final AtomicLong anonymousResponseBytes = new AtomicLong();
   final Counter responses =

@@ -1,4 +1,4 @@
-package org.peerquery.server;
+package org.peerquery.server.http;
 
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;

@@ -1,4 +1,4 @@
-package org.peerquery.server;
+package org.peerquery.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerquery.Polling.waitUntil;

@@ -1,8 +1,8 @@
-package org.peerquery.server;
+package org.peerquery.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
-import static org.peerquery.server.HandshakeLimit.MAX_WAIT_NANOS;
+import static org.peerquery.server.http.HandshakeLimit.MAX_WAIT_NANOS;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;

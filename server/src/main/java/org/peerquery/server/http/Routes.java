@@ -1,4 +1,4 @@
-package org.peerquery.server;
+package org.peerquery.server.http;
 
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,4 +1,4 @@
-package org.peerquery.server;
+package org.peerquery.server.http;
 
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollSocketChannel;

@@ -1,4 +1,4 @@
-package org.peerquery.server;
+package org.peerquery.server.http;
 
 import org.peerquery.coordinate.QueryRequest;
 
@@ -10,5 +10,5 @@ import org.peerquery.coordinate.QueryRequest;
 public record Client(Access access, long id) {
   static final Client QUERY = new Client(Access.QUERY, QueryRequest.DEFAULT_CLIENT_ID);
   static final Client ADMIN = new Client(Access.ADMIN, 1);
-  static final Client ANONYMOUS = new Client(Access.PUBLIC, 2);
+  public static final Client ANONYMOUS = new Client(Access.PUBLIC, 2);
 }

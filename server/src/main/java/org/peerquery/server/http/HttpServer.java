@@ -1,4 +1,4 @@
-package org.peerquery.server;
+package org.peerquery.server.http;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -23,12 +23,12 @@ import org.peerquery.transport.EventLoops;
  * Serves {@link Routes} over HTTP/1.1. Its event loops are not the transport's, so that a flood of
  * clients does not make the peer silent to the network.
  */
-final class HttpServer implements AutoCloseable {
+public final class HttpServer implements AutoCloseable {
   /**
    * The scheduler shares a saturated core equally among threads. One thread's share is too small
    * for the handshakes of a cold JVM, even on one core; see journal/deadlines.md.
    */
-  static final int HTTPS_THREAD_COUNT = 4;
+  public static final int HTTPS_THREAD_COUNT = 4;
 
   private static final int MAX_CONNECTIONS = 8192;
 
@@ -47,7 +47,7 @@ final class HttpServer implements AutoCloseable {
   private volatile boolean isDraining;
 
   /** Starts listening. {@code tlsContext} is null for plain HTTP. */
-  HttpServer(
+  public HttpServer(
       InetSocketAddress address,
       @Nullable SslContext tlsContext,
       Routes routes,

@@ -1,4 +1,4 @@
-package org.peerquery.server;
+package org.peerquery.server.http;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -20,13 +20,13 @@ import org.peerquery.security.Secrets;
  * The named query tokens of one peer. Only their digests are stored, and a change takes effect once
  * it is on disk. A token has 192 random bits, so its digest needs no salt. Thread-safe.
  */
-final class PersonalTokens implements Authenticator {
+public final class PersonalTokens implements Authenticator {
   private static final int MAX_TOKEN_COUNT = 50_000;
   private static final String NAME_REGEX = "[A-Za-z0-9][A-Za-z0-9._@+-]{0,99}";
   private static final String HEADER = "name\tcreated_at\tsha256";
 
   /** {@code createdAt} is an ISO 8601 instant. */
-  record Holder(String name, String createdAt, Client client) {
+  public record Holder(String name, String createdAt, Client client) {
     private Holder(String name, String createdAt) {
       this(name, createdAt, new Client(Access.QUERY, ThreadLocalRandom.current().nextLong()));
     }
@@ -35,7 +35,7 @@ final class PersonalTokens implements Authenticator {
   private final Path file;
   private volatile Map<String, Holder> holdersByDigest;
 
-  PersonalTokens(Path file) {
+  public PersonalTokens(Path file) {
     this.file = file;
     holdersByDigest = Files.notExists(file) ? Map.of() : readFile(file);
   }
@@ -46,14 +46,14 @@ final class PersonalTokens implements Authenticator {
     return holder == null ? Client.ANONYMOUS : holder.client();
   }
 
-  List<Holder> listHolders() {
+  public List<Holder> listHolders() {
     return holdersByDigest.values().stream()
         .sorted(Comparator.comparing(Holder::name, String.CASE_INSENSITIVE_ORDER))
         .toList();
   }
 
   /** Returns a new token, which cannot be read again. */
-  synchronized String createToken(String name) {
+  public synchronized String createToken(String name) {
     if (!name.matches(NAME_REGEX)) {
       throw new PeerQueryException(
           ErrorCode.INVALID_REQUEST,
@@ -78,7 +78,7 @@ final class PersonalTokens implements Authenticator {
     return token;
   }
 
-  synchronized void revokeToken(String name) {
+  public synchronized void revokeToken(String name) {
     Map<String, Holder> changed = new HashMap<>(holdersByDigest);
     if (!changed.values().removeIf(holder -> holder.name().equalsIgnoreCase(name))) {
       throw new PeerQueryException(
