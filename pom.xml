@@ -260,6 +260,23 @@
   </build>
 
   <profiles>
+    <!-- The module testing runs all modules' tests in one pool of JVMs, so none waits for another's slowest test. -->
+    <profile>
+      <id>all-tests</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>default-test</id>
+                <phase>none</phase>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Error Prone checks all code. NullAway checks src/main alone. -->
     <profile>
       <id>lint</id>

@@ -27,6 +27,13 @@
     </dependency>
     <dependency>
       <groupId>org.peerquery</groupId>
+      <artifactId>peerquery-protocol</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.peerquery</groupId>
       <artifactId>peerquery-core</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
@@ -98,6 +105,28 @@
   </dependencies>
 
   <profiles>
+    <!-- Runs the tests of each module whose test jar is a dependency above. See the parent POM. -->
+    <profile>
+      <id>all-tests</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>default-test</id>
+                <phase>test</phase>
+                <configuration>
+                  <dependenciesToScan>org.peerquery:*:test-jar</dependenciesToScan>
+                  <!-- Starts with bench, check, cli and cluster, which have the longest tests. -->
+                  <runOrder>alphabetical</runOrder>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Used by bin/peerquery. Copies the jars that a peer needs into library.directory. -->
     <profile>
       <id>libraries</id>
