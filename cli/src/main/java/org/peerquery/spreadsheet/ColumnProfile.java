@@ -21,6 +21,8 @@ final class ColumnProfile {
   private static final int SAMPLE_SIZE = 20;
   private static final Pattern TOTAL_LABEL =
       Pattern.compile("(?i)((grand )?totals?|sum|summe|gesamt):?");
+  private static final Pattern SCIENTIFIC_NOTATION =
+      Pattern.compile("-?\\d([.,]\\d+)?[Ee][+-]\\d+");
 
   private record Cell(long line, String text) {
     String formatExcerpt() {
@@ -40,6 +42,7 @@ final class ColumnProfile {
   private boolean hasDay;
   private @Nullable Cell firstRejected;
   private @Nullable Cell firstWithNoBreakSpace;
+  private @Nullable Cell firstInScientificNotation;
   private @Nullable Cell lastCell;
 
   /** {@code name} is {@code table.column}. */
@@ -67,6 +70,9 @@ final class ColumnProfile {
     }
     if (firstWithNoBreakSpace == null && text.indexOf('\u00A0') >= 0) {
       firstWithNoBreakSpace = cell;
+    }
+    if (firstInScientificNotation == null && SCIENTIFIC_NOTATION.matcher(text).matches()) {
+      firstInScientificNotation = cell;
     }
     maxLength = Math.max(maxLength, text.length());
     if (hasOnlyPeriods) {
@@ -148,6 +154,11 @@ final class ColumnProfile {
       notes.add(
           firstWithNoBreakSpace.formatExcerpt()
               + " has a no-break space, which a space in a query does not match");
+    }
+    if (firstInScientificNotation != null) {
+      notes.add(
+          firstInScientificNotation.formatExcerpt()
+              + " is in scientific notation and may lack digits, so export the column as plain numbers");
     }
     if (lastCell != null && TOTAL_LABEL.matcher(lastCell.text()).matches()) {
       notes.add(

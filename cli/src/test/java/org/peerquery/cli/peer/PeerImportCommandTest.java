@@ -143,6 +143,13 @@ class PeerImportCommandTest {
   }
 
   @Test
+  void reportsScientificNotation() throws IOException {
+    assertThat(importText("title,isbn\nBriefe,9.78316E+12\nWerke,9.78305E+12\n")).isZero();
+    assertThat(output.toString())
+        .contains("isbn text", "`9.78316E+12` on line 2 is in scientific notation");
+  }
+
+  @Test
   void asksAboutAmbiguousValuesAndLeavesNoFile() throws IOException {
     String text = "written;count\n01/02/1793;1.234\n";
     assertThat(importText(text)).isEqualTo(1);
