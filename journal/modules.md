@@ -37,3 +37,23 @@ and HTTP clients do not pay this, and all other classes still load from the cach
 were in use: each JVM began at a port derived from its process id, 20 ports apart, and used hundreds. A check that a port is free
 does not help while a test's peer is down. `TestPorts` now reserves blocks for each JVM by listening on a lock port.
 `UpgradeTest` keeps the ports 19900 to 19907 of its stored log, so two checkouts cannot run it at once.
+
+## One pool for all tests
+
+The full check took 14 to 17 minutes on 32 cores. Maven runs a module's tests before it compiles the next module, and the test jars make the
+modules nearly a chain. So the time was the sum of each module's slowest class, with most JVMs idle, and the console's tests came after all that.
+
+| Change | Effect |
+| --- | --- |
+| The profile `all-tests` runs every module's tests in the JVMs of `testing` | No module waits for another's tests. A failure also no longer skips the later modules. |
+| From nine cores, the console's tests run beside Maven | They took 129 s, in which Maven mostly compiles. |
+| The reference evaluator caches the words of a text | `AnswerOracleTest` took 72 s with the same seeds and queries; it had taken 200 to 400 s. Half of its profile had been `MATCH`, which tokenized the text and the pattern for each combination of joined rows. |
+
+With all three, one run took 11 min 37 s with three JVMs, on 12 cores that other builds shared. The first two were not timed apart, and no run
+used 32 cores. The 1,872 tests add up to about 1,500 s. The longest classes are `DocumentationTest` (158 s) and `AddressCommandTest` (127 s), so eight
+JVMs need no class to be split. What remains of `AnswerOracleTest` is mostly seed 13, and the second chase that counts need for their records.
+
+## Package sizes
+
+`server` had 42 files, of which 17 are now `server.http`. `transport` (46) was not split: its TLS, gateway and connection classes refer to each other through
+package-private types, so subpackages would be cyclic and public. `logic` (46), `model` (45), `dispatch` (44) and `generate` (40) are not split either.

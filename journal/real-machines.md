@@ -111,7 +111,7 @@ coordinators, between 2 and 8, so a network with 8 large coordinators is unchang
   coordinators more outages hit one: 3 of the 7 in this run. One such pause made the run with a hot hub miss 500 ms.
 - **Two sites added 122 ms to the median,** where one to three crossings explain 50 to 150 ms.
 - **Starting is slow.** `cluster up` returned on 799 hosts before their peers were ready, and one relay was ready about 85 s
-  after it had started. See [starting](#starting). Under the full load, refusals ended after 20 s.
+  after it had started. Under the full load, refusals ended after 20 s.
 
 Two runs failed as measurements:
 
