@@ -27,8 +27,6 @@ import picocli.CommandLine;
  */
 class DocumentationTest {
   private static final Pattern CODE_BLOCK = Pattern.compile("(?ms)^```(sh|python)\n(.*?)^```$");
-  private static final Pattern RELATIVE_LINK =
-      Pattern.compile("(?:]\\(|(?:src|href)=\")(?!http|#)([^)#\"]+)");
 
   /** Disables the optimizing compiler in short-lived JVMs. The README runs with the defaults. */
   private static final String C1_ONLY_EXPORT = "export JAVA_TOOL_OPTIONS=-XX:TieredStopAtLevel=1\n";
@@ -180,22 +178,7 @@ class DocumentationTest {
 
   @Test
   void linksResolveInTheReleaseArchive() throws IOException {
-    try (Stream<Path> files = Files.walk(installation)) {
-      for (Path page :
-          files
-              .filter(
-                  file ->
-                      file.toString().endsWith(".md")
-                          && !file.startsWith(installation.resolve(".demo")))
-              .toList()) {
-        RELATIVE_LINK
-            .matcher(Files.readString(page))
-            .results()
-            .forEach(
-                link ->
-                    assertThat(page.resolveSibling(link.group(1))).as("link in %s", page).exists());
-      }
-    }
+    MarkdownPage.readPages(installation).forEach(MarkdownPage::assertLinksResolve);
   }
 
   @Test
