@@ -43,6 +43,7 @@ final class PublishClusterTest {
       checkLayoutChangesOnlyWithAPublish();
       checkFailedPublishKeepsTheSnapshot();
       checkRestoredStateSuspendsTheRefresh();
+      checkChangedConfigIsPublishedAtTheStart();
       checkSwitchToLive();
     }
   }
@@ -106,6 +107,23 @@ final class PublishClusterTest {
     publishSnapshot();
     setTitle("fifth");
     waitUntil("the refresh has resumed", () -> readTitle().equals("fifth"));
+  }
+
+  private void checkChangedConfigIsPublishedAtTheStart() throws Exception {
+    restartWeimar("publish: snapshot\nviews: {private_note: SELECT title FROM letter}");
+    publishSnapshot();
+    assertThat(cluster.getClient("bonn").getJson("/v1/peers/weimar").toString())
+        .contains("private_note");
+
+    restartWeimar("publish: snapshot");
+    waitUntil(
+        "the view is withdrawn",
+        () ->
+            !cluster
+                .getClient("bonn")
+                .getJson("/v1/peers/weimar")
+                .toString()
+                .contains("private_note"));
   }
 
   private void checkSwitchToLive() throws Exception {

@@ -20,11 +20,13 @@ import org.slf4j.LoggerFactory;
  */
 final class PublishLog {
   private final Path file;
+  private final int configHash;
   private List<SnapshotProto.PublishLog.Request> requests = List.of();
 
   /** A damaged file reads as empty, which suspends the refresh as a lost disk does. */
-  PublishLog(Path file) throws IOException {
+  PublishLog(Path file, int configHash) throws IOException {
     this.file = file;
+    this.configHash = configHash;
     if (Files.exists(file)) {
       try {
         for (byte[] record :
@@ -45,6 +47,13 @@ final class PublishLog {
         || manifest.requestId() == 0
         || requests.stream().anyMatch(request -> request.getRequestId() == manifest.requestId())
         || (manifest.isSuspended() && hasPendingRequest(manifest.version()));
+  }
+
+  /** Returns whether peer.yaml has changed since the publish of {@code manifest}. */
+  boolean hasConfigChanged(Manifest manifest) {
+    return requests.stream()
+        .filter(request -> request.getRequestId() == manifest.requestId())
+        .anyMatch(request -> request.getConfigHash() != 0 && request.getConfigHash() != configHash);
   }
 
   boolean hasPendingRequest(long manifestVersion) {
@@ -70,6 +79,7 @@ final class PublishLog {
         SnapshotProto.PublishLog.Request.newBuilder()
             .setRequestId(draft.requestId())
             .setSnapshotId(draft.snapshotId())
+            .setConfigHash(configHash)
             .setBaseVersion(baseVersion));
     DurableFiles.replaceFile(file, RecordFile.encodeFile(List.of(log.build().toByteArray())));
     requests = log.build().getRequestsList();

@@ -1,10 +1,12 @@
 package org.peerquery.publish;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -105,7 +107,7 @@ public final class Publisher implements AutoCloseable {
     this.live = live;
     publishesSnapshots = catalog.getConfig().publishesSnapshots();
     isSwitchingMode = publishesSnapshots;
-    log = new PublishLog(logFile);
+    log = new PublishLog(logFile, Arrays.hashCode(Files.readAllBytes(catalog.getConfig().file())));
     retention = new SnapshotRetention(store, SnapshotRetention.IDLE_MILLIS, RETENTION.toMillis());
     schedule = new RefreshSchedule(catalog.getConfig().publishing(), new Random());
     Snapshot last = store.findSnapshot(log.getLastSnapshotId());
@@ -208,9 +210,11 @@ public final class Publisher implements AutoCloseable {
     Duration wait =
         Collections.min(List.of(restoreSnapshot(manifest), deleteExpiredSnapshots(manifest)));
     Instant now = Instant.now();
-    Instant start =
-        schedule.findNextStart(
-            manifest, manifest != null && store.findSnapshot(manifest.snapshotId()) != null, now);
+    boolean isValid =
+        manifest != null
+            && store.findSnapshot(manifest.snapshotId()) != null
+            && !log.hasConfigChanged(manifest);
+    Instant start = schedule.findNextStart(manifest, isValid, now);
     if (start != null && !log.knowsManifest(manifest)) {
       start = null;
       reportProblem(SUSPENDED_MESSAGE);

@@ -34,9 +34,10 @@ final class RefreshSchedule {
   /**
    * Returns when to publish next, or null for never.
    *
-   * @param hasFile whether the store holds the snapshot of {@code manifest}
+   * @param isValid whether the store holds the snapshot of {@code manifest}, and peer.yaml is
+   *     unchanged since its publish
    */
-  @Nullable Instant findNextStart(@Nullable Manifest manifest, boolean hasFile, Instant now) {
+  @Nullable Instant findNextStart(@Nullable Manifest manifest, boolean isValid, Instant now) {
     boolean hasSnapshot = manifest != null && manifest.hasSnapshot();
     Duration interval = settings.refreshInterval();
     if (hasSnapshot != (settings.mode() == Publishing.Mode.SNAPSHOT)) {
@@ -45,7 +46,7 @@ final class RefreshSchedule {
     if (manifest == null || !hasSnapshot || interval == null) {
       return null;
     }
-    if (manifest.isSuspended() || !hasFile) {
+    if (manifest.isSuspended() || !isValid) {
       return getLater(now, earliestStart);
     }
     if (scheduledManifest == null || scheduledManifest.version() != manifest.version()) {
