@@ -26,11 +26,20 @@ final class PlanCache {
   private static final int MAX_VERSION_LAG = 128;
 
   private static final Duration IDLE_LIFETIME = Duration.ofMinutes(30);
+  private static final long BACKGROUND_TIMEOUT_MILLIS = 30_000;
 
   /** One root goal's entry. Its lock makes concurrent queries wait for one search. */
   private static final class Entry {
     final ReentrantLock lock = new ReentrantLock(true);
     volatile @Nullable VersionedPlan plan;
+
+    /** The last graph version for which a background search has started. */
+    volatile long backgroundVersion = -1;
+
+    synchronized void offerPlan(VersionedPlan offered) {
+      VersionedPlan known = plan;
+      plan = known == null || known.version() <= offered.version() ? offered : known;
+    }
   }
 
   private record VersionedPlan(
@@ -41,7 +50,8 @@ final class PlanCache {
 
   /** Plans one root goal. */
   interface Search {
-    GoalPlanner.Result planGoal(GoalPlanner.@Nullable RepairBase base);
+    GoalPlanner.Result planGoal(
+        GoalPlanner.@Nullable RepairBase base, Deadline deadline, SearchScheduler searches);
   }
 
   private final Cache<RootGoal, Entry> entries;
@@ -66,7 +76,10 @@ final class PlanCache {
     return plan.subqueries().stream().mapToInt(subquery -> subquery.paths().size()).sum();
   }
 
-  /** Throws {@code OVERLOADED} if the plan needs a search that cannot start in time. */
+  /**
+   * Throws {@code OVERLOADED} if the plan needs a search that cannot start in time. A search that
+   * times out is repeated in the background, because each retry would otherwise time out too.
+   */
   GoalPlanner.Result getPlan(
       RootGoal root,
       CompiledGraph graph,
@@ -84,10 +97,23 @@ final class PlanCache {
           ErrorCode.OVERLOADED, "a query of the same shape is still being planned; retry later");
     }
     try {
-      return updatePlan(root, entry, graph, search);
+      GoalPlanner.Result result = updatePlan(root, entry, graph, search, deadline, searches);
+      if (result.timedOut()
+          && !deadline.isCancelled()
+          && entry.backgroundVersion < graph.getGraph().version()) {
+        searches.offerBackgroundSearch(() -> updateInBackground(root, entry, graph, search));
+      }
+      return result;
     } finally {
       entry.lock.unlock();
     }
+  }
+
+  /** Takes no lock, so that a search without an end delays no query. */
+  private void updateInBackground(RootGoal root, Entry entry, CompiledGraph graph, Search search) {
+    entry.backgroundVersion = graph.getGraph().version();
+    Deadline deadline = Deadline.afterMillis(BACKGROUND_TIMEOUT_MILLIS);
+    updatePlan(root, entry, graph, search, deadline, SearchScheduler.IMMEDIATE);
   }
 
   private static boolean tryLockEntry(Entry entry, Deadline deadline) {
@@ -115,19 +141,23 @@ final class PlanCache {
   }
 
   private GoalPlanner.Result updatePlan(
-      RootGoal root, Entry entry, CompiledGraph graph, Search search) {
+      RootGoal root,
+      Entry entry,
+      CompiledGraph graph,
+      Search search,
+      Deadline deadline,
+      SearchScheduler searches) {
     GoalPlanner.Result cached = findCurrentPlan(entry, graph);
     if (cached != null) {
       return cached;
     }
     VersionedPlan previous = entry.plan;
     GoalPlanner.RepairBase base = previous == null ? null : previous.result().repairBase();
-    GoalPlanner.Result result = search.planGoal(base);
-    long version = graph.getGraph().version();
-    if (!result.timedOut()
-        && graph.getMemoIdentity().equals(memoIdentity)
-        && (previous == null || previous.version() <= version)) {
-      entry.plan = new VersionedPlan(version, graph.getEdges(), graph.getMemoIdentity(), result);
+    GoalPlanner.Result result = search.planGoal(base, deadline, searches);
+    if (!result.timedOut() && graph.getMemoIdentity().equals(memoIdentity)) {
+      entry.offerPlan(
+          new VersionedPlan(
+              graph.getGraph().version(), graph.getEdges(), graph.getMemoIdentity(), result));
       // Updates the weight, unless the plan was discarded meanwhile.
       entries.asMap().replace(root, entry, entry);
     }

@@ -118,7 +118,8 @@ public final class Planner {
                     .getPlan(
                         root,
                         graph,
-                        base -> searchGoal(root, graph, base, deadline, searches),
+                        (base, searchDeadline, scheduler) ->
+                            searchGoal(root, graph, base, searchDeadline, scheduler),
                         deadline,
                         searches),
         GoalPlanner.Result::plan);

@@ -13,4 +13,7 @@ public interface SearchScheduler {
   default <T> T runSearch(Supplier<T> search) {
     return search.get();
   }
+
+  /** Starts a {@code search} that no query waits for on another thread, or drops it. */
+  default void offerBackgroundSearch(Runnable search) {}
 }

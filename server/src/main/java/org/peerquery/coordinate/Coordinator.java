@@ -39,11 +39,11 @@ final class Coordinator implements AutoCloseable {
   private final Dispatcher dispatcher;
   private final QueryCounters counters;
   private final UnaryOperator<String> fullNames;
+  private final WorkerPool workers = new WorkerPool();
   private final AdmissionController admission =
-      new AdmissionController(Runtime.getRuntime().availableProcessors());
+      new AdmissionController(Runtime.getRuntime().availableProcessors(), workers);
   private final ConfirmationBatcher firstConfirmations;
   private final AtomicInteger activeCount = new AtomicInteger();
-  private final WorkerPool workers = new WorkerPool();
   private final Object pipelineLock = new Object();
   private volatile @Nullable QueryPipeline pipeline;
   private volatile @Nullable WarmUp warmUp;

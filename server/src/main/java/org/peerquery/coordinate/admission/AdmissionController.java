@@ -2,6 +2,9 @@ package org.peerquery.coordinate.admission;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.peerquery.execute.ExecutionPermit;
@@ -44,6 +47,8 @@ public final class AdmissionController {
   private final FairQueue searches;
   private final FairQueue largeQueries;
   private final int maxSearchLimit;
+  private final Executor backgroundExecutor;
+  private final Semaphore backgroundPermit = new Semaphore(1);
   private volatile int searchLimit;
 
   /** Moving averages, which are written under this object's lock. */
@@ -55,7 +60,8 @@ public final class AdmissionController {
   private volatile long lateReadEndNanos = System.nanoTime();
 
   /** Searches and large queries each take a core for up to seconds, so each get half the cores. */
-  public AdmissionController(int coreCount) {
+  public AdmissionController(int coreCount, Executor backgroundExecutor) {
+    this.backgroundExecutor = backgroundExecutor;
     int limit = Math.max(MIN_SEARCH_LIMIT, coreCount / 2);
     maxSearchLimit = limit;
     searchLimit = limit;
@@ -208,6 +214,25 @@ public final class AdmissionController {
           recordSearchShare(cpu.measureShare());
         }
         searches.releasePermit(asker);
+      }
+    }
+
+    /** Only one runs at a time. */
+    @Override
+    public void offerBackgroundSearch(Runnable search) {
+      if (backgroundPermit.tryAcquire()) {
+        try {
+          backgroundExecutor.execute(
+              () -> {
+                try {
+                  search.run();
+                } finally {
+                  backgroundPermit.release();
+                }
+              });
+        } catch (RejectedExecutionException e) {
+          backgroundPermit.release();
+        }
       }
     }
 

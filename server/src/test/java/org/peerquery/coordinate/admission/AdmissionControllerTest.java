@@ -24,17 +24,30 @@ final class AdmissionControllerTest {
   private static final int LIMIT = AdmissionController.MIN_LIMIT;
   private static final int ASKER_LIMIT = 3 * LIMIT / 4;
 
-  private final AdmissionController admission = new AdmissionController(1);
+  private final List<Runnable> backgroundTasks = new ArrayList<>();
+  private final AdmissionController admission = new AdmissionController(1, backgroundTasks::add);
 
   @Test
   void limitsSearchesToTheCoresThatTheyGet() {
-    AdmissionController shared = new AdmissionController(32);
+    AdmissionController shared = new AdmissionController(32, backgroundTasks::add);
     shared.recordSearchShare(0.3);
     assertThat(shared.getSearchLimit()).isEqualTo(8);
     List.of(0.1, 0.5, 0.2, 0.7).forEach(shared::recordSearchShare);
     assertThat(shared.getSearchLimit()).isEqualTo(4);
     Collections.nCopies(20, 0.95).forEach(shared::recordSearchShare);
     assertThat(shared.getSearchLimit()).isEqualTo(16);
+  }
+
+  @Test
+  void runsOneBackgroundSearchAtATime() {
+    List<String> finished = new ArrayList<>();
+    Permit permit = admitAtOnce("bonn");
+    permit.offerBackgroundSearch(() -> finished.add("first"));
+    permit.offerBackgroundSearch(() -> finished.add("dropped"));
+    backgroundTasks.removeFirst().run();
+    permit.offerBackgroundSearch(() -> finished.add("third"));
+    backgroundTasks.forEach(Runnable::run);
+    assertThat(finished).containsExactly("first", "third");
   }
 
   @Test
