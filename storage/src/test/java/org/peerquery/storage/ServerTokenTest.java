@@ -12,17 +12,31 @@ import static org.peerquery.storage.Subqueries.formatRows;
 import static org.peerquery.storage.Subqueries.runTask;
 import static org.peerquery.storage.Subqueries.selectValue;
 
+import java.lang.reflect.Proxy;
 import java.sql.Connection;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.peerquery.logic.Domain;
+import org.peerquery.logic.WordPattern;
 import org.peerquery.storage.DatabaseServer.Engine;
 import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.connector.Jdbc;
+import org.peerquery.storage.connector.Probe;
+import org.peerquery.storage.connector.Session;
+import org.peerquery.storage.connector.server.ServerSession;
+import org.peerquery.storage.connector.server.ServerWatch;
 import org.peerquery.storage.scheduler.DatabaseEvaluator;
+import org.peerquery.storage.scheduler.EvaluatorCounters;
 import org.peerquery.storage.scheduler.EvaluatorCounters.Counter;
 import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
+import org.peerquery.storage.scheduler.WorkBudget;
+import org.peerquery.storage.scheduler.Worker;
 import org.peerquery.storage.summary.DataSummary;
 
 /** A server's change token names its state, and misses no commit. */
@@ -88,6 +102,66 @@ class ServerTokenTest extends ServerEngineFixture {
       assertThat(formatRows(runTask(evaluator, absent))).containsExactly("[Schiller]");
       assertThat(readStateId(evaluator, present)).isNotEqualTo(stateId);
     }
+  }
+
+  @Test
+  void wordSearchScansOnceForEachCommit() throws Exception {
+    assumeFalse(engine == Engine.MYSQL);
+    String otherNames =
+        IntStream.range(0, 50)
+            .mapToObj(index -> ", ('Name " + index + "')")
+            .collect(Collectors.joining());
+    Catalog catalog =
+        createCatalog(
+            "worded",
+            PERSON
+                + "CREATE INDEX person_name ON person (name);"
+                + "INSERT INTO person VALUES ('Georg Forster'), ('Georg Forster'), ('GEORG FÖRSTER')"
+                + otherNames,
+            "tables: all");
+    PublishedTable table = catalog.getSchema().tables().getFirst();
+    Task search =
+        createTask(
+            catalog.getLayout(),
+            Subqueries.selectDomain(
+                0, Domain.ofPattern(WordPattern.parsePattern("forster", false))),
+            createGoal(List.of(createAtom(0, 0)), 0));
+    try (ServerWatch watch = new ServerWatch(catalog.getConfig())) {
+      List<Probe> probes = new ArrayList<>();
+      Session session = recordProbes(new ServerSession(catalog.getConfig(), watch), probes);
+      List<String> expected = new ArrayList<>(List.of("[Georg Forster]", "[GEORG FÖRSTER]"));
+      try (Worker worker = new Worker(catalog, new EvaluatorCounters(), 1 << 20, session)) {
+        for (String name : List.of("georg forster", "Forster, Therese")) {
+          server.executeSql("worded", "INSERT INTO person VALUES ('" + name + "')");
+          expected.add("[" + name + "]");
+          waitUntil(
+              "the search uses only the index",
+              () -> {
+                probes.clear();
+                var completions =
+                    worker.runTasks(List.of(search), /* mayWait= */ true, WorkBudget.UNLIMITED);
+                var _ = session.findVersion();
+                worker.endBatch();
+                assertThat(formatRows(completions.getFirst().result()))
+                    .containsExactlyInAnyOrderElementsOf(expected);
+                return probes.stream().allMatch(probe -> probe.usesIndex(table));
+              });
+        }
+      }
+    }
+  }
+
+  private static Session recordProbes(Session session, List<Probe> probes) {
+    return (Session)
+        Proxy.newProxyInstance(
+            Session.class.getClassLoader(),
+            new Class<?>[] {Session.class},
+            (_, method, arguments) -> {
+              if (method.getName().equals("openCursor")) {
+                probes.add((Probe) arguments[2]);
+              }
+              return method.invoke(session, arguments);
+            });
   }
 
   @Test

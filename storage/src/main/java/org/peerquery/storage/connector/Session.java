@@ -91,6 +91,14 @@ public interface Session extends AutoCloseable {
     return false;
   }
 
+  /**
+   * Returns the id under which all snapshots have the same rows of the prepared {@code table} as
+   * the open one, or 0 if there is none.
+   */
+  default long findStableStateId(PublishedTable table) throws SQLException {
+    return hasStableStateId() && !table.isVolatile() ? getStateId() : 0;
+  }
+
   /** Returns the version that a summary of the open snapshot belongs to, or null if unknown. */
   default StateWatch.@Nullable Version findVersion() {
     return null;

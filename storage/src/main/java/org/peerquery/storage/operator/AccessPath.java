@@ -54,7 +54,7 @@ record AccessPath(int atomIndex, int column, Domain domain, int cost) {
       } else if (domain.findRequiredPeriod() != null) {
         probed &= column.supportsKeys();
         cost += PERIOD_COST;
-      } else if (hasPattern && column.supportsPatterns()) {
+      } else if (hasPattern && (column.supportsPatterns() || becomesKeys(column, domain))) {
         cost += INFIX_COST;
       } else {
         probed &= column.supportsRanges() && (interval.low() != null || interval.high() != null);
@@ -69,6 +69,11 @@ record AccessPath(int atomIndex, int column, Domain domain, int cost) {
         Math.min(cost, OPEN_RANGE_COST)
             + (probed && column.isIndexed() ? 0 : UNINDEXED_COST)
             + (fromRequest || uniqueKeys ? 0 : CONSTANT_COST));
+  }
+
+  /** See {@link WordDictionaries}. */
+  private static boolean becomesKeys(ColumnAccess column, Domain domain) {
+    return column.supportsKeys() && !domain.listRequiredWords().isEmpty();
   }
 
   boolean usesIndex() {

@@ -1,26 +1,26 @@
 package org.peerquery.storage.operator;
 
 import java.sql.SQLException;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Domain;
 import org.peerquery.model.ValueType;
 import org.peerquery.storage.catalog.PublishedColumn;
 import org.peerquery.storage.catalog.PublishedTable;
-import org.peerquery.storage.connector.Cursor;
+import org.peerquery.storage.connector.DistinctValues;
 import org.peerquery.storage.connector.Probe;
 import org.peerquery.storage.connector.Session;
 import org.peerquery.storage.scheduler.WorkBudget;
 
 /**
- * Holds the {@link WordDictionary dictionaries} of one state of a live SQLite file, which has no
- * word index. The first {@code MATCH} on a column after a commit builds one, in place of the scan
- * that it would need. Thread-safe.
+ * Holds the {@link WordDictionary dictionaries} of one state of a live database, which has no word
+ * index. The first {@code MATCH} on a column after a commit builds one, in place of the scan that
+ * it would need. Thread-safe.
  */
 public final class WordDictionaries {
   private static final int MAX_TOTAL_BYTES = 16 << 20;
@@ -34,17 +34,17 @@ public final class WordDictionaries {
 
   private final Map<ColumnKey, WordDictionary> dictionaries = new HashMap<>();
   private final Set<ColumnKey> oversizedColumns = new HashSet<>();
+
+  /** How long a server has last needed, at least, to send each column. */
+  private final Map<ColumnKey, Long> readNanos = new ConcurrentHashMap<>();
+
   private long stateId;
 
   /** Returns the values of {@code domain} that the open snapshot has, or else {@code domain}. */
   Domain narrowDomain(
       Session session, PublishedTable table, int columnIndex, Domain domain, WorkBudget budget)
       throws SQLException {
-    if (domain.listRequiredWords().isEmpty()
-        || columnIndex >= table.columns().size()
-        || !session.isEmbedded()
-        || !session.hasStableStateId()
-        || table.isVolatile()) {
+    if (domain.listRequiredWords().isEmpty() || columnIndex >= table.columns().size()) {
       return domain;
     }
     PublishedColumn column = table.columns().get(columnIndex);
@@ -52,11 +52,23 @@ public final class WordDictionaries {
     if (column.probeMethod().isSnapshot() || column.type() != ValueType.TEXT || isOversized(key)) {
       return domain;
     }
-    WordDictionary dictionary = findDictionary(session.getStateId(), key);
+    long readStateId = session.findStableStateId(table);
+    if (readStateId == 0) {
+      return domain;
+    }
+    WordDictionary dictionary = findDictionary(readStateId, key);
     if (dictionary == null) {
-      dictionary = readDictionary(session, table, columnIndex, budget);
+      // After a commit, each waiting search would otherwise use up a time slice of the quick queue.
+      budget.requireSlice(session.isEmbedded() ? 0 : readNanos.getOrDefault(key, 0L));
+      long startNanos = System.nanoTime();
+      try {
+        dictionary = readDictionary(session, table, columnIndex, budget);
+        readNanos.remove(key);
+      } finally {
+        readNanos.merge(key, System.nanoTime() - startNanos, Math::max);
+      }
       session.checkSnapshot();
-      addDictionary(session.getStateId(), key, dictionary);
+      addDictionary(readStateId, key, dictionary);
     }
     List<String> texts = dictionary == null ? null : dictionary.findTexts(domain, MAX_KEY_COUNT);
     return texts == null ? domain : Domain.ofPoints(texts);
@@ -66,24 +78,20 @@ public final class WordDictionaries {
   private static @Nullable WordDictionary readDictionary(
       Session session, PublishedTable table, int columnIndex, WorkBudget budget)
       throws SQLException {
-    PublishedColumn column = table.columns().get(columnIndex);
-    BitSet columns = new BitSet();
-    columns.set(columnIndex);
     WordDictionary.Builder builder = new WordDictionary.Builder();
-    try (Cursor cursor =
-        session.openCursor(
-            table, columns, new Probe(Probe.Kind.DISTINCT, columnIndex, List.of()))) {
-      while (cursor.advanceRow()) {
-        budget.chargeRows(1);
-        if (column.convertValue(cursor.readValue(columnIndex)) instanceof String text) {
-          builder.addText(text);
-        }
-        if (builder.getByteCount() > MAX_DICTIONARY_BYTES) {
-          return null;
-        }
-      }
-    }
-    return builder.buildDictionary();
+    boolean isComplete =
+        DistinctValues.visitValues(
+            session,
+            table,
+            columnIndex,
+            budget,
+            value -> {
+              if (value instanceof String text) {
+                builder.addText(text);
+              }
+              return builder.getByteCount() <= MAX_DICTIONARY_BYTES;
+            });
+    return isComplete ? builder.buildDictionary() : null;
   }
 
   private synchronized boolean isOversized(ColumnKey key) {

@@ -152,7 +152,7 @@ public final class BatchQueue {
     for (long lastPollNanos = System.nanoTime(); !closed; ) {
       long startNanos = System.nanoTime();
       long pollDelayNanos = lastPollNanos + pollIntervalNanos - startNanos;
-      // Only a poll enables the caches, which a queue with a backlog needs most.
+      // A poll enables the caches, which a queue with a backlog needs most.
       Batch batch = cache != null && pollDelayNanos <= 0 ? null : pollBatch();
       if (batch != null) {
         workerLock.lock();
@@ -189,15 +189,21 @@ public final class BatchQueue {
       if (closed || !worker.tryBeginBatch()) {
         return false;
       }
-      StateWatch.Version version = worker.findVersion();
-      if (version != null && cache != null) {
-        cache.adoptVersion(version, worker.getSchema());
-      }
+      boolean hasVersion = adoptVersion();
       worker.endBatch();
-      return version != null || cache == null;
+      return hasVersion || cache == null;
     } finally {
       workerLock.unlock();
     }
+  }
+
+  /** Passes the version of the open snapshot to the cache, and returns whether it has one. */
+  private boolean adoptVersion() {
+    StateWatch.Version version = worker.findVersion();
+    if (version != null && cache != null) {
+      cache.adoptVersion(version, worker.getSchema());
+    }
+    return version != null;
   }
 
   private boolean mayRunInline(Task task) {
@@ -251,6 +257,13 @@ public final class BatchQueue {
       }
     }
     if (endsSnapshot) {
+      // Without a summary, a server gets the subqueries of all queries until the next poll.
+      if (!worker.isEmbedded()
+          && worker.hasSnapshot()
+          && cache != null
+          && cache.findContents() == null) {
+        var _ = adoptVersion();
+      }
       worker.endBatch();
     }
     if (!completions.isEmpty()) {

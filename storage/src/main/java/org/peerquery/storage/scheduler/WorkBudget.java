@@ -69,12 +69,20 @@ public final class WorkBudget {
   /** Accounts for work that takes about as long as {@code rowCount} rows. */
   public void chargeRows(int rowCount) {
     units += rowCount;
-    if (units >= UNITS_PER_POLL) {
+    if (units >= UNITS_PER_POLL || stopReason == StopReason.TIME_SLICE) {
       int chargedUnits = units;
       units = 0;
       if (shouldStop(chargedUnits)) {
         throw new StoppedException();
       }
+    }
+  }
+
+  /** Stops the attempt at once if work of {@code expectedNanos} exceeds its time slice. */
+  public void requireSlice(long expectedNanos) {
+    if (expectedNanos >= sliceNanos) {
+      stopReason = StopReason.TIME_SLICE;
+      throw new StoppedException();
     }
   }
 

@@ -2,8 +2,10 @@ package org.peerquery.storage.scheduler;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -20,7 +22,6 @@ import org.peerquery.storage.connector.Session;
 import org.peerquery.storage.connector.StateWatch;
 import org.peerquery.storage.connector.sqlite.ImmutableSession;
 import org.peerquery.storage.operator.CompiledSubquery;
-import org.peerquery.storage.operator.ReadColumns;
 import org.peerquery.storage.operator.SubqueryCache;
 import org.peerquery.storage.operator.SubqueryExecution;
 import org.peerquery.storage.operator.TableReader;
@@ -196,7 +197,15 @@ public final class Worker implements AutoCloseable {
         CompiledSubquery subquery = task.deadline().isExpired() ? null : compileSubquery(task);
         if (subquery != null) {
           subqueries.add(subquery);
-          readers.add(() -> evaluateTask(task, subquery, attempt));
+          readers.add(
+              () ->
+                  new SubqueryExecution(
+                          subquery,
+                          task.selection(),
+                          createReader(task, subquery, attempt),
+                          attempt,
+                          memoryLimit)
+                      .evaluateSubquery());
         }
       }
       prepareTables(subqueries);
@@ -338,17 +347,20 @@ public final class Worker implements AutoCloseable {
     return subqueries.compileSubquery(task.subquery());
   }
 
+  private TableReader createReader(Task task, CompiledSubquery subquery, WorkBudget attempt) {
+    return new TableReader(
+        session,
+        getSchema(),
+        task.reportsLookups()
+            ? Objects.requireNonNull(cache).getReadColumns().addColumns(subquery)
+            : subquery::getUsedColumns,
+        attempt,
+        dictionaries);
+  }
+
   private Completion evaluateTask(Task task, CompiledSubquery subquery, WorkBudget attempt)
       throws SQLException {
-    ReadColumns recentColumns = Objects.requireNonNull(cache).getReadColumns();
-    boolean readsRecentColumns = task.reportsLookups() && session.isEmbedded();
-    TableReader reader =
-        new TableReader(
-            session,
-            getSchema(),
-            readsRecentColumns ? recentColumns.addColumns(subquery) : subquery::getUsedColumns,
-            attempt,
-            dictionaries);
+    TableReader reader = createReader(task, subquery, attempt);
     SubqueryExecution execution =
         new SubqueryExecution(subquery, task.selection(), reader, attempt, memoryLimit);
     boolean keepsColumns = false;
@@ -365,8 +377,8 @@ public final class Worker implements AutoCloseable {
       return new Completion(task.id(), execution.buildTruncatedResult());
     } finally {
       counters.addCount(Counter.SQL_EXECUTIONS, reader.getExecutionCount());
-      if (readsRecentColumns && !keepsColumns) {
-        recentColumns.forgetColumns();
+      if (task.reportsLookups() && !keepsColumns) {
+        Objects.requireNonNull(cache).getReadColumns().forgetColumns();
       }
     }
   }
@@ -450,7 +462,10 @@ public final class Worker implements AutoCloseable {
     List<PublishedTable> tables = new ArrayList<>(schema.codeTables());
     subqueries.forEach(subquery -> tables.addAll(TableReader.listTables(subquery, schema)));
     long stateId = session.getStateId();
-    session.prepareTables(tables.stream().distinct().toList());
+    // Hashing a table reads all its columns.
+    Set<Integer> tableIndexes = new HashSet<>();
+    session.prepareTables(
+        tables.stream().filter(table -> tableIndexes.add(table.index())).toList());
     if (session.getStateId() != stateId
         && !schema.codeTables().isEmpty()
         && !Objects.requireNonNull(cache)

@@ -1,7 +1,6 @@
 package org.peerquery.storage.summary;
 
 import java.sql.SQLException;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,8 +11,7 @@ import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.catalog.PublishedColumn;
 import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.Schema;
-import org.peerquery.storage.connector.Cursor;
-import org.peerquery.storage.connector.Probe;
+import org.peerquery.storage.connector.DistinctValues;
 import org.peerquery.storage.connector.Session;
 import org.peerquery.storage.connector.StateWatch.Version;
 import org.peerquery.storage.scheduler.Threads;
@@ -27,9 +25,6 @@ import org.slf4j.LoggerFactory;
  * <p>A commit drops all filters. A column is read again only once its lookups in one version have
  * cost as much as its last build, so rebuilding at most doubles the work of having no filter, and a
  * file that is often written gets none (journal/writes.md).
- *
- * <p>On a server, the commits of other databases drop the filters too. So builds there also take at
- * most one part in {@link #SERVER_BUILD_PERIOD_FACTOR} of the time (journal/change-tokens.md).
  */
 final class FilterBuilder {
   private static final int MIN_LOOKUPS_BEFORE_BUILD = 2;
@@ -40,15 +35,13 @@ final class FilterBuilder {
    */
   private static final long LOOKUP_WORK_NANOS = 300_000;
 
+  /** The CPU time of such a subquery at a server, its peer and the coordinator together. */
+  private static final long SERVER_LOOKUP_NANOS = 2_000_000;
+
   private static final int MAX_TRACKED_COLUMNS = 256;
   private static final long BUILD_TIMEOUT_MILLIS = 60_000;
   private static final long BUILD_WORK_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long BUILD_LOCK_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-
-  private static final int SERVER_BUILD_PERIOD_FACTOR = 100;
-
-  /** The build time that a server can spend at once, after a long time without builds. */
-  private static final long SERVER_BURST_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   interface FilterListener {
     /** {@code filter} was read from a snapshot that began after {@code version} was current. */
@@ -67,9 +60,6 @@ final class FilterBuilder {
   private @Nullable Thread thread;
   private boolean closed;
 
-  /** The time until which the builds so far have used a server's share. */
-  private long repaidNanos = System.nanoTime();
-
   FilterBuilder(Catalog catalog, FilterListener listener) {
     this.catalog = catalog;
     this.listener = listener;
@@ -85,7 +75,6 @@ final class FilterBuilder {
       }
     } else if (++candidate.lookupCount >= candidate.requiredLookupCount
         && thread == null
-        && repaidNanos - System.nanoTime() < SERVER_BUILD_PERIOD_FACTOR * SERVER_BURST_NANOS
         && !closed) {
       thread =
           Thread.ofPlatform()
@@ -132,10 +121,11 @@ final class FilterBuilder {
       LoggerFactory.getLogger(FilterBuilder.class)
           .debug("Lookups continue in SQL without a value filter", e);
     } finally {
-      if (!session.isEmbedded()) {
-        chargeServerTime(startNanos);
-      }
-      finishBuild(candidate, budget.getWorkNanos(), filter != null);
+      long costInLookups =
+          session.isEmbedded()
+              ? budget.getWorkNanos() / LOOKUP_WORK_NANOS
+              : (System.nanoTime() - startNanos) / SERVER_LOOKUP_NANOS;
+      finishBuild(candidate, costInLookups, filter != null);
     }
   }
 
@@ -147,40 +137,18 @@ final class FilterBuilder {
     if (column == null) {
       return null;
     }
-    int columnIndex = (int) key;
-    BitSet columns = new BitSet();
-    columns.set(columnIndex);
     BloomFilter.Entries entries = new BloomFilter.Entries();
-    try (Cursor cursor =
-        session.openCursor(
-            schema.tables().get((int) (key >>> Integer.SIZE)),
-            columns,
-            session.isEmbedded()
-                ? new Probe(Probe.Kind.DISTINCT, columnIndex, List.of())
-                : Probe.SCAN)) {
-      while (cursor.advanceRow()) {
-        budget.chargeRows(1);
-        Object value = column.convertValue(cursor.readValue(columnIndex));
-        if (value != null && !entries.addValue(value)) {
-          return null;
-        }
-      }
-    }
-    return entries.createFilter();
+    PublishedTable table = schema.tables().get((int) (key >>> Integer.SIZE));
+    return DistinctValues.visitValues(session, table, (int) key, budget, entries::addValue)
+        ? entries.createFilter()
+        : null;
   }
 
-  private synchronized void chargeServerTime(long startNanos) {
-    repaidNanos =
-        startNanos
-            + Math.max(0, repaidNanos - startNanos)
-            + SERVER_BUILD_PERIOD_FACTOR * (System.nanoTime() - startNanos);
-  }
-
-  private synchronized void finishBuild(Candidate candidate, long workNanos, boolean succeeded) {
+  private synchronized void finishBuild(
+      Candidate candidate, long costInLookups, boolean succeeded) {
     candidate.lookupCount = 0;
     candidate.requiredLookupCount =
-        (succeeded ? MIN_LOOKUPS_BEFORE_BUILD : candidate.requiredLookupCount)
-            + workNanos / LOOKUP_WORK_NANOS;
+        (succeeded ? MIN_LOOKUPS_BEFORE_BUILD : candidate.requiredLookupCount) + costInLookups;
     thread = null;
   }
 

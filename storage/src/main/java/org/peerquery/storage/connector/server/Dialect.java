@@ -8,6 +8,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.SchemaReader;
+import org.peerquery.storage.catalog.Storage;
 import org.peerquery.storage.catalog.StoredColumn;
 import org.peerquery.storage.catalog.StoredTable;
 import org.peerquery.storage.catalog.TableColumn;
@@ -65,6 +66,16 @@ sealed interface Dialect permits PostgresDialect, MariaDbDialect {
 
   /** Returns the most rows that the driver may hold at a time. */
   int getMaxFetchSize();
+
+  /**
+   * Returns the keys of a {@code GROUP BY} that merges only identical values of {@code column}, or
+   * null if none are known.
+   */
+  default @Nullable String formatGroupKeys(StoredColumn column) {
+    return column.storage() == Storage.INTEGER || column.storage() == Storage.DATE
+        ? quoteIdentifier(column.name())
+        : null;
+  }
 
   /** Returns whether a result can stay half read while another statement runs. */
   boolean interleavesResults();

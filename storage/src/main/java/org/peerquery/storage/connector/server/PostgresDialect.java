@@ -362,6 +362,14 @@ final class PostgresDialect implements Dialect {
   }
 
   @Override
+  public @Nullable String formatGroupKeys(StoredColumn column) {
+    TextOrder order = column.textOrder();
+    return order == null
+        ? Dialect.super.formatGroupKeys(column)
+        : order.operandSql() + ", " + quoteIdentifier(column.name());
+  }
+
+  @Override
   public String getPrimaryKeySql() {
     return """
         SELECT a.attname FROM pg_constraint k, unnest(k.conkey) WITH ORDINALITY AS part (attnum, ordinal), pg_attribute a

@@ -16,6 +16,10 @@ record ProbeSql(String clauses, List<@Nullable Object> parameters) {
       return new ProbeSql(dialect.formatClauses(table, probe), probe.parameters());
     }
     StoredColumn column = table.columns().get(probe.column()).stored();
+    if (probe.kind() == Probe.Kind.DISTINCT) {
+      String groupKeys = dialect.formatGroupKeys(column);
+      return new ProbeSql(groupKeys == null ? "" : " GROUP BY " + groupKeys, List.of());
+    }
     TextOrder order =
         column.textOrder() != null
             ? column.textOrder()

@@ -36,7 +36,7 @@ import org.peerquery.storage.scheduler.WorkBudget;
  * <p>The state id comes from the server's {@link ChangeToken} where that covers the tables read.
  */
 public final class ServerSession implements Session {
-  private static final int MIN_DIGEST_INTERVAL_MILLIS = 1000;
+  private static final long MIN_DIGEST_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** The age at which the schema is hashed again although the server has had no commit. */
   private static final long UNCHANGED_DIGEST_NANOS = TimeUnit.SECONDS.toNanos(4);
@@ -57,6 +57,11 @@ public final class ServerSession implements Session {
   private Deadline digestExpiry = Deadline.afterMillis(0);
   private long schemaDigest;
   private long digestNanos;
+  private long digestIntervalNanos;
+
+  /** Whether the current connection has hashed the schema. */
+  private boolean hasDigest;
+
   private long transactionId;
   private boolean isHeld;
 
@@ -100,9 +105,9 @@ public final class ServerSession implements Session {
     if (watch == null) {
       return null;
     }
-    ServerWatch.ServerVersion version = watch.findVersion();
+    ServerWatch.ServerVersion version = findHashedVersion();
     watch.refreshVersion();
-    return version != null && digestNanos - version.startNanos() > 0 ? version : null;
+    return version;
   }
 
   /** A snapshot that is held over several tasks keeps one state id, whatever tables they read. */
@@ -116,9 +121,7 @@ public final class ServerSession implements Session {
     Connection current = connection != null ? connection : openConnection();
     isReadingRows = false;
     preparedTablesByIndex.clear();
-    if (isDigestStale()) {
-      refreshDigest();
-    }
+    refreshStaleDigest();
     hasUnvalidatedRows = false;
     readSet = null;
     current.setNetworkTimeout(Runnable::run, 0);
@@ -126,13 +129,26 @@ public final class ServerSession implements Session {
     return schemaDigest;
   }
 
-  /** A change of the schema is a commit, but in MariaDB a change of privileges is none. */
-  private boolean isDigestStale() {
+  /**
+   * A change of the schema is a commit, but in MariaDB a change of privileges is none. The periodic
+   * hash for that does not postpone the one after the next commit, for which the summary waits.
+   */
+  private void refreshStaleDigest() throws SQLException {
+    if (findHashedVersion() != null) {
+      if (System.nanoTime() - digestNanos
+          >= Math.max(UNCHANGED_DIGEST_NANOS, digestIntervalNanos)) {
+        refreshDigest();
+      }
+    } else if (digestExpiry.isExpired()) {
+      refreshDigest();
+      digestExpiry = Deadline.afterMillis(TimeUnit.NANOSECONDS.toMillis(digestIntervalNanos));
+    }
+  }
+
+  /** Returns the latest version if it began before the schema was last hashed. */
+  private ServerWatch.@Nullable ServerVersion findHashedVersion() {
     ServerWatch.ServerVersion version = watch == null ? null : watch.findVersion();
-    return digestExpiry.isExpired()
-        && !(version != null
-            && digestNanos - version.startNanos() > 0
-            && System.nanoTime() - digestNanos < UNCHANGED_DIGEST_NANOS);
+    return version != null && hasDigest && digestNanos - version.startNanos() > 0 ? version : null;
   }
 
   private void refreshDigest() throws SQLException {
@@ -140,10 +156,10 @@ public final class ServerSession implements Session {
     restartTransaction();
     schemaDigest = dialect.readSchemaDigest(getConnection());
     digestNanos = startNanos;
-    long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-    digestExpiry =
-        Deadline.afterMillis(
-            Math.max(MIN_DIGEST_INTERVAL_MILLIS, elapsedMillis * DIGEST_INTERVAL_FACTOR));
+    hasDigest = true;
+    digestIntervalNanos =
+        Math.max(
+            MIN_DIGEST_INTERVAL_NANOS, (System.nanoTime() - startNanos) * DIGEST_INTERVAL_FACTOR);
     isReadingRows = !dialect.locksBeforeSnapshot();
   }
 
@@ -219,6 +235,21 @@ public final class ServerSession implements Session {
   @Override
   public long getStateId() {
     return tokenStateId == 0 || readsVolatileTable ? transactionId : tokenStateId;
+  }
+
+  @Override
+  public long findStableStateId(PublishedTable table) throws SQLException {
+    if (!isReadingRows || readsVolatileTable || readSet != null) {
+      return 0;
+    }
+    if (expectedVersion != null) {
+      // InnoDB takes its snapshot at the first read of a row, after which the id is final.
+      openStatement(table, new BitSet(), new ProbeSql("", List.of()).limitRows(0, 1)).close();
+      confirmVersion();
+      expectedVersion = null;
+    }
+    // Without a token, the tasks of this transaction still share the id.
+    return getStateId();
   }
 
   @Override
@@ -399,7 +430,7 @@ public final class ServerSession implements Session {
     connection = opened;
     opened.setAutoCommit(false);
     digestExpiry = Deadline.afterMillis(0);
-    digestNanos = System.nanoTime() - UNCHANGED_DIGEST_NANOS;
+    hasDigest = false;
     return opened;
   }
 

@@ -16,6 +16,9 @@ import org.slf4j.LoggerFactory;
 final class StatementWatchdog {
   private static final int PERIOD_MILLIS = 10;
 
+  /** A task of many short statements stops by itself, and a request would cost a connection. */
+  private static final int PERIODS_BEFORE_CANCEL = 2;
+
   /** A request that arrives between two statements cancels nothing, and is repeated. */
   private static final int PERIODS_PER_CANCEL = 10;
 
@@ -71,7 +74,7 @@ final class StatementWatchdog {
     }
     if (interruptedPeriodCount == PERIODS_BEFORE_ABORT) {
       startRequest(() -> connection.abort(Runnable::run));
-    } else if (interruptedPeriodCount % PERIODS_PER_CANCEL == 0
+    } else if (interruptedPeriodCount % PERIODS_PER_CANCEL == PERIODS_BEFORE_CANCEL
         && (cancelThread == null || !cancelThread.isAlive())) {
       cancelThread = startRequest(() -> dialect.cancelStatement(connection));
     }
