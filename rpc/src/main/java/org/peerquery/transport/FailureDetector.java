@@ -19,6 +19,9 @@ final class FailureDetector {
   private static final long SILENCE_LIMIT_MILLIS =
       Long.getLong("peerquery.silenceLimitMillis", 450);
 
+  /** Every query waits this long each time that a flapping peer stops. */
+  private static final long FLAPPING_LIMIT_MILLIS = SILENCE_LIMIT_MILLIS / 2;
+
   /** Added for a new connection, because the other JVM may still be loading classes. */
   private static final long COLD_ALLOWANCE_MILLIS = 1_050;
 
@@ -179,7 +182,7 @@ final class FailureDetector {
       if (silentMillis == PING_AFTER_MILLIS) {
         connection.sendPing();
       }
-      if (isEstablished && silentMillis >= SILENCE_LIMIT_MILLIS) {
+      if (isEstablished && silentMillis >= FLAPPING_LIMIT_MILLIS) {
         outages.beginSilence(silentMillis);
       }
       if (isSuspected) {
@@ -191,9 +194,9 @@ final class FailureDetector {
         return true;
       }
       long limitMillis =
-          SILENCE_LIMIT_MILLIS
+          (outages.isFlapping() ? FLAPPING_LIMIT_MILLIS : SILENCE_LIMIT_MILLIS)
               + Math.max(allowance.getMillis(), sharedAllowance.getMillis())
-              + (isCold && !(isEstablished && outages.isFlapping())
+              + (isCold && !(isEstablished && outages.hasRecentOutage())
                   ? COLD_ALLOWANCE_MILLIS + 3 * roundTripMillis
                   : roundTripMillis);
       if (silentMillis >= limitMillis) {

@@ -37,7 +37,11 @@ final class OutageHistory {
     }
   }
 
-  /** Returns whether two outages have ended recently. */
+  boolean hasRecentOutage() {
+    return System.nanoTime() - lastOutageNanos < MEMORY_NANOS;
+  }
+
+  /** Returns whether two outages have ended recently, so that a silence is probably a third. */
   boolean isFlapping() {
     return System.nanoTime() - previousOutageNanos < MEMORY_NANOS;
   }

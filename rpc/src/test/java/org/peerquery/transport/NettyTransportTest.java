@@ -110,8 +110,8 @@ class NettyTransportTest {
       sendRequest(bonn, "jena", ECHO).join();
       jena.pauseEventLoop();
       var response = sendRequest(bonn, "jena", ECHO);
-      // The first pause exceeds the limit of a new connection, and the last is within it.
-      Thread.sleep(round < 2 ? 2_000 : 1_400);
+      // The first pause exceeds the limit of a new connection, and the others are within it.
+      Thread.sleep(round < 1 ? 2_000 : 1_400);
       jena.resumeEventLoop();
       assertThat(getErrorCode(response)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
       waitUntil("jena is trusted", () -> !bonn.getTransport().isSuspected("jena"));

@@ -74,7 +74,7 @@ final class TargetRouter {
         new Delivery(
             context,
             routes,
-            detours::findRelay,
+            peer -> findDetour(peer, routes, excluded),
             header,
             targets,
             (index, result, isCached) -> {
@@ -96,6 +96,19 @@ final class TargetRouter {
       relay = index < routes.getRelays().size() ? routes.getRelays().get(index) : peer;
     }
     return relay.equals(transport.getLocalName()) ? peer : relay;
+  }
+
+  /**
+   * A slow relay's own subqueries take another relay, whose cached lookups then save all
+   * coordinators its round trips.
+   */
+  private @Nullable String findDetour(String peer, RelayGroups routes, BitSet excludedRelays) {
+    String detour = detours.findRelay(peer);
+    if (detour != null || !latencies.isSlow(peer) || transport.isSuspected(peer)) {
+      return detour;
+    }
+    int index = excludedRelays.nextClearBit(0);
+    return index < routes.getRelays().size() ? routes.getRelays().get(index) : null;
   }
 
   private BitSet findUnusableRelays(RelayGroups routes) {

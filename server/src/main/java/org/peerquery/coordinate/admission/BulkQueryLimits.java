@@ -17,6 +17,10 @@ import java.util.function.LongSupplier;
 public final class BulkQueryLimits {
   static final int MIN_LARGE_ANSWER_BYTES = 16 << 10;
   static final int MIN_LIMIT = 2;
+
+  /** Some answers of an ordinary lookup are large, but nearly all of a bulk query's. */
+  static final int MIN_CONSECUTIVE_OVERLOADS = 8;
+
   static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private record Key(long clientId, String sql) {}
@@ -24,6 +28,7 @@ public final class BulkQueryLimits {
   private static final class Window {
     double limit = Double.POSITIVE_INFINITY;
     int activeCount;
+    long consecutiveOverloadCount;
     long endNanos;
   }
 
@@ -61,7 +66,10 @@ public final class BulkQueryLimits {
     }
     if (!hasOverloadedPeer || byteCount < MIN_LARGE_ANSWER_BYTES) {
       window.limit += 1 / window.limit;
-    } else if (window.activeCount > MIN_LIMIT) {
+      window.consecutiveOverloadCount = 0;
+    } else if ((++window.consecutiveOverloadCount >= MIN_CONSECUTIVE_OVERLOADS
+            || Double.isFinite(window.limit))
+        && window.activeCount > MIN_LIMIT) {
       window.limit = Math.max(MIN_LIMIT, Math.min(window.limit, window.activeCount) / 2);
     }
   }

@@ -33,6 +33,16 @@ final class BulkQueryLimitsTest {
   }
 
   @Test
+  void largeAnswersAmongSmallOnesStartNoLimit() {
+    for (int index = 0; index < REQUEST_COUNT; index++) {
+      assertThat(limits.admitQuery(1, SQL)).isTrue();
+      boolean isSmall = index % BulkQueryLimits.MIN_CONSECUTIVE_OVERLOADS == 0;
+      limits.recordAnswer(
+          1, SQL, isSmall ? 0 : MIN_LARGE_ANSWER_BYTES, /* hasOverloadedPeer= */ true);
+    }
+  }
+
+  @Test
   void idleLimitExpires() {
     runBurst(MIN_LARGE_ANSWER_BYTES, /* hasOverloadedPeer= */ true);
     nowNanos.addAndGet(BulkQueryLimits.EXPIRY_NANOS + 1);
