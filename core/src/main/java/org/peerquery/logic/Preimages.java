@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 public record Preimages(@Nullable Domain[] byVariable, @Nullable WordDisjunction words) {
   public static final Preimages NONE = new Preimages(new Domain[0], null);
 
-  static Preimages invertTerm(Term term, int variableCount, Domain domain) {
+  public static Preimages invertTerm(Term term, int variableCount, Domain domain) {
     @Nullable Domain[] byVariable = new Domain[variableCount];
     DomainPushdown.pushDomain(term, domain, byVariable);
     return new Preimages(byVariable, WordDisjunction.findDisjunction(term, domain));

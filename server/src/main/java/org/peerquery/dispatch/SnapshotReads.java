@@ -1,7 +1,9 @@
 package org.peerquery.dispatch;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.SubqueryResult;
@@ -9,6 +11,8 @@ import org.peerquery.model.Manifest;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.proto.DispatchProto.Call.Priority;
 import org.peerquery.storage.summary.DataSummary;
+import org.peerquery.storage.summary.SemiJoin;
+import org.peerquery.storage.summary.SemiJoinScreen;
 
 /**
  * Obtains the results of the snapshot members in one dispatch. It screens on the caller's thread,
@@ -25,8 +29,11 @@ final class SnapshotReads {
 
   private static final int MIN_HEDGED_COUNT = 3;
 
-  /** A request for more rows is slow by itself, and its replica has just answered a probe. */
-  private static final int MAX_HEDGED_ROW_LIMIT = 1_024;
+  /** A request for more rows is slow by itself. */
+  private static final int MAX_SMALL_ROW_LIMIT = 1_024;
+
+  /** Such a request is hedged after one part in this many of its time. */
+  private static final int LARGE_HEDGE_DELAY_DIVISOR = 3;
 
   private static final class Read {
     final int index;
@@ -36,9 +43,13 @@ final class SnapshotReads {
     /** In the order in which they were asked. */
     final List<String> askedReplicas = new ArrayList<>(1);
 
+    /** As {@link SemiJoinScreen} reports them. */
+    final Map<SemiJoin, Integer> missingFilters;
+
     int failureCount;
 
-    Read(int index, Target target, Manifest manifest) {
+    Read(int index, Target target, Manifest manifest, Map<SemiJoin, Integer> missingFilters) {
+      this.missingFilters = missingFilters;
       this.index = index;
       this.target = target;
       this.manifest = manifest;
@@ -66,8 +77,12 @@ final class SnapshotReads {
       summary = null;
     }
     Target target = dispatch.createTarget(subquery, summary);
-    if (target != null) {
-      reads.add(new Read(index, target, manifest));
+    Map<SemiJoin, Integer> missingFilters = new HashMap<>(0);
+    if (target != null
+        && (summary == null
+            || !new SemiJoinScreen(dispatch.screen(), summary, missingFilters)
+                .excludesSubquery(subquery.subquery()))) {
+      reads.add(new Read(index, target, manifest, missingFilters));
     } else {
       collector.presetResult(index, Objects.requireNonNull(summary).getEmptyResult());
     }
@@ -75,9 +90,11 @@ final class SnapshotReads {
 
   void startCalls() {
     sendReads(reads);
-    if (dispatch.selection().rowLimit() <= MAX_HEDGED_ROW_LIMIT) {
-      scheduleHedge(replicas.getHedgeDelayMillis());
-    }
+    long minDelayMillis =
+        dispatch.selection().rowLimit() <= MAX_SMALL_ROW_LIMIT
+            ? 0
+            : dispatch.header().deadline().getRemainingMillis() / LARGE_HEDGE_DELAY_DIVISOR;
+    scheduleHedge(Math.max(minDelayMillis, replicas.getHedgeDelayMillis()));
   }
 
   private void scheduleHedge(long delayMillis) {
@@ -126,6 +143,11 @@ final class SnapshotReads {
       return false;
     }
     UnreachedReason failure = result.failure();
+    if (failure == null && result.rows().isEmpty()) {
+      read.missingFilters.forEach(
+          (semiJoin, filterBytes) ->
+              dispatch.summaries().recordEmptyResult(read.target.peer(), semiJoin, filterBytes));
+    }
     if (failure == null
         || failure == UnreachedReason.ROW_LIMIT
         || failure == UnreachedReason.LAYOUT_CHANGED) {

@@ -5,6 +5,7 @@ import static org.peerquery.Polling.waitUntil;
 
 import com.google.protobuf.ByteString;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -13,12 +14,14 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.GoalCodec;
 import org.peerquery.logic.PeerSubquery;
@@ -32,11 +35,17 @@ import org.peerquery.model.MirrorSet;
 import org.peerquery.model.Row;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.proto.SubqueryProto;
+import org.peerquery.storage.SqliteFixture;
 import org.peerquery.storage.Subqueries;
+import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.lookup.Lookup;
 import org.peerquery.storage.lookup.LookupReport;
 import org.peerquery.storage.lookup.StoredLookups;
+import org.peerquery.storage.scheduler.EvaluatorCounters;
 import org.peerquery.storage.scheduler.SubqueryEvaluator;
+import org.peerquery.storage.snapshot.Snapshot;
+import org.peerquery.storage.snapshot.SnapshotProgress;
+import org.peerquery.storage.snapshot.SnapshotStore;
 import org.peerquery.storage.summary.DataSummary;
 import org.peerquery.storage.summary.SummaryBuilder;
 import org.peerquery.transport.NettyTransport;
@@ -120,12 +129,61 @@ class SnapshotReadsTest {
   }
 
   @Test
-  void requestForManyRowsIsNotHedged() throws SQLException {
+  void requestForManyRowsIsHedgedAfterAThirdOfItsTime() throws SQLException {
     network.addSnapshot(OWNER_INDEX, OWNER, 1, (_, _) -> {});
     NameSnapshot copy = addSnapshot(6, 1, "Kant");
-    assertThat(findName(pinSnapshot(1, "p6"), "Kant", 100_000, 500).failure())
-        .isEqualTo(UnreachedReason.TIMEOUT);
-    assertThat(copy.taskCount).hasValue(0);
+    Dispatcher dispatcher = pinSnapshot(1, "p6");
+    var download = dispatchSearch(dispatcher, SUBQUERY, "Kant", 100_000, 600_000);
+    assertThat(dispatchSearch(dispatcher, SUBQUERY, "Kant", 100_000, 6_000).join())
+        .containsExactly(createResult(1, "Kant"));
+    assertThat(download).isNotDone();
+    assertThat(copy.taskCount).hasValue(1);
+  }
+
+  @Test
+  void emptyResultsMakeTheCoordinatorFetchTheFilterOfASemiJoin(@TempDir Path directory)
+      throws Exception {
+    Catalog catalog =
+        SqliteFixture.createCatalog(
+            directory,
+            """
+        CREATE TABLE letter (sender_id INTEGER);
+        CREATE TABLE person (name TEXT, id INTEGER PRIMARY KEY);
+        INSERT INTO letter VALUES (1);
+        INSERT INTO person VALUES ('Kant', 1), ('Herder', 2);
+        """,
+            "tables: all");
+    try (SnapshotStore store =
+        new SnapshotStore(directory.resolve("snapshots"), new EvaluatorCounters())) {
+      List<String> names = List.of("Kant", "Herder");
+      for (int senderId = 1; senderId <= 2; senderId++) {
+        SqliteFixture.executeSql(directory, "UPDATE letter SET sender_id = " + senderId);
+        Snapshot snapshot = store.exportSnapshot(catalog, null, SnapshotProgress.IGNORED);
+        network.addSnapshot(OWNER_INDEX, OWNER, snapshot.getId(), snapshot);
+        Dispatcher dispatcher =
+            network.getDispatcher().pinManifests(createManifests(senderId, snapshot.getId()));
+        EncodedSubquery senders =
+            GoalCodec.encodeSubquery(
+                new Subquery(
+                    snapshot.getLayout().computeFingerprint(),
+                    List.of(
+                        Subqueries.createGoal(
+                            List.of(Subqueries.createAtom(0, 1), Subqueries.createAtom(1, 0, 1)),
+                            0))));
+        String sender = names.get(senderId - 1);
+        String other = names.get(2 - senderId);
+        waitUntil(
+            "only the search for the sender is sent",
+            () -> {
+              long sentCount = ((ScreeningDispatcher) dispatcher).counters().sent.sum();
+              assertThat(dispatchSearch(dispatcher, senders, other, 256, 30_000).join())
+                  .containsExactly(createResult(snapshot.getId()));
+              assertThat(dispatchSearch(dispatcher, senders, sender, 256, 30_000).join())
+                  .containsExactly(createResult(snapshot.getId(), sender));
+              return ((ScreeningDispatcher) dispatcher).counters().sent.sum() == sentCount + 1;
+            });
+      }
+    }
   }
 
   @Test
@@ -190,9 +248,13 @@ class SnapshotReadsTest {
 
   /** The id of the snapshot is also its data version. */
   private static Manifests createManifests(long snapshotId, String... mirrors) {
+    return createManifests(snapshotId, snapshotId, mirrors);
+  }
+
+  private static Manifests createManifests(long dataVersion, long snapshotId, String... mirrors) {
     MirrorSet holders = new MirrorSet(List.of(mirrors), List.of(mirrors), 0);
     Manifest manifest = Manifest.createDraft(OWNER, 1, snapshotId, 0, 0, holders);
-    return new Manifests(snapshotId, Map.of(OWNER, manifest.assignVersion(snapshotId, false)));
+    return new Manifests(dataVersion, Map.of(OWNER, manifest.assignVersion(dataVersion, false)));
   }
 
   private void waitForScreening(Dispatcher dispatcher, NameSnapshot snapshot) {
@@ -207,19 +269,20 @@ class SnapshotReadsTest {
   }
 
   private static SubqueryResult findName(Dispatcher dispatcher, String name) {
-    return findName(dispatcher, name, 256, 30_000);
+    return dispatchSearch(dispatcher, SUBQUERY, name, 256, 30_000).join().getFirst();
   }
 
-  private static SubqueryResult findName(
-      Dispatcher dispatcher, String name, int rowLimit, long timeoutMillis) {
-    return dispatcher
-        .dispatchSubqueries(
-            TestNetwork.ASKER,
-            List.of(new PeerSubquery(OWNER, SUBQUERY, List.of())),
-            new Selection(Subqueries.selectValue(0, name).filters(), null, rowLimit),
-            Deadline.afterMillis(timeoutMillis))
-        .join()
-        .getFirst();
+  private static CompletableFuture<List<SubqueryResult>> dispatchSearch(
+      Dispatcher dispatcher,
+      EncodedSubquery subquery,
+      String name,
+      int rowLimit,
+      long timeoutMillis) {
+    return dispatcher.dispatchSubqueries(
+        TestNetwork.ASKER,
+        List.of(new PeerSubquery(OWNER, subquery, List.of())),
+        new Selection(Subqueries.selectValue(0, name).filters(), null, rowLimit),
+        Deadline.afterMillis(timeoutMillis));
   }
 
   private static SubqueryResult createResult(long snapshotId, String... names) {

@@ -10,6 +10,7 @@ import org.peerquery.model.Deadline;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.proto.SubqueryProto;
 import org.peerquery.storage.summary.DataSummary;
+import org.peerquery.storage.summary.SemiJoin;
 
 /** Evaluates subqueries on the member's own database. */
 public interface SubqueryEvaluator {
@@ -30,6 +31,9 @@ public interface SubqueryEvaluator {
   default void findCurrentSummary(Consumer<@Nullable DataSummary> listener) {
     listener.accept(null);
   }
+
+  /** Asks for a filter of {@code semiJoin} in later summaries. Does not block. */
+  default void requestFilter(SemiJoin semiJoin) {}
 
   /**
    * A request for rows. Cancellation or expiry of {@code deadline} interrupts its SQL.

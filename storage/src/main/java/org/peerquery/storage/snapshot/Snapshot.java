@@ -27,6 +27,7 @@ import org.peerquery.storage.scheduler.DatabaseEvaluator;
 import org.peerquery.storage.scheduler.EvaluatorCounters;
 import org.peerquery.storage.scheduler.SubqueryEvaluator;
 import org.peerquery.storage.summary.DataSummary;
+import org.peerquery.storage.summary.SemiJoin;
 import org.peerquery.wire.LayoutCodec;
 import org.peerquery.wire.PackedValues;
 
@@ -40,7 +41,7 @@ public final class Snapshot implements SubqueryEvaluator {
   private final Path file;
   private final SnapshotProto.SnapshotMetadata metadata;
   private final Layout layout;
-  private final DataSummary summary;
+  private final SemiJoinFilters filters;
   private final long byteCount;
   private final EvaluatorCounters counters;
 
@@ -62,9 +63,11 @@ public final class Snapshot implements SubqueryEvaluator {
       if (metadata.getFormatVersion() != StoreSchema.FORMAT_VERSION) {
         throw new SQLException("unknown format version " + metadata.getFormatVersion());
       }
-      summary = connection.readSummary();
+      layout = LayoutCodec.decodeLayout(metadata.getLayout());
+      filters =
+          new SemiJoinFilters(
+              file, layout, metadata, connection.readSummary(), SemiJoinFilters.SHARED_EXECUTOR);
     }
-    layout = LayoutCodec.decodeLayout(metadata.getLayout());
   }
 
   public static String formatId(long snapshotId) {
@@ -94,7 +97,7 @@ public final class Snapshot implements SubqueryEvaluator {
   }
 
   public DataSummary getSummary() {
-    return summary;
+    return filters.getSummary();
   }
 
   public long getRowCount() {
@@ -151,7 +154,15 @@ public final class Snapshot implements SubqueryEvaluator {
 
   @Override
   public void findCurrentSummary(Consumer<@Nullable DataSummary> listener) {
-    listener.accept(summary);
+    listener.accept(getSummary());
+  }
+
+  @Override
+  public void requestFilter(SemiJoin semiJoin) {
+    // All filters of a summary must have the spellings of one tokenizer.
+    if (!isOutdated()) {
+      filters.requestFilter(semiJoin);
+    }
   }
 
   /** Returns whether no subquery runs, and none has ended within {@code millis}. */

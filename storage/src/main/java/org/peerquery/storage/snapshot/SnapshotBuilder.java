@@ -113,14 +113,7 @@ final class SnapshotBuilder {
             connection.openCursor(
                 "SELECT DISTINCT %1$s FROM %2$s WHERE %1$s IS NOT NULL"
                     .formatted(name, StoreSchema.formatTableName(tableIndex)))) {
-          summary.addFilter(
-              tableIndex,
-              index,
-              () ->
-                  values.advanceRow()
-                      ? StoredCells.decodeValue(
-                          Objects.requireNonNull(values.readValue(0)), column.type())
-                      : null);
+          summary.addFilter(tableIndex, index, StoredCells.readValues(values, column.type()));
         }
       }
     }

@@ -6,6 +6,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ValueType;
 import org.peerquery.model.Values;
+import org.peerquery.storage.connector.Cursor;
+import org.peerquery.storage.summary.SummaryBuilder;
 
 /**
  * Converts between canonical values and the cells of a snapshot's file. Text is text, in NFC, and
@@ -30,6 +32,12 @@ public final class StoredCells {
       case DATE -> value instanceof LocalDate date ? (Object) date.toEpochDay() : null;
       case BOOLEAN -> value instanceof Boolean flag ? (Object) (flag ? 1L : 0L) : null;
     };
+  }
+
+  /** The first column of {@code cursor} must have no NULL. */
+  static SummaryBuilder.ValueReader readValues(Cursor cursor, ValueType type) {
+    return () ->
+        cursor.advanceRow() ? decodeValue(Objects.requireNonNull(cursor.readValue(0)), type) : null;
   }
 
   public static Object decodeValue(Object cell, ValueType type) {

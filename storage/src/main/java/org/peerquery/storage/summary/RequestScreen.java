@@ -115,23 +115,31 @@ public final class RequestScreen {
     return new Domain(domain.allowsKeys(), intervals, domain.patterns());
   }
 
-  private DomainProbe getProbe(Domain domain) {
+  List<Selection.Filter> getFilters() {
+    return filters;
+  }
+
+  DomainProbe getProbe(Domain domain) {
     return probes.computeIfAbsent(domain, DomainProbe::new);
+  }
+
+  /** May return the result for an equal {@code term} with another {@code variableCount}. */
+  Preimages findPreimages(Term term, int variableCount, Domain domain) {
+    PreimageMemo known = preimages.computeIfAbsent(domain, _ -> new PreimageMemo());
+    Preimages found = known.byInstance.get(term);
+    if (found == null) {
+      found =
+          known.byValue.computeIfAbsent(
+              term, _ -> Preimages.invertTerm(term, variableCount, domain));
+      known.byInstance.put(term, found);
+    }
+    return found;
   }
 
   private abstract class MemoizingTest implements OutputSources.SourceTest {
     @Override
     public final Preimages findPreimages(Term term, int variableCount, Domain domain) {
-      PreimageMemo known = preimages.computeIfAbsent(domain, _ -> new PreimageMemo());
-      Preimages found = known.byInstance.get(term);
-      if (found == null) {
-        found =
-            known.byValue.computeIfAbsent(
-                term,
-                _ -> OutputSources.SourceTest.super.findPreimages(term, variableCount, domain));
-        known.byInstance.put(term, found);
-      }
-      return found;
+      return RequestScreen.this.findPreimages(term, variableCount, domain);
     }
   }
 }

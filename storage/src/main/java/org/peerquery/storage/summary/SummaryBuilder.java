@@ -53,15 +53,34 @@ public final class SummaryBuilder {
 
   /** Adds a filter of all {@code values}, unless they are too many. */
   public void addFilter(int tableIndex, int column, ValueReader values) throws SQLException {
+    BloomFilter filter = buildFilter(values);
+    if (filter != null) {
+      addBits(tableIndex, column, filter.encodeFilter());
+    }
+  }
+
+  /**
+   * Returns {@code summary} with a filter of the {@code values} of {@code semiJoin}, if that fits.
+   */
+  public static DataSummary addSemiJoinFilter(
+      DataSummary summary, SemiJoin semiJoin, ValueReader values) throws SQLException {
+    BloomFilter filter = buildFilter(values);
+    return filter == null || summary.getByteCount() + filter.getByteCount() > MAX_SUMMARY_BYTES
+        ? summary
+        : summary.withFilter(semiJoin.computeKey(), filter);
+  }
+
+  /** Returns null if {@code values} are too many. */
+  private static @Nullable BloomFilter buildFilter(ValueReader values) throws SQLException {
     BloomFilter.Entries entries = new BloomFilter.Entries();
     long characterCount = 0;
     for (Object value = values.readValue(); value != null; value = values.readValue()) {
       characterCount += value instanceof String text ? text.length() : 0;
       if (characterCount > MAX_COLUMN_CHARACTERS || !entries.addValue(value)) {
-        return;
+        return null;
       }
     }
-    addBits(tableIndex, column, entries.createFilter().encodeFilter());
+    return entries.createFilter();
   }
 
   public DataSummary buildSummary() {
