@@ -18,7 +18,7 @@ import org.peerquery.model.PeerQueryException;
 
 /**
  * Ends a history, after the last fault: records whether every peer has recovered and erased
- * withdrawn letters, and then every version of the graph.
+ * withdrawn letters. On the first peer's host, it then records every version of the graph.
  */
 public final class Auditor {
   private static final long RECOVERY_TIMEOUT_MILLIS = 60_000;
@@ -42,7 +42,9 @@ public final class Auditor {
             () -> auditor.awaitCompleteAnswer(peer, deadline));
       }
       ErasureAuditor.auditMirrors(client, History.readOperations(historyDirectory));
-      auditor.recordVersions();
+      if (client.listLocalPeers().contains(client.cluster.peers().getFirst())) {
+        auditor.recordVersions();
+      }
     }
   }
 

@@ -214,7 +214,7 @@ final class LetterDatabase {
     }
   }
 
-  private static void syncPath(Path path) throws IOException {
+  static void syncPath(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path)) {
       channel.force(true);
     }

@@ -31,6 +31,11 @@ final class PublishHistory {
   PublishHistory(List<Operation> operations, long skewMicros) {
     this.skewMicros = skewMicros;
     for (Operation operation : operations) {
+      if (operation.request() instanceof Request.Fault fault && fault.isStart()) {
+        eventsByPeer
+            .computeIfAbsent(fault.peers().getFirst(), _ -> new ArrayList<>())
+            .add(operation);
+      }
       if (!(operation.request() instanceof Request.MemberEvent event)) {
         continue;
       }
@@ -118,10 +123,7 @@ final class PublishHistory {
                     && leave.hasSucceeded()
                     && leave.endsBefore(query, skewMicros)
                     && findEvent(
-                            peer,
-                            join ->
-                                join.request() instanceof Request.Join
-                                    && isBetween(join, leave, query))
+                            peer, join -> canRejoin(join, leave) && isBetween(join, leave, query))
                         == null)
         != null;
   }
@@ -144,6 +146,12 @@ final class PublishHistory {
                 event.request() instanceof Request.SwitchMode
                     && !query.endsBefore(event, skewMicros))
         != null;
+  }
+
+  /** If the recorder of {@code leave} died before the join, the next one's start joins the peer. */
+  private static boolean canRejoin(Operation event, Operation leave) {
+    return event.request() instanceof Request.Join
+        || (event.request() instanceof Request.Fault && !event.recorder().equals(leave.recorder()));
   }
 
   /** A member that joins again is live until its first publish. */

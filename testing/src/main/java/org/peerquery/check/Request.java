@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Request.Leave.class),
   @JsonSubTypes.Type(Request.Join.class),
   @JsonSubTypes.Type(Request.ChangeLayout.class),
+  @JsonSubTypes.Type(Request.AcceptLayout.class),
   @JsonSubTypes.Type(Request.Maintain.class),
   @JsonSubTypes.Type(Request.OutdatedEdit.class),
   @JsonSubTypes.Type(Request.Fault.class),
@@ -102,10 +103,16 @@ sealed interface Request {
 
   record ChangeLayout(String peer, List<String> columns) implements Write {}
 
+  record AcceptLayout(String peer) implements Request {}
+
   record Maintain(String peer, LetterDatabase.Maintenance kind) implements Write {}
 
   /** Lasts until {@code peers} serve again. */
-  record Fault(String kind, List<String> peers, Roles roles) implements Request {}
+  record Fault(String kind, List<String> peers, Roles roles) implements Request {
+    boolean isStart() {
+      return kind.equals("start");
+    }
+  }
 
   /**
    * The roles when a fault began.

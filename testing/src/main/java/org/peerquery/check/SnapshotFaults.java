@@ -1,6 +1,7 @@
 package org.peerquery.check;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.peerquery.cluster.ClusterFile;
 import org.peerquery.cluster.DemoNetwork;
+import org.peerquery.registry.state.DurableFiles;
 
 /** Injects faults while this host's snapshot members commit and publish. Thread-safe. */
 final class SnapshotFaults {
@@ -149,7 +151,8 @@ final class SnapshotFaults {
       if (Files.exists(source.resolve(name))) {
         try (Stream<Path> files = Files.walk(source.resolve(name))) {
           for (Path file : files.toList()) {
-            Files.copy(file, target.resolve(source.relativize(file)));
+            // A later power loss must not truncate the copy.
+            LetterDatabase.syncPath(Files.copy(file, target.resolve(source.relativize(file))));
           }
         }
       }
@@ -162,8 +165,9 @@ final class SnapshotFaults {
         () -> {
           Path file = client.network.getPeerConfigFile(peer.name());
           faults.stopPeers(List.of(peer.name()), false);
-          Files.writeString(
-              file, Files.readString(file).replace("publish: " + oldMode, "publish: " + newMode));
+          String settings =
+              Files.readString(file).replace("publish: " + oldMode, "publish: " + newMode);
+          DurableFiles.replaceFile(file, settings.getBytes(StandardCharsets.UTF_8));
           return faults.startPeers(List.of(peer.name()));
         });
     client.recordPublish(peer);

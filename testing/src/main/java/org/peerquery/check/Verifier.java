@@ -80,12 +80,14 @@ public final class Verifier {
             .filter(operation -> operation.request() instanceof Request.Fault)
             .toList();
     long skewMicros = tolerances.clockSkew().toNanos() / 1000;
-    publishes = new PublishHistory(operations, skewMicros);
+    List<Operation> boundedOperations =
+        operations.stream().map(this::boundInterruptedOperation).toList();
+    publishes = new PublishHistory(boundedOperations, skewMicros);
     letters = new StoredLetters(operations, publishes, skewMicros);
     changes = new ChangeVerifier(operations, snapshots, skewMicros);
     causes =
         new CauseVerifier(
-            operations,
+            boundedOperations,
             snapshots,
             publishes,
             skewMicros,
@@ -107,6 +109,50 @@ public final class Verifier {
             .flatMap(operation -> verifier.checkOperation(operation).stream())
             .toList());
     return new Report(violations, new TreeMap<>(verifier.counts));
+  }
+
+  /**
+   * Ends a fault or a publish whose recorder died when the next recorder has started its peers.
+   * Otherwise it would excuse those peers for the rest of the history.
+   */
+  private Operation boundInterruptedOperation(Operation operation) {
+    if (operation.endMicros() != Operation.NEVER) {
+      return operation;
+    }
+    List<String> peers =
+        switch (operation.request()) {
+          case Request.Fault fault -> fault.peers();
+          case Request.Publish(String peer) -> List.of(peer);
+          default -> List.of();
+        };
+    long endMicros =
+        peers.stream()
+            .mapToLong(peer -> findRestartMicros(peer, operation))
+            .max()
+            .orElse(Operation.NEVER);
+    return new Operation(
+        operation.recorder(),
+        operation.id(),
+        operation.startMicros(),
+        endMicros,
+        operation.request(),
+        operation.response());
+  }
+
+  private long findRestartMicros(String peer, Operation interrupted) {
+    return faults.stream()
+        .filter(
+            start ->
+                start.request() instanceof Request.Fault fault
+                    && fault.isStart()
+                    && fault.peers().contains(peer))
+        .filter(
+            start ->
+                !start.recorder().equals(interrupted.recorder())
+                    && start.startMicros() > interrupted.startMicros())
+        .mapToLong(Operation::endMicros)
+        .min()
+        .orElse(Operation.NEVER);
   }
 
   private List<Violation> checkOperation(Operation operation) {
@@ -170,7 +216,7 @@ public final class Verifier {
 
   /** Any other fault that fails has tested nothing. */
   private static boolean canFail(Request.Fault fault) {
-    return fault.kind().equals("start") || fault.kind().equals("leave");
+    return fault.isStart() || fault.kind().equals("leave");
   }
 
   private List<Violation> requireCause(

@@ -212,7 +212,7 @@ final class HistoryCommand {
   @Command(
       name = "audit",
       description =
-          "Records the recovery and every version of the graph. Run it once, after all recorders have ended.")
+          "Records the recovery and every version of the graph. Run it on each host, after all recorders have ended.")
   static final class Audit extends ClusterStep {
     @Override
     public Integer call() throws IOException {

@@ -314,6 +314,35 @@ class VerifierTest {
   }
 
   @Test
+  void endsInterruptedFaultWithTheRestart() throws IOException {
+    addOperationOfDeadRecorder(2500, Operation.NEVER, createFault("pause", "p01"), 0, "");
+    addOperation(6000, 7000, createFault("start", "p01"), 200, "{}");
+    addAnswer(5000, "partial", 2, "", SELF, OTHER);
+    assertThat(listViolations()).isEmpty();
+    addAnswer(10_000, "partial", 2, "", SELF, OTHER);
+    assertViolation(4, "Unreached peer without a cause: p01");
+  }
+
+  @Test
+  void endsInterruptedPublishWithTheRestart() throws IOException {
+    addSnapshotAndDelete(false);
+    addOperationOfDeadRecorder(1500, Operation.NEVER, new Request.Publish("p01"), 0, "");
+    addSnapshotAnswer(3500, 2, "");
+    assertThat(listViolations()).isEmpty();
+    addOperation(1600, 1700, createFault("start", "p01"), 200, "{}");
+    assertViolation(3, "missing rows");
+  }
+
+  @Test
+  void acceptsRowsOfAMemberThatTheNextRecorderHasJoined() throws IOException {
+    addOperationOfDeadRecorder(100, 200_000, new Request.Leave("p01"), 200, "{'version': 0}");
+    addCompleteAnswer(3000, 2, NEW_ROW);
+    assertThat(listViolations()).extracting(Violation::promise).contains(1);
+    addOperation(500, 600, createFault("start", "p01"), 200, "{}");
+    assertThat(listViolations()).extracting(Violation::promise).doesNotContain(1);
+  }
+
+  @Test
   void catchesTwoSnapshotsUnderOneDataVersion() throws IOException {
     addSnapshotAndDelete(true);
     addSnapshotAnswer(3500, 2, NEW_ROW);
@@ -391,10 +420,26 @@ class VerifierTest {
   }
 
   private void addFault(long start, long end, String peer) {
+    addOperation(start, end, createFault("pause", peer), 200, "{}");
+  }
+
+  private void addOperationOfDeadRecorder(
+      long start, long endMicros, Request request, int status, String body) {
+    operations.add(
+        new Operation(
+            "dead",
+            operations.size(),
+            1000 * start,
+            endMicros,
+            request,
+            new Response(status, body.replace('\'', '"'))));
+  }
+
+  private static Request createFault(String kind, String peer) {
     Request.Roles roles =
         new Request.Roles(
             List.of("leader", "voter1", "voter2"), List.of("leader"), List.of("coordinator"));
-    addOperation(start, end, new Request.Fault("pause", List.of(peer), roles), 200, "{}");
+    return new Request.Fault(kind, List.of(peer), roles);
   }
 
   /** {@code fields} follow the status, version and coverage of a complete answer. */
