@@ -2,6 +2,7 @@ package org.peerquery.registry.voter;
 
 import io.microraft.executor.RaftNodeExecutor;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -13,7 +14,10 @@ final class RaftExecutor implements RaftNodeExecutor {
       new ScheduledThreadPoolExecutor(
           1, Thread.ofPlatform().daemon().name("registry-raft").factory());
 
-  RaftExecutor() {
+  private final long electionTimeoutMillis;
+
+  RaftExecutor(long electionTimeoutMillis) {
+    this.electionTimeoutMillis = electionTimeoutMillis;
     executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
   }
 
@@ -29,7 +33,17 @@ final class RaftExecutor implements RaftNodeExecutor {
 
   @Override
   public void schedule(Runnable task, long delay, TimeUnit unit) {
-    var _ = executor.schedule(task, delay, unit);
+    var _ = executor.schedule(task, addJitter(unit.toMillis(delay)), TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * Lengthens an election timeout by up to a half. MicroRaft adds only 100 ms, which can be less
+   * than a candidate's flush, so the candidates of a split vote would split the next one too.
+   */
+  long addJitter(long delayMillis) {
+    return delayMillis < electionTimeoutMillis
+        ? delayMillis
+        : delayMillis + ThreadLocalRandom.current().nextLong(electionTimeoutMillis / 2);
   }
 
   /**

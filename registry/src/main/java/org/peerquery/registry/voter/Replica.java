@@ -70,7 +70,7 @@ final class Replica implements StateMachine {
   private final LogStore store;
   private final AppliedState applied;
   private final LogPosition recoveredPosition;
-  private final RaftExecutor executor = new RaftExecutor();
+  private final RaftExecutor executor = new RaftExecutor(ELECTION_TIMEOUT_MILLIS);
   private final RaftNode node;
   private final VoteVerifier voteVerifier;
   private final MajorityCommitFilter commitFilter;
