@@ -102,6 +102,12 @@ public final class QueryBudget {
     return reserveMillis < MIN_ROUND_RESERVE_MILLIS ? peers : peers.shortenBy(reserveMillis);
   }
 
+  /** Returns a deadline for repeated reads. Their rows are merged, so they may use that margin. */
+  public static Deadline createRepetitionDeadline(Deadline coordinator, Deadline peers) {
+    Deadline extended = coordinator.shortenBy(coordinator.getRemainingMillis() / 3);
+    return extended.getRemainingMillis() > peers.getRemainingMillis() ? extended : peers;
+  }
+
   /** Returns how long a relay may send nothing before its subqueries take a second route too. */
   public static long computeHedgeDelayMillis(Deadline round) {
     return Math.clamp(

@@ -64,7 +64,7 @@ final class Execution {
   private final Deadline answerDeadline;
 
   /** The end of the peers' time, which leaves some to merge a partial answer. */
-  private final Deadline deadline;
+  private Deadline deadline;
 
   private final boolean hasSeveralRounds;
   private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
@@ -118,6 +118,11 @@ final class Execution {
 
   boolean isExpired() {
     return deadline.isExpired();
+  }
+
+  /** Gives repeated reads some time, even if a slow peer has used up that of the last round. */
+  void extendDeadlineForRepetition() {
+    deadline = QueryBudget.createRepetitionDeadline(answerDeadline, deadline);
   }
 
   /** Returns, for each root goal that requires only code tables, its rows in the layout. */

@@ -230,6 +230,7 @@ final class ReadLog implements AutoCloseable {
   /** Repeats the reads of each peer on one snapshot, and returns them in the same order. */
   private Map<String, List<Read>> repeatReads(
       Execution execution, Map<String, List<Read>> readsByPeer) {
+    execution.extendDeadlineForRepetition();
     long snapshotId = ThreadLocalRandom.current().nextLong();
     Map<Repetition, List<PeerSubquery>> dispatches = new LinkedHashMap<>();
     Map<String, List<Read>> repeated = new HashMap<>();
