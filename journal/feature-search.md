@@ -63,3 +63,11 @@ The first such query of each choice of columns also makes 100,000 to 200,000 con
 
 `RandomNetworkTest` on 9,000 networks from seed 7,700,000, and on 2,500 others, gave no wrong row. One network with periods, seed 7,700,343, fails another promise: its network-scoped mappings are
 recursive, and the answer is `partial` with `row_limit` at a healthy peer. Seed 7,312,275 did the same before this search. Neither is fixed.
+
+## On a cluster
+
+800 live peers, the new seed 96, 30 queries a second, 120 s after 120 s, beside a run of the whole test suite: p50 235 ms, 5.1% partial without an outage, 2.0% refused, and none wrong.
+A query took 797 ms of CPU time, 424 of them at coordinators, whose samples were 70% search and 14% collector.
+
+That build also has three changes that were not measured alone: a wide plan's subqueries are assembled on several cores, memo keys have a better hash, and a conversion of distinct variables is not simplified again.
+[Later bounds](planner-bounds.md) show what a further rewrite could gain.

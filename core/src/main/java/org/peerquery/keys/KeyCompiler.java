@@ -76,8 +76,8 @@ public final class KeyCompiler {
    * column also requires that the hidden keys or else the {@link KeyedLayout.Kind#PATH_VALUE path
    * values} be equal. Both are local columns, so such a join holds only within one path.
    */
-  public static Select compileQuery(Select select, Layout layout) {
-    return new BodyCompiler(select, KeyedLayout.of(layout), KeyLinks.NONE, true).compileSelect();
+  public static Select compileQuery(Select select, KeyedLayout layout) {
+    return new BodyCompiler(select, layout, KeyLinks.NONE, true).compileSelect();
   }
 
   /**

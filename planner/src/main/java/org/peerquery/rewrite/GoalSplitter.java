@@ -81,7 +81,7 @@ final class GoalSplitter {
             .toList();
     CompiledRule[] rules =
         query.branches().stream()
-            .map(branch -> KeyCompiler.compileQuery(branch, peer.getPublishedLayout()))
+            .map(branch -> KeyCompiler.compileQuery(branch, peer.getKeyedLayout()))
             .flatMap(branch -> RuleCompiler.compileSelect(branch, peer.getLayout()).stream())
             .toArray(CompiledRule[]::new);
     return workspace.unfoldGoal(

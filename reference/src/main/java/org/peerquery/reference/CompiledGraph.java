@@ -51,7 +51,11 @@ final class CompiledGraph {
   }
 
   Select compileQuery(String peer, Select select) {
-    return KeyCompiler.compileQuery(select, graph.getLayout(peer));
+    return KeyCompiler.compileQuery(select, getKeyedLayout(peer));
+  }
+
+  private KeyedLayout getKeyedLayout(String peer) {
+    return layouts.computeIfAbsent(peer, _ -> KeyedLayout.of(graph.getLayout(peer)));
   }
 
   /** Adds the hidden cells to the stored rows {@code tables} of {@code peer}. */
@@ -63,7 +67,7 @@ final class CompiledGraph {
 
   /** The same for rows that end with their record cell, if records are tracked. */
   Instance extendRecordRows(String peer, List<List<Row>> tables) {
-    KeyedLayout layout = layouts.computeIfAbsent(peer, _ -> KeyedLayout.of(graph.getLayout(peer)));
+    KeyedLayout layout = getKeyedLayout(peer);
     List<List<Row>> extendedTables = new ArrayList<>();
     for (int tableIndex = 0; tableIndex < tables.size(); tableIndex++) {
       List<Row> rows = new ArrayList<>();

@@ -15,9 +15,11 @@ final class CellComposer {
    */
   static Conversion.Application composeCell(Projection.Cell cell, ColumnMap unfolding) {
     // A slot that awaits its replacement is inverted.
-    Conversion.Application result =
-        new Conversion.Application(
-            cell.conversion(), Arrays.stream(cell.slots()).map(slot -> ~slot).toArray());
+    int[] pending = new int[cell.slots().length];
+    for (int index = 0; index < pending.length; index++) {
+      pending[index] = ~cell.slots()[index];
+    }
+    Conversion.Application result = new Conversion.Application(cell.conversion(), pending);
     for (int index = 0; result.conversion() != null && index < result.arguments().length; index++) {
       if (result.arguments()[index] < 0) {
         result = replaceArgument(result.conversion(), result.arguments(), index, unfolding);
@@ -58,8 +60,10 @@ final class CellComposer {
 
   private static Conversion.Application selectArguments(
       Conversion.Application application, int[] candidates) {
-    return new Conversion.Application(
-        application.conversion(),
-        Arrays.stream(application.arguments()).map(index -> candidates[index]).toArray());
+    int[] arguments = new int[application.arguments().length];
+    for (int index = 0; index < arguments.length; index++) {
+      arguments[index] = candidates[application.arguments()[index]];
+    }
+    return new Conversion.Application(application.conversion(), arguments);
   }
 }

@@ -1,7 +1,6 @@
 package org.peerquery.rewrite.feature;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -89,14 +88,18 @@ public final class ProjectionTable {
         groups.getLast().factors().set(index);
       }
     }
-    return new Split(
-        groups.stream().map(group -> createPart(group, unfolding)).toArray(Part[]::new),
-        isComplete);
+    Part[] parts = new Part[groups.size()];
+    for (int index = 0; index < parts.length; index++) {
+      parts[index] = createPart(groups.get(index), unfolding);
+    }
+    return new Split(parts, isComplete);
   }
 
   private static Group createGroup(Projection.Cell cell) {
     BitSet factors = new BitSet();
-    Arrays.stream(cell.slots()).forEach(packed -> factors.set(ColumnMap.getFactorIndex(packed)));
+    for (int packed : cell.slots()) {
+      factors.set(ColumnMap.getFactorIndex(packed));
+    }
     if (factors.isEmpty()) {
       // A constant needs an anchor row, which each factor has.
       factors.set(0);
@@ -107,9 +110,9 @@ public final class ProjectionTable {
   /** Moves the groups that must read the same result of a factor into {@code added}. */
   private static void addGroup(Group added, List<Group> groups, SlotMap unfolding) {
     BitSet connecting = new BitSet();
-    added.factors().stream()
-        .filter(index -> unfolding.getShapes().get(index).connectsColumns())
-        .forEach(connecting::set);
+    for (int index : listIndexes(added.factors())) {
+      connecting.set(index, unfolding.getShapes().get(index).connectsColumns());
+    }
     for (Iterator<Group> iterator = groups.iterator(); iterator.hasNext(); ) {
       Group group = iterator.next();
       if (group.factors().intersects(connecting)) {
@@ -123,7 +126,7 @@ public final class ProjectionTable {
 
   private Part createPart(Group group, SlotMap unfolding) {
     List<SlotMap.FactorShape> shapes = unfolding.getShapes();
-    int[] factorIndexes = group.factors().stream().toArray();
+    int[] factorIndexes = listIndexes(group.factors());
     int[] firstSlots = new int[shapes.size()];
     int slotCount = 0;
     for (int index : factorIndexes) {
@@ -142,14 +145,22 @@ public final class ProjectionTable {
       }
       cells.add(new Projection.Cell(cell.column(), cell.conversion(), slots));
     }
-    long[] usedSlots =
-        Arrays.stream(factorIndexes)
-            .mapToLong(
-                index ->
-                    (shapes.get(index).knownSlots() & ~readSlots[index]) == 0
-                        ? ALL_SLOTS
-                        : readSlots[index])
-            .toArray();
+    long[] usedSlots = new long[factorIndexes.length];
+    for (int position = 0; position < usedSlots.length; position++) {
+      int index = factorIndexes[position];
+      usedSlots[position] =
+          (shapes.get(index).knownSlots() & ~readSlots[index]) == 0 ? ALL_SLOTS : readSlots[index];
+    }
     return new Part(factorIndexes, usedSlots, internProjection(cells));
+  }
+
+  /** Uses no stream, which would take longer than the rest of a split. */
+  private static int[] listIndexes(BitSet factors) {
+    int[] indexes = new int[factors.cardinality()];
+    for (int position = 0, index = -1; position < indexes.length; position++) {
+      index = factors.nextSetBit(index + 1);
+      indexes[position] = index;
+    }
+    return indexes;
   }
 }

@@ -72,6 +72,10 @@ public final class CompiledPeer {
     return tracksRecords;
   }
 
+  public KeyedLayout getKeyedLayout() {
+    return layout;
+  }
+
   public Layout getPublishedLayout() {
     return layout.getPublishedLayout();
   }
