@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -20,12 +21,17 @@ import org.peerquery.transport.NettyTransport;
  * peer is the last relay of every route. Confined to the event loop.
  */
 final class Delivery {
-  /** What the deliveries of one peer share. */
+  /**
+   * What the deliveries of one peer share.
+   *
+   * @param silentRelays those that have sent nothing since a call to them was hedged
+   */
   record Context(
       NettyTransport transport,
       Relay localRelay,
       FlushScheduler scheduler,
-      Function<String, CallChannel> channelSupplier) {}
+      Function<String, CallChannel> channelSupplier,
+      Set<String> silentRelays) {}
 
   private final Context context;
   private final NettyTransport transport;
@@ -88,7 +94,10 @@ final class Delivery {
     List<RelayCall> silentCalls =
         relayCalls.stream().filter(call -> !call.hasFailedOver && !call.hasReply).toList();
     if (silentCalls.size() <= Math.max(1, relayCalls.size() / 4)) {
-      silentCalls.forEach(RelayCall::failOver);
+      for (RelayCall call : silentCalls) {
+        context.silentRelays.add(routes.getRelays().get(call.relay));
+        call.failOver();
+      }
     }
   }
 

@@ -2,8 +2,10 @@ package org.peerquery.dispatch;
 
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -30,6 +32,7 @@ final class TargetRouter {
   private final Supplier<RelayGroups> groupSupplier;
   private final Delivery.Context context;
   private final Map<String, CallChannel> channels = new HashMap<>();
+  private final Set<String> silentRelays = new HashSet<>();
   private final SlowStart slowStart = new SlowStart();
   private final RelayLatencies latencies = new RelayLatencies();
   private final RelayDistances distances;
@@ -45,7 +48,8 @@ final class TargetRouter {
             localRelay,
             new FlushScheduler(
                 transport.getEventLoop(), BatchInterval.ofFixedMillis(INTERVAL_MILLIS)),
-            relay -> channels.computeIfAbsent(relay, RelayChannel::new));
+            relay -> channels.computeIfAbsent(relay, RelayChannel::new),
+            silentRelays);
     this.distances = new RelayDistances(transport::measureRoundTripNanos);
     this.detours = new Detours(transport.getEventLoop(), this::probePeers, this::listDetourRelays);
   }
@@ -67,6 +71,12 @@ final class TargetRouter {
         slowStart.selectAvoidedRelays(
             routes.getRelays(), unusable, startNanos, ThreadLocalRandom.current().nextDouble());
     excluded.or(unusable);
+    if (!silentRelays.isEmpty()
+        && (hedgeDelayMillis == 0
+            || 2 * hedgeDelayMillis > header.deadline().getRemainingMillis())) {
+      // No second route could answer these calls in time.
+      excluded.or(routes.findRelays(silentRelays::contains));
+    }
     if (header.priority() == Priority.IMMEDIATE) {
       excluded.or(distances.findFarRelays(routes.getRelays(), unusable, startNanos));
     }
@@ -178,6 +188,7 @@ final class TargetRouter {
 
     @Override
     void recordRoundTrip(long roundTripNanos, long nowNanos) {
+      silentRelays.remove(relay);
       latencies.recordRoundTrip(relay, roundTripNanos, nowNanos);
     }
   }

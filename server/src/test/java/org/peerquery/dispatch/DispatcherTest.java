@@ -23,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.Selection;
+import org.peerquery.logic.Selection.SharedSnapshot;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.UnreachedReason;
@@ -158,6 +159,30 @@ class DispatcherTest {
       assertThat(dispatchEcho(network)).isEmpty();
       network.getPeer(2).close();
       assertThat(dispatchEcho(network)).containsOnlyKeys(2);
+    }
+  }
+
+  @Test
+  void callsThatMustNotArriveTwiceAvoidASilentRelay() {
+    try (TestNetwork network = new TestNetwork(DispatchMode.AUTO, RELAY_COUNT)) {
+      network.replaceRelaying(
+          1,
+          (_, _) ->
+              new MessageStream.Listener() {
+                @Override
+                public void handleData(byte[] payload) {}
+
+                @Override
+                public void handleClose(MessageStream.CloseReason reason) {}
+              });
+      assertThat(dispatchEcho(network)).isEmpty();
+      Selection repetition =
+          new Selection(List.of(), null, 1).withSnapshot(new SharedSnapshot(1, 1, false));
+      assertThat(
+              TestNetwork.dispatchCommands(
+                      network.getDispatcher(), _ -> "echo", repetition, createDeadline())
+                  .join())
+          .allMatch(result -> result.failure() == null);
     }
   }
 

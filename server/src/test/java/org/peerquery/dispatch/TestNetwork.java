@@ -120,6 +120,12 @@ final class TestNetwork implements AutoCloseable {
 
   static CompletableFuture<List<SubqueryResult>> dispatchCommands(
       Dispatcher dispatcher, IntFunction<String> commands, int rowLimit, Deadline deadline) {
+    return dispatchCommands(
+        dispatcher, commands, new Selection(List.of(), null, rowLimit), deadline);
+  }
+
+  static CompletableFuture<List<SubqueryResult>> dispatchCommands(
+      Dispatcher dispatcher, IntFunction<String> commands, Selection selection, Deadline deadline) {
     List<PeerSubquery> subqueries = new ArrayList<>();
     MappingPath path = MappingPath.Empty.INSTANCE;
     for (int index = 0; index < PEER_COUNT; index++) {
@@ -130,8 +136,7 @@ final class TestNetwork implements AutoCloseable {
               List.of(path)));
       path = new MappingPath.Step(path, "m" + index, "p" + (index + 1));
     }
-    return dispatcher.dispatchSubqueries(
-        ASKER, subqueries, new Selection(List.of(), null, rowLimit), deadline);
+    return dispatcher.dispatchSubqueries(ASKER, subqueries, selection, deadline);
   }
 
   @Override
