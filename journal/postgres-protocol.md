@@ -34,3 +34,12 @@ psql, and 45, 42 and 38 ms through HTTP, on a shared machine.
 ## Partial answers
 
 A warning alone would let pandas return a short table silently. A partial answer is therefore an error until the session allows it.
+
+## R, and the names of members
+
+RPostgreSQL with DBI and dbplyr, and pandas with psycopg 2 and 3, worked unchanged on the catalog example. RPostgres could not be installed, so
+we read its source and sent such statements through psql. Listing a table's fields failed on `generate_subscripts`, and the test whether a table exists
+returned 1 for a boolean. Both are translated now, as are `unnest ... WITH ORDINALITY` and `generate_series`, with which JDBC looks up a type.
+
+`RECORD_PEER` keeps returning the short name: it is the start of `RECORD_ID`, and full names need not be unique. `SHOW peerquery.full_names` returns a
+table instead. A field in `peerquery.last_answer` was the first idea, but 800 names exceed the 16 KB of a catalog value, which would break `pg_settings`.

@@ -27,6 +27,9 @@ CREATE TABLE pg_roles (oid int DEFAULT 10, rolname text, rolsuper bool DEFAULT 0
 
 INSERT INTO pg_roles (rolname) VALUES (current_database());
 
+CREATE VIEW pg_user AS
+SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper FROM pg_roles;
+
 CREATE TABLE pg_type (oid int, typname text, typlen int, typcategory text, typnamespace int DEFAULT 11,
   typowner int DEFAULT 10, typbyval bool DEFAULT 0, typtype text DEFAULT 'b', typispreferred bool DEFAULT 0,
   typisdefined bool DEFAULT 1, typdelim text DEFAULT ',', typrelid int DEFAULT 0, typelem int DEFAULT 0,

@@ -226,6 +226,45 @@ class PostgresServerTest {
   }
 
   @Test
+  void catalogQueriesExpandArraysAndSeries() throws SQLException {
+    for (String source :
+        List.of(
+            "unnest(current_schemas(true)) WITH ORDINALITY AS entry(name, position)",
+            "(SELECT entry AS name, ordinality AS position FROM unnest(current_schemas(true)) WITH ORDINALITY entry) named",
+            "(SELECT path[position] AS name, position FROM (SELECT *, generate_subscripts(path, 1) AS position FROM (SELECT current_schemas(true) AS path) a) b) c",
+            "(SELECT (current_schemas(true))[s.position] AS name, position FROM generate_series(1, array_upper(current_schemas(true), 1)) AS s(position)) named")) {
+      assertThat(
+              readCell(
+                  "SELECT string_agg(position || name, ',' ORDER BY position) FROM "
+                      + source
+                      + " JOIN pg_namespace ON nspname = name"))
+          .isEqualTo("1pg_catalog,2public");
+    }
+    assertError(
+        () -> readCell("SELECT n FROM generate_series(0, 1000) n JOIN pg_class ON true"),
+        "0A000",
+        "at most 1000 values");
+  }
+
+  @Test
+  void selectedExistenceTestIsBoolean() throws SQLException {
+    assertThat(readCell("SELECT EXISTS (SELECT 1 FROM pg_user)")).isEqualTo("t");
+    assertThat(readCell("SELECT EXISTS (SELECT 1 FROM pg_stat_activity)")).isEqualTo("f");
+  }
+
+  @Test
+  void showsTheFullNamesOfTheLastAnswer() throws SQLException {
+    setAnswer(
+        """
+        {"status": "complete", "version": 1, "full_names": {"jena": "Stadtarchiv Jena"}, "rows": [["Ode"]]}""");
+    assertThat(readCell(QUERY)).isEqualTo("Ode");
+    ResultSet rows = statement.executeQuery("SHOW peerquery.full_names");
+    assertThat(rows.next()).isTrue();
+    assertThat(List.of(rows.getString("peer"), rows.getString("full_name")))
+        .containsExactly("jena", "Stadtarchiv Jena");
+  }
+
+  @Test
   void refusesAnOversizedMessageBeforeItsBody() throws IOException {
     try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
       new DataOutputStream(socket.getOutputStream()).writeInt(1 << 20);

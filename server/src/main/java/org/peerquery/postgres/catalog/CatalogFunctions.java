@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.function.BiPredicate;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.LikePattern;
 import org.peerquery.model.Column;
@@ -24,6 +25,7 @@ import org.peerquery.postgres.syntax.Token;
 final class CatalogFunctions {
   static final int FIRST_TABLE_OID = 16_384;
   private static final long CLASS_CATALOG_OID = 1259;
+  private static final int MAX_SERIES_LENGTH = 1000;
 
   /** The first argument is never null. Any other is a string, a number or null. */
   interface Body {
@@ -92,7 +94,8 @@ final class CatalogFunctions {
     addFunctions(
         "array_to_string",
         (array, arguments) -> String.join(String.valueOf(arguments.get(1)), splitArray(array)));
-    addFunctions("array_length", (array, _) -> splitArray(array).size());
+    addFunctions("array_length array_upper", (array, _) -> splitArray(array).size());
+    addFunctions("list_series", CatalogFunctions::listSeries);
     addFunctions("->", this::castValue);
     addOperator("like", (pattern, text) -> new LikePattern(pattern, false, false).matches(text));
     addOperator("glob", (pattern, text) -> new LikePattern(pattern, true, false).matches(text));
@@ -193,6 +196,16 @@ final class CatalogFunctions {
         .map(PostgresType::getOid)
         .findAny()
         .orElse(null);
+  }
+
+  private static String listSeries(String firstText, List<@Nullable Object> arguments) {
+    int first = Integer.parseInt(firstText);
+    int last = Integer.parseInt(String.valueOf(arguments.getLast()));
+    if (arguments.size() != 2 || (long) last - first >= MAX_SERIES_LENGTH) {
+      throw new IllegalArgumentException(
+          "generate_series takes two bounds, for at most " + MAX_SERIES_LENGTH + " values");
+    }
+    return Arrays.toString(IntStream.rangeClosed(first, last).toArray());
   }
 
   private static String quoteName(String name) {

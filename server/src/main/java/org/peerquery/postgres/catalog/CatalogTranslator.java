@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.postgres.protocol.SqlState;
 import org.peerquery.postgres.syntax.Token;
 import org.peerquery.postgres.syntax.TokenList;
@@ -82,11 +83,17 @@ final class CatalogTranslator {
       throw SqlState.LIMIT_EXCEEDED.createError(
           "parentheses are nested more than " + MAX_DEPTH + " deep");
     }
+    String join = translateSubscripts(startIndex, endIndex);
+    String sql = join == null ? translateConstructs(startIndex, endIndex) : join;
+    depth--;
+    return sql;
+  }
+
+  private String translateConstructs(int startIndex, int endIndex) {
     StringBuilder sql = new StringBuilder();
     for (int index = startIndex; index < endIndex; sql.append(' ')) {
       index = translateConstruct(index, sql);
     }
-    depth--;
     return sql.toString();
   }
 
@@ -104,10 +111,13 @@ final class CatalogTranslator {
       return appendGroup(
           index + 1, "(WITH list(item) AS (", ") SELECT json_group_array(item) FROM list)", sql);
     }
-    if (tokens.hasKeywords(index - 1, "from", "unnest", "(")) {
-      // The table's alias also names its column.
-      String alias = tokens.getToken(tokens.skipGroup(index + 1)).quoteValue("`");
-      return appendGroup(index + 1, "(SELECT value AS " + alias + ARRAY_ROWS_PREFIX, ")))", sql);
+    if (tokens.hasKeywords(index - 1, "from", "unnest", "(")
+        || tokens.hasKeywords(index - 1, "from", "generate_series", "(")) {
+      return appendTableFunction(index, sql);
+    }
+    if (tokens.hasKeywords(index - 1, "select", "exists", "(")) {
+      return appendGroup(
+          index + 1, "(SELECT value FROM pg_boolean WHERE value = EXISTS (", "))", sql);
     }
     if (tokens.getToken(index).isName() && tokens.hasKeywords(index + 1, "(")) {
       return translateCall(index, sql);
@@ -122,6 +132,50 @@ final class CatalogTranslator {
         yield index + 1;
       }
     };
+  }
+
+  /** Appends {@code function(...) [WITH ORDINALITY] [AS] alias [(column [, ordinality])]}. */
+  private int appendTableFunction(int index, StringBuilder sql) {
+    int aliasIndex = tokens.skipGroup(index + 1);
+    boolean hasOrdinality = tokens.hasKeywords(aliasIndex, "with", "ordinality");
+    aliasIndex += hasOrdinality ? 2 : 0;
+    aliasIndex += tokens.hasKeywords(aliasIndex, "as") ? 1 : 0;
+    boolean hasColumnNames = tokens.hasKeywords(aliasIndex + 1, "(");
+    // Without column names, the alias names the first column too.
+    sql.append("(SELECT value AS ").append(quoteName(aliasIndex + (hasColumnNames ? 2 : 0)));
+    if (hasOrdinality) {
+      boolean hasName = hasColumnNames && tokens.hasKeywords(aliasIndex + 3, ",");
+      sql.append(", key + 1 AS ").append(hasName ? quoteName(aliasIndex + 4) : "ordinality");
+    }
+    String function = tokens.hasKeywords(index, "unnest") ? "" : "list_series";
+    appendGroup(
+        index + 1, ARRAY_ROWS_PREFIX + function + "(", ")))) " + quoteName(aliasIndex), sql);
+    return hasColumnNames ? tokens.skipGroup(aliasIndex + 1) : aliasIndex + 1;
+  }
+
+  /**
+   * Translates {@code SELECT columns, generate_subscripts(column, 1) AS name FROM ...} to a join
+   * with the elements of that selected column. Returns null for any other range.
+   */
+  private @Nullable String translateSubscripts(int startIndex, int endIndex) {
+    for (int index = startIndex; index < endIndex; index = tokens.skipGroup(index)) {
+      if (tokens.hasKeywords(index, ",", "generate_subscripts", "(")
+          && tokens.hasKeywords(index + 4, ",")
+          && tokens.hasKeywords(index + 6, ")", "as")
+          && tokens.hasKeywords(index + 9, "from")) {
+        return "SELECT source.*, element.key + 1 AS %s FROM (%s %s) source, json_each(array_to_json(source.%s)) element"
+            .formatted(
+                quoteName(index + 8),
+                translateRange(startIndex, index),
+                translateRange(index + 9, endIndex),
+                quoteName(index + 3));
+      }
+    }
+    return null;
+  }
+
+  private String quoteName(int index) {
+    return tokens.getToken(index).quoteValue("`");
   }
 
   private int translateCall(int index, StringBuilder sql) {

@@ -21,7 +21,10 @@ final class EmptyCatalogs {
           pg_extension pg_foreign_server pg_foreign_table pg_index pg_indexes pg_inherits pg_matviews
           pg_partitioned_table pg_policies pg_policy pg_proc pg_publication pg_range pg_rewrite
           pg_opclass pg_rules pg_sequence pg_sequences pg_statistic_ext pg_trigger pg_views
-          key_column_usage referential_constraints routines table_constraints views""");
+          pg_available_extensions pg_conversion pg_foreign_data_wrapper pg_language pg_user_mappings
+          pg_locks pg_stat_activity pg_stat_all_tables pg_stat_user_tables
+          column_privileges routine_privileges table_privileges
+          key_column_usage referential_constraints routines sequences table_constraints triggers views""");
   private static final Set<String> FROM_TERMINATORS =
       Set.of("where", "group", "order", "limit", "except", "intersect");
   private static final Pattern AGGREGATE =

@@ -148,8 +148,10 @@ public final class SystemCatalog implements AutoCloseable {
 
   /** Refuses SQLite's own tables, and {@code WITH}, whose expansion can take exponential memory. */
   private static void checkNames(TokenList tokens) {
-    for (Token token : tokens.tokens()) {
-      if (token.getKeyword().equals("with")
+    for (int index = 0; index < tokens.tokens().size(); index++) {
+      Token token = tokens.getToken(index);
+      if ((token.getKeyword().equals("with")
+              && !tokens.hasKeywords(index - 1, ")", "with", "ordinality"))
           || (token.isName() && token.value().matches("(?i)(sqlite|pragma)_.*"))) {
         throw createUnsupported("'" + token.value() + "' is not available");
       }

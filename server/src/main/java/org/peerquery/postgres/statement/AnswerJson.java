@@ -11,7 +11,9 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Json;
@@ -26,6 +28,7 @@ final class AnswerJson {
 
   private final byte[] body;
   private final ObjectNode summary = Json.MAPPER.createObjectNode();
+  private final Map<String, String> fullNames = new TreeMap<>();
   private int rowsOffset;
 
   AnswerJson(byte[] body) {
@@ -39,6 +42,10 @@ final class AnswerJson {
         }
         if (SUMMARY_FIELDS.contains(name)) {
           summary.set(name, FIELD_READER.readTree(json));
+        } else if (name.equals("full_names")) {
+          FIELD_READER
+              .<JsonNode>readTree(json)
+              .forEachEntry((peer, fullName) -> fullNames.put(peer, fullName.asText()));
         } else {
           json.skipChildren();
         }
@@ -59,6 +66,10 @@ final class AnswerJson {
 
   long getByteCount() {
     return body.length;
+  }
+
+  Map<String, String> getFullNames() {
+    return fullNames;
   }
 
   List<String> listWarnings() {

@@ -3,6 +3,7 @@ package org.peerquery.postgres.statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,18 +31,23 @@ final class CommandParser {
   private record Show(Settings settings, String name) implements Statement {
     @Override
     public List<Field> describeFields(List<@Nullable Object> parameters) {
-      return (name.equals("all") ? Stream.of("name", "setting") : Stream.of(name))
-          .map(label -> new Field(label, PostgresType.TEXT))
-          .toList();
+      Stream<String> labels =
+          switch (name) {
+            case "all" -> Stream.of("name", "setting");
+            case Settings.FULL_NAMES -> Stream.of("peer", "full_name");
+            default -> Stream.of(name);
+          };
+      return labels.map(label -> new Field(label, PostgresType.TEXT)).toList();
     }
 
     @Override
     public Result executeStatement(List<@Nullable Object> parameters) {
       List<List<@Nullable String>> rows = new ArrayList<>();
-      if (name.equals("all")) {
-        settings.getValues().forEach((key, value) -> rows.add(Arrays.asList(key, value)));
-      } else {
-        rows.add(Arrays.asList(settings.getValue(name)));
+      BiConsumer<String, String> addPair = (key, value) -> rows.add(Arrays.asList(key, value));
+      switch (name) {
+        case "all" -> settings.getValues().forEach(addPair);
+        case Settings.FULL_NAMES -> settings.getLastFullNames().forEach(addPair);
+        default -> rows.add(Arrays.asList(settings.getValue(name)));
       }
       return new Result("SHOW", describeFields(parameters), rows.iterator(), 0, List.of());
     }

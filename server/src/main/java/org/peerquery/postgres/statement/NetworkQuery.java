@@ -98,7 +98,7 @@ final class NetworkQuery implements Statement {
     Layout layout = session.getLayout();
     Binding binding = bindParameters(parameters, layout);
     AnswerJson answer = new AnswerJson(submitQuery(binding.values()));
-    session.getSettings().setLastAnswer(answer.formatSummary());
+    session.getSettings().setLastAnswer(answer.formatSummary(), answer.getFullNames());
     List<String> warnings = new ArrayList<>(answer.listWarnings());
     if (!answer.isComplete()) {
       warnings.addFirst("the answer is partial: " + answer.describeUnreached());

@@ -20,6 +20,7 @@ import org.peerquery.postgres.protocol.SqlState;
  */
 public final class Settings {
   static final String ALLOW_PARTIAL = "peerquery.allow_partial";
+  static final String FULL_NAMES = "peerquery.full_names";
   static final String ISOLATION = "transaction_isolation";
   private static final String VERSION = "peerquery.version";
   private static final String LAST_ANSWER = "peerquery.last_answer";
@@ -115,6 +116,8 @@ public final class Settings {
   /** The first one is the start of the transaction, and has no name. */
   private final List<Savepoint> savepoints = new ArrayList<>();
 
+  private Map<String, String> lastFullNames = Map.of();
+
   /** {@code parameters} are those of the startup message. */
   public Settings(Map<String, String> parameters) {
     DEFINITIONS.forEach((name, definition) -> initialValues.put(name, definition.defaultValue()));
@@ -203,8 +206,14 @@ public final class Settings {
     restoreValues(savepoints.getLast());
   }
 
-  void setLastAnswer(String summary) {
+  void setLastAnswer(String summary, Map<String, String> fullNames) {
     initialValues.put(LAST_ANSWER, summary);
+    lastFullNames = fullNames;
+  }
+
+  /** Returns the full names of the last answer's sources and unreached peers, by short name. */
+  Map<String, String> getLastFullNames() {
+    return lastFullNames;
   }
 
   boolean allowsPartial() {
