@@ -35,7 +35,8 @@ counts (`RecordCounter`) and the coordinator adds (`PeerCounts`).
 | --- | --- | --- |
 | How to know that a sum is exact | Each count names the peer and table of its records. If one is not the sender's, the query falls back to rows. | Proving it from the plan needs an analysis of every goal's record term. |
 | A record with and without its year, by two paths | The peer keeps each record's maximal groups, in about 50 bytes | A count for each goal would count it twice. A 64-bit hash of the id would be smaller, but not exact. |
-| `MIN`, `MAX` and `COUNT(DISTINCT)` | They use rows | They read only the rows whose group is not subsumed, so the peer would hold the values by record. Not built. |
+| `MIN`, `MAX` and `COUNT(DISTINCT)` | A group without NULL cannot be subsumed, so its values are aggregated at once. The others wait by record until its groups are final. | Holding all values by record, which made us leave them out at first. |
+| `COUNT(DISTINCT)` across peers | Each peer sends its distinct values, side by side for several aggregates | A sum counts a value of two peers twice. A sketch is not exact. |
 
 On the catalogs, the count of 200,908 letters equals the flat oracle's, and takes 0.7 to 1.4 s. Listing those letters exceeds the row limit.
 

@@ -2,6 +2,7 @@ package org.peerquery.logic;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Aggregation;
 import org.peerquery.model.Row;
 import org.peerquery.model.SortKey;
 
@@ -52,10 +53,16 @@ public record Selection(
    * <p>A result row has the group values, the {@linkplain org.peerquery.model.Records#getOrigin
    * origin} of its records, and their number. A row without an origin reports that some row had no
    * record.
+   *
+   * <p>A cell for each of {@code aggregates} follows: the group's least or greatest value, or one
+   * of its distinct values. The other distinct values are in further rows, whose number of records
+   * is 0.
    */
-  public record Count(List<Integer> groupColumns, int recordColumn) {
+  public record Count(
+      List<Integer> groupColumns, int recordColumn, List<Aggregation.Output> aggregates) {
     public Count {
       groupColumns = List.copyOf(groupColumns);
+      aggregates = List.copyOf(aggregates);
     }
   }
 

@@ -7,10 +7,13 @@ import static org.peerquery.wire.Messages.parseMessage;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import org.peerquery.model.Aggregation;
 import org.peerquery.model.Row;
 import org.peerquery.model.SortKey;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.proto.SubqueryProto;
+import org.peerquery.proto.SubqueryProto.Selection.Count.Aggregate;
 import org.peerquery.wire.EnumCodec;
 import org.peerquery.wire.Messages;
 import org.peerquery.wire.PackedValues;
@@ -19,6 +22,12 @@ import org.peerquery.wire.PackedValues;
 public final class SelectionCodec {
   private static final EnumCodec<UnreachedReason, SubqueryProto.Result.Failure> FAILURES =
       new EnumCodec<>(UnreachedReason.class, SubqueryProto.Result.Failure.class);
+
+  private static final EnumCodec<Aggregation.Function, Aggregate.Function> FUNCTIONS =
+      new EnumCodec<>(
+          Aggregation.Function.class,
+          Aggregate.Function.class,
+          Set.of(Aggregation.Function.GROUP_VALUE));
 
   private SelectionCodec() {}
 
@@ -42,11 +51,11 @@ public final class SelectionCodec {
     }
     Selection.Count count = selection.count();
     if (count != null) {
+      int revision =
+          count.aggregates().isEmpty() ? Messages.COUNT_REVISION : Messages.AGGREGATE_REVISION;
       encoded
-          .setRequiredRevision(Math.max(encoded.getRequiredRevision(), Messages.COUNT_REVISION))
-          .getCountBuilder()
-          .addAllGroupColumns(count.groupColumns())
-          .setRecordColumn(count.recordColumn());
+          .setRequiredRevision(Math.max(encoded.getRequiredRevision(), revision))
+          .setCount(encodeCount(count));
     }
     Selection.SharedSnapshot snapshot = selection.snapshot();
     if (snapshot != null) {
@@ -111,6 +120,20 @@ public final class SelectionCodec {
     return encoded.build();
   }
 
+  private static SubqueryProto.Selection.Count encodeCount(Selection.Count count) {
+    SubqueryProto.Selection.Count.Builder encoded =
+        SubqueryProto.Selection.Count.newBuilder()
+            .addAllGroupColumns(count.groupColumns())
+            .setRecordColumn(count.recordColumn());
+    for (Aggregation.Output aggregate : count.aggregates()) {
+      encoded.addAggregates(
+          Aggregate.newBuilder()
+              .setFunction(FUNCTIONS.encodeConstant(aggregate.function()))
+              .setColumn(aggregate.column()));
+    }
+    return encoded.build();
+  }
+
   private static Selection.Filter decodeFilter(SubqueryProto.Selection.Filter filter) {
     return new Selection.Filter(
         checkIndex(filter.getColumn(), GoalCodec.MAX_INDEX),
@@ -128,9 +151,17 @@ public final class SelectionCodec {
 
   private static Selection.Count decodeCount(SubqueryProto.Selection.Count count) {
     checkIndex(count.getGroupColumnsCount(), GoalCodec.MAX_INDEX);
+    checkIndex(count.getAggregatesCount(), GoalCodec.MAX_INDEX);
     return new Selection.Count(
         convertAll(count.getGroupColumnsList(), column -> checkIndex(column, GoalCodec.MAX_INDEX)),
-        checkIndex(count.getRecordColumn(), GoalCodec.MAX_INDEX));
+        checkIndex(count.getRecordColumn(), GoalCodec.MAX_INDEX),
+        convertAll(count.getAggregatesList(), SelectionCodec::decodeAggregate));
+  }
+
+  private static Aggregation.Output decodeAggregate(Aggregate aggregate) {
+    return new Aggregation.Output(
+        FUNCTIONS.decodeConstant(aggregate.getFunction()),
+        checkIndex(aggregate.getColumn(), GoalCodec.MAX_INDEX));
   }
 
   private static Selection.SharedSnapshot decodeSnapshot(

@@ -95,7 +95,7 @@ public final class Subsumption {
     return true;
   }
 
-  private static boolean isFullyKnown(Row row) {
+  public static boolean isFullyKnown(Row row) {
     for (int column = 0; column < row.size(); column++) {
       if (row.get(column) == null) {
         return false;

@@ -24,10 +24,12 @@ public record Aggregation(int groupCount, List<Output> outputs, boolean isDistin
     MAX
   }
 
-  /** Returns whether each output is a group value or the number of records. */
-  public boolean countsOnlyRecords() {
+  /** Returns the distinct outputs that are neither a group value nor the number of records. */
+  public List<Output> listValueAggregates() {
     return outputs.stream()
-        .allMatch(output -> output.function() == Function.GROUP_VALUE || isRecordCount(output));
+        .filter(output -> output.function() != Function.GROUP_VALUE && !isRecordCount(output))
+        .distinct()
+        .toList();
   }
 
   public boolean isRecordCount(Output output) {

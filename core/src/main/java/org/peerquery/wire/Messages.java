@@ -31,8 +31,11 @@ public final class Messages {
   /** The revision that added counts. */
   public static final int COUNT_REVISION = 3;
 
+  /** The revision that added the aggregates of a count. */
+  public static final int AGGREGATE_REVISION = 4;
+
   /** The newest revision of subqueries and selections that this release understands. */
-  private static final int REVISION = COUNT_REVISION;
+  private static final int REVISION = AGGREGATE_REVISION;
 
   /** Bounds the stack. */
   private static final int MAX_NESTING_DEPTH = 160;

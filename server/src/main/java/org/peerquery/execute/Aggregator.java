@@ -28,14 +28,19 @@ final class Aggregator {
 
     /** The records that peers have counted, which are not among {@code rows}. */
     long recordCount;
+
+    /** What peers have sent for those records, with a cell for each of {@code valueAggregates}. */
+    final List<Row> peerValues = new ArrayList<>();
   }
 
   private final Aggregation aggregation;
+  private final List<Aggregation.Output> valueAggregates;
   private final Map<Row, Group> groups = new HashMap<>();
   private final Set<String> origins = new HashSet<>();
 
   Aggregator(Aggregation aggregation) {
     this.aggregation = aggregation;
+    valueAggregates = aggregation.listValueAggregates();
     if (aggregation.groupCount() == 0) {
       groups.put(new Row(new Object[0]), new Group());
     }
@@ -71,6 +76,7 @@ final class Aggregator {
     group.sources.or(sources);
     origins.add((String) Objects.requireNonNull(row.get(groupCount)));
     group.recordCount += (Long) Objects.requireNonNull(row.get(groupCount + 1));
+    group.peerValues.add(new Row(row.toList().subList(groupCount + 2, row.size()).toArray()));
   }
 
   List<SourcedRow> listResultRows(RowOrder order) {
@@ -112,16 +118,25 @@ final class Aggregator {
     @Nullable Object[] cells = new Object[aggregation.outputs().size()];
     for (int index = 0; index < cells.length; index++) {
       Aggregation.Output output = aggregation.outputs().get(index);
-      Stream<Object> values =
-          group.rows.stream().map(row -> row.get(output.column())).filter(Objects::nonNull);
+      Stream<Object> values = streamValues(group.rows, output.column());
+      if (valueAggregates.contains(output)) {
+        values =
+            Stream.concat(values, streamValues(group.peerValues, valueAggregates.indexOf(output)));
+      }
       cells[index] =
           switch (output.function()) {
             case GROUP_VALUE -> groupValues.get(output.column());
-            case COUNT_DISTINCT -> group.recordCount + values.distinct().count();
+            case COUNT_DISTINCT ->
+                (aggregation.isRecordCount(output) ? group.recordCount : 0)
+                    + values.distinct().count();
             case MIN -> values.min(Values::compareValues).orElse(null);
             case MAX -> values.max(Values::compareValues).orElse(null);
           };
     }
     return new Row(cells);
+  }
+
+  private static Stream<Object> streamValues(List<Row> rows, int column) {
+    return rows.stream().map(row -> row.get(column)).filter(Objects::nonNull);
   }
 }

@@ -18,8 +18,8 @@ import org.peerquery.rewrite.JoinPlan;
 import org.peerquery.rewrite.QueryPlan;
 
 /**
- * Lets each peer count its own records, so that it sends a row for each group and not for each
- * record.
+ * Lets each peer count and aggregate its own records, so that it sends a row for each group and not
+ * for each record.
  *
  * <p>The sum is exact if one result holds all rows of a record. The plan must therefore be one root
  * goal, which has one subquery for each peer. And each peer must have counted only records that it
@@ -35,20 +35,31 @@ record PeerCounts(GoalPlan goalPlan, JoinPlan join, Selection.Count count) {
     JoinPlan.Component component = join.components().getFirst();
     GoalPlan goalPlan = Objects.requireNonNull(plan.goalPlans().get(component.root()));
     if (!goalPlan.derivations().isEmpty()
-        || !aggregation.countsOnlyRecords()
         || !join.constraints().stream().allMatch(PeerCounts::isFilter)) {
       return null;
     }
     List<Integer> columns = new ArrayList<>();
     for (int column = 0; column <= aggregation.getRecordColumn(); column++) {
-      Output output = JoinState.findOutput(join, column);
-      if (output == null || output.getCopiedVariable() == Output.COMPUTED) {
-        return null;
-      }
-      columns.add(component.variables().indexOf(output.getCopiedVariable()));
+      columns.add(findGoalColumn(join, column));
+    }
+    List<Aggregation.Output> aggregates = new ArrayList<>();
+    for (Aggregation.Output output : aggregation.listValueAggregates()) {
+      aggregates.add(
+          new Aggregation.Output(output.function(), findGoalColumn(join, output.column())));
+    }
+    if (columns.contains(-1) || aggregates.stream().anyMatch(output -> output.column() < 0)) {
+      return null;
     }
     int recordColumn = columns.removeLast();
-    return new PeerCounts(goalPlan, join, new Selection.Count(columns, recordColumn));
+    return new PeerCounts(goalPlan, join, new Selection.Count(columns, recordColumn, aggregates));
+  }
+
+  /** Returns the root goal's column that {@code inputColumn} copies, or -1. */
+  private static int findGoalColumn(JoinPlan join, int inputColumn) {
+    Output output = JoinState.findOutput(join, inputColumn);
+    return output == null || output.getCopiedVariable() == Output.COMPUTED
+        ? -1
+        : join.components().getFirst().variables().indexOf(output.getCopiedVariable());
   }
 
   /** Adds the peers' counts to {@code aggregator} and returns true, unless they may overlap. */
@@ -70,7 +81,7 @@ record PeerCounts(GoalPlan goalPlan, JoinPlan join, Selection.Count count) {
   private boolean isOwnCount(Row row, List<String> senders) {
     int originColumn = count.groupColumns().size();
     return senders.size() == 1
-        && row.size() == originColumn + 2
+        && row.size() == originColumn + 2 + count.aggregates().size()
         && row.get(originColumn) instanceof String origin
         && origin.startsWith(Records.formatPrefix(senders.getFirst()))
         && row.get(originColumn + 1) instanceof Long;

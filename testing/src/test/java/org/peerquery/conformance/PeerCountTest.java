@@ -74,11 +74,36 @@ final class PeerCountTest {
   }
 
   @Test
-  void rowLimitBoundsTheGroupsAndOtherAggregates() {
+  void aggregatesValuesBeyondTheRowLimit() {
+    assertThat(
+            listRows(
+                "SELECT MIN(year), MAX(year), COUNT(DISTINCT year), COUNT(DISTINCT place), MAX(title), COUNT(*) FROM letter"))
+        .isEqualTo("[[1791, 1792, 2, 1, Letter 99, 900]]");
+    assertThat(
+            listRows(
+                "SELECT year, MIN(title), MAX(year + 1), COUNT(DISTINCT SUBSTR(title, 1, 3)) FROM letter GROUP BY 1"))
+        .isEqualTo(
+            "[[1791, Letter 1, 1792, 1], [1792, Letter 101, 1793, 1], [null, Letter 1, null, 1]]");
+  }
+
+  @Test
+  void aggregatesIgnoreTheRowsOfASubsumedGroup() {
+    assertThat(
+            listRows(
+                "SELECT year, MIN(title), COUNT(DISTINCT place) FROM letter WHERE RECORD_PEER(letter) = 'c' GROUP BY 1"))
+        .isEqualTo("[[1791, Letter 1, 0], [1792, Letter 101, 0], [null, Letter 102, 1]]");
+    assertThat(
+            listRows(
+                "SELECT place, MIN(year), MIN(title) FROM letter WHERE RECORD_PEER(letter) = 'c' GROUP BY 1"))
+        .isEqualTo("[[Mainz, null, Letter 1]]");
+  }
+
+  @Test
+  void rowLimitBoundsTheGroupsAndDistinctValues() {
     for (String sql :
         List.of(
             "SELECT title, COUNT(*) FROM letter GROUP BY 1",
-            "SELECT MIN(year), COUNT(*) FROM letter")) {
+            "SELECT COUNT(DISTINCT title) FROM letter")) {
       assertThat(executeQuery(sql, Map.of()).unreached()).containsValue(UnreachedReason.ROW_LIMIT);
     }
   }

@@ -22,10 +22,13 @@ import org.peerquery.storage.lookup.ByteMap;
  *
  * <p>Goals differ in the columns that they lose, so one record can arrive with and without a group
  * value. Each record therefore keeps the groups that none of its others subsumes. Nearly all
- * records have one.
+ * records have one. The arguments of aggregates in a group with NULL are deferred until the
+ * record's groups are final.
  */
 final class RecordCounter {
   private static final int BYTES_PER_SET_ENTRY = 64;
+
+  private record DeferredRow(int recordIndex, int groupIndex, int argumentsIndex) {}
 
   private final Selection.Count count;
 
@@ -39,6 +42,10 @@ final class RecordCounter {
   private int[] groupIndexes = new int[16];
 
   private final List<Set<Integer>> groupSets = new ArrayList<>();
+  private final List<GroupValues> valuesByGroup = new ArrayList<>();
+  private final IndexedSet<DeferredRow> deferredRows = new IndexedSet<>();
+  private final IndexedSet<Row> deferredArguments = new IndexedSet<>();
+  private int resultRowCount;
   private int recordCount;
   private long groupBytes;
   private boolean hasRowWithoutRecord;
@@ -47,12 +54,16 @@ final class RecordCounter {
     this.count = count;
   }
 
-  int getGroupCount() {
-    return groups.size();
+  /** Includes the rows of deferred arguments only after {@link #listCounts}. */
+  int getResultRowCount() {
+    return resultRowCount;
   }
 
   long getByteCount() {
-    return records.getByteCount() + (long) Integer.BYTES * groupIndexes.length + groupBytes;
+    return records.getByteCount()
+        + (long) Integer.BYTES * groupIndexes.length
+        + (long) BYTES_PER_SET_ENTRY * deferredRows.size()
+        + groupBytes;
   }
 
   void addRow(Row row) {
@@ -62,17 +73,54 @@ final class RecordCounter {
     }
     String origin = Records.getOrigin(recordId);
     int group = addGroup(row, origin);
+    int record = addRecord(recordId, group);
+    if (!count.aggregates().isEmpty()) {
+      addArguments(row, record, group);
+    }
+  }
+
+  /** Returns the record's index. */
+  private int addRecord(String recordId, int group) {
     byte[] key = recordId.getBytes(StandardCharsets.UTF_8);
     ByteMap.Value known = records.findValue(key);
     if (known != null) {
       addMembership(known.tag(), group);
-      return;
+      return known.tag();
     }
     if (recordCount == groupIndexes.length) {
       groupIndexes = Arrays.copyOf(groupIndexes, 2 * recordCount);
     }
     records.putValue(key, recordCount, ByteString.EMPTY);
-    groupIndexes[recordCount++] = group;
+    groupIndexes[recordCount] = group;
+    return recordCount++;
+  }
+
+  private void addArguments(Row row, int record, int group) {
+    @Nullable Object[] cells = new Object[count.aggregates().size()];
+    for (int index = 0; index < cells.length; index++) {
+      cells[index] = row.get(count.aggregates().get(index).column());
+    }
+    Row arguments = Fraction.roundFractions(new Row(cells));
+    if (Subsumption.isFullyKnown(groups.getElement(group))) {
+      aggregateArguments(group, arguments);
+    } else if (isInGroup(record, group)) {
+      deferredRows.addElement(
+          new DeferredRow(record, group, internRow(deferredArguments, arguments)));
+    }
+  }
+
+  private void aggregateArguments(int group, Row arguments) {
+    GroupValues values = valuesByGroup.get(group);
+    int previousRowCount = values.getRowCount();
+    long previousByteCount = values.getByteCount();
+    values.addArguments(arguments);
+    resultRowCount += values.getRowCount() - previousRowCount;
+    groupBytes += values.getByteCount() - previousByteCount;
+  }
+
+  private boolean isInGroup(int record, int group) {
+    int known = groupIndexes[record];
+    return known >= 0 ? known == group : groupSets.get(~known).contains(group);
   }
 
   List<Row> listCounts() {
@@ -82,19 +130,27 @@ final class RecordCounter {
       if (group >= 0) {
         counts[group]++;
       } else {
-        Set<Row> rows =
-            groupSets.get(~group).stream().map(groups::getElement).collect(Collectors.toSet());
-        Subsumption.removeSubsumed(rows).forEach(row -> counts[groups.findIndex(row)]++);
+        Set<Integer> groupSet = groupSets.get(~group);
+        Set<Row> rows = groupSet.stream().map(groups::getElement).collect(Collectors.toSet());
+        groupSet.clear();
+        Subsumption.removeSubsumed(rows).forEach(row -> groupSet.add(groups.findIndex(row)));
+        groupSet.forEach(index -> counts[index]++);
+      }
+    }
+    for (DeferredRow row : deferredRows) {
+      if (isInGroup(row.recordIndex(), row.groupIndex())) {
+        aggregateArguments(row.groupIndex(), deferredArguments.getElement(row.argumentsIndex()));
       }
     }
     List<Row> rows = new ArrayList<>();
     for (int group = 0; group < counts.length; group++) {
       if (counts[group] > 0) {
-        rows.add(appendCount(groups.getElement(group), counts[group]));
+        appendRows(groups.getElement(group), counts[group], valuesByGroup.get(group), rows);
       }
     }
     if (hasRowWithoutRecord) {
-      rows.add(appendCount(new Row(new Object[count.groupColumns().size() + 1]), 0));
+      Row unknownGroup = new Row(new Object[count.groupColumns().size() + 1]);
+      appendRows(unknownGroup, 0, new GroupValues(count.aggregates()), rows);
     }
     return rows;
   }
@@ -105,11 +161,20 @@ final class RecordCounter {
       cells[index] = row.get(count.groupColumns().get(index));
     }
     cells[cells.length - 1] = origin;
-    Row values = Fraction.roundFractions(new Row(cells));
-    int previousCount = groups.size();
-    int group = groups.addElement(values);
-    groupBytes += group < previousCount ? 0 : MemoryEstimates.estimateBytes(values);
+    int group = internRow(groups, Fraction.roundFractions(new Row(cells)));
+    if (group == valuesByGroup.size()) {
+      valuesByGroup.add(new GroupValues(count.aggregates()));
+      groupBytes += BYTES_PER_SET_ENTRY + valuesByGroup.getLast().getByteCount();
+      resultRowCount++;
+    }
     return group;
+  }
+
+  private int internRow(IndexedSet<Row> rows, Row row) {
+    int previousCount = rows.size();
+    int index = rows.addElement(row);
+    groupBytes += index < previousCount ? 0 : MemoryEstimates.estimateBytes(row);
+    return index;
   }
 
   private void addMembership(int record, int group) {
@@ -125,9 +190,16 @@ final class RecordCounter {
     }
   }
 
-  private static Row appendCount(Row group, long recordCount) {
-    @Nullable Object[] cells = Arrays.copyOf(group.toList().toArray(), group.size() + 1);
-    cells[group.size()] = recordCount;
-    return new Row(cells);
+  private void appendRows(Row group, long groupRecordCount, GroupValues values, List<Row> rows) {
+    int aggregateCount = count.aggregates().size();
+    for (int rowIndex = 0; rowIndex < values.getRowCount(); rowIndex++) {
+      @Nullable Object[] cells =
+          Arrays.copyOf(group.toList().toArray(), group.size() + 1 + aggregateCount);
+      cells[group.size()] = rowIndex == 0 ? groupRecordCount : 0L;
+      for (int index = 0; index < aggregateCount; index++) {
+        cells[group.size() + 1 + index] = values.findValue(index, rowIndex);
+      }
+      rows.add(new Row(cells));
+    }
   }
 }

@@ -18,7 +18,7 @@ import org.peerquery.wire.EncodedRows;
 
 /**
  * Collects the distinct rows of one task. For a page it keeps only the first rows, plus one that
- * shows that more follow. For a count, the row limit bounds the groups.
+ * shows that more follow. For a count, the row limit bounds the groups and their distinct values.
  */
 final class ResultCollector {
   /** Wide rows count as more work, so a time slice also bounds the size of a result. */
@@ -82,9 +82,7 @@ final class ResultCollector {
     if (counter != null) {
       counter.addRow(row);
       bytes = counter.getByteCount();
-      if (counter.getGroupCount() > selection.rowLimit()) {
-        throw budget.stopAtRowLimit();
-      }
+      checkResultRowCount(counter);
     } else if (page == null) {
       if (unorderedRows == null) {
         unorderedRows = new EncodedRows();
@@ -99,6 +97,12 @@ final class ResultCollector {
       addPageRow(pageRows, page.after(), row);
     }
     if (bytes > memoryLimit) {
+      throw budget.stopAtRowLimit();
+    }
+  }
+
+  private void checkResultRowCount(RecordCounter recordCounter) {
+    if (recordCounter.getResultRowCount() > selection.rowLimit()) {
       throw budget.stopAtRowLimit();
     }
   }
@@ -141,7 +145,9 @@ final class ResultCollector {
 
   SubqueryResult buildResult() {
     if (counter != null) {
-      return new SubqueryResult(counter.listCounts(), false, null);
+      List<Row> counts = counter.listCounts();
+      checkResultRowCount(counter);
+      return new SubqueryResult(counts, false, null);
     }
     if (pageRows == null) {
       return unorderedRows == null

@@ -80,6 +80,7 @@ public final class SubqueryExecution {
       CompiledSubquery.checkSubquery(page == null, "its selection has both a page and a count");
       count.groupColumns().forEach(this::checkColumn);
       checkColumn(count.recordColumn());
+      count.aggregates().forEach(aggregate -> checkColumn(aggregate.column()));
     }
     evaluateFamilies(listAllGoals(), page == null ? filters : boundPage(page), null);
     return task.collector().buildResult();
