@@ -69,3 +69,9 @@ verdict would then depend on a cache, and queries do not wait for a save.
 planner's subquery for it. The conversions then run on the checking peer, which can therefore tell a NULL input from a
 value that a conversion lost. Invalid values already read as NULL in a subquery, so the source counts them in a separate,
 bounded scan. Checks run on a coordinator where there is one, to keep the graph out of small heaps.
+
+## A false refusal that depended on the order of saving
+
+One mapping of the four catalogs was accepted at first, but refused as `round_trip` when it was saved in another order. A holder returned to Omeka as a
+new, unlinked resource of class 2. It counted as the record's sender, because both have that class and no rule filters on it. A value that a rule on the
+path writes as a literal no longer attaches a returned row to the record.

@@ -101,6 +101,19 @@ final class SampleCheckTest {
   }
 
   @Test
+  void acceptsAnUnlinkedRowThatSharesOnlyALiteralWithTheRecord() {
+    graph
+        .addPeers("e", "item: id, title, kind", "note: id, item_id item, holder")
+        .storeRow("e", 0, 1L, "On Faust", "entry")
+        .storeRow("e", 1, 1L, 1L, "Weimar");
+    graph.saveMapping(
+        "INSERT INTO b.letter (title, mark) SELECT i.title, n.holder FROM e.item i JOIN e.note n ON n.item_id = i.id");
+    String back =
+        "INSERT INTO e.item (title, kind) SELECT title, 'entry' FROM b.letter UNION SELECT mark, 'entry' FROM b.letter";
+    assertThat(graph.saveMapping(back)).noneMatch(warning -> warning.contains("round_trip"));
+  }
+
+  @Test
   void reportsAnEarlierConflictAndRefusesOnlyANewOne() {
     for (String link : List.of("ab", "ac", "ca", "bd", "db")) {
       graph.loadMapping(

@@ -236,9 +236,11 @@ final class RecordComparison {
     return List.copyOf(attached);
   }
 
+  /** A rule writes its literal, such as a class, into unrelated rows too. */
   private Stream<List<Object>> streamAnchors(Fact fact) {
     return fact.listCells().stream()
         .filter(cell -> usage.isContent(cell) || isNaturalKey(cell))
+        .filter(cell -> !graph.writesLiteral(arrival.path(), cell.value()))
         .map(cell -> List.of(fact.tableIndex(), cell.value()));
   }
 
