@@ -9,6 +9,11 @@ import java.util.Random;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerquery.logic.Constraint;
+import org.peerquery.logic.Domain;
+import org.peerquery.logic.Goal;
+import org.peerquery.logic.LikePattern;
+import org.peerquery.logic.Term;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.connector.Jdbc;
 import org.peerquery.storage.scheduler.DatabaseEvaluator;
@@ -54,6 +59,42 @@ class SqliteEvaluationTest {
       new RandomGoals(catalog, encoding.hashCode())
           .checkSubqueries(evaluator, Integer.getInteger("goalCount", 300));
     }
+  }
+
+  /** The second goal joins the tags that the first has read. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void laterGoalFindsTheSharedRowsThatAnEarlierOneRejected(int untaggedCount) throws Exception {
+    SqliteFixture.executeSql(
+        directory,
+        """
+        CREATE TABLE letter (id INTEGER PRIMARY KEY, title TEXT, mark TEXT);
+        CREATE TABLE tag (letter_id INTEGER, name TEXT);
+        WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 6000)
+        INSERT INTO letter SELECT i, 'title ' || i, 'mark ' || i FROM n;
+        INSERT INTO tag SELECT id, 'early' FROM letter WHERE id > %d;
+        INSERT INTO tag SELECT id, 'late' FROM letter WHERE id <= 4000;
+        """
+            .formatted(untaggedCount));
+    Catalog catalog = SqliteFixture.openCatalog(directory, "tables: [letter, tag]");
+    try (DatabaseEvaluator evaluator = new DatabaseEvaluator(catalog)) {
+      var task =
+          Subqueries.createTask(
+              catalog.getLayout(),
+              Subqueries.selectDomain(0, Domain.ofPattern(new LikePattern("% %", false, false))),
+              createTagGoal("early", 1),
+              createTagGoal("late", 2));
+      assertThat(Subqueries.formatRows(Subqueries.runTask(evaluator, task)))
+          .hasSize(10_000 - untaggedCount)
+          .contains("[title 6000]", "[mark 4000]");
+    }
+  }
+
+  private static Goal createTagGoal(String tag, int outputVariable) {
+    return Subqueries.createGoal(
+        List.of(Subqueries.createAtom(0, 0, 1, 2), Subqueries.createAtom(1, 0, 3)),
+        List.of(new Constraint.Member(new Term.Variable(3), Domain.ofPoints(List.of(tag)))),
+        List.of(new Term.Variable(outputVariable)));
   }
 
   @ParameterizedTest

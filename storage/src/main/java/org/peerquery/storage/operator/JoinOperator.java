@@ -2,6 +2,7 @@ package org.peerquery.storage.operator;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -12,8 +13,10 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Atom;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.DomainPushdown;
+import org.peerquery.logic.Term;
 import org.peerquery.logic.Terms;
 import org.peerquery.model.Row;
+import org.peerquery.storage.lookup.Lookup;
 import org.peerquery.storage.operator.JoinSequence.JoinKey;
 
 /**
@@ -27,7 +30,14 @@ final class JoinOperator extends BlockOperator {
    */
   private static final int MIN_SKIPPED_ROWS = 16;
 
+  /** More rows for each of many equal keys would make a product, which buckets avoid. */
+  private static final int MAX_SHARED_ROWS_PER_KEY = 4;
+
   private final JoinSequence.Step step;
+
+  /** For each join key, the atom's column that holds it unconverted, or -1. */
+  private final int[] keyColumns;
+
   private final @Nullable Domain[] variableDomains;
   private final @Nullable Object[] rowBinding;
   private final Set<Row> joinedRows = new HashSet<>();
@@ -39,6 +49,17 @@ final class JoinOperator extends BlockOperator {
     this.step = step;
     this.variableDomains = variableDomains;
     this.rowBinding = new Object[variableDomains.length];
+    this.keyColumns = new int[step.keys().size()];
+    Arrays.setAll(keyColumns, index -> findColumn(step.atom(), step.keys().get(index).rowTerm()));
+  }
+
+  private static int findColumn(Atom atom, Term term) {
+    for (int column = 0; column < atom.getWidth(); column++) {
+      if (term instanceof Term.Variable variable && atom.getVariable(column) == variable.index()) {
+        return column;
+      }
+    }
+    return -1;
   }
 
   @Override
@@ -46,7 +67,7 @@ final class JoinOperator extends BlockOperator {
     Map<Object, List<@Nullable Object[]>> buckets = new HashMap<>();
     for (@Nullable Object[] binding : bindings) {
       Object key = computeKey(binding, true);
-      if (key != null) {
+      if (key != null && !joinSharedRows(binding, key)) {
         buckets.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(binding);
       }
     }
@@ -63,6 +84,36 @@ final class JoinOperator extends BlockOperator {
       }
     }
     forgetJoinedRows();
+  }
+
+  /** Joins {@code binding} without a bucket and returns true, if the task has the rows it needs. */
+  private boolean joinSharedRows(@Nullable Object[] binding, Object key) throws SQLException {
+    SharedRows sharedRows = join.getFetcher().getSharedRows();
+    for (int index = 0; index < keyColumns.length; index++) {
+      if (keyColumns[index] < 0) {
+        continue;
+      }
+      Lookup lookup =
+          new Lookup(step.atom().getTableIndex(), keyColumns[index], getKeyValue(key, index));
+      List<Row> rows = sharedRows.findRows(lookup);
+      if (rows != null && rows.size() <= MAX_SHARED_ROWS_PER_KEY) {
+        for (Row row : rows) {
+          if (joinRow(binding, key, row) && step.existential()) {
+            break;
+          }
+        }
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean joinRow(@Nullable Object[] binding, Object key, Row row) throws SQLException {
+    return bindRow(row) && key.equals(computeKey(rowBinding, false)) && emitBinding(binding);
+  }
+
+  private static Object getKeyValue(Object key, int keyIndex) {
+    return key instanceof Row row ? Objects.requireNonNull(row.get(keyIndex)) : key;
   }
 
   /** A probe with more bindings than its row limit mostly ends before the next goal. */
@@ -200,7 +251,7 @@ final class JoinOperator extends BlockOperator {
     for (int index = 0; index < step.keys().size(); index++) {
       List<Object> values = new ArrayList<>(keyValues.size());
       for (Object key : keyValues) {
-        values.add(key instanceof Row row ? Objects.requireNonNull(row.get(index)) : key);
+        values.add(getKeyValue(key, index));
       }
       DomainPushdown.pushDomain(
           step.keys().get(index).rowTerm(), Domain.ofPoints(values), keyDomains);

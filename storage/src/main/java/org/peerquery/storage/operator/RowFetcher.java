@@ -65,9 +65,8 @@ final class RowFetcher {
     this.stored = stored;
   }
 
-  /** Returns how many rows the task can use again without SQL. */
-  long getSharedRowCount() {
-    return sharedRows.getRowCount();
+  SharedRows getSharedRows() {
+    return sharedRows;
   }
 
   /**

@@ -71,7 +71,8 @@ final class SharedRows {
       rowsByKey.computeIfAbsent(row.get(column), _ -> new ArrayList<>(2)).add(row);
     }
     for (Object key : keys) {
-      offerRows(new Lookup(tableIndex, column, key), rowsByKey.getOrDefault(key, List.of()));
+      offerRows(
+          new Lookup(tableIndex, column, key), List.copyOf(rowsByKey.getOrDefault(key, List.of())));
     }
   }
 

@@ -127,7 +127,7 @@ final class TreeJoin {
 
   private void chargeVisit() {
     task.budget().chargeRows(1);
-    long rowCount = startRowCount + task.fetcher().getSharedRowCount();
+    long rowCount = startRowCount + task.fetcher().getSharedRows().getRowCount();
     if (++visitCount > INITIAL_VISIT_COUNT + VISITS_PER_ROW * rowCount) {
       abortedGoals = -1L >>> (Long.SIZE - goals.length);
     }
