@@ -53,3 +53,13 @@ assembled, after the search has checked its size. Such a goal is now split at it
 - Seed 333838 spent 33 s in one unfolding with huge terms, on a deadline of 0.4 s. The work meter now reads the clock every 128 steps, and throws, so no
   memo gets a result. The worst CPU time was then 0.28 s. Returning "incomplete" instead would have needed a check at every memo.
 - The oracle hung on joins that try many rows and yield few. It now counts the tries, and calls such an answer not final.
+
+## What remains
+
+No single change covers these three kinds, and none gives a wrong row.
+
+| Kind | Why it stays |
+| --- | --- |
+| 17 of 2,987 finite networks are refused | Most fill a template with one text twice. That needs [languages for each variable](finite-cycles.md#regular-languages-for-the-rest), which would help neither other kind. |
+| Ring 7310261 of `CycleEnumerationTest` lists five peers as `rewriting_limit` | The chase does not cover them, and a search of 20 s finds no recursion. The cause has not been traced. |
+| Seeds 7312275 and 7700343 of `RandomNetworkTest` have sound partial answers | Their recursive cycles join across peers, and the chase treats each origin alone. |

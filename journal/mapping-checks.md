@@ -75,3 +75,4 @@ bounded scan. Checks run on a coordinator where there is one, to keep the graph 
 One mapping of the four catalogs was accepted at first, but refused as `round_trip` when it was saved in another order. A holder returned to Omeka as a
 new, unlinked resource of class 2. It counted as the record's sender, because both have that class and no rule filters on it. A value that a rule on the
 path writes as a literal no longer attaches a returned row to the record.
+On a generated network of 8 peers, the check refused 60 of 77 harmful mutants both before and after that change.

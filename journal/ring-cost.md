@@ -42,3 +42,25 @@ by itself, which costs more than that.
 
 A query for all 203,550 titles exceeds any shared buffer, and each further goal is another pass over the table. It takes 0.9 to 2.6 times the acyclic time,
 and 4 to 8 s. That needs block joins that share the common prefix of their goals, which were not built.
+
+## Second round
+
+A trace of every read at `atom` showed the extra time of the ring at `aspace`: 150 ms in the further goals, and 55 ms in the scan of the view `holder`.
+The goals needed little SQL, but each join hashed and sorted 4,000 keys to find rows that the task already had. A binding now joins those rows at once.
+
+Each cell has the medians of 13 alternating pairs in ms. The two builds alternated too, at load averages of 73 to 127 on 32 cores.
+
+| Ring / acyclic at `aspace` | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| Before | 492 / 308 = 1.59 | 526 / 339 = 1.55 | 647 / 397 = 1.63 |
+| **Shared rows without buckets** | 455 / 319 = 1.43 | 612 / 427 = 1.43 | 657 / 433 = 1.51 |
+
+Three later series of 11 pairs, under a falling load, gave 1.41 to 1.44 at `aspace`, 1.31 to 1.37 at `atom`, 1.03 to 1.09 at `koha` and 1.16 at `omeka`.
+The target is met, with little margin.
+
+**Wrong guess:** that the scan's 55 ms were waste. The first goal's existence test could stop in the middle of the view, and reading ahead for the
+others prevents that. Sharing only the rows that the test had read saved those 55 ms. But the second goal needs the view's other column, and then scanned
+it again for 106 ms. The ratio was 1.57 and 1.62, and the change was dropped.
+
+**Not changed:** both graphs spend about 170 ms at `atom` in two probes that end at their row limits. Skipping probes in a small network
+should shorten both times by that much, and would raise the ratio.

@@ -48,3 +48,10 @@ The workload therefore draws only patterns that match no private person, and so 
 The first checker required a count's sources to be exactly the peers of its letters. That was wrong: a join on an authority number also names the peers that store the sender.
 
 One run of the mix at 40 live peers and 40 queries a second, on a loaded machine, had a p50 of 120 ms for word search, 112 ms for counts and 117 ms for all, and no wrong answer.
+
+## Other aggregates at the peers
+
+On the catalog example with 265,477 letters, one query with `COUNT`, `MIN`, `MAX` and `COUNT(DISTINCT)` was partial at 199,108 letters. It is now complete and
+equals the oracle. Its second run took 4.6 s on a loaded machine, against 4.8 s for the partial answer.
+
+The first version added the number of records to every distinct count. The random test found that in 92 of 2,500 networks, and passes on all of them now.
