@@ -62,4 +62,4 @@ No single change covers these three kinds, and none gives a wrong row.
 | --- | --- |
 | 17 of 2,987 finite networks are refused | Most fill a template with one text twice. That needs [languages for each variable](finite-cycles.md#regular-languages-for-the-rest), which would help neither other kind. |
 | Ring 7310261 of `CycleEnumerationTest` lists five peers as `rewriting_limit` | The chase does not cover them, and a search of 20 s finds no recursion. The cause has not been traced. |
-| Seeds 7312275 and 7700343 of `RandomNetworkTest` have sound partial answers | Their recursive cycles join across peers, and the chase treats each origin alone. |
+| Seeds 7312275 and 7700343 of `RandomNetworkTest` have sound partial answers | Their recursive, network-scoped cycles reach the row limit, and the answer says so. |
