@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.peerquery</groupId>
   <artifactId>peerquery</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
   <name>peerquery</name>
   <description>A peer data network that answers queries across archives with different layouts.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.peerquery</groupId>
     <artifactId>peerquery</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>peerquery-parser</artifactId>
   <description>Parses queries and mappings, and binds them to layouts.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.peerquery</groupId>
     <artifactId>peerquery</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>peerquery-protocol</artifactId>
   <description>The Protocol Buffers schemas of all messages and stored files. All its classes are generated.</description>
