@@ -71,3 +71,13 @@ A query took 797 ms of CPU time, 424 of them at coordinators, whose samples were
 
 That build also has three changes that were not measured alone: a wide plan's subqueries are assembled on several cores, memo keys have a better hash, and a conversion of distinct variables is not simplified again.
 [Later bounds](planner-bounds.md) show what a further rewrite could gain.
+
+Three alternating runs on an otherwise idle machine of 32 EPYC threads, on the new seed 97, at 15 queries a second, each 100 s after 100 s. The later commit also has word searches and counts
+in its mix, and eight relays for four. The first run of the earlier commit lost two cores to other tenants.
+
+| Build | p50, ms | p99, ms | Failures of about 1,500 | Coordinators' CPU a query, ms | All CPU a query, ms |
+| --- | --- | --- | --- | --- | --- |
+| `f38c1958` | 248, 137, 139 | the timeout, the timeout, 1,499 | 65, 17, 14 | 572, 436, 407 | 1,096, 875, 878 |
+| `70a53ad5` | 129, 125, 143 | the timeout, 1,078, 819 | 15, 2, 4 | 336, 324, 331 | 768, 767, 771 |
+
+No answer was wrong. Date ranges were 13 of the later build's 21 failures. The ranges of the p99 overlap, so only the gain in CPU time is established.

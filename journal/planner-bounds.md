@@ -39,3 +39,5 @@ query of each later round still took 2.0 to 4.4 s. A longer warm-up at a coordin
 
 The last one answers a finding of these runs. The widest query of the seed, with 460,000 rewritings, was also a frequent one: it came up in each round of 25 date ranges.
 A plan that timed out is not cached, so under load each repeat of such a query searched again, on up to eight cores, and failed again.
+
+Assembling and encoding a wide plan's subqueries takes about 13 µs a goal, a third of its search. No one method dominates its profile, and it was left alone.
