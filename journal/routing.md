@@ -88,7 +88,7 @@ filters. A count over 1,949 dispatches, those that train the start-up cache incl
 | 47,615 | 28,495 | 21,293 | 0 | 0 |
 
 Its persons are simply at many peers. A perfect summary, such as one that tells senders from recipients, would save at most a quarter of the
-subqueries there, so none was built.
+subqueries there, so none was built then. At 10 MB [one pays](semi-join-filters.md).
 
 ## Faults found while building
 

@@ -83,7 +83,7 @@ Both targets hold, and both goals are missed. The wall time of a PostgreSQL refr
 - The export is 26 to 40 s of a refresh, at 2 to 3 µs a row. Of the profiled refresh, 58% was C1 code and 9% the JVM's side of JNI.
   Reaching 20 s needs C2 for the export, in a process of its own, or the database's change log.
 - SQLite itself, which sorts the indexes and runs FTS5, was 48% of the profiled first publish, or 116 s. So 2 minutes need fewer indexes.
-- Not measured: 40 GB, and the time from MariaDB.
+- Not measured: the time from MariaDB.
 
 ### Wall time, and a larger source
 
@@ -102,7 +102,18 @@ pages included, and the same 28.5 GB of disk. It took 1,869 s, while six other j
 | Scan the table once for each partition | It multiplies the load on the member's database, and a first publish does not know the row count. |
 | Sort and merge | Every table would be spooled, also the small ones. |
 
-40 GB remain unmeasured: 73 GB of disk were free. Extrapolated, they take 65 to 88 minutes and 80 GB beside the source. A refresh of a table above the bound has a test, but no timing.
+**40 GB.** An SQLite source of that size would need 80 GB beside itself, which the machine lacked. So a running peer published two PostgreSQL views over `generate_series`, with a throwaway
+script: 172,145,199 letters (id, sender, recipient, date, shelfmark) and 43,036,299 persons (id, name, year). A stored sample of 2.5 million rows took 465 MB with seven indexes, and 182 MB without. At that
+ratio the rows are **40.0 GB of PostgreSQL tables and indexes, or 15.7 GB without the indexes.** That is less data than 40 GB of SQLite.
+
+| Wall time, on one shared core | CPU time, without the server's | Peak disk use | Snapshot | Peak resident set |
+| --- | --- | --- | --- | --- |
+| 3,370 s | 2,752 s | 37.9 GB | 29.5 GB | 1,663 MiB |
+
+`RLIMIT_DATA` was 4 GiB, and the script would have ended a peer with a larger resident set. The page cache was not limited. A join on the last letter was then complete.
+`peer init` took about four minutes on these views, which was not examined.
+
+A refresh of a table above the bound has a test, but no timing.
 The set of deleted hashes in `TableWriter` is still unbounded, at 20 to 60 bytes for each deleted row of one table.
 
 ## Protocol
@@ -120,6 +131,9 @@ The owner's part is in `Publisher`; [mirrors.md](mirrors.md) has the rest.
 
 A peer also publishes by itself when `publish` in `peer.yaml` differs from its manifest, under the last rule's condition. A changed
 layout waits for the next publish.
+
+No run has dropped unsynced writes during a publish. `strace` of one from MariaDB showed the snapshot, its diff, its retention marker and `publish.state` each synced, renamed, and
+their directory synced, before the voter synced its log.
 
 On a file system of 40 MB, the export and the build each ran out of space. The publish failed, no temporary file remained, and
 queries stayed complete on the earlier snapshot. A peer that was killed during its first export deleted the remains at its next start.

@@ -125,7 +125,17 @@ The rows are consecutive parts of one run. Throwaway switches turned off one mec
 | The minute in which the hub, a relay and the leader pause for 15 s | 11,955 | 56 ms | 438 ms | 1 | 145, 103, 2.2 |
 
 The late machines included a relay and a coordinator. They were declared as outages, so they got no queries from the client. Their floor is the first hedge, 30 ms or more, on top of the p99 without them, which already misses the target.
-The few partial answers listed running members with `timeout` although these had mirrors. The cause was not found.
+The few partial answers listed running members with `timeout` although these had mirrors.
+
+### Running members that time out
+
+Three answers of `hard` clusters on one busy machine listed 5 to 18 running members with `timeout`, one of them with two mirrors. All were of the form `WHERE MATCH(name, ?) ORDER BY name LIMIT 50`.
+To bound a page, the evaluator samples the sort column's index, unless a filter on *another* column is selective. So it read that index from its start, to its end if the matches did not fill the page.
+Every mirror does the same, so hedging multiplies the work. One replay took 3.5 s of CPU time on 72 peers, and sampling was 19% of the ordinary peers' profile.
+The runs above had word searches, and those on 40 machines had no such answer. Their queries were not kept, so the same cause there is an inference.
+
+Reading found a second cause. A request for over 1,024 rows was never hedged, since its replica had just answered a probe. But a relay's cache can answer that probe.
+Such a request is now hedged after a third of its time.
 
 ## Kinds of summary
 
@@ -139,7 +149,7 @@ Computed offline, for 5,000 lookups of a sender's name with the benchmark's dist
 | Peers with a matching row | 126.2 | | 126.6 | |
 
 The filter's false positives are negligible. **The loss comes from senders and recipients sharing a column,** and grows with the database. [Routing](routing.md#a-wrong-guess-about-the-hard-generator) had put
-it at a quarter, on a small network. A filter for each role would send 2.5 times fewer subqueries at 10 MB. It needs a summary of a join, and a test that follows the subquery's joins, and is not built. It is the most promising next step.
+it at a quarter, on a small network. A filter for each role would send 2.5 times fewer subqueries at 10 MB. It needs a summary of a join, and a test that follows the subquery's joins, which were [built later](semi-join-filters.md).
 The deflated values are seven times smaller, but generated names compress unusually well, and that form answers no word search.
 
 ## Against postgres_fdw and one central table

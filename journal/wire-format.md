@@ -70,6 +70,8 @@ failed: a query at an old version found two of three peers `layout_changed`, bec
 referenced columns. The migration now infers those too. It cannot infer natural or composite primary keys, so such peers
 are `layout_changed` at versions from before the upgrade.
 
+`RollingUpgradeTest` passed from `70a53ad` to `a06b388`, which adds a field to summary requests. No released pair of builds exists yet.
+
 ## Other libraries
 
 13 peers as above, side by side with `f134b5a`, in two runs:
