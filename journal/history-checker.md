@@ -578,8 +578,65 @@ The runs on 12 machines had an earlier build, one SQLite table at each peer, and
 
 ## On a quieter machine
 
-At `bc699e53`, seeds 41, 42 and the new 47 ran side by side at a load of 25 to 30, each pinned to its own cores. None had a violation;
-[the guarantees](../docs/guarantees.md#results) have the counts. Seed 42 had failed in each earlier run, all at higher loads.
+At `bc699e53`, seeds 41, 42 and the new 47 ran side by side at a load of 25 to 30, each pinned to its own cores. None had a violation.
+Seed 42 had failed in each earlier run, all at higher loads. Each run had 12 live and snapshot members, and the phases `databases caches snapshots faults` for 90 s.
+
+| Seed | Queries | Complete | Partial | Faults | Publishes | Longest wait |
+| --- | --- | --- | --- | --- | --- | --- |
+| 41 | 25,209 | 22,141 | 2,191 | 51 | 1,326 | 1,757 ms |
+| 42 | 24,741 | 21,187 | 3,024 | 77 | 1,474 | 1,500 ms |
+| 47 | 25,453 | 22,492 | 2,152 | 46 | 1,481 | 1,697 ms |
 
 An independent review compared the checker with that before the marked revisions, on 600 pairs of random networks with planted faults. It caught all 18,918 wrong answers and all 39,486
 lost rows. But copies of one letter now fill a short page, so that `LIMIT 5` showed a deleted letter 180 times for 263. Pages of 6 and 10 rows, which restore that, are now drawn too.
+
+## Snapshots and database servers on real machines
+
+No earlier run had cut the power of a snapshot member, a mirror or a database server. A model that had written none of that code did so, with a PostgreSQL and
+a MariaDB server on each host. It also made the changes below, which no second model has reviewed.
+
+### The checker after a power loss
+
+| Gap | Change |
+| --- | --- |
+| A fault or a publish whose recorder had died never ended. It excused its peer, or hid a commit that no publish covered, for the rest of the run. | It ends with the next recorder's start of that peer. |
+| Restored snapshots and the edited `peer.yaml` were not synced. | They are. |
+| `audit` ran on one host, so it searched only that host's mirrors. | It runs on each. |
+| After a power loss between a leave and its join, the restart joins the peer, whose rows would have counted as those of a departed member. | The next recorder's start counts as a join. |
+| In the first run no peer recovered. A member had published while `note` was renamed, and then lost its disk. It rightly took `note` for a new column, and withheld it. | The recorder runs `accept-layout` after it has erased a disk. |
+
+### Runs before the last fix
+
+One machine has 8 cores and 16 peers. Seeds 205 to 207 ran only the phases `faults` and `snapshots`, for 200 s each. The faults here are the recorders' own; the runs
+on 12 machines had 29, 29 and 17 further ones, and that on 40 had 5. No run had a wrong row, a lost change or a stale version.
+
+| Machines | Members | Seed | Build | Queries | Faults | Late responses | Requests with an event without a cause | Other |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 12 | Mixed | 201 | `70a53ad5` | 88,036 | 89 | 35 | | No recovery, as above |
+| 1 | Mixed | 202 | The same | 37,098 | 61 | 0 | 3 | |
+| 1 | Live | 203 | The same | 24,758 | 32 | 0 | 0 | |
+| 40 | Mixed | 204 | Before the fixes | 66,918 | 186 | 0 | | One reference answer was not final |
+| 1 | Mixed | 205; 206; 207 | The same | 84,618 | 288 | 0 | 3; 7; 10 | |
+| 12 | Mixed | 201 | With 1 and 2 | 84,116 | 79 | 19 | | |
+| 1 | Mixed | 205; 206; 207 | The same | 85,309 | 336 | 0 | 0; 9; 25 | |
+| 12 | Live | 210 | `165b1843`, with 3 too | 80,414 | 41 | 0 | | |
+| 1 | Mixed | 205; 206; 207 | The same | 85,667 | 355 | 0 | 113; 4; 0 | |
+| 1 | Mixed, `databases caches` | 208 | The same | 26,851 | 0 | 0 | 0 | |
+| 1 | Live | 209 | The same | 19,410 | 30 | 0 | 1 | |
+
+Three causes were in the system. The tests of 2 and 3 fail without their fixes.
+
+1. **Split votes in a row.** After a restart of all voters, four of them timed out within 85 ms of each other in two elections, and a third election failed too. MicroRaft adds
+   up to 100 ms to our timeout of 3 s, and a candidate's flush on a busy machine can take longer. `RaftExecutor` now adds up to 1.5 s. In the eight later runs on one machine,
+   no voter timed out twice.
+2. **A slow member cost healthy ones their rows.** It used up a join's last round, after which the other live members could not repeat their reads on one state.
+   The rows are merged by then, so the repetition now gets two thirds of the merge margin. A reserve in every round was rejected, since it would shorten
+   the last round of all joins.
+3. **Repeated reads took a silent relay.** A relay that had just started or paused was not yet suspected. The rounds took a second route after 300 ms, but a repetition must
+   not arrive twice, so it waited until the deadline. Such calls now avoid a relay that has been silent since a hedge. Marking that relay as slow was rejected, since one long
+   collection would then cost it 20 s of slow start. Sending all repetitions directly would connect each coordinator to each member.
+
+The counts do not show a gain, because one burst decides each run. Of the 113, 104 came from a member that restarted as `snapshot` just before all voters were killed.
+It no longer reads its database, and its first publish was saved 11 s after `cluster start` had returned. That is the safe choice, and is now a documented limit.
+Of the 25, 23 came in one second in which a coordinator and one relay had just started, the other relay was paused, and 2% of the CPU was idle. The late responses were all at
+coordinators with two cores.
