@@ -134,6 +134,9 @@ To bound a page, the evaluator samples the sort column's index, unless a filter 
 Every mirror does the same, so hedging multiplies the work. One replay took 3.5 s of CPU time on 72 peers, and sampling was 19% of the ordinary peers' profile.
 The runs above had word searches, and those on 40 machines had no such answer. Their queries were not kept, so the same cause there is an inference.
 
+A pattern on the sort column now counts as selective if its rows fit the read-ahead. On 32 peers, five such searches for surnames took 10 to 53 ms instead of 63 to 182 ms. In four alternating rounds of
+the mix, ordinary peers took 7.4, 6.1, 4.8 and 5.3 ms a query instead of 7.4, 7.2, 5.4 and 6.5. Three searches for given names still took 0.9 to 1.6 s of CPU time each.
+
 Reading found a second cause. A request for over 1,024 rows was never hedged, since its replica had just answered a probe. But a relay's cache can answer that probe.
 Such a request is now hedged after a third of its time.
 

@@ -15,11 +15,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Goal;
+import org.peerquery.logic.Selection;
 import org.peerquery.logic.Term;
 import org.peerquery.logic.Terms;
 import org.peerquery.logic.WordPattern;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Row;
+import org.peerquery.model.SortKey;
 import org.peerquery.model.ValueFunction;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.connector.Jdbc;
@@ -128,6 +130,32 @@ class WordSearchTest {
         assertThat(isExcluded(snapshot, text, "georg forster")).isFalse();
       }
       assertThat(isExcluded(snapshot, CONCATENATED_NAME, "von forster")).isFalse();
+    }
+  }
+
+  @Test
+  void sortingByTheSearchedColumnAddsNoIndexScan() throws Exception {
+    Catalog catalog =
+        SqliteFixture.createCatalog(
+            directory,
+            "CREATE TABLE person (surname TEXT, given_name TEXT, title TEXT)",
+            "tables: all");
+    insertPersons(100);
+    EvaluatorCounters counters = new EvaluatorCounters();
+    try (SnapshotStore store = new SnapshotStore(directory.resolve("snapshots"), counters)) {
+      Snapshot snapshot = store.exportSnapshot(catalog, null, SnapshotProgress.IGNORED);
+      Task unsorted = createTask(snapshot.getLayout(), SURNAME, "weiss");
+      List<Row> rows = Subqueries.runTask(snapshot, unsorted).rows();
+      long unsortedCount = counters.getTotal(EvaluatorCounters.Counter.SQL_EXECUTIONS);
+      Selection page =
+          new Selection(
+              unsorted.selection().filters(),
+              new Selection.Page(List.of(new SortKey(0, false)), null),
+              100);
+      Task sorted = new Task(1, "asker", unsorted.subquery(), page, unsorted.deadline());
+      assertThat(Subqueries.runTask(snapshot, sorted).rows()).isNotEmpty().hasSameElementsAs(rows);
+      assertThat(counters.getTotal(EvaluatorCounters.Counter.SQL_EXECUTIONS))
+          .isEqualTo(2 * unsortedCount);
     }
   }
 

@@ -288,7 +288,9 @@ final class GoalExecution {
       if (path.cost() < AccessPath.RANGE_COST
           || (path.usesIndex()
               && path.isFromRequest()
-              && atom.getVariable(path.column()) != sortVariable
+              // A sample skips to the range of its own column, but not to a pattern's matches.
+              && (atom.getVariable(path.column()) != sortVariable
+                  || !path.domain().patterns().isEmpty())
               && readFewRows(path, getReadAheadBytes(path)) != null)) {
         return true;
       }
