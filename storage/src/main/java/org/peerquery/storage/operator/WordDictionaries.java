@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Domain;
+import org.peerquery.model.Deadline;
 import org.peerquery.model.ValueType;
 import org.peerquery.storage.catalog.PublishedColumn;
 import org.peerquery.storage.catalog.PublishedTable;
@@ -25,6 +26,9 @@ import org.peerquery.storage.scheduler.WorkBudget;
 public final class WordDictionaries {
   private static final int MAX_TOTAL_BYTES = 16 << 20;
   private static final int MAX_DICTIONARY_BYTES = MAX_TOTAL_BYTES / 2;
+
+  /** A read that each search's deadline cuts short would be repeated without end. */
+  private static final long SERVER_READ_TIMEOUT_MILLIS = 5_000;
 
   /** Bounds the statements of one lookup. */
   private static final int MAX_KEY_COUNT = 16 * Probe.MAX_KEYS;
@@ -60,11 +64,15 @@ public final class WordDictionaries {
     if (dictionary == null) {
       // After a commit, each waiting search would otherwise use up a time slice of the quick queue.
       budget.requireSlice(session.isEmbedded() ? 0 : readNanos.getOrDefault(key, 0L));
+      if (!session.isEmbedded() && session.findVersion() != null) {
+        budget.setSharedWorkDeadline(Deadline.afterMillis(SERVER_READ_TIMEOUT_MILLIS));
+      }
       long startNanos = System.nanoTime();
       try {
         dictionary = readDictionary(session, table, columnIndex, budget);
         readNanos.remove(key);
       } finally {
+        budget.setSharedWorkDeadline(null);
         readNanos.merge(key, System.nanoTime() - startNanos, Math::max);
       }
       session.checkSnapshot();

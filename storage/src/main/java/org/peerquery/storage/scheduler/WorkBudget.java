@@ -45,6 +45,7 @@ public final class WorkBudget {
   private final @Nullable Session session;
   private final Thread owner = Thread.currentThread();
   private volatile BooleanSupplier mayExtendSlice = () -> false;
+  private volatile @Nullable Deadline sharedWorkDeadline;
   private long writerCheckNanos;
   private int units;
   private long polledUnits;
@@ -64,6 +65,14 @@ public final class WorkBudget {
   /** Lets the attempt run for several time slices, as long as {@code condition} holds. */
   void extendSliceWhile(BooleanSupplier condition) {
     mayExtendSlice = condition;
+  }
+
+  /**
+   * Lets work that later tasks need outlast this task's deadline, until {@code limit}. Null ends
+   * that.
+   */
+  public void setSharedWorkDeadline(@Nullable Deadline limit) {
+    sharedWorkDeadline = limit;
   }
 
   /** Accounts for work that takes about as long as {@code rowCount} rows. */
@@ -103,7 +112,8 @@ public final class WorkBudget {
         session == null || session.isEmbedded()
             ? Math.max(polledUnits * NANOS_PER_UNIT, elapsedNanos / CLOCK_TOLERANCE_FACTOR)
             : elapsedNanos;
-    if (deadline.isExpired() || owner.isInterrupted()) {
+    Deadline shared = sharedWorkDeadline;
+    if ((deadline.isExpired() && (shared == null || shared.isExpired())) || owner.isInterrupted()) {
       stopReason = StopReason.DEADLINE;
     } else if (usedNanos >= sliceNanos
         && (usedNanos / MAX_SLICE_EXTENSION_FACTOR >= sliceNanos
