@@ -71,3 +71,51 @@ five answers listed all 24 peers as `timeout`, for an unknown reason. At load av
 **Two cases miss a p99 of 500 ms:** the distant server, and the en-US index at 60 queries a second (1,510 ms), where too few subqueries
 stall to open the breaker. For that range a queue of slow subqueries now refuses new ones once one has waited there until its deadline. Its own gain was not
 measured, and it does not help a subquery that starts in time and then scans for a second.
+
+## On reserved cores
+
+`bench/weak-members.js` on 12 threads that nothing else was assigned to. The other 20 were busy. Seed 3 was used for tuning, and seed 7 for
+[the table](../docs/dispatch.md#weak-members). These are single runs, not alternating ones.
+
+**The network failed without a fault.** The mix had gained word searches, and a server sent its whole table for each `MATCH`.
+The breaker of the healthy 200 MB member was open, and 96% of the answers were partial.
+
+| Change, in order | Observed on seed 3 |
+| --- | --- |
+| Word dictionaries on servers, by the token's state id; no 1% limit on filter builds; lookups with the recent columns; a summary from the first batch after a commit | PostgreSQL got about 20 subqueries a second, for 426. MariaDB still made 64% of the answers partial. Not measured separately. |
+| A `MATCH` counts as an index path, so a page no longer samples its sort column first | All complete; p50 50 ms, p99 138 ms |
+| Half the silence limit after two outages | Flapping: p99 516 ms. The second pause still cost 1.5 s. |
+| No allowance for a new connection after one outage | 268 ms |
+| A slow relay's own subqueries take another relay and its lookup cache | p99 454 ms, for 606 |
+| The limit on bulk queries needs 8 consecutive large, overloaded answers | It had refused 37 lookups in one series because of the weak member. None was refused in a later measurement at 24 peers. |
+| `GROUP BY` in the server where it is exact; a cancel request only after 20 ms | Not measured alone |
+
+**Statements at an idle member** were 226 a second before, and 31 to 33 after. The member had built no filter in its first half minute under load. Two rules
+charged wall time a hundredfold: the limit on builds, and the interval of the schema's hash, for which each summary waited. Both changed together. The limit of 12 filters was not reached.
+
+**A wrong guess:** that the median of two relays hides the slow one. The rule takes the lower median. The p99 came from joins that need that member's rows in a second round.
+
+**Seed 7 showed a livelock,** so it is no longer an untouched seed. Its weak member has 867,000 names. An open breaker ends each subquery within a second, which
+cancelled the dictionary's read; it began 370 times in one series, and about 75% of the answers were partial in most phases. The read now outlasts its task by up to 5 s.
+
+### Remaining misses
+
+- **A commit at the large member.** It drops the filters, the dictionary and the relay's lookups together, so the member gets all 400 subqueries a second while it rebuilds them. The server alone
+  needs 0.35 s for one column, and every word search waits. A commit every 8 s gave a p99 of 338 ms on seed 3 and 1,139 ms on seed 7. The other figures above
+  500 ms probably have this cause too, but the times of the random commits were not recorded. One more run without a fault had 570 ms. A server-wide token names no rows, so nothing can be updated in place.
+- **A late member** costs 300 ms for each round that needs it. Accepting predictions in early rounds and confirming them at the end would save the first
+  wait. It was not built, because the rows of a peer that then fails its check would have to be withdrawn.
+- **100 members on servers,** each with its own process and a commit a minute, before the livelock's fix:
+
+| Queries a second, in this order | p50; p99 in ms; failures | With the filter builder's connection kept, and only its scan timed |
+| --- | --- | --- |
+| 25, on cold JVMs | 237; 2,000; 8% | 86; 432; 0 |
+| 50 | 104; 513; 0 | 147; 2,000; 2% |
+| 75 | 280; 2,000; 13% | Not finished |
+| 100 | 750; 2,000; 12% | Not run |
+
+The variant saved no CPU time, and was dropped. At 50 a second the ordinary peers took 3.9 cores, MariaDB 1.6, PostgreSQL 0.9 and the other roles 1.3. Half of the peers'
+time was on the thread for quick subqueries, and a third to a half of that in the speculative passes of batching. The young generation of 4 MB took a tenth.
+
+**Roofline, estimated.** 3,000 checks a second cost about 0.9 ms each at a peer and its server, or 2.7 cores; MariaDB's token alone takes 0.4 ms. At 400 queries a second, a tenth of the
+members asked at 2 ms each are 8 more cores, before any coordinator. That target needs more than 12 threads. The next step would be batched lookups in `TreeJoin`, in place of the speculative passes.
