@@ -640,3 +640,42 @@ The counts do not show a gain, because one burst decides each run. Of the 113, 1
 It no longer reads its database, and its first publish was saved 11 s after `cluster start` had returned. That is the safe choice, and is now a documented limit.
 Of the 25, 23 came in one second in which a coordinator and one relay had just started, the other relay was paused, and 2% of the CPU was idle. The late responses were all at
 coordinators with two cores.
+
+## The check of release 0.2.0
+
+Commit `64c94497`, with new seeds, each run once. [The guarantees](../docs/guarantees.md#results) have the method and the runs on several machines. Those on one machine were:
+
+| Members | Seed | Queries | Faults | Queries with an event without a cause | Lines that `verify` reported | Longest wait |
+| --- | --- | --- | --- | --- | --- | --- |
+| Mixed | 311 | 37,367 | 70 | 3 | 5 | 1,817 ms |
+| Mixed | 312 | 37,277 | 78 | 0 | 0 | 1,779 ms |
+| Mixed | 313 | 38,827 | 87 | 1 | 1 | 1,753 ms |
+| Mixed | 314 | 38,259 | 67 | 3 | 21 | 1,759 ms |
+| Mixed | 315 | 37,462 | 79 | 1 | 1 | 1,758 ms |
+| Live | 321 | 24,621 | 30 | 11 | 37 | 1,842 ms |
+| Live | 322 | 25,253 | 36 | 1 | 1 | 1,741 ms |
+| Live | 323 | 24,747 | 31 | 1 | 8 | 1,844 ms |
+| Live | 324 | 24,849 | 33 | 3 | 16 | 1,748 ms |
+| Live | 325 | 24,508 | 32 | 9 | 38 | 1,807 ms |
+
+Four of the 33 got 503, and the others listed healthy peers with `timeout`. Each burst began with a join. Two had no fault nearby, but the hypervisor took 27% and 64% of the CPU.
+
+**Rows that seemed invented.** Seed 304 had 1,406 answers with rows that follow from no committed data. All were among the 3,929 whose reference answer was not final: the marked
+revisions make paths distinct, and one peer had over 100. To decide them, the recorded answers were verified again with `ChaseLimits.instanceCount` at 10,000 and nothing else changed.
+None had a violation. The checker in the repository still has the limit of 100.
+
+**A damaged server.** With seed 303, InnoDB on one host lacked an index of `letter` after a power loss, and the recorder's own writes failed too. Each of the 12 audits reported the
+8 peers that depend on that member. All 96 answers lacked only it.
+
+**Causes on several machines.** `verify` only counts these, so they were compared with the times of the unrecorded faults. Each of those excused everything until 3 s after its
+end, and a power loss for about 12 s. That is lenient, since it covers over half of a run.
+
+| Machines | Seed | Requests with an event without a recorded cause | Of those, outside these times |
+| --- | --- | --- | --- |
+| 12 | 301 | 12,132 | 3,101 |
+| 12 | 303 | 28,401 | 3,464 |
+| 40 | 302 | 11,490 | 0 |
+| 40 | 304 | 16,878 | 27 |
+
+**Open.** Two coordinators with two cores each do not keep up with about 250 of these queries a second while they restart this often. Seed 301 lost all power five times, and half of its queries
+were refused. Refusals with 429 went on for 20 s and more after such a restart.
