@@ -47,3 +47,26 @@ At 800 peers the baseline finishes no run, so 89509af is the reference there. It
 | 2ec4bab | 44, 45, 46 ms | 74, 79, 78 ms | 28, 29, 30 ms |
 
 These 35 s include one edit and the end of one restart, but no pause.
+
+## The second baseline
+
+The tag `baseline2` is commit `0bd9ad96`, on which the main job ran with 800 peers of the `hard` profile under churn. [Record keys](record-keys.md) has the options that led there.
+One cluster of seed 99 with 1 MB databases, on an otherwise idle Xeon machine of 32 threads; no answer was wrong.
+
+| Timeout | Queries a second | Queries | p50 | p99 | Partial in an outage | Partial without one | Refused | CPU a query |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 2 s | 15 | 2,726 | 183 ms | 1,032 ms | 438 | 11 | 1 | 1,042 ms |
+| 2 s | 35 | 3,159 | 245 ms | The timeout | 562 | 51 | 5 | 706 ms |
+
+The 11 were all `rewriting_limit` for a never-sent SQL text, and 9 of them date ranges. At 15 a second the ordinary peers took 591 ms a query, which is 8.9 cores, and at 35 they took 11.7 cores.
+
+Most of the work on speed came before the job first ran, and so before this tag. Its gains are measured against earlier commits, in [the search](feature-search.md#on-a-cluster) and [live execution](tail-latency.md#result).
+
+The independent workload on the same commit and machine, seed 67, at 400 queries a second after 120 s:
+
+| Members | Duration | p50 | p99 | CPU a query | Refused in each 30 s of the warm-up, of 12,000 | Late or missing responses |
+| --- | --- | --- | --- | --- | --- | --- |
+| Live | 600 s | 85 ms | 566 ms | 55 ms | 11,696, 5,198, 785, 1 | 70 |
+| Snapshots with two mirrors, without commits | 180 s | 25 ms | 521 ms | 45 ms | 11,658, 5,386, 223, 3 | 69 |
+
+The workload's checker counts the last column as violations, so it failed both runs. Apart from a few at the times of outages, those requests were sent in the first 30 s. No row was wrong.

@@ -47,3 +47,16 @@ an excluded subquery would need neither. Assembly was 12% of the coordinator. Li
 
 A warm query on the 64 peers took 30 ms before this change: 12.1 at ordinary peers, 10.6 at coordinators, 4.3 at relays and 2.7 at voters, whose largest part was still the JIT compiler.
 Planning was 3.5 ms. So the largest cost was evaluating the relays' cache misses, under C1.
+
+## At 800 peers
+
+Three alternating runs on 32 EPYC threads: `hard`, the new seed 98, 1 MB, two mirrors, 1% down, 30 queries a second, 100 s after 120 s. The later commit also finishes plans in the background.
+Its first run had three coordinators, because the fourth was among the members that were down.
+
+| Build | p50, ms | p99, ms | Ordinary peers' CPU a query, ms | All CPU a query, ms |
+| --- | --- | --- | --- | --- |
+| `70a53ad5` | 101, 102, 96 | 907, 905, 817 | 64, 63, 60 | 371, 390, 363 |
+| `b717bc16` | 106, 106, 101 | 1,006, 946, 840 | 55, 60, 51 | 413, 386, 369 |
+
+**Neither change gains latency here, and each later run is slightly slower than its pair.** The peers save a tenth, but planning dominates. With 1 MB databases the filters can avoid
+only a fifth of the subqueries. They stay for larger databases, and the background search for the retry that it makes complete.
