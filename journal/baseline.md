@@ -51,12 +51,13 @@ These 35 s include one edit and the end of one restart, but no pause.
 ## The second baseline
 
 The tag `baseline2` is commit `0bd9ad96`, on which the main job ran with 800 peers of the `hard` profile under churn. [Record keys](record-keys.md) has the options that led there.
-One cluster of seed 99 with 1 MB databases, on an otherwise idle Xeon machine of 32 threads; no answer was wrong.
+Seed 99 with 1 MB databases, on an otherwise idle Xeon machine of 32 threads; no answer was wrong.
 
 | Timeout | Queries a second | Queries | p50 | p99 | Partial in an outage | Partial without one | Refused | CPU a query |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | 2 s | 15 | 2,726 | 183 ms | 1,032 ms | 438 | 11 | 1 | 1,042 ms |
 | 2 s | 35 | 3,159 | 245 ms | The timeout | 562 | 51 | 5 | 706 ms |
+| 5 s, the default; a new cluster | 20 | 2,942 | 165 ms | 1,158 ms | 571 | 0 | 0 | 887 ms |
 
 The 11 were all `rewriting_limit` for a never-sent SQL text, and 9 of them date ranges. At 15 a second the ordinary peers took 591 ms a query, which is 8.9 cores, and at 35 they took 11.7 cores.
 

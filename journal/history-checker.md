@@ -664,6 +664,9 @@ Four of the 33 got 503, and the others listed healthy peers with `timeout`. Each
 revisions make paths distinct, and one peer had over 100. To decide them, the recorded answers were verified again with `ChaseLimits.instanceCount` at 10,000 and nothing else changed.
 None had a violation. The checker in the repository still has the limit of 100.
 
+The checker's change `396bb25b` had an independent review. It bounds interrupted faults and audits all mirrors, which is stricter. It counts a start as a join only if
+another recorder had made the peer leave, and accepts a layout after an erased disk as an administrator would.
+
 **A damaged server.** With seed 303, InnoDB on one host lacked an index of `letter` after a power loss, and the recorder's own writes failed too. Each of the 12 audits reported the
 8 peers that depend on that member. All 96 answers lacked only it.
 
