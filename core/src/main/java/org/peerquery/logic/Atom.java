@@ -31,6 +31,16 @@ public final class Atom {
     return column < variables.length ? variables[column] : UNUSED;
   }
 
+  /** Returns the first column that binds {@code variable}, or -1. None binds {@link #UNUSED}. */
+  public int findColumn(int variable) {
+    for (int column = 0; variable != UNUSED && column < variables.length; column++) {
+      if (variables[column] == variable) {
+        return column;
+      }
+    }
+    return -1;
+  }
+
   /** Returns whether only a stored row matches. Evaluation on a database can ignore this. */
   public boolean isStoredOnly() {
     return storedOnly;

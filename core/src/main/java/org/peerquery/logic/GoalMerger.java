@@ -196,10 +196,7 @@ final class GoalMerger {
       if (variable == Atom.UNUSED) {
         continue;
       }
-      int firstColumn = 0;
-      while (atom.getVariable(firstColumn) != variable) {
-        firstColumn++;
-      }
+      int firstColumn = atom.findColumn(variable);
       int kind = JOINED;
       int operand = variables[variable];
       if (operand == Atom.UNUSED) {

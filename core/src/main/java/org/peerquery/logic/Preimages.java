@@ -1,5 +1,6 @@
 package org.peerquery.logic;
 
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,5 +17,18 @@ public record Preimages(@Nullable Domain[] byVariable, @Nullable WordDisjunction
     @Nullable Domain[] byVariable = new Domain[variableCount];
     DomainPushdown.pushDomain(term, domain, byVariable);
     return new Preimages(byVariable, WordDisjunction.findDisjunction(term, domain));
+  }
+
+  /**
+   * Returns whether the term has no such value, given the domains that a variable cannot lie in.
+   */
+  public boolean isExcludedBy(BiPredicate<Integer, Domain> excludesDomain) {
+    for (int variable = 0; variable < byVariable.length; variable++) {
+      Domain domain = byVariable[variable];
+      if (domain != null && excludesDomain.test(variable, domain)) {
+        return true;
+      }
+    }
+    return words != null && words.excludesColumns(words.variables(), excludesDomain);
   }
 }

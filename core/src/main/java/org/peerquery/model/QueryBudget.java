@@ -114,6 +114,11 @@ public final class QueryBudget {
         round.getRemainingMillis() / 3, MIN_HEDGE_DELAY_MILLIS, MAX_HEDGE_DELAY_MILLIS);
   }
 
+  /** Returns how long a replica has for a request for many rows before the next is asked too. */
+  public static long computeLargeHedgeDelayMillis(Deadline round) {
+    return round.getRemainingMillis() / 3;
+  }
+
   /** Returns the longest that a relay may hold results while it waits for a slow peer. */
   public static long computeMaxHoldMillis(Deadline round) {
     return round.getRemainingMillis() / 2;

@@ -8,6 +8,7 @@ import java.util.Objects;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Manifest;
+import org.peerquery.model.QueryBudget;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.proto.DispatchProto.Call.Priority;
 import org.peerquery.storage.summary.DataSummary;
@@ -31,9 +32,6 @@ final class SnapshotReads {
 
   /** A request for more rows is slow by itself. */
   private static final int MAX_SMALL_ROW_LIMIT = 1_024;
-
-  /** Such a request is hedged after one part in this many of its time. */
-  private static final int LARGE_HEDGE_DELAY_DIVISOR = 3;
 
   private static final class Read {
     final int index;
@@ -93,7 +91,7 @@ final class SnapshotReads {
     long minDelayMillis =
         dispatch.selection().rowLimit() <= MAX_SMALL_ROW_LIMIT
             ? 0
-            : dispatch.header().deadline().getRemainingMillis() / LARGE_HEDGE_DELAY_DIVISOR;
+            : QueryBudget.computeLargeHedgeDelayMillis(dispatch.header().deadline());
     scheduleHedge(Math.max(minDelayMillis, replicas.getHedgeDelayMillis()));
   }
 

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Goals over one {@link FeatureTable} of which none contains another. As a list, it is a view of
@@ -68,6 +69,14 @@ public final class GoalIndex<T> extends AbstractList<T> {
       }
     }
     return false;
+  }
+
+  /**
+   * Returns {@code raw} minimized, or null if it has no row or a goal here contains it. Tests
+   * containment first, because most goals are pruned.
+   */
+  public int @Nullable [] minimizeNewGoal(int[] raw, GoalContainment containment) {
+    return containsGoal(raw, containment) ? null : containment.minimizeGoal(table, raw);
   }
 
   /**

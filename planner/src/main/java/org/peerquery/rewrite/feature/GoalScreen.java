@@ -4,9 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.OutputSources;
-import org.peerquery.logic.Preimages;
 import org.peerquery.logic.Selection;
-import org.peerquery.logic.WordDisjunction;
 import org.peerquery.rewrite.factor.Factor;
 
 /**
@@ -63,20 +61,10 @@ public final class GoalScreen {
   }
 
   private boolean excludesCell(Factor factor, Projection.Cell cell, Domain domain) {
-    if (domain.isEmpty()) {
-      return true;
-    }
-    Preimages preimages = cell.conversion().findPreimages(domain, test);
-    for (int index = 0; index < preimages.byVariable().length; index++) {
-      Domain preimage = preimages.byVariable()[index];
-      if (preimage != null && excludesSlot(factor, cell.slots()[index], preimage)) {
-        return true;
-      }
-    }
-    WordDisjunction words = preimages.words();
-    return words != null
-        && words.excludesColumns(
-            words.variables(), (index, part) -> excludesSlot(factor, cell.slots()[index], part));
+    return domain.isEmpty()
+        || cell.conversion()
+            .findPreimages(domain, test)
+            .isExcludedBy((index, preimage) -> excludesSlot(factor, cell.slots()[index], preimage));
   }
 
   @SuppressWarnings("ReferenceEquality") // Equal preimages are mostly one instance.

@@ -267,7 +267,6 @@ public final class RewritingSearch {
     return false;
   }
 
-  /** Tests containment before it minimizes, because most goals are pruned. */
   private void offerGoal(
       int[] raw, Rewriting parent, CompiledGraph.Edge edge, SearchContext context) {
     rewritingCount.increment();
@@ -277,10 +276,7 @@ public final class RewritingSearch {
     GoalIndex<Rewriting> index = kept.getIndex(node, containment);
     Rewriting rewriting;
     synchronized (index.getTable()) {
-      int[] goal =
-          index.containsGoal(raw, containment)
-              ? null
-              : containment.minimizeGoal(index.getTable(), raw);
+      int[] goal = index.minimizeNewGoal(raw, containment);
       if (goal == null) {
         return;
       }

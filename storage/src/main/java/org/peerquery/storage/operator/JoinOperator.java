@@ -54,12 +54,7 @@ final class JoinOperator extends BlockOperator {
   }
 
   private static int findColumn(Atom atom, Term term) {
-    for (int column = 0; column < atom.getWidth(); column++) {
-      if (term instanceof Term.Variable variable && atom.getVariable(column) == variable.index()) {
-        return column;
-      }
-    }
-    return -1;
+    return term instanceof Term.Variable variable ? atom.findColumn(variable.index()) : -1;
   }
 
   @Override

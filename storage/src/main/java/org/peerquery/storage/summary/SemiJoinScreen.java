@@ -11,9 +11,7 @@ import org.peerquery.logic.Goal;
 import org.peerquery.logic.GoalCodec;
 import org.peerquery.logic.MergedSubquery;
 import org.peerquery.logic.Output;
-import org.peerquery.logic.Preimages;
 import org.peerquery.logic.Selection;
-import org.peerquery.logic.WordDisjunction;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.proto.SummaryProto;
 import org.peerquery.wire.PackedValues;
@@ -81,8 +79,9 @@ public final class SemiJoinScreen {
       for (Selection.Filter filter : request.getFilters()) {
         for (Output output : goal.required().getOutputArray()) {
           if (output.column() == filter.column()
-              && excludesPreimages(
-                  request.findPreimages(output.term(), goal.variableCount(), filter.domain()))) {
+              && request
+                  .findPreimages(output.term(), goal.variableCount(), filter.domain())
+                  .isExcludedBy(this::excludesVariable)) {
             return true;
           }
         }
@@ -90,20 +89,9 @@ public final class SemiJoinScreen {
       return false;
     }
 
-    private boolean excludesPreimages(Preimages preimages) {
-      for (int variable = 0; variable < preimages.byVariable().length; variable++) {
-        Domain domain = preimages.byVariable()[variable];
-        if (domain != null && excludesVariable(variable, domain)) {
-          return true;
-        }
-      }
-      WordDisjunction words = preimages.words();
-      return words != null && words.excludesColumns(words.variables(), this::excludesVariable);
-    }
-
     private boolean excludesVariable(int variable, Domain domain) {
       for (int index = 0; index < atoms.length; index++) {
-        int column = findColumn(atoms[index], variable);
+        int column = atoms[index].findColumn(variable);
         if (column >= 0) {
           return excludesColumn(index, column, domain);
         }
@@ -140,7 +128,7 @@ public final class SemiJoinScreen {
       for (int index = 0; index < atoms.length; index++) {
         for (int candidate = 0; index != atomIndex && candidate < source.getWidth(); candidate++) {
           if ((partnerIndex < 0 || atomRanks[index] < atomRanks[partnerIndex])
-              && findColumn(atoms[index], source.getVariable(candidate)) >= 0) {
+              && atoms[index].findColumn(source.getVariable(candidate)) >= 0) {
             partnerIndex = index;
             joinColumn = candidate;
           }
@@ -151,7 +139,7 @@ public final class SemiJoinScreen {
         Atom partner = atoms[partnerIndex];
         semiJoin
             .setJoinColumn(joinColumn)
-            .setPartner(projectAtom(partner, findColumn(partner, source.getVariable(joinColumn))));
+            .setPartner(projectAtom(partner, partner.findColumn(source.getVariable(joinColumn))));
       } else if (semiJoin.getSource().getConditionsCount() == 0) {
         return null;
       }
@@ -188,15 +176,5 @@ public final class SemiJoinScreen {
       }
       return null;
     }
-  }
-
-  /** Returns the first column of {@code atom} that binds {@code variable}, or -1. */
-  private static int findColumn(Atom atom, int variable) {
-    for (int column = 0; variable != Atom.UNUSED && column < atom.getWidth(); column++) {
-      if (atom.getVariable(column) == variable) {
-        return column;
-      }
-    }
-    return -1;
   }
 }
