@@ -36,10 +36,18 @@ record CellFormat(
   static final CellFormat TEXT = new CellFormat(ValueType.TEXT, "", cell -> cell, _ -> false);
 
   static final CellFormat PERIOD =
-      new CellFormat(ValueType.PERIOD, "", DatePeriod::normalizeSpelling, _ -> false);
+      new CellFormat(
+          ValueType.PERIOD,
+          "",
+          DatePeriod::normalizeSpelling,
+          // A period cannot hold a day without its month, as in 1793-00-15.
+          Pattern.compile("-00-(?!00)").asPredicate());
 
   /** A double keeps this many digits, so a plain number of this length needs no further check. */
   private static final int MAX_PLAIN_NUMBER_LENGTH = 15;
+
+  /** The years 1400 to 2099. */
+  private static final Pattern COMMON_YEAR_SUFFIX = Pattern.compile("(1[4-9]|20)\\d\\d$");
 
   private static final String ISO_DATE_PATTERN = "yyyy-M-d";
   private static final List<String> DATE_PATTERNS =
@@ -138,10 +146,11 @@ record CellFormat(
                 : !isDeclared && cell.indexOf(otherSeparator) >= 0);
   }
 
-  /** A fraction of zeros alone, as in 1793.0, is how programs write a whole number. */
+  /** A fraction of one or two zeros, as in 1793.0, is how programs write a whole number. */
   private static boolean hasTrailingZero(String number, char separator) {
     return number.endsWith("0")
-        && number.chars().skip(number.indexOf(separator) + 1).anyMatch(digit -> digit != '0');
+        && !number.endsWith(separator + "0")
+        && !number.endsWith(separator + "00");
   }
 
   private static boolean isFraction(String cell, int startIndex, char separator) {
@@ -198,8 +207,12 @@ record CellFormat(
             return null;
           }
         },
-        // A date that starts with its year may be an accession number, such as 1985-1-2.
-        cell -> !isDeclared && pattern.startsWith("yyyy") && !hasIsoSpelling(cell));
+        // A date may be an accession number or a shelfmark, such as 1985-1-2 or 3.11.4045.
+        cell ->
+            !isDeclared
+                && (pattern.startsWith("yyyy")
+                    ? !hasIsoSpelling(cell)
+                    : !pattern.contains("MMM") && !COMMON_YEAR_SUFFIX.matcher(cell).find()));
   }
 
   private static boolean hasIsoSpelling(String date) {

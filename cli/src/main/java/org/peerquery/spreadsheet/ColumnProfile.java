@@ -78,6 +78,7 @@ final class ColumnProfile {
     if (hasOnlyPeriods) {
       DatePeriod period = DatePeriod.parsePeriod(text);
       hasOnlyPeriods = period != null;
+      recordPossibleIdentifier(CellFormat.PERIOD, cell);
       hasDay |= period != null && period.first().equals(period.last());
     }
     if (formats.isEmpty()) {
@@ -91,9 +92,7 @@ final class ColumnProfile {
         iterator.remove();
       } else {
         values.add(value);
-        if (declaredType == null && format.mayBeIdentifier().test(text)) {
-          possibleIdentifiers.putIfAbsent(format, cell);
-        }
+        recordPossibleIdentifier(format, cell);
       }
     }
     for (int first = 0; first < values.size(); first++) {
@@ -108,6 +107,12 @@ final class ColumnProfile {
     }
   }
 
+  private void recordPossibleIdentifier(CellFormat format, Cell cell) {
+    if (declaredType == null && format.mayBeIdentifier().test(cell.text())) {
+      possibleIdentifiers.putIfAbsent(format, cell);
+    }
+  }
+
   /** Throws if the cells contradict the declared type, or can be read in two ways. */
   CellFormat chooseFormat(CsvFile file) {
     if (declaredType != null && firstRejected != null) {
@@ -118,7 +123,7 @@ final class ColumnProfile {
     }
     // Without a whole date, 1985-12 or 1962/1963 may be a shelfmark.
     if (formats.isEmpty() && declaredType == null && hasOnlyPeriods && hasDay) {
-      return CellFormat.PERIOD;
+      return checkNoIdentifier(file, CellFormat.PERIOD);
     }
     if (formats.isEmpty() || (declaredType == null && sample.isEmpty())) {
       return CellFormat.TEXT;
@@ -132,14 +137,18 @@ final class ColumnProfile {
                 .formatted(cell.text(), name, formats.getFirst().option(), other.option(), name));
       }
     }
-    Cell identifier = possibleIdentifiers.get(formats.getFirst());
+    return checkNoIdentifier(file, formats.getFirst());
+  }
+
+  private CellFormat checkNoIdentifier(CsvFile file, CellFormat format) {
+    Cell identifier = possibleIdentifiers.get(format);
     if (identifier != null) {
       throw file.createError(
           identifier.line(),
           "`%s` in %s may be an identifier, whose spelling the type %s would change. Choose --type %2$s=text or --type %2$s=%3$s."
-              .formatted(identifier.text(), name, formats.getFirst().type().getWireName()));
+              .formatted(identifier.text(), name, format.type().getWireName()));
     }
-    return formats.getFirst();
+    return format;
   }
 
   /** Returns what the member should check in a column that became text, or an empty string. */
@@ -185,6 +194,10 @@ final class ColumnProfile {
 
   boolean isEmpty() {
     return sample.isEmpty();
+  }
+
+  List<String> listSampleCells() {
+    return sample.stream().map(Cell::text).toList();
   }
 
   boolean needsIndex() {

@@ -5,9 +5,12 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.peerquery.model.PeerQueryException;
 
@@ -92,6 +95,7 @@ final class CsvFile {
   /** Visits the records, and reports the bytes read so far. */
   void readRows(CsvParser.RowVisitor visitor, LongConsumer progress)
       throws IOException, SQLException {
+    NavigableMap<Integer, Long> linesByFieldCount = new TreeMap<>();
     parser.parseRows(
         delimiter,
         header.line(),
@@ -102,6 +106,7 @@ final class CsvFile {
           checkQuotes(row);
           checkDelimiter(row);
           checkColumns(row);
+          checkFieldCount(row, linesByFieldCount);
           return visitor.visitRow(row);
         },
         progress);
@@ -170,18 +175,39 @@ final class CsvFile {
     if (!row.hasQuotedCell() || options.quoting() != null) {
       return;
     }
-    boolean mayHoldRows = mayHoldSeveralRows(row);
-    if (mayHoldRows || (delimiter == '\t' && !header.hasQuotedCell())) {
-      throw createError(
-          row.line(),
-          (mayHoldRows
-                  ? "a quoted cell spans lines that could each be a row."
-                  : "a cell of this tab-separated file is in quotes.")
-              + " Pass --quoting if quotes enclose cells, or --no-quoting if they are part of the text.");
+    String problem;
+    if (mayHoldSeveralRows(row)) {
+      problem = "a quoted cell spans lines that could each be a row.";
+    } else if (row.quotedCells().stream().anyMatch(this::mayBeDittoMarks)) {
+      problem = "a quote stands alone between delimiters, and may be a ditto mark.";
+    } else if (delimiter == '\t' && !header.hasQuotedCell()) {
+      problem = "a cell of this tab-separated file is in quotes.";
+    } else if (delimiter == '|'
+        && !header.hasQuotedCell()
+        && row.quotedCells().stream().anyMatch(cell -> cell.matches("[^|\"\r\n]+"))) {
+      problem = "a cell of this `|`-separated file is in quotes that it does not need.";
+    } else {
+      return;
     }
+    throw createError(
+        row.line(),
+        problem
+            + " Pass --quoting if quotes enclose cells, or --no-quoting if they are part of the text.");
   }
 
-  /** Returns whether {@code row} spans lines that each have as many cells as the header. */
+  /** Returns whether the quotes around {@code quotedCell} could each be a cell. */
+  private boolean mayBeDittoMarks(String quotedCell) {
+    String text = quotedCell.replace(" ", "");
+    String separators = delimiter + "\r\n";
+    return !text.isEmpty()
+        && separators.indexOf(text.charAt(0)) >= 0
+        && separators.indexOf(text.charAt(text.length() - 1)) >= 0;
+  }
+
+  /**
+   * Returns whether {@code row} spans lines that each have the header's cells, apart from further
+   * empty ones.
+   */
   private boolean mayHoldSeveralRows(CsvRow row) {
     if (row.cells().stream().noneMatch(cell -> cell.indexOf('\n') >= 0)) {
       return false;
@@ -192,7 +218,9 @@ final class CsvFile {
         .lines()
         .filter(line -> !line.isBlank())
         .allMatch(
-            line -> line.chars().filter(c -> c == delimiter).count() == header.fieldCount() - 1);
+            line ->
+                line.split(Pattern.quote(separator), -1).length >= header.cells().size()
+                    && line.split(Pattern.quote(separator), 0).length <= header.fieldCount());
   }
 
   /** One cell above a row with a delimiter is either the header of a list or a title. */
@@ -233,6 +261,27 @@ final class CsvFile {
             "cell %d has a value, but the header on line %d has no name for it. If that line is a title, pass the header's line in --header-line. Otherwise name the column, or pass --header-line %2$d."
                 .formatted(column + 1, header.line()));
       }
+    }
+  }
+
+  /**
+   * Some programs end every row with a delimiter. If only some rows have a further empty cell, an
+   * unquoted delimiter may have shifted their cells.
+   */
+  private void checkFieldCount(CsvRow row, NavigableMap<Integer, Long> linesByFieldCount) {
+    if (options.quoting() != null || row.fieldCount() < header.fieldCount()) {
+      return;
+    }
+    linesByFieldCount.putIfAbsent(row.fieldCount(), row.line());
+    if (linesByFieldCount.size() > 1) {
+      throw createError(
+          linesByFieldCount.lastEntry().getValue(),
+          "the row has %d cells with its empty last ones, and line %d has %d. Quote cells that contain %s, or pass --quoting if they are quoted already."
+              .formatted(
+                  linesByFieldCount.lastKey(),
+                  linesByFieldCount.firstEntry().getValue(),
+                  linesByFieldCount.firstKey(),
+                  formatDelimiter(delimiter)));
     }
   }
 

@@ -129,6 +129,12 @@ public final class CsvImporter {
     List<ColumnProfile> profiles = profileColumns(table, allNames, file);
     List<String> names = allNames.subList(0, profiles.size());
     List<CellFormat> formats = chooseFormats(profiles, file);
+    boolean isHeaderUnverified =
+        file.isHeaderAssumed()
+            && formats.stream().allMatch(format -> format.type() == ValueType.TEXT);
+    if (isHeaderUnverified) {
+      HeaderCheck.checkTextHeader(file, profiles);
+    }
     List<ImportedColumn> columns =
         IntStream.range(0, names.size())
             .mapToObj(
@@ -151,9 +157,6 @@ public final class CsvImporter {
       reportProgress(fileBytes * (column + 1) / names.size());
     }
     finishedBytes += fileBytes;
-    boolean isHeaderUnverified =
-        file.isHeaderAssumed()
-            && formats.stream().allMatch(format -> format.type() == ValueType.TEXT);
     return new ImportedTable(
         table,
         file.getPath(),
@@ -194,7 +197,7 @@ public final class CsvImporter {
     for (int column = 0; column < profiles.size(); column++) {
       try {
         formats.add(profiles.get(column).chooseFormat(file));
-        checkColumnName(file, column, formats.getLast());
+        HeaderCheck.checkColumnName(file, column, formats.getLast());
       } catch (PeerQueryException e) {
         errors.add(e.getMessage());
       }
@@ -203,20 +206,6 @@ public final class CsvImporter {
       throw new PeerQueryException(ErrorCode.INVALID_REQUEST, String.join("\n", errors));
     }
     return formats;
-  }
-
-  /** A file without a header would lose its first record. */
-  private void checkColumnName(CsvFile file, int column, CellFormat format) {
-    CsvRow header = file.getHeader();
-    String name = header.getCell(column);
-    if (file.isHeaderAssumed()
-        && format.type() != ValueType.TEXT
-        && format.parser().apply(name) != null) {
-      throw file.createError(
-          header.line(),
-          "`%s` has the type of the cells below it, so this row may be a record. Add a header, or pass --header-line %d. If it is a record, pass --no-header."
-              .formatted(name, header.line()));
-    }
   }
 
   private void readRows(CsvFile file, RowPipeline.BatchConsumer consumer)

@@ -39,14 +39,17 @@ final class CsvParser {
     boolean visitRow(CsvRow row) throws SQLException;
   }
 
-  /** Records which row has a quoted cell, since a parsed record no longer shows that. */
+  /** Records the quoted cells of the current row, since a parsed record no longer shows them. */
   private static final class QuoteObserver implements FieldModifier {
-    private long lastQuotedRowLine;
+    private final List<String> quotedCells = new ArrayList<>();
 
     @Override
     public String modify(long rowLine, int column, boolean isQuoted, String cell) {
+      if (column == 0) {
+        quotedCells.clear();
+      }
       if (isQuoted) {
-        lastQuotedRowLine = rowLine;
+        quotedCells.add(cell);
       }
       return cell;
     }
@@ -157,7 +160,7 @@ final class CsvParser {
     }
     long line = record.getStartingLineNumber();
     return new CsvRow(
-        skippedLineCount + line, cells, record.getFieldCount(), line == quotes.lastQuotedRowLine);
+        skippedLineCount + line, cells, record.getFieldCount(), List.copyOf(quotes.quotedCells));
   }
 
   private String cleanCell(String cell) {

@@ -7,8 +7,13 @@ import java.util.List;
  *
  * @param cells stripped, and without the trailing empty ones
  * @param fieldCount includes the trailing empty cells
+ * @param quotedCells the unstripped text between each pair of enclosing quotes
  */
-record CsvRow(long line, List<String> cells, int fieldCount, boolean hasQuotedCell) {
+record CsvRow(long line, List<String> cells, int fieldCount, List<String> quotedCells) {
+  boolean hasQuotedCell() {
+    return !quotedCells.isEmpty();
+  }
+
   String getCell(int column) {
     return column < cells.size() ? cells.get(column) : "";
   }

@@ -60,8 +60,8 @@ class PeerImportCommandTest {
 
   @Test
   void headerAboveTextColumnsIsPrinted() throws IOException {
-    assertThat(importText("Goethe,Weimar\nSchiller,Jena\n")).isZero();
-    assertThat(output.toString()).contains("from line 1: `Goethe`, `Weimar`", "--no-header");
+    assertThat(importText("Name,Seat\nSchiller,Jena\n")).isZero();
+    assertThat(output.toString()).contains("from line 1: `Name`, `Seat`", "--no-header");
   }
 
   @Test
@@ -178,6 +178,59 @@ class PeerImportCommandTest {
 
   static final List<AmbiguousFile> AMBIGUOUS_FILES =
       List.of(
+          new AmbiguousFile(
+              "Faust,1793-06\nEgmont,1793-06-05\n",
+              "line 1: `1793-06`",
+              "--no-header",
+              "[Faust, 1793-06] [Egmont, 1793-06-05]"),
+          new AmbiguousFile(
+              "Map,12.5\nPlan,30\n", "line 1: `12.5`", "--no-header", "[Map, 12.5] [Plan, 30]"),
+          new AmbiguousFile(
+              "Map,c. 1790\nPlan,1791\n",
+              "line 1: `c. 1790`",
+              "--no-header",
+              "[Map, c. 1790] [Plan, 1791]"),
+          new AmbiguousFile(
+              "Goethe,Weimar\nSchiller,Jena\n",
+              "line 1: all columns are text",
+              "--no-header",
+              "[Goethe, Weimar] [Schiller, Jena]"),
+          new AmbiguousFile(
+              "Letters,Weimar\ntitle,year\nOde,1790\n",
+              "line 1: all columns are text",
+              "--header-line 2",
+              "[Ode, 1790]"),
+          new AmbiguousFile(
+              "a,b,c,d\nB,\",1791\nC,\",1792\n",
+              "line 2: a quote",
+              "--no-quoting",
+              "[B, \", 1791, null] [C, \", 1792, null]"),
+          new AmbiguousFile(
+              "a;b;c\n1;\"Dear;x;\n2;Disc 12\";y;\n",
+              "line 2: a quoted cell spans",
+              "--no-quoting",
+              "[1, \"Dear, x] [2, Disc 12\", y]"),
+          new AmbiguousFile(
+              "a,b,c,d\nB,\",\",1791\n", "line 2: a quote", "--no-quoting", "[B, \", \", 1791]"),
+          new AmbiguousFile(
+              "a|b\n1|\"Faust\"\n", "line 2: a cell of this", "--no-quoting", "[1, \"Faust\"]"),
+          new AmbiguousFile(
+              "a,b,c\n1,Schiller, F.,\n2,Herder,\n",
+              "line 2: the row has 4 cells",
+              "--quoting",
+              "[1, Schiller, F.] [2, Herder, null]"),
+          new AmbiguousFile(
+              "a\n3.11.4045\n", "line 2: `3.11.4045`", "--type my_letters.a=text", "[3.11.4045]"),
+          new AmbiguousFile(
+              "a\n1793-06-05\n1793-00-15\n",
+              "line 3: `1793-00-15`",
+              "--type my_letters.a=text",
+              "[1793-06-05] [1793-00-15]"),
+          new AmbiguousFile(
+              "a\n1962.000\n1962.001\n",
+              "line 2: `1962.000`",
+              "--type my_letters.a=text",
+              "[1962.000] [1962.001]"),
           new AmbiguousFile(
               "a,b,,,,\n1,x,,,,\n2,y,p,q,r,\n",
               "line 3: cell 3 has a value",
