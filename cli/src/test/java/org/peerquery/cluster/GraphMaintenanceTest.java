@@ -191,6 +191,18 @@ class GraphMaintenanceTest {
     Files.writeString(files.resolve("museum_to_hub.sql"), createMapping("museum", "hub"));
     assertThat(runAtPeer("founder", "mapping", "diff", files).exitStatus()).isZero();
 
+    String exportedSql = Files.readString(exported);
+    for (String wrongTarget : List.of("foundr", "museum")) {
+      Files.writeString(exported, createMapping("hub", wrongTarget));
+      assertThat(runAtPeer("founder", "mapping", "apply", files, "--prune").err())
+          .contains("hub_to_founder.sql", wrongTarget);
+    }
+    Files.writeString(exported, exportedSql);
+    Path misspelled = Files.writeString(files.resolve("new.sql"), createMapping("hub", "foundr"));
+    assertThat(runAtPeer("founder", "mapping", "diff", files).err())
+        .contains("'foundr' is not a member");
+    Files.delete(misspelled);
+
     long version = getVersion();
     Files.move(exported, files.resolve("renamed.sql"));
     Path direct =

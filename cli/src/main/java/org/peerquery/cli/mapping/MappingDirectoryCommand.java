@@ -38,7 +38,7 @@ abstract class MappingDirectoryCommand extends ClientCommand {
 
   /** Compares by lines, so a checkout with other line endings or a byte order mark is no change. */
   final List<Difference> listDifferences(SavedMappings saved) {
-    SortedMap<String, String> files = readFiles(saved.target());
+    SortedMap<String, String> files = readFiles(saved);
     Set<String> names = new TreeSet<>(files.keySet());
     names.addAll(saved.sqlByName().keySet());
     List<Difference> differences = new ArrayList<>();
@@ -64,7 +64,8 @@ abstract class MappingDirectoryCommand extends ClientCommand {
   /**
    * Skips the files of other targets, so that one directory can hold a whole network's mappings.
    */
-  private SortedMap<String, String> readFiles(String target) {
+  private SortedMap<String, String> readFiles(SavedMappings saved) {
+    String target = saved.target();
     SortedMap<String, String> sqlByName = new TreeMap<>();
     int skippedCount = 0;
     for (Path file : listFiles()) {
@@ -72,7 +73,9 @@ abstract class MappingDirectoryCommand extends ClientCommand {
       String sql = TextFiles.readText(file);
       try {
         NameCheck.checkName("mapping", name);
-        if (!MappingParser.readEndpoints(sql).target().equals(target)) {
+        String fileTarget = MappingParser.readEndpoints(sql).target();
+        if (!fileTarget.equals(target)) {
+          checkSkippable(name, fileTarget, saved);
           skippedCount++;
         } else if (sqlByName.put(name, sql) != null) {
           throw new PeerQueryException(
@@ -87,6 +90,23 @@ abstract class MappingDirectoryCommand extends ClientCommand {
       getErr().println("skipped files whose target is not " + target + ": " + skippedCount);
     }
     return sqlByName;
+  }
+
+  /**
+   * A skipped file counts as absent, so its edit would be lost and --prune would delete its
+   * mapping.
+   */
+  private static void checkSkippable(String name, String fileTarget, SavedMappings saved) {
+    if (!saved.peerNames().contains(fileTarget)) {
+      throw new PeerQueryException(
+          ErrorCode.INVALID_MAPPING, "peer '" + fileTarget + "' is not a member");
+    }
+    if (saved.sqlByName().containsKey(name)) {
+      throw new PeerQueryException(
+          ErrorCode.INVALID_MAPPING,
+          "the file's target is '%s', but the saved mapping '%s' has the target '%s'; correct or rename the file"
+              .formatted(fileTarget, name, saved.target()));
+    }
   }
 
   /** Omits hidden files, such as the lock files of editors. */

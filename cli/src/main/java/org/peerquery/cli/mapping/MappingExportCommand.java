@@ -1,12 +1,15 @@
 package org.peerquery.cli.mapping;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
 import org.peerquery.cli.Main;
 import org.peerquery.client.PeerClient;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.registry.state.DurableFiles;
 import picocli.CommandLine.Command;
 
 @Command(
@@ -20,7 +23,10 @@ final class MappingExportCommand extends MappingDirectoryCommand {
     try {
       Files.createDirectories(directory);
       for (Map.Entry<String, String> mapping : saved.sqlByName().entrySet()) {
-        Files.writeString(directory.resolve(mapping.getKey() + ".sql"), mapping.getValue());
+        Path file = directory.resolve(mapping.getKey() + ".sql");
+        DurableFiles.replaceFile(
+            Files.exists(file) ? file.toRealPath() : file,
+            mapping.getValue().getBytes(StandardCharsets.UTF_8));
       }
     } catch (IOException e) {
       throw new PeerQueryException(

@@ -19,14 +19,19 @@ import org.peerquery.model.PeerQueryException;
  * suspendedNames}.
  */
 record SavedMappings(
-    String target, long version, SortedMap<String, String> sqlByName, Set<String> suspendedNames) {
+    String target,
+    long version,
+    SortedMap<String, String> sqlByName,
+    Set<String> suspendedNames,
+    Set<String> peerNames) {
   /** Reads those into {@code target}, or into the peer of {@code client} if that is null. */
   static SavedMappings fetchMappings(PeerClient client, @Nullable String target)
       throws IOException {
     String peer = target != null ? target : client.getJson("/v1/status").path("name").asText();
     JsonNode network = client.getJson("/v1/network");
-    if (Stream.of("peers", "departed_peers")
-        .noneMatch(field -> network.path(field).findValuesAsText("name").contains(peer))) {
+    Set<String> peerNames = new TreeSet<>(network.path("peers").findValuesAsText("name"));
+    peerNames.addAll(network.path("departed_peers").findValuesAsText("name"));
+    if (!peerNames.contains(peer)) {
       throw new PeerQueryException(ErrorCode.NOT_FOUND, "peer '" + peer + "' is not a member");
     }
     long version = network.path("version").asLong();
@@ -40,7 +45,7 @@ record SavedMappings(
       sqlByName.put(
           name, client.requestText("GET", "/v1/mappings/" + name + "?version=" + version, ""));
     }
-    return new SavedMappings(peer, version, sqlByName, new TreeSet<>(suspendedNames));
+    return new SavedMappings(peer, version, sqlByName, new TreeSet<>(suspendedNames), peerNames);
   }
 
   private static List<String> listNames(JsonNode links, String target) {
