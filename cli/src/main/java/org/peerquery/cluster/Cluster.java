@@ -1,6 +1,7 @@
 package org.peerquery.cluster;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -22,6 +23,7 @@ import org.peerquery.security.Identity;
 import org.peerquery.server.PeerPhase;
 import org.peerquery.server.PeerSettings;
 import org.peerquery.server.StateDirectory;
+import org.peerquery.server.http.Tokens;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.config.PeerConfig;
 import org.peerquery.transport.Address;
@@ -30,6 +32,7 @@ import org.peerquery.transport.Role;
 /** Starts and stops this host's peers of an initialized cluster. */
 public final class Cluster implements AutoCloseable {
   private static final long START_TIMEOUT_MILLIS = 600_000;
+  private static final long RUNNING_PEER_TIMEOUT_MILLIS = 25_000;
   static final long STOP_GRACE_MILLIS = 15_000;
 
   /**
@@ -75,7 +78,7 @@ public final class Cluster implements AutoCloseable {
                     host,
                     jvmOptions,
                     current.publishDefaults(),
-                    current.peers()));
+                    PeerProcesses.locateProcesses(directory, current.peers())));
     List<Peer> localPeers = listLocalPeers(cluster, network);
     RuntimeCache cache = openCache();
     if (localPeers.size() >= MIN_PEER_COUNT_FOR_TRAINING && cache.needsTraining()) {
@@ -100,10 +103,13 @@ public final class Cluster implements AutoCloseable {
               Parallel.CORE_COUNT + 1,
               peer -> {
                 Peer launched = launchPeer(cluster, peer, launcher);
-                if (!Objects.equals(launched.pid(), peer.pid())) {
+                boolean wasRunning = Objects.equals(launched.pid(), peer.pid());
+                if (!wasRunning) {
                   started.put(peer.name(), launched);
                 }
-                watcher.awaitListening(launched, deadline);
+                watcher.awaitListening(
+                    launched,
+                    wasRunning ? Deadline.afterMillis(RUNNING_PEER_TIMEOUT_MILLIS) : deadline);
                 return launched;
               });
       ClusterFile updated =
@@ -120,7 +126,11 @@ public final class Cluster implements AutoCloseable {
 
   /** Starts a member unless it is running, or joins {@code name} if it is new or has left. */
   public Peer startPeer(String name) throws IOException, InterruptedException {
-    ClusterFile cluster = ClusterFile.readFile(directory.root());
+    ClusterFile cluster =
+        ClusterFile.updateFile(
+            directory.root(),
+            current ->
+                current.withPeers(PeerProcesses.locateProcesses(directory, current.peers())));
     Optional<Peer> known = cluster.findPeer(name);
     boolean wasRunning = known.flatMap(PeerProcesses::findProcess).isPresent();
     if (known.isEmpty()) {
@@ -148,7 +158,9 @@ public final class Cluster implements AutoCloseable {
 
   /** Stops every peer that runs on this host, and returns their number. */
   public int stopAll() throws IOException, InterruptedException {
-    return stopPeers(ClusterFile.readFile(directory.root()).peers(), STOP_GRACE_MILLIS);
+    return stopPeers(
+        PeerProcesses.locateProcesses(directory, ClusterFile.readFile(directory.root()).peers()),
+        STOP_GRACE_MILLIS);
   }
 
   @Override
@@ -223,11 +235,17 @@ public final class Cluster implements AutoCloseable {
   private Peer launchPeer(ClusterFile cluster, Peer peer, PeerLauncher launcher)
       throws IOException {
     StateDirectory state = directory.getPeerState(peer.name());
-    Peer relocated = peer.withProcess(peer.pid(), state.path());
-    if (PeerProcesses.findProcess(relocated).isPresent()) {
-      return relocated;
+    if (PeerProcesses.findProcess(peer).isPresent()) {
+      return peer;
     }
-    state.restoreFrom(directory.getCredentials(peer.name()));
+    StateDirectory credentials = directory.getCredentials(peer.name());
+    state.restoreFrom(credentials);
+    // A token that the operator has replaced must not return with a restored state directory.
+    Tokens tokens = state.readTokens();
+    Peer configured = peer.withEndpoint(state.readSettings().getUrl(), tokens);
+    if (!configured.equals(peer)) {
+      credentials.writeTokens(tokens);
+    }
     if (!MemberDirectory.isStoredIn(state.path())) {
       Path sourceDirectory =
           cluster.peers().stream()
@@ -255,7 +273,7 @@ public final class Cluster implements AutoCloseable {
       PeerProcesses.useBatchScheduling(builder);
     }
     ProcessHandle process = PeerProcesses.startDetached(builder, directory.getLogFile(peer.name()));
-    return peer.withProcess(process.pid(), state.path()).withRoles(roles);
+    return configured.withProcess(process.pid(), state.path()).withRoles(roles);
   }
 
   private Peer addPeer(ClusterFile cluster, String name) throws IOException {
@@ -272,7 +290,15 @@ public final class Cluster implements AutoCloseable {
               String host =
                   Objects.requireNonNullElse(
                       current.localHost(), current.peers().getFirst().host());
-              return current.withPeers(List.of(directory.createPeer(name, host, httpPort)));
+              Path keyFile = directory.getCredentials(name).getIdentityFile();
+              Identity identity =
+                  Files.exists(keyFile)
+                      ? Identity.loadFile(keyFile)
+                      : Identity.generateIdentity(name);
+              return current.withPeers(
+                  List.of(
+                      directory.createPeer(
+                          ClusterDirectory.createSettings(name, host, httpPort), identity)));
             })
         .getPeer(name);
   }

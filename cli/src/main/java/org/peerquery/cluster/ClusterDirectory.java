@@ -3,6 +3,7 @@ package org.peerquery.cluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.peerquery.security.Identity;
 import org.peerquery.security.Secrets;
 import org.peerquery.server.PeerSettings;
 import org.peerquery.server.StateDirectory;
@@ -43,12 +44,17 @@ record ClusterDirectory(Path root) {
     return getPeerState(peer).path().resolve("peer.log");
   }
 
-  /**
-   * Creates the keys, the tokens and the settings of a peer whose HTTP port is {@code httpPort}.
-   */
-  ClusterFile.Peer createPeer(String name, String host, int httpPort) throws IOException {
-    PeerSettings settings = new PeerSettings(name, host, httpPort + 1, host, httpPort);
+  static PeerSettings createSettings(String name, String host, int httpPort) {
+    return new PeerSettings(name, host, httpPort + 1, host, httpPort);
+  }
+
+  /** Writes the key and the settings of a new peer, and generates its tokens. */
+  ClusterFile.Peer createPeer(PeerSettings settings, Identity identity) throws IOException {
+    String name = settings.name();
+    String host = settings.httpHost();
     StateDirectory credentials = getCredentials(name);
+    credentials.createDirectory();
+    identity.saveFile(credentials.getIdentityFile());
     credentials.initializeFiles(settings);
     if (settings.usesHttps()) {
       Secrets.writeSecretFile(

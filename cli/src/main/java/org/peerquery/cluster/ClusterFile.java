@@ -18,6 +18,7 @@ import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Json;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.security.Secrets;
+import org.peerquery.server.http.Tokens;
 import org.peerquery.transport.Role;
 
 /**
@@ -71,6 +72,21 @@ public record ClusterFile(
           port,
           queryToken,
           adminToken);
+    }
+
+    Peer withEndpoint(String newUrl, Tokens tokens) {
+      return new Peer(
+          name,
+          newUrl,
+          pid,
+          stateDir,
+          voter,
+          relay,
+          coordinator,
+          host,
+          port,
+          tokens.queryToken(),
+          tokens.adminToken());
     }
 
     Peer withRoles(Set<Role> roles) {

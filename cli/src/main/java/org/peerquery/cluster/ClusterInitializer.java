@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.lint.LintGraphValidator;
 import org.peerquery.model.ErrorCode;
@@ -22,6 +23,7 @@ import org.peerquery.registry.node.NetworkBootstrap;
 import org.peerquery.security.CertificateAuthority;
 import org.peerquery.security.Identity;
 import org.peerquery.server.PeerSettings;
+import org.peerquery.server.StateDirectory;
 import org.peerquery.sql.MappingParser;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.config.PeerConfig;
@@ -99,38 +101,33 @@ public final class ClusterInitializer {
 
   private ClusterFile initializeCluster(
       List<String> hosts, int basePort, Map<String, Layout> layouts) throws IOException {
-    if (Files.exists(directory.root().resolve(ClusterFile.FILE_NAME))) {
-      throw createError(
-          directory.root() + " already holds a cluster; pass a new --state directory");
-    }
+    checkDirectoryIsUnused(hosts);
     List<Set<Role>> roles = roleCounts.assignRoles(names.size(), hosts.size());
     Map<String, String> mappings = network.readMappings();
-    writeCertificates(hosts);
     List<Integer> indexes = IntStream.range(0, names.size()).boxed().toList();
-    List<ClusterFile.Peer> peers =
-        Parallel.mapAll(
-            indexes,
-            2 * Parallel.CORE_COUNT,
-            index ->
-                directory
-                    .createPeer(
-                        names.get(index), hosts.get(index % hosts.size()), basePort + 2 * index)
-                    .withRoles(roles.get(index)));
+    List<Identity> identities =
+        Parallel.mapAll(names, Parallel.CORE_COUNT, Identity::generateIdentity);
+    List<PeerSettings> settings =
+        indexes.stream()
+            .map(
+                index ->
+                    ClusterDirectory.createSettings(
+                        names.get(index), hosts.get(index % hosts.size()), basePort + 2 * index))
+            .toList();
     List<Member> members =
         Parallel.mapAll(
             indexes,
             Parallel.CORE_COUNT,
             index -> {
-              ClusterFile.Peer peer = peers.get(index);
+              PeerSettings peer = settings.get(index);
               PeerConfig config = layouts.isEmpty() ? null : loadConfig(peer.name());
               // Without these settings, each peer's first start would save a new directory.
               return new Member(
                       peer.name(),
-                      peer.host(),
-                      peer.port(),
+                      peer.address().host(),
+                      peer.address().port(),
                       roles.get(index),
-                      Identity.loadFile(directory.getPeerState(peer.name()).getIdentityFile())
-                          .getFingerprint())
+                      identities.get(index).getFingerprint())
                   .replaceMirrorCapacity(
                       (config == null ? getDefaults() : config.publishing()).mirrorCapacityBytes())
                   .replaceOffer(
@@ -139,8 +136,22 @@ public final class ClusterInitializer {
     NetworkBootstrap bootstrap =
         NetworkBootstrap.createNetwork(
             new LintGraphValidator(), members, layouts, layouts.isEmpty() ? Map.of() : mappings);
-    if (layouts.isEmpty()) {
-      writePendingMappings(mappings);
+    Map<String, Map<String, String>> pendingMappings =
+        groupByTarget(layouts.isEmpty() ? mappings : Map.of());
+
+    // Nothing is written above, so a refused command can be repeated.
+    writeCertificates(hosts);
+    List<ClusterFile.Peer> peers =
+        Parallel.mapAll(
+            indexes,
+            2 * Parallel.CORE_COUNT,
+            index ->
+                directory
+                    .createPeer(settings.get(index), identities.get(index))
+                    .withRoles(roles.get(index)));
+    for (var entry : pendingMappings.entrySet()) {
+      Json.MAPPER.writeValue(
+          directory.getPendingMappingsFile(entry.getKey()).toFile(), entry.getValue());
     }
     Parallel.mapAll(
         names,
@@ -161,6 +172,33 @@ public final class ClusterInitializer {
             peers);
     cluster.writeFile(directory.root());
     return cluster;
+  }
+
+  /** Refuses a directory in which a file would be replaced. */
+  private void checkDirectoryIsUnused(List<String> hosts) {
+    if (Files.exists(directory.root().resolve(ClusterFile.FILE_NAME))) {
+      throw createError(
+          directory.root() + " already holds a cluster; pass a new --state directory");
+    }
+    for (String name : names) {
+      for (StateDirectory state :
+          List.of(directory.getPeerState(name), directory.getCredentials(name))) {
+        if (state.isInitialized() || state.hasRegistryFiles()) {
+          throw createError(
+              "%s has no cluster.json, but %s holds a peer's state; restore cluster.json, start each peer with 'peer run', or pass a new --state directory"
+                  .formatted(directory.root(), state.path()));
+        }
+      }
+    }
+    for (Path file :
+        Stream.concat(
+                Stream.of(directory.getCaFile()),
+                hosts.stream().map(directory::getHostIdentityFile))
+            .toList()) {
+      if (Files.exists(file)) {
+        throw createError(file + " exists and would be replaced; pass a new --state directory");
+      }
+    }
   }
 
   private Map<String, Layout> readLayouts() throws IOException {
@@ -188,6 +226,8 @@ public final class ClusterInitializer {
 
   private void writeCertificates(List<String> hosts) throws IOException {
     Files.createDirectories(directory.root());
+    // Fails in the later of two concurrent commands.
+    Files.createFile(directory.getCaFile());
     CertificateAuthority authority = new CertificateAuthority();
     authority.writeCertificate(directory.getCaFile());
     for (String host : hosts) {
@@ -199,7 +239,7 @@ public final class ClusterInitializer {
     }
   }
 
-  private void writePendingMappings(Map<String, String> mappings) throws IOException {
+  private Map<String, Map<String, String>> groupByTarget(Map<String, String> mappings) {
     Map<String, Map<String, String>> mappingsByTarget = new TreeMap<>();
     mappings.forEach(
         (name, sql) -> {
@@ -215,10 +255,7 @@ public final class ClusterInitializer {
           }
           mappingsByTarget.computeIfAbsent(target, _ -> new TreeMap<>()).put(name, sql);
         });
-    for (var entry : mappingsByTarget.entrySet()) {
-      Json.MAPPER.writeValue(
-          directory.getPendingMappingsFile(entry.getKey()).toFile(), entry.getValue());
-    }
+    return mappingsByTarget;
   }
 
   private int checkBasePort(int basePort) {

@@ -6,11 +6,16 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
@@ -68,12 +73,51 @@ public final class PeerProcesses {
   public static Optional<ProcessHandle> findProcess(ClusterFile.Peer peer) {
     return Optional.ofNullable(peer.pid())
         .flatMap(ProcessHandle::of)
-        .filter(
-            process ->
-                Collections.indexOfSubList(
-                        List.of(process.info().arguments().orElse(new String[0])),
-                        List.of(PeerMain.class.getName(), peer.stateDir()))
-                    >= 0);
+        .filter(process -> peer.stateDir().equals(findStateArgument(process)));
+  }
+
+  /**
+   * Returns {@code peers} with the processes that run in their state directories under {@code
+   * directory}. The recorded pids do not suffice: a killed command records none, and a copied
+   * cluster.json has those of the original.
+   */
+  static List<ClusterFile.Peer> locateProcesses(
+      ClusterDirectory directory, List<ClusterFile.Peer> peers) {
+    Map<Object, ClusterFile.Peer> peersByFileKey = new HashMap<>();
+    Map<String, ClusterFile.Peer> located = new LinkedHashMap<>();
+    for (ClusterFile.Peer peer : peers) {
+      Path state = directory.getPeerState(peer.name()).path();
+      findFileKey(state).ifPresent(key -> peersByFileKey.put(key, peer));
+      // The recorded pid still finds a process whose state directory was deleted.
+      located.put(peer.name(), peer.withProcess(peer.pid(), state));
+    }
+    for (ProcessHandle process : ProcessHandle.allProcesses().toList()) {
+      ClusterFile.Peer peer =
+          findFileKey(Path.of("/proc/" + process.pid() + "/cwd"))
+              .map(peersByFileKey::get)
+              .orElse(null);
+      String argument = peer == null ? null : findStateArgument(process);
+      if (peer != null && argument != null && Path.of(argument).endsWith(peer.name())) {
+        located.put(peer.name(), peer.withProcess(process.pid(), Path.of(argument)));
+      }
+    }
+    return List.copyOf(located.values());
+  }
+
+  private static @Nullable String findStateArgument(ProcessHandle process) {
+    return Stream.of(process.info().arguments().orElse(new String[0]))
+        .dropWhile(argument -> !argument.equals(PeerMain.class.getName()))
+        .skip(1)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static Optional<Object> findFileKey(Path path) {
+    try {
+      return Optional.ofNullable(Files.readAttributes(path, BasicFileAttributes.class).fileKey());
+    } catch (IOException missingOrForbidden) {
+      return Optional.empty();
+    }
   }
 
   /** A zombie has ended. It stays listed for good in a container whose init process reaps none. */

@@ -154,6 +154,46 @@ class ClusterLifecycleTest {
   }
 
   @Test
+  void upFindsRunningPeersWithoutRecordedPidsThroughASymbolicLink() throws Exception {
+    Path state = cluster.getStateDirectory();
+    ClusterFile running = ClusterFile.readFile(state);
+    ClusterFile.Peer vienna = running.getPeer("vienna");
+    running
+        .withPeers(List.of(vienna.withProcess(null, Path.of(vienna.stateDir()))))
+        .writeFile(state);
+    try (Cluster linked =
+        new Cluster(Files.createSymbolicLink(directory.resolve("link"), state), _ -> {})) {
+      assertThat(linked.startAll(cluster.getNetwork(), null, TestCluster.JVM_OPTIONS).peers())
+          .isEqualTo(running.peers());
+    } finally {
+      running.writeFile(state);
+    }
+  }
+
+  @Test
+  void downInACopyStopsNoPeerOfTheOriginal() throws Exception {
+    Path copy = directory.resolve("copy");
+    Files.createDirectories(copy.resolve("peers/bonn"));
+    ClusterFile.readFile(cluster.getStateDirectory()).writeFile(copy);
+    assertThat(runCommand("cluster", "down", "--state", copy).out()).contains("stopped 0 peers");
+  }
+
+  @Test
+  void peerStartsWithAReplacedTokenAndKeepsItWithoutItsStateDirectory() throws Exception {
+    String token = "replacement-token-0123456789";
+    Path state = Path.of(cluster.getPeer("vienna").stateDir());
+    cluster.killPeer("vienna");
+    Files.writeString(state.resolve("admin.token"), token);
+    cluster.startPeer("vienna");
+    assertThat(cluster.getPeer("vienna").adminToken()).isEqualTo(token);
+    cluster.killPeer("vienna");
+    DemoNetwork.deleteTree(state);
+    cluster.startPeer("vienna");
+    assertThat(cluster.getPeer("vienna").adminToken()).isEqualTo(token);
+    assertAnswerIsComplete();
+  }
+
+  @Test
   void responsesMatchOpenApiDescription() throws IOException {
     OpenApiChecker checker = new OpenApiChecker(cluster.getClient("bonn"));
     String query = "{\"sql\": \"SELECT title FROM document\", \"timeout_ms\": 60000}";

@@ -110,6 +110,53 @@ class ClusterSetupTest {
   }
 
   @Test
+  void initKeepsTheLogsOfADirectoryWithoutClusterFile() throws IOException {
+    Path state = directory.resolve("state");
+    ClusterInitializer initializer =
+        new ClusterInitializer(createNetwork(), state, RoleCounts.AUTOMATIC);
+    initializer.initializeLoopback(null);
+    Path log = Files.writeString(state.resolve("peers/bonn/registry/raft.log"), "later changes");
+    for (String lost : List.of("cluster.json", "ca.pem", "credentials")) {
+      DemoNetwork.deleteTree(state.resolve(lost));
+      assertThatThrownBy(() -> initializer.initializeLoopback(null))
+          .hasMessageContaining("has no cluster.json");
+    }
+    Files.delete(log.resolveSibling("members"));
+    assertThat(
+            runCommand(
+                    "peer",
+                    "create",
+                    "bonn",
+                    "--host",
+                    "127.0.0.1",
+                    "--state",
+                    state.resolve("peers/bonn"))
+                .err())
+        .contains("already belongs to a network");
+    assertThat(log).hasContent("later changes");
+  }
+
+  @Test
+  void initKeepsAnExistingCaFile() throws IOException {
+    Path file = Files.writeString(directory.resolve("ca.pem"), "keep");
+    ClusterInitializer initializer =
+        new ClusterInitializer(createNetwork(), directory, RoleCounts.AUTOMATIC);
+    assertThatThrownBy(() -> initializer.initializeLoopback(null)).hasMessageContaining("ca.pem");
+    assertThat(file).hasContent("keep");
+  }
+
+  @Test
+  void refusedInitWritesNoFile() throws IOException {
+    Path root = createNetwork().root();
+    Files.writeString(
+        root.resolve("mappings/faulty.sql"),
+        "INSERT INTO bonn.creator (name) SELECT b.missing FROM jena.brief b;");
+    assertThat(runCommand("cluster", "up", root, "--state", directory.resolve("state")).err())
+        .contains("faulty");
+    assertThat(directory.resolve("state")).doesNotExist();
+  }
+
+  @Test
   void upNamesPortThatIsInUse() throws IOException {
     try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       assertThat(

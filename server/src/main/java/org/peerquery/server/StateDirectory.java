@@ -12,6 +12,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.registry.state.DurableFiles;
 import org.peerquery.security.CertificateAuthority;
 import org.peerquery.security.Identity;
 import org.peerquery.security.Secrets;
@@ -36,14 +37,20 @@ public record StateDirectory(Path path) {
    * Writes the settings, generates the key and the tokens unless they exist, and returns the key.
    */
   public Identity initializeFiles(PeerSettings settings) throws IOException {
+    Identity identity = createCredentials(settings.name());
+    writeSettings(settings);
+    return identity;
+  }
+
+  /** Generates the key and the tokens unless they exist, and returns the key. */
+  public Identity createCredentials(String name) throws IOException {
     createDirectory();
-    Identity identity = Identity.loadOrGenerate(getIdentityFile(), settings.name());
+    Identity identity = Identity.loadOrGenerate(getIdentityFile(), name);
     for (String tokenFile : List.of(QUERY_TOKEN_FILE, ADMIN_TOKEN_FILE)) {
       if (!Files.exists(path.resolve(tokenFile))) {
         Secrets.writeSecretFile(path.resolve(tokenFile), Secrets.generateToken() + "\n");
       }
     }
-    writeSettings(settings);
     return identity;
   }
 
@@ -85,6 +92,15 @@ public record StateDirectory(Path path) {
   public Tokens readTokens() throws IOException {
     return new Tokens(
         readToken(path.resolve(QUERY_TOKEN_FILE)), readToken(path.resolve(ADMIN_TOKEN_FILE)));
+  }
+
+  public void writeTokens(Tokens tokens) throws IOException {
+    Secrets.writeSecretFile(path.resolve(QUERY_TOKEN_FILE), tokens.queryToken() + "\n");
+    Secrets.writeSecretFile(path.resolve(ADMIN_TOKEN_FILE), tokens.adminToken() + "\n");
+  }
+
+  public boolean hasRegistryFiles() {
+    return Files.exists(DurableFiles.resolveRegistryDirectory(path));
   }
 
   public Path getIdentityFile() {
@@ -159,7 +175,7 @@ public record StateDirectory(Path path) {
     return TlsContexts.createHttpsContext(Identity.loadFile(getHttpsIdentityFile()));
   }
 
-  private void createDirectory() throws IOException {
+  public void createDirectory() throws IOException {
     Files.createDirectories(
         path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
   }

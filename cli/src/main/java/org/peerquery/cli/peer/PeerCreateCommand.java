@@ -9,7 +9,6 @@ import org.peerquery.cli.ReportingCommand;
 import org.peerquery.lint.LintGraphValidator;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
-import org.peerquery.registry.node.MemberDirectory;
 import org.peerquery.registry.node.NetworkBootstrap;
 import org.peerquery.security.Identity;
 import org.peerquery.server.PeerSettings;
@@ -32,7 +31,7 @@ final class PeerCreateCommand extends ReportingCommand {
   @Override
   public Integer call() throws IOException {
     StateDirectory state = address.getState();
-    if (MemberDirectory.isStoredIn(state.path())) {
+    if (state.hasRegistryFiles()) {
       throw new PeerQueryException(
           ErrorCode.INVALID_CONFIGURATION,
           state.path()
