@@ -11,7 +11,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.lint.NameMatcher.Reference;
 import org.peerquery.model.Column;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Layout;
@@ -30,6 +32,7 @@ public final class MappingDrafter {
   private final String targetPeer;
   private final Layout target;
   private final List<RuleDraft> rules = new ArrayList<>();
+  private final Set<Reference> referencedTargetColumns;
   private final Set<Table> filledTables = new HashSet<>();
 
   private MappingDrafter(String sourcePeer, Layout source, String targetPeer, Layout target) {
@@ -37,6 +40,12 @@ public final class MappingDrafter {
     this.source = source;
     this.targetPeer = targetPeer;
     this.target = target;
+    referencedTargetColumns =
+        target.tables().stream()
+            .flatMap(table -> table.columns().stream())
+            .filter(column -> column.local() && column.referencedTable() != null)
+            .flatMap(column -> Stream.ofNullable(NameMatcher.findReference(target, column)))
+            .collect(Collectors.toSet());
   }
 
   public static String draftMapping(
@@ -107,12 +116,15 @@ public final class MappingDrafter {
     RuleDraft rule = addRule(from, table);
     for (Column column : table.columns()) {
       Column match = NameMatcher.findColumn(from, column.name());
-      if (column.equals(NameMatcher.findPrimaryKey(table))) {
-        rule.assignColumn(column, formatKey(from.name(), formatIdentity(from)), false);
+      if (column.equals(NameMatcher.findPrimaryKey(table))
+          || referencedTargetColumns.contains(new Reference(table, column))) {
+        rule.assignColumn(column, formatKey(from.name(), formatIdentity("s", from)), false);
       } else if (match != null) {
         rule.assignColumn(
             column,
-            column.local() ? draftReference(from, match, column) : draftValue(rule, match, column),
+            column.local()
+                ? draftReference(rule, from, match, column)
+                : draftValue(rule, match, column),
             false);
       } else {
         String holder =
@@ -128,28 +140,35 @@ public final class MappingDrafter {
     if (!match.local()) {
       return formatConversion("s", match, column);
     }
-    Table lookup = NameMatcher.findReferencedTable(source, match);
-    Column key = lookup == null ? null : NameMatcher.findPrimaryKey(lookup);
-    Column label = lookup == null ? null : NameMatcher.findLabel(lookup);
-    return lookup == null || key == null || label == null || key.type() != match.type()
+    Reference lookup = NameMatcher.findReference(source, match);
+    Column label = lookup == null ? null : NameMatcher.findLabel(lookup.table());
+    return lookup == null || label == null
         ? null
-        : formatConversion(rule.addLeftJoin(sourcePeer, lookup, key, match), label, column);
+        : formatConversion(
+            rule.addLeftJoin(sourcePeer, lookup.table(), lookup.column(), match), label, column);
   }
 
   /**
    * Drafts the foreign key {@code column}, with a rule for the row that it references if the source
    * has only a name for that.
    */
-  private @Nullable String draftReference(Table from, Column match, Column column) {
+  private @Nullable String draftReference(
+      RuleDraft referringRule, Table from, Column match, Column column) {
     if (match.local()) {
-      Table referenced = NameMatcher.findReferencedTable(source, match);
-      Column key = referenced == null ? null : NameMatcher.findPrimaryKey(referenced);
-      return referenced == null || key == null || key.type() != match.type()
-          ? null
-          : formatKey(referenced.name(), "s." + quoteName(match.name()));
+      Reference referenced = NameMatcher.findReference(source, match);
+      if (referenced == null) {
+        return null;
+      }
+      Table table = referenced.table();
+      return formatKey(
+          table.name(),
+          referenced.column().equals(findIdentity(table))
+              ? "s." + quoteName(match.name())
+              : formatIdentity(
+                  referringRule.addLeftJoin(sourcePeer, table, referenced.column(), match), table));
     }
     // A key made from the name would be a second identifier of the referenced entity.
-    String key = formatKey(from.name() + "." + match.name(), formatIdentity(from));
+    String key = formatKey(from.name() + "." + match.name(), formatIdentity("s", from));
     RuleDraft rule =
         draftReferencedRow(from, column, key, label -> formatConversion("s", match, label), false);
     if (rule == null) {
@@ -174,21 +193,28 @@ public final class MappingDrafter {
       String key,
       Function<Column, @Nullable String> formatLabel,
       boolean storedOnly) {
-    Table referenced = NameMatcher.findReferencedTable(target, reference);
-    Column primaryKey = referenced == null ? null : NameMatcher.findPrimaryKey(referenced);
-    Column label = referenced == null ? null : NameMatcher.findLabel(referenced);
-    if (referenced == null || primaryKey == null || label == null) {
+    Reference referenced = NameMatcher.findReference(target, reference);
+    Column label = referenced == null ? null : NameMatcher.findLabel(referenced.table());
+    if (referenced == null || label == null) {
       return null;
     }
-    RuleDraft rule = addRule(from, referenced);
-    rule.assignColumn(primaryKey, key, storedOnly);
+    RuleDraft rule = addRule(from, referenced.table());
+    rule.assignColumn(referenced.column(), key, storedOnly);
     rule.assignColumn(label, formatLabel.apply(label), storedOnly);
     return rule;
   }
 
-  private static String formatIdentity(Table table) {
+  /**
+   * Returns the surrogate key of {@code table} if it is declared unique. A view can repeat its id.
+   */
+  private static @Nullable Column findIdentity(Table table) {
     Column key = NameMatcher.findPrimaryKey(table);
-    return key == null ? "s.*" : "s." + quoteName(key.name());
+    return key != null && (key.unique() || !table.primaryKey().isEmpty()) ? key : null;
+  }
+
+  private static String formatIdentity(String alias, Table table) {
+    Column key = findIdentity(table);
+    return alias + "." + (key == null ? "*" : quoteName(key.name()));
   }
 
   private static String formatKey(String label, String argument) {

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Column;
+import org.peerquery.model.ColumnId;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Table;
 import org.peerquery.model.ValueType;
@@ -69,7 +70,7 @@ final class NameMatcher {
    */
   static @Nullable Column findColumn(Table table, String name) {
     return table.columns().stream()
-        .filter(column -> !isPrimaryKey(column) && matchesName(column.name(), name))
+        .filter(column -> !isPrimaryKey(table, column) && matchesName(column.name(), name))
         .min(Comparator.comparing(column -> !column.name().equalsIgnoreCase(name)))
         .orElse(null);
   }
@@ -87,22 +88,29 @@ final class NameMatcher {
   private static int scoreTable(Table source, Table target) {
     long matchCount =
         target.columns().stream()
-            .filter(column -> !isPrimaryKey(column) && findColumn(source, column.name()) != null)
+            .filter(
+                column ->
+                    !isPrimaryKey(target, column) && findColumn(source, column.name()) != null)
             .count();
     return (int) matchCount + (matchesName(source.name(), target.name()) ? 3 : 0);
   }
 
-  /** Returns whether {@code column} holds the surrogate key of its own table. */
-  static boolean isPrimaryKey(Column column) {
+  /**
+   * Returns whether {@code column} holds the surrogate key of {@code table}. Only a table without a
+   * declared primary key needs a guess.
+   */
+  private static boolean isPrimaryKey(Table table, Column column) {
     return column.local()
         && column.referencedTable() == null
-        && (column.unique() || !column.name().toLowerCase(Locale.ROOT).endsWith("_id"));
+        && (table.primaryKey().isEmpty()
+            ? column.unique() || column.name().equalsIgnoreCase("id")
+            : table.primaryKey().equals(List.of(table.columns().indexOf(column))));
   }
 
   static @Nullable Column findPrimaryKey(Table table) {
     return table.columns().stream()
-        .filter(NameMatcher::isPrimaryKey)
-        .max(Comparator.comparing(Column::unique))
+        .filter(column -> isPrimaryKey(table, column))
+        .max(Comparator.comparing(column -> column.name().equalsIgnoreCase("id")))
         .orElse(null);
   }
 
@@ -114,17 +122,32 @@ final class NameMatcher {
         .orElse(null);
   }
 
-  /** Returns the table that {@code column} references, by its foreign key or else by its name. */
-  static @Nullable Table findReferencedTable(Layout layout, Column column) {
-    return layout.tables().stream()
-        .filter(
-            table ->
-                column.referencedTable() == null
-                    ? column.local()
-                        && !isPrimaryKey(column)
-                        && matchesName(table.name(), column.name())
-                    : table.name().equals(column.referencedTable()))
-        .findFirst()
-        .orElse(null);
+  /** A column that a local column references, with its table. */
+  record Reference(Table table, Column column) {}
+
+  /**
+   * Returns what the local {@code column} references, by its foreign key or else by its name.
+   * Returns null for a part of a composite key, which does not identify a row.
+   */
+  static @Nullable Reference findReference(Layout layout, Column column) {
+    for (Table table : layout.tables()) {
+      if (column.referencedTable() == null
+          ? matchesName(table.name(), column.name())
+          : table.name().equals(column.referencedTable())) {
+        ColumnId id =
+            column.referencedColumn() == null
+                ? null
+                : layout.findColumn(table.name(), column.referencedColumn());
+        Column key = id == null ? findPrimaryKey(table) : layout.getColumn(id);
+        return key != null
+                && key.local()
+                && key.referencedTable() == null
+                && key.type() == column.type()
+                && (key.unique() || isPrimaryKey(table, key) || table.primaryKey().isEmpty())
+            ? new Reference(table, key)
+            : null;
+      }
+    }
+    return null;
   }
 }

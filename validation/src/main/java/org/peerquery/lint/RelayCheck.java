@@ -25,6 +25,7 @@ final class RelayCheck {
   private final Mapping mapping;
   private final Layout layout;
   private final Set<ColumnId> filledColumns = new HashSet<>();
+  private final Set<ColumnId> defaultedColumns = new HashSet<>();
   private final BitSet filledTables = new BitSet();
 
   private RelayCheck(Mapping mapping, Layout layout, List<Mapping> incoming) {
@@ -33,8 +34,11 @@ final class RelayCheck {
     for (Rule rule : incoming.stream().flatMap(each -> each.rules().stream()).toList()) {
       filledTables.set(rule.targetTableIndex());
       for (int index = 0; index < rule.select().outputs().size(); index++) {
+        ColumnId id = new ColumnId(rule.targetTableIndex(), index);
         if (!rule.select().outputs().get(index).equals(Expression.NULL)) {
-          filledColumns.add(new ColumnId(rule.targetTableIndex(), index));
+          filledColumns.add(id);
+        } else if (!rule.listsColumn(index) && layout.getColumn(id).defaultValue() != null) {
+          defaultedColumns.add(id);
         }
       }
     }
@@ -79,7 +83,8 @@ final class RelayCheck {
             + "."
             + missing
             + ", which no incoming mapping fills, so it drops every row of another peer; use LEFT JOIN, declare"
-            + " 'defaults' or 'code_tables' in the source's peer.yaml, or fill it in the incoming mappings; if the"
+            + " 'defaults' or 'code_tables' in the source's peer.yaml, or fill it in the incoming mappings, which get a default only for a column"
+            + " that they do not list; if the"
             + " rule is meant for stored rows alone, write FROM ONLY");
   }
 
@@ -115,7 +120,7 @@ final class RelayCheck {
       ColumnId id = new ColumnId(tableIndex, column.columnIndex());
       if (!filledColumns.contains(id)
           && !layout.tables().get(tableIndex).isCodeTable()
-          && !(seesDefault && layout.getColumn(id).defaultValue() != null)) {
+          && !(seesDefault && defaultedColumns.contains(id))) {
         return Selects.formatColumn(select, layout, column);
       }
     }

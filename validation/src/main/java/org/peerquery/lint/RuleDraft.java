@@ -23,6 +23,7 @@ final class RuleDraft {
   private final String target;
   private final String source;
   private final List<Assignment> assignments = new ArrayList<>();
+  private final List<String> defaultedNames = new ArrayList<>();
   private final List<String> joins = new ArrayList<>();
   private @Nullable String filter;
 
@@ -42,9 +43,16 @@ final class RuleDraft {
     return "-- " + text.replaceAll("\\p{Cc}|\\R", " ");
   }
 
-  /** Assigns the SQL expression {@code value}, or leaves a NULL to fill in. */
+  /**
+   * Assigns the SQL expression {@code value}, or leaves a NULL to fill in. A NULL would disable a
+   * default, so such a column stays unlisted.
+   */
   void assignColumn(Column column, @Nullable String value, boolean storedOnly) {
-    assignments.add(new Assignment(column, value, storedOnly));
+    if (value == null && column.defaultValue() != null) {
+      defaultedNames.add(column.name());
+    } else {
+      assignments.add(new Assignment(column, value, storedOnly));
+    }
   }
 
   /**
@@ -78,6 +86,12 @@ final class RuleDraft {
     List<Assignment> passing =
         assignments.stream().filter(assignment -> !assignment.storedOnly()).toList();
     List<String> rules = new ArrayList<>();
+    if (!defaultedNames.isEmpty()) {
+      rules.add(
+          formatComment(
+              "Unlisted, so that their defaults apply; fill them in if the source has them: "
+                  + String.join(", ", defaultedNames)));
+    }
     if (!passing.isEmpty()) {
       rules.add(formatRule(passing, ""));
     }

@@ -2,8 +2,18 @@ package org.peerquery.lint;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.peerquery.model.Column;
+import org.peerquery.model.ColumnId;
+import org.peerquery.model.Layout;
 import org.peerquery.model.MappingGraph;
+import org.peerquery.model.Table;
+import org.peerquery.model.ValueType;
+import org.peerquery.sql.TestLayouts;
 
 class MappingDrafterTest {
   private final TestGraph graph =
@@ -55,5 +65,64 @@ class MappingDrafterTest {
   void quotesNamesAndDraftsASkeletonWhenNothingMatches() {
     assertThat(graph.saveMapping(draftMapping("odd", "flat"))).isEmpty();
     assertThat(graph.saveMapping(draftMapping("normal", "odd"))).isEmpty();
+  }
+
+  private static Column createLocal(String name, boolean unique, String table, String column) {
+    return new Column(name, ValueType.INTEGER, true, unique, false, table, column, false, null);
+  }
+
+  /** Returns the table that {@code notation} describes, with {@code added} as its last column. */
+  private static Table createTable(String notation, Column added) {
+    Table table = TestLayouts.parseKeyedLayout(notation).tables().getFirst();
+    List<Column> columns = Stream.concat(table.columns().stream(), Stream.of(added)).toList();
+    return new Table(table.name(), columns, table.primaryKey(), List.of(), null, null);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"letter: shelfmark scoped, title, sender", "letter: title, sender"})
+  void makesNoKeyFromALocalColumnThatRowsShare(String notation) {
+    Layout source =
+        new Layout(List.of(createTable(notation, createLocal("accession", false, null, null))));
+    assertThat(MappingDrafter.draftMapping("a", source, "b", graph.getGraph().getLayout("normal")))
+        .contains("MAKE_KEY('letter', s.*)", "MAKE_KEY('letter.sender', s.*)")
+        .doesNotContain("s.accession");
+  }
+
+  @Test
+  void followsAForeignKeyToTheColumnThatItReferences() {
+    Layout legacy =
+        new Layout(
+            List.of(
+                createTable(
+                    "letter: id, title", createLocal("sender_id", false, "person", "legacy_id")),
+                createTable("person: id, name", createLocal("legacy_id", true, null, null))));
+    Layout flat = graph.getGraph().getLayout("flat");
+    assertThat(MappingDrafter.draftMapping("a", legacy, "b", flat))
+        .contains("ON j1.legacy_id = s.sender_id");
+    assertThat(MappingDrafter.draftMapping("a", legacy, "b", legacy))
+        .contains(
+            "MAKE_KEY('person', j1.id) -- sender_id",
+            "ON j1.legacy_id = s.sender_id",
+            "MAKE_KEY('person', s.id) -- legacy_id");
+    assertThat(MappingDrafter.draftMapping("a", flat, "b", legacy))
+        .contains("INSERT INTO b.person (legacy_id, name)");
+  }
+
+  @Test
+  void omitsAColumnWithADefaultAndWarnsOfAListedNull() {
+    graph
+        .addPeers("a c", "letter: id, title")
+        .addPeers("b", "letter: id, title, suppressed integer");
+    graph.setDefault("b", new ColumnId(0, 2), 0L);
+    graph.saveMapping(
+        "INSERT INTO c.letter (title) SELECT title FROM b.letter WHERE suppressed = 0");
+    assertThat(
+            graph.saveMapping(
+                "INSERT INTO b.letter (title, suppressed) SELECT title, NULL FROM a.letter"))
+        .singleElement()
+        .asString()
+        .contains("blocked_relay", "letter.suppressed");
+    assertThat(draftMapping("a", "b")).contains("INSERT INTO b.letter (id, title)");
+    assertThat(graph.saveMapping(draftMapping("a", "b"))).isEmpty();
   }
 }

@@ -43,7 +43,10 @@ final class KeyAdvisor {
     proposeCodeTables();
     for (TableProfile table : tables) {
       for (ColumnProfile column : table.columns) {
-        if (column.parent == null && column.getType() == ValueType.INTEGER) {
+        if (!codeTables.contains(table) && needsScope(table, column)) {
+          settings.addSetting(
+              Section.PEER_SCOPED, column.column, "", "a foreign key references it");
+        } else if (column.parent == null && column.getType() == ValueType.INTEGER) {
           proposeRowNumber(table, column);
         } else if (column.parent == null
             && column.getType() == ValueType.TEXT
@@ -161,14 +164,29 @@ final class KeyAdvisor {
         && column.numbers.getMax() >= key.numbers.getMax() - margin;
   }
 
+  /** Returns whether {@code column} is a natural key whose values another archive can reuse. */
+  private boolean needsScope(TableProfile table, ColumnProfile column) {
+    return column.parent == null
+        && !column.local
+        && isReferenced(table, column)
+        && !isGlobalIdentifier(column);
+  }
+
+  private boolean isReferenced(TableProfile table, ColumnProfile column) {
+    return streamChildren(table).anyMatch(child -> column.column.equals(child.parent));
+  }
+
+  private static boolean isGlobalIdentifier(ColumnProfile column) {
+    return Names.isAuthorityNumber(column.getName()) || matchesAll(column, URI);
+  }
+
   private void draftTextKey(TableProfile table, ColumnProfile column) {
     boolean isDeclaredKey =
         table.isPrimaryKey(column)
-            || (column.column.column().unique()
-                && streamChildren(table).anyMatch(child -> column.column.equals(child.parent)));
+            || (column.column.column().unique() && isReferenced(table, column));
     if (!isDeclaredKey) {
       draftUndeclaredKey(table, column);
-    } else if (Names.isAuthorityNumber(column.getName()) || matchesAll(column, URI)) {
+    } else if (isGlobalIdentifier(column)) {
       settings.addSetting(Section.SHARED, column.column, "", "an authority number or URI");
     } else if (Names.isShelfmark(column.getName()) || !matchesAll(column, OPAQUE_KEY)) {
       settings.addSetting(Section.PEER_SCOPED, column.column, "", "a text key");
@@ -211,11 +229,7 @@ final class KeyAdvisor {
           column.column,
           parent.column.toString(),
           "each value occurs there once");
-      settings.addSetting(
-          Section.RECORDS,
-          table.getName(),
-          column.getName(),
-          "part of " + parent.column.table().name());
+      proposeRecord(table, column, parent.column.table().name());
     }
   }
 
@@ -251,18 +265,32 @@ final class KeyAdvisor {
     if (owner == null) {
       return;
     }
-    String reason = "part of " + owner.table().getName();
-    // The rows of a supertype have other records than those of its subtypes.
-    if (isSupertype(owner.table()) && !table.table.primaryKey().contains(owner.key().getName())) {
-      settings.addProposal(Section.RECORDS, table.getName(), owner.key().getName(), reason);
+    // Any other table could hold records of its own, such as the letters of one correspondent.
+    if (holdsTranslations(table, owner)) {
+      settings.addSetting(
+          Section.RECORDS,
+          table.getName(),
+          owner.key().getName(),
+          "translations of " + owner.table().getName());
     } else {
-      settings.addSetting(Section.RECORDS, table.getName(), owner.key().getName(), reason);
+      proposeRecord(table, owner.key(), owner.table().getName());
     }
   }
 
-  private boolean isSupertype(TableProfile table) {
-    return streamChildren(table)
-        .anyMatch(child -> child.column.table().primaryKey().equals(List.of(child.getName())));
+  private void proposeRecord(TableProfile table, ColumnProfile key, String parentName) {
+    settings.addProposal(
+        Section.RECORDS,
+        table.getName(),
+        key.getName(),
+        "if its rows are parts of %s, and no records of their own".formatted(parentName));
+  }
+
+  private static boolean holdsTranslations(TableProfile table, Owner owner) {
+    List<String> primaryKey = table.table.primaryKey();
+    return primaryKey.size() == 2
+        && primaryKey.contains(owner.key().getName())
+        && primaryKey.stream()
+            .anyMatch(name -> !name.equals(owner.key().getName()) && Names.isLanguage(name));
   }
 
   private boolean isOwnedBy(

@@ -22,6 +22,7 @@ final class Names {
       compileWords(
           "persons?|people|agents?|actors?|authors?|users?|places?|repositor(y|ies)|institutions?|archives?|branch(es)?|collections?|fonds|box(es)?|series");
   private static final Pattern TITLE = compileWords("title|titel|titre|subject|betreff");
+  private static final Pattern LANGUAGE = compileWords("lang(uage)?|culture|locale");
   private static final Pattern SHOWN_FLAG =
       compileWords("public|publish(ed)?|visible|approved|active");
   private static final Pattern HIDDEN_FLAG =
@@ -63,6 +64,10 @@ final class Names {
 
   static boolean isTitle(String column) {
     return TITLE.matcher(normalizeName(column)).find() && !column.endsWith("_id");
+  }
+
+  static boolean isLanguage(String column) {
+    return LANGUAGE.matcher(normalizeName(column)).find();
   }
 
   static boolean isRowNumber(String column) {

@@ -114,10 +114,11 @@ class ConfigDraftTest {
                 .formatted(SERIES));
     assertThat(notes).anyMatch(note -> note.startsWith("letter: is_public marks 3 of 100 rows"));
     Catalog drafted = openCatalog(directory, draft);
-    assertThat(listRecordColumns(drafted)).containsExactly("party.letter_id");
+    assertThat(listRecordColumns(drafted)).isEmpty();
     assertThat(drafted.getLayout().tables()).noneMatch(Table::isCodeTable);
 
     Catalog accepted = openCatalog(directory, draft.replace("\n  # ", "\n  "));
+    assertThat(listRecordColumns(accepted)).containsExactly("party.letter_id");
     assertThat(accepted.getLayout().tables().stream().filter(Table::isCodeTable))
         .extracting(Table::name)
         .containsExactly("role");
@@ -162,7 +163,8 @@ class ConfigDraftTest {
     assertThat(listColumns(catalog, Column::peerScoped))
         .containsExactly("box.code", "sheet.shelfmark");
     assertThat(listColumns(catalog, Column::local)).containsExactly("scan.id");
-    assertThat(listRecordColumns(catalog)).containsExactly("sheet.shelfmark", "writer.shelfmark");
+    assertThat(listRecordColumns(catalog)).containsExactly("sheet.shelfmark");
+    assertThat(draft).contains("# writer: shelfmark");
     assertThat(listColumns(catalog, column -> column.referencedTable() != null))
         .containsExactly("writer.shelfmark");
   }
@@ -176,5 +178,32 @@ class ConfigDraftTest {
         .singleElement()
         .asString()
         .startsWith("endless: only the first");
+  }
+
+  @Test
+  void onlyProposesRecordsThatCouldMergeLetters() throws Exception {
+    writeDraft(
+        """
+        CREATE TABLE correspondent (id INTEGER PRIMARY KEY, name TEXT);
+        CREATE TABLE letter (id INTEGER PRIMARY KEY, correspondent_id INTEGER REFERENCES correspondent);
+        CREATE TABLE volume (id INTEGER PRIMARY KEY);
+        CREATE TABLE entry (volume_id INTEGER REFERENCES volume, number INTEGER, PRIMARY KEY (volume_id, number));
+        """);
+    assertThat(listRecordColumns(openCatalog(directory, draft))).isEmpty();
+    assertThat(draft).contains("# letter: correspondent_id", "# entry: volume_id");
+  }
+
+  @Test
+  void scopesCompositeAndNumericKeysThatForeignKeysReference() throws Exception {
+    writeDraft(
+        """
+        CREATE TABLE letter (fonds TEXT, number INTEGER, title TEXT, PRIMARY KEY (fonds, number));
+        CREATE TABLE photo (id INTEGER PRIMARY KEY, number INTEGER UNIQUE, digits TEXT UNIQUE, gnd INTEGER UNIQUE, width INTEGER);
+        CREATE TABLE sender (fonds TEXT, number INTEGER, FOREIGN KEY (fonds, number) REFERENCES letter);
+        CREATE TABLE tag (a INTEGER REFERENCES photo (number), b TEXT REFERENCES photo (digits), c INTEGER REFERENCES photo (gnd));
+        INSERT INTO photo VALUES (1, 7, '0815', 118534416, 9);
+        """);
+    assertThat(listColumns(openCatalog(directory, draft), Column::peerScoped))
+        .containsExactly("letter.fonds", "letter.number", "photo.number", "photo.digits");
   }
 }
