@@ -83,6 +83,7 @@ public final class KeyClassifier {
   private KeyClause selectClause(List<KeyUse> uses, List<List<KeyUse>> groups) {
     int tableIndex = uses.getFirst().findTableIndex();
     if (keyMode == KeyMode.BY_VALUE
+        || uses.stream().anyMatch(use -> use.rule().valueKeyColumns().contains(use.column()))
         || tableIndex < 0
         || uses.stream().anyMatch(use -> use.findTableIndex() != tableIndex)) {
       return KeyClause.VALUE;

@@ -98,7 +98,7 @@ public final class KeyLinks {
   }
 
   /** Returns the sets that contain a {@code peer_scoped} column. */
-  KeyLinks retainPeerScoped(Layout layout) {
+  public KeyLinks retainPeerScoped(Layout layout) {
     Set<ColumnId> scoped =
         representatives.entrySet().stream()
             .filter(entry -> layout.getColumn(entry.getKey()).peerScoped())

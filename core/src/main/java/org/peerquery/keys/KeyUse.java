@@ -28,7 +28,11 @@ public record KeyUse(int ruleIndex, Rule rule, int column) {
     return rule.select().outputs().get(column);
   }
 
-  boolean isMakeKey() {
+  public ColumnId getTargetColumn() {
+    return new ColumnId(rule.targetTableIndex(), column);
+  }
+
+  public boolean isMakeKey() {
     return getOutput() instanceof Expression.MakeKey;
   }
 
@@ -114,7 +118,7 @@ public record KeyUse(int ruleIndex, Rule rule, int column) {
   public boolean isParent(Layout targetLayout) {
     int tableIndex = rule.targetTableIndex();
     return (targetLayout.tables().get(tableIndex).primaryKey().equals(List.of(column))
-            || targetLayout.isNaturalKey(new ColumnId(tableIndex, column)))
+            || targetLayout.isNaturalKey(getTargetColumn()))
         && !listAttributes().isEmpty();
   }
 

@@ -2,6 +2,7 @@ package org.peerquery.model;
 
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Traversals of an {@link Expression}. */
@@ -55,21 +56,34 @@ public final class Expressions {
 
   /** Applies {@code renaming} to each {@code fromIndex} in {@code expression}. */
   public static Expression renameEntries(Expression expression, IntUnaryOperator renaming) {
-    return switch (expression) {
-      case Expression.Literal literal -> literal;
-      case Expression.ColumnRef(int fromIndex, int columnIndex) ->
-          new Expression.ColumnRef(renaming.applyAsInt(fromIndex), columnIndex);
-      case Expression.WholeRow(int fromIndex) ->
-          new Expression.WholeRow(renaming.applyAsInt(fromIndex));
-      case Expression.Call call ->
-          new Expression.Call(call.function(), renameEntries(call.arguments(), renaming));
-      case Expression.MakeKey key ->
-          new Expression.MakeKey(key.label(), renameEntries(key.arguments(), renaming));
-    };
+    return mapLeaves(
+        expression,
+        leaf ->
+            switch (leaf) {
+              case Expression.ColumnRef(int fromIndex, int columnIndex) ->
+                  new Expression.ColumnRef(renaming.applyAsInt(fromIndex), columnIndex);
+              case Expression.WholeRow(int fromIndex) ->
+                  new Expression.WholeRow(renaming.applyAsInt(fromIndex));
+              default -> leaf;
+            });
   }
 
   public static List<Expression> renameEntries(
       List<Expression> expressions, IntUnaryOperator renaming) {
     return expressions.stream().map(expression -> renameEntries(expression, renaming)).toList();
+  }
+
+  /** Applies {@code function} to each column, whole row and literal in {@code expression}. */
+  public static Expression mapLeaves(Expression expression, UnaryOperator<Expression> function) {
+    UnaryOperator<List<Expression>> mapArguments =
+        arguments -> arguments.stream().map(argument -> mapLeaves(argument, function)).toList();
+    return switch (expression) {
+      case Expression.Call call ->
+          new Expression.Call(call.function(), mapArguments.apply(call.arguments()));
+      case Expression.MakeKey key ->
+          new Expression.MakeKey(key.label(), mapArguments.apply(key.arguments()));
+      case Expression.ColumnRef _, Expression.WholeRow _, Expression.Literal _ ->
+          function.apply(expression);
+    };
   }
 }

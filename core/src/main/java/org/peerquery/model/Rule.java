@@ -7,11 +7,22 @@ import java.util.Set;
  *
  * @param explicitNullColumns the target columns that the rule lists and sets to NULL, which
  *     therefore do not get their default
+ * @param valueKeyColumns the target columns whose keys group by value whatever the other rules are,
+ *     as they did before a layout change broke a rule of the mapping
  */
 public record Rule(
-    int targetTableIndex, Select select, int line, Set<Integer> explicitNullColumns) {
+    int targetTableIndex,
+    Select select,
+    int line,
+    Set<Integer> explicitNullColumns,
+    Set<Integer> valueKeyColumns) {
   public Rule {
     explicitNullColumns = Set.copyOf(explicitNullColumns);
+    valueKeyColumns = Set.copyOf(valueKeyColumns);
+  }
+
+  public Rule(int targetTableIndex, Select select, int line, Set<Integer> explicitNullColumns) {
+    this(targetTableIndex, select, line, explicitNullColumns, Set.of());
   }
 
   public Rule(int targetTableIndex, Select select, int line) {

@@ -75,28 +75,53 @@ public final class MappingParser {
   /** Compiles those rules of the saved mapping {@code name} that still fit {@code layouts}. */
   public static FittedMapping fitMapping(
       String name, String sql, Endpoints endpoints, Function<String, @Nullable Layout> layouts) {
+    return fitMapping(name, sql, endpoints, layouts, _ -> null);
+  }
+
+  /**
+   * Compiles those rules of the saved mapping {@code name} that fit {@code layouts}, and mean there
+   * what they mean under {@code baselineLayouts}. Those are ignored unless all rules fit them.
+   */
+  public static FittedMapping fitMapping(
+      String name,
+      String sql,
+      Endpoints endpoints,
+      Function<String, @Nullable Layout> layouts,
+      Function<String, @Nullable Layout> baselineLayouts) {
     try {
-      return new FittedMapping(parseMapping(name, sql, layouts), null);
-    } catch (PeerQueryException failure) {
-      try {
-        SqlLexer lexer = new SqlLexer(sql);
-        Header header = readHeader(lexer);
-        RuleFitter fitter =
-            new RuleFitter(
-                requireLayout(layouts, endpoints.source(), 1),
-                requireLayout(layouts, endpoints.target(), 1));
-        compileRules(name, header, lexer, layouts, fitter::addRule);
-        return fitter.fitMapping(rules -> createMapping(name, sql, header, rules));
-      } catch (PeerQueryException _) {
-        // The failure is not that of single rules.
-        return new FittedMapping(
-            null,
-            new BrokenMapping(
-                name,
-                endpoints.source(),
-                endpoints.target(),
-                String.valueOf(failure.getMessage())));
-      }
+      SqlLexer lexer = new SqlLexer(sql);
+      Header header = readHeader(lexer);
+      RuleFitter fitter =
+          new RuleFitter(
+              requireLayout(layouts, endpoints.source(), 1),
+              requireLayout(layouts, endpoints.target(), 1));
+      compileRules(name, header, lexer, layouts, fitter::addRule);
+      return fitter.fitMapping(
+          rules -> createMapping(name, sql, header, rules),
+          parseBaseline(name, sql, endpoints, baselineLayouts));
+    } catch (PeerQueryException e) {
+      // The failure is not that of single rules.
+      return new FittedMapping(
+          null,
+          new BrokenMapping(
+              name,
+              endpoints.source(),
+              endpoints.target(),
+              "mapping '" + name + "', " + e.getMessage()));
+    }
+  }
+
+  private static @Nullable MappingBaseline parseBaseline(
+      String name, String sql, Endpoints endpoints, Function<String, @Nullable Layout> layouts) {
+    Layout source = layouts.apply(endpoints.source());
+    Layout target = layouts.apply(endpoints.target());
+    try {
+      return source == null || target == null
+          ? null
+          : new MappingBaseline(
+              new MappingBaseline.BoundMapping(parseMapping(name, sql, layouts), source, target));
+    } catch (PeerQueryException _) {
+      return null;
     }
   }
 

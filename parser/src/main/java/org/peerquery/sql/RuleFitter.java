@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -30,12 +31,13 @@ import org.peerquery.model.Table;
  *
  * <p>The clause of a key depends on all rules that make it. A rule that fits therefore breaks too
  * if the absence of a broken one could group its rows by value, which would combine two records.
+ * With a {@link MappingBaseline}, so does each rule that would change its meaning.
  */
 final class RuleFitter {
   /** {@code words} are the tokens of a rule's statement, in upper case and without quotes. */
   private record BrokenRule(int line, int targetTableIndex, Set<String> words, String problem) {}
 
-  private record FittingRule(Rule rule, Set<String> words) {}
+  private record FittingRule(int ruleIndex, Rule rule, SqlStatement statement) {}
 
   private final Layout sourceLayout;
   private final Layout targetLayout;
@@ -49,26 +51,30 @@ final class RuleFitter {
 
   void addRule(
       SqlStatement statement, SelectSyntax.TableName target, int line, Supplier<Rule> binder) {
-    Set<String> words = new HashSet<>();
-    for (int index = 0; index < statement.getTokenCount(); index++) {
-      words.add(normalizeWord(statement.getImage(index)));
-    }
     try {
-      fittingRules.add(new FittingRule(binder.get(), words));
+      fittingRules.add(
+          new FittingRule(fittingRules.size() + brokenRules.size(), binder.get(), statement));
     } catch (PeerQueryException e) {
       int tableIndex = target.name().findIndex(targetLayout.tables(), Table::name);
-      brokenRules.add(new BrokenRule(line, tableIndex, words, String.valueOf(e.getMessage())));
+      brokenRules.add(
+          new BrokenRule(
+              line, tableIndex, collectWords(statement), String.valueOf(e.getMessage())));
     }
   }
 
   /** {@code assembler} creates the mapping that has the given rules. */
-  FittedMapping fitMapping(Function<List<Rule>, Mapping> assembler) {
-    Mapping mapping = assembler.apply(listRules());
+  FittedMapping fitMapping(
+      Function<List<Rule>, Mapping> assembler, @Nullable MappingBaseline baseline) {
+    if (baseline != null) {
+      applyBaseline(baseline, bindMapping(assembler.apply(listRules())));
+    }
+    Mapping mapping;
+    do {
+      mapping = assembler.apply(listRules());
+    } while (breakDependentRule(mapping)
+        || (baseline != null && breakRegroupedRules(baseline, bindMapping(mapping))));
     if (brokenRules.isEmpty()) {
       return new FittedMapping(mapping, null);
-    }
-    while (mapping.keyMode() != KeyMode.BY_VALUE && breakDependentRule(mapping)) {
-      mapping = assembler.apply(listRules());
     }
     String problem =
         brokenRules.stream()
@@ -86,8 +92,64 @@ final class RuleFitter {
     return fittingRules.stream().map(FittingRule::rule).toList();
   }
 
+  private MappingBaseline.BoundMapping bindMapping(Mapping mapping) {
+    return new MappingBaseline.BoundMapping(mapping, sourceLayout, targetLayout);
+  }
+
+  /** Breaks the rules whose outputs or conditions differ from those of {@code baseline}. */
+  private void applyBaseline(MappingBaseline baseline, MappingBaseline.BoundMapping current) {
+    breakChangedRules(each -> baseline.findRuleChange(current, each.rule(), each.ruleIndex()));
+    // A mapping without a broken rule has no baseline at later versions, so it cannot retain
+    // clauses.
+    if (!brokenRules.isEmpty()) {
+      fittingRules.replaceAll(
+          each ->
+              new FittingRule(
+                  each.ruleIndex(),
+                  baseline.retainValueKeys(current, each.rule(), each.ruleIndex()),
+                  each.statement()));
+    }
+  }
+
+  /** Returns false if each key of {@code current} groups the same rows as in {@code baseline}. */
+  private boolean breakRegroupedRules(
+      MappingBaseline baseline, MappingBaseline.BoundMapping current) {
+    Map<Integer, String> changes =
+        baseline.findKeyChanges(
+            current, fittingRules.stream().map(FittingRule::ruleIndex).toList());
+    breakChangedRules(each -> changes.get(each.ruleIndex()));
+    return !changes.isEmpty();
+  }
+
+  private void breakChangedRules(Function<FittingRule, @Nullable String> changeFinder) {
+    for (FittingRule fitting : List.copyOf(fittingRules)) {
+      String change = changeFinder.apply(fitting);
+      if (change != null) {
+        breakRule(
+            fitting,
+            "after a layout change, "
+                + change
+                + "; restore the layout, or review the mapping and save it again");
+      }
+    }
+  }
+
+  private void breakRule(FittingRule fitting, String problem) {
+    Rule rule = fitting.rule();
+    fittingRules.remove(fitting);
+    brokenRules.add(
+        new BrokenRule(
+            rule.line(),
+            rule.targetTableIndex(),
+            collectWords(fitting.statement()),
+            "line " + rule.line() + ": " + problem));
+  }
+
   /** Returns false if no rule of {@code mapping} depends on a broken one. */
   private boolean breakDependentRule(Mapping mapping) {
+    if (brokenRules.isEmpty() || mapping.keyMode() == KeyMode.BY_VALUE) {
+      return false;
+    }
     List<KeyUse> uses = KeyClassifier.listRuleDependentUses(mapping, sourceLayout, targetLayout);
     for (int index = 0; index < fittingRules.size(); index++) {
       Rule rule = fittingRules.get(index).rule();
@@ -96,15 +158,9 @@ final class RuleFitter {
             && (canLinkNaturalKeys(broken)
                 || uses.stream()
                     .anyMatch(use -> use.rule().equals(rule) && canMakeKey(broken, use)))) {
-          brokenRules.add(
-              new BrokenRule(
-                  rule.line(),
-                  rule.targetTableIndex(),
-                  fittingRules.remove(index).words(),
-                  "line "
-                      + rule.line()
-                      + ": the rule shares a key with the broken rule on line "
-                      + broken.line()));
+          breakRule(
+              fittingRules.get(index),
+              "the rule shares a key with the broken rule on line " + broken.line());
           return true;
         }
       }
@@ -157,6 +213,12 @@ final class RuleFitter {
       }
     }
     return affected.stream().anyMatch(index -> tables.get(index).isCodeTable()) ? null : affected;
+  }
+
+  private static Set<String> collectWords(SqlStatement statement) {
+    return IntStream.range(0, statement.getTokenCount())
+        .mapToObj(index -> normalizeWord(statement.getImage(index)))
+        .collect(Collectors.toSet());
   }
 
   private static String normalizeWord(String text) {

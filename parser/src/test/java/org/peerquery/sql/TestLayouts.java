@@ -14,7 +14,8 @@ public final class TestLayouts {
   /**
    * Reads tables such as {@code letter: id, title, year integer, sender_id person}. A column named
    * id is a surrogate key, a word that is no type names a referenced table, and the default type is
-   * text.
+   * text. After a text column, {@code key} or {@code scoped} marks a natural key without or with
+   * {@code peer_scoped}, and {@code table.column} a shared foreign key.
    */
   public static Layout parseLayout(String... tables) {
     return new Layout(
@@ -30,13 +31,14 @@ public final class TestLayouts {
             .toList());
   }
 
-  /** As {@link #parseLayout}, and declares a first column named id as the primary key. */
+  /** As {@link #parseLayout}, and declares a first column that is a key as the primary key. */
   public static Layout parseKeyedLayout(String... tables) {
     return new Layout(
         parseLayout(tables).tables().stream()
             .map(
                 table ->
-                    table.columns().getFirst().name().equals("id")
+                    table.columns().getFirst().indexed()
+                            || table.columns().getFirst().name().equals("id")
                         ? new Table(
                             table.name(), table.columns(), List.of(0), List.of(), null, null)
                         : table)
@@ -49,6 +51,23 @@ public final class TestLayouts {
       boolean isKey = text.equals("id");
       return new Column(
           text, isKey ? ValueType.INTEGER : ValueType.TEXT, isKey, isKey, isKey, null);
+    }
+    if (words[1].equals("key") || words[1].equals("scoped")) {
+      return new Column(
+          words[0],
+          ValueType.TEXT,
+          false,
+          false,
+          true,
+          null,
+          null,
+          words[1].equals("scoped"),
+          null);
+    }
+    String[] reference = words[1].split("\\.", -1);
+    if (reference.length == 2) {
+      return new Column(
+          words[0], ValueType.TEXT, false, false, false, reference[0], reference[1], false, null);
     }
     return Arrays.stream(ValueType.values())
         .filter(type -> type.name().equalsIgnoreCase(words[1]))

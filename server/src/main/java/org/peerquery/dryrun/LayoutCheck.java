@@ -24,16 +24,16 @@ public record LayoutCheck(long version, int mappingCount, List<BrokenMapping> br
       Registry registry, String peer, Layout layout, Deadline deadline) {
     NetworkListing network = registry.listNetwork(OptionalLong.empty(), deadline).join();
     OptionalLong version = OptionalLong.of(network.version());
-    Map<String, Layout> layouts = new HashMap<>(Map.of(peer, layout));
+    Map<String, Layout> savedLayouts = new HashMap<>();
     List<NetworkListing.MappingLink> links =
         network.mappings().stream()
             .filter(link -> link.source().equals(peer) || link.target().equals(peer))
             .toList();
     List<BrokenMapping> brokenMappings = new ArrayList<>();
     for (NetworkListing.MappingLink link : links) {
-      layouts.computeIfAbsent(
-          link.source().equals(peer) ? link.target() : link.source(),
-          other -> registry.getLayout(other, version, deadline).join());
+      for (String name : List.of(link.source(), link.target())) {
+        savedLayouts.computeIfAbsent(name, _ -> registry.getLayout(name, version, deadline).join());
+      }
       String sql =
           Objects.requireNonNull(registry.getMapping(link.name(), version, deadline).join().sql());
       BrokenMapping broken =
@@ -41,7 +41,8 @@ public record LayoutCheck(long version, int mappingCount, List<BrokenMapping> br
                   link.name(),
                   sql,
                   new MappingParser.Endpoints(link.source(), link.target()),
-                  layouts::get)
+                  name -> name.equals(peer) ? layout : savedLayouts.get(name),
+                  savedLayouts::get)
               .broken();
       if (broken != null) {
         brokenMappings.add(broken);

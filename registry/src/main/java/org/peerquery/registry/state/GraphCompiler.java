@@ -13,12 +13,14 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.BrokenMapping;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Mapping;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.registry.state.BaselineFinder.Baseline;
 import org.peerquery.sql.FittedMapping;
 import org.peerquery.sql.MappingParser;
 
@@ -45,6 +47,7 @@ public final class GraphCompiler {
               Objects.requireNonNull(sqlByName.get(mapping.name())),
               state.findLayout(mapping.source()),
               state.findLayout(mapping.target()),
+              Baseline.NONE,
               new FittedMapping(mapping, null)));
     }
     return mappings;
@@ -67,10 +70,17 @@ public final class GraphCompiler {
    * {@link BrokenMapping}. A mapping that an administrator suspended is absent.
    */
   public MappingGraph compileGraph(RegistryState state, long version) {
+    return compileGraph(state, version, new BaselineFinder(state, version), Set.of());
+  }
+
+  /** The mappings of {@code changedPeers} are compared with their baselines, as broken ones are. */
+  private MappingGraph compileGraph(
+      RegistryState state, long version, BaselineFinder finder, Set<String> changedPeers) {
     NavigableMap<String, Layout> layouts = new TreeMap<>();
     Set<String> members = new HashSet<>();
     List<Change.MappingChange> changes = new ArrayList<>();
     Map<String, String> cycles = new HashMap<>();
+    Set<String> brokenNames = new HashSet<>();
     Set<String> preUpgradeMappings = new HashSet<>();
     for (Revision revision : state.listRevisionsInForce(version)) {
       if (revision.change() instanceof Change.LayoutChange change) {
@@ -86,20 +96,33 @@ public final class GraphCompiler {
       } else if (revision.change() instanceof Change.SuspensionChange change
           && !change.isAdvisory()) {
         cycles.put(change.mapping(), Objects.requireNonNull(change.problem()));
+      } else if (revision.change() instanceof Change.SuspensionChange change) {
+        brokenNames.add(change.mapping());
       }
     }
 
     Map<String, CompiledMapping> compiledByName = HashMap.newHashMap(changes.size());
-    List<Change.MappingChange> uncompiled = new ArrayList<>();
+    Map<Change.MappingChange, Baseline> uncompiled = new HashMap<>();
     for (Change.MappingChange change : changes) {
+      Baseline baseline =
+          brokenNames.contains(change.name())
+                  || changedPeers.contains(change.source())
+                  || changedPeers.contains(change.target())
+              ? finder.findBaseline(change)
+              : Baseline.NONE;
       CompiledMapping cached = cache.get(change.name());
-      if (cached != null && cached.isValidFor(change, layouts)) {
+      if (cached != null && cached.isValidFor(change, layouts, baseline)) {
         compiledByName.put(change.name(), cached);
       } else {
-        uncompiled.add(change);
+        uncompiled.put(change, baseline);
       }
     }
-    mapInParallel(uncompiled, change -> Map.entry(change.name(), compileMapping(change, layouts)))
+    mapInParallel(
+            List.copyOf(uncompiled.entrySet()),
+            entry ->
+                Map.entry(
+                    entry.getKey().name(),
+                    compileMapping(entry.getKey(), layouts, entry.getValue())))
         .forEach(entry -> compiledByName.put(entry.getKey(), entry.getValue()));
     if (version == state.getVersion()) {
       cache = compiledByName;
@@ -124,33 +147,66 @@ public final class GraphCompiler {
         version, layouts, mappings, brokenMappings, preUpgradeMappings, departedPeers);
   }
 
+  /**
+   * Compiles the version that {@code changes} would add to {@code state}. A layout change among
+   * them also breaks the rules whose meaning it changes. They stay broken in the saved version only
+   * if that has an advisory {@link Change.SuspensionChange} for their mapping.
+   */
+  public MappingGraph compileDraft(RegistryState state, List<Change> changes) {
+    RegistryState draft = state.appendVersion("", 0, 0, changes);
+    return compileGraph(
+        draft,
+        draft.getVersion(),
+        new BaselineFinder(state, state.getVersion()),
+        changes.stream()
+            .filter(Change.LayoutChange.class::isInstance)
+            .map(change -> change.getKey().name())
+            .collect(Collectors.toSet()));
+  }
+
   private static <T, R> List<R> mapInParallel(List<T> inputs, Function<T, R> compiler) {
     // An edit stays on the calling thread; only a first load starts the common pool.
     return (inputs.size() < 200 ? inputs.stream() : inputs.parallelStream()).map(compiler).toList();
   }
 
   private static CompiledMapping compileMapping(
-      Change.MappingChange change, Map<String, Layout> layouts) {
+      Change.MappingChange change, Map<String, Layout> layouts, Baseline baseline) {
     String sql = Objects.requireNonNull(change.sql());
     return new CompiledMapping(
         sql,
         layouts.get(change.source()),
         layouts.get(change.target()),
-        MappingParser.fitMapping(
-            change.name(),
-            sql,
-            new MappingParser.Endpoints(change.source(), change.target()),
-            layouts::get));
+        baseline,
+        baseline.isRetained()
+            ? MappingParser.fitMapping(
+                change.name(),
+                sql,
+                new MappingParser.Endpoints(change.source(), change.target()),
+                layouts::get,
+                baseline.layouts()::get)
+            : new FittedMapping(
+                null,
+                new BrokenMapping(
+                    change.name(),
+                    change.source(),
+                    change.target(),
+                    "mapping '"
+                        + change.name()
+                        + "' broke before the oldest retained version, so its saved meaning is unknown; review it and save it again")));
   }
 
   private record CompiledMapping(
       String sql,
       @Nullable Layout sourceLayout,
       @Nullable Layout targetLayout,
+      Baseline baseline,
       FittedMapping fitted) {
     @SuppressWarnings("ReferenceEquality") // The planner relies on the identity of layouts.
-    boolean isValidFor(Change.MappingChange change, Map<String, Layout> layouts) {
+    boolean isValidFor(
+        Change.MappingChange change, Map<String, Layout> layouts, Baseline requiredBaseline) {
       return sql.equals(change.sql())
+          && (baseline.equals(requiredBaseline)
+              || (fitted.broken() == null && requiredBaseline.equals(Baseline.NONE)))
           && layouts.get(change.source()) == sourceLayout
           && layouts.get(change.target()) == targetLayout;
     }

@@ -281,8 +281,7 @@ final class MappingValidator {
   }
 
   private MappingGraph compileWithChanges(RegistryState state, List<Change> changes) {
-    RegistryState draft = state.appendVersion("", 0, 0, changes);
-    return awaitCompiler().compileGraph(draft, draft.getVersion());
+    return awaitCompiler().compileDraft(state, changes);
   }
 
   private static @Nullable Revision findLastRevision(RegistryState state, String name) {

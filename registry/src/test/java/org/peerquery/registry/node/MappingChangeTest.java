@@ -37,6 +37,7 @@ import org.peerquery.registry.protocol.ChangeReply;
 import org.peerquery.registry.protocol.ChangeRequest;
 import org.peerquery.registry.protocol.Protocol;
 import org.peerquery.registry.protocol.Tasks;
+import org.peerquery.sql.TestLayouts;
 import org.peerquery.transport.Role;
 
 class MappingChangeTest {
@@ -231,6 +232,28 @@ class MappingChangeTest {
 
     bonn.publishLayout(RegistryNetwork.LAYOUT, createDeadline()).join();
     assertThat(jena.getCurrentGraph(createDeadline()).join().mappings()).containsOnlyKeys("link");
+  }
+
+  @Test
+  void breaksAReinterpretedRuleUntilTheLayoutIsRestoredOrTheMappingIsSaved() {
+    Layout original = TestLayouts.parseLayout("letter: sender, addressee");
+    Layout reordered = TestLayouts.parseLayout("letter: addressee, sender");
+    Supplier<MappingGraph> graph = () -> jena.getCurrentGraph(createDeadline()).join();
+    String sql = "INSERT INTO jena.letter (sender, addressee) SELECT * FROM bonn.letter";
+    bonn.publishLayout(original, createDeadline()).join();
+    jena.publishLayout(original, createDeadline()).join();
+    putAtJena(sql, NO_VERSION).join();
+
+    bonn.publishLayout(reordered, createDeadline()).join();
+    assertThat(graph.get().mappings()).isEmpty();
+    bonn.publishLayout(original, createDeadline()).join();
+    assertThat(graph.get().brokenMappings()).isEmpty();
+
+    bonn.publishLayout(reordered, createDeadline()).join();
+    jena.publishLayout(reordered, createDeadline()).join();
+    assertThat(graph.get().mappings()).isEmpty();
+    putAtJena(sql, NO_VERSION).join();
+    assertThat(graph.get().brokenMappings()).isEmpty();
   }
 
   @Test

@@ -31,6 +31,10 @@ final class SchemaBuilder {
   private final StoredTables storedTables;
   private final SortedMap<String, StoredTable> published = new TreeMap<>();
   private final Set<String> withheldNames = new HashSet<>();
+
+  /** The tables that are withheld because of an error, in all rounds of {@link #buildSchema}. */
+  private final Set<String> failedNames = new HashSet<>();
+
   private final Session session;
   private final AcceptanceFilter filter;
   private final Map<String, String> viewDefinitions = new HashMap<>();
@@ -78,6 +82,7 @@ final class SchemaBuilder {
       }
       Layout layout = new Layout(tables);
       checkPeerScoped(settings, layout);
+      withholdDependentTables(settings);
       if (withheldNames.isEmpty()) {
         return new Schema(
             digest,
@@ -99,8 +104,12 @@ final class SchemaBuilder {
     for (TableColumn column : getPublishedColumns(table)) {
       PublishedColumn publishedColumn = publishedTable.columns().get(columns.size());
       TableColumn parent = settings.findReference(column);
+      boolean peerScoped = settings.peerScoped.containsKey(column);
       if (parent != null && !isPublished(parent)) {
-        parent = null;
+        // The first foreign key to an unpublished peer_scoped key replaces it, with its scope.
+        List<TableColumn> siblings = listScopedReferences(settings, parent);
+        peerScoped |= siblings.size() > 1 && siblings.indexOf(column) == 0;
+        parent = siblings.indexOf(column) > 0 ? siblings.getFirst() : null;
       }
       columns.add(
           new Column(
@@ -111,7 +120,7 @@ final class SchemaBuilder {
               publishedColumn.getIndexUse(),
               parent == null ? null : parent.table().name(),
               parent == null ? null : parent.column().name(),
-              settings.peerScoped.containsKey(column),
+              peerScoped,
               settings.defaults.get(column)));
     }
     List<String> names = columns.stream().map(Column::name).toList();
@@ -220,12 +229,10 @@ final class SchemaBuilder {
     for (StoredTable table : published.values()) {
       for (TableColumn column : getPublishedColumns(table)) {
         if (settings.findType(column) == null) {
-          withheldNames.add(table.name());
-          errorHandler.accept(
-              new PeerQueryException(
-                  ErrorCode.INVALID_CONFIGURATION,
-                  "%s: the database reports no type for `%s`. Add one, as in `types: {%s: text}`."
-                      .formatted(config.file(), column, column)));
+          withholdTable(
+              table,
+              "the database reports no type for `%s`. Add one, as in `types: {%s: text}`."
+                  .formatted(column, column));
         }
       }
     }
@@ -245,6 +252,58 @@ final class SchemaBuilder {
         });
   }
 
+  /** Withholds each table that would lose a natural key or its records with a failed table. */
+  private void withholdDependentTables(Settings settings) throws SQLException {
+    for (StoredTable table : published.values()) {
+      for (TableColumn column : getPublishedColumns(table)) {
+        TableColumn parent = settings.findReference(column);
+        if (parent != null
+            && failedNames.contains(parent.table().name())
+            && !failedNames.contains(table.name())
+            && !settings.codeTables.containsKey(parent.table())
+            && (canLinkNaturalKey(settings, column)
+                || settings
+                    .records
+                    .getOrDefault(table, List.of())
+                    .contains(column.column().name()))) {
+          withholdTable(
+              table,
+              "`%s` is withheld too, because `%s` takes its key from the withheld table `%s`."
+                  .formatted(table.name(), column, parent.table().name()));
+        }
+      }
+    }
+  }
+
+  /** Lists the published foreign keys to {@code key} if that is peer_scoped, and otherwise none. */
+  private List<TableColumn> listScopedReferences(Settings settings, TableColumn key)
+      throws SQLException {
+    List<TableColumn> references = new ArrayList<>();
+    if (settings.peerScoped.containsKey(key)) {
+      for (StoredTable table : published.values()) {
+        for (TableColumn column : getPublishedColumns(table)) {
+          if (key.equals(settings.findReference(column)) && canLinkNaturalKey(settings, column)) {
+            references.add(column);
+          }
+        }
+      }
+    }
+    return references;
+  }
+
+  private static boolean canLinkNaturalKey(Settings settings, TableColumn column)
+      throws SQLException {
+    return !settings.codeTables.containsKey(column.table())
+        && !new ColumnClassifier(settings).classifyColumn(column).local();
+  }
+
+  private void withholdTable(StoredTable table, String message) {
+    withheldNames.add(table.name());
+    failedNames.add(table.name());
+    errorHandler.accept(
+        new PeerQueryException(ErrorCode.INVALID_CONFIGURATION, config.file() + ": " + message));
+  }
+
   /** Rethrows a transient failure, which must not remove a table from the layout. */
   private void reportInvalidSql(Name name, SQLException cause, String remedy) throws SQLException {
     if (!reader.isInvalidSql(cause)) {
@@ -256,8 +315,9 @@ final class SchemaBuilder {
   }
 
   private void reportError(Name name, @Nullable StoredTable table, String message) {
-    if (table != null) {
+    if (table != null && published.containsKey(table.name())) {
       withheldNames.add(table.name());
+      failedNames.add(table.name());
     }
     reportError(name, message);
   }

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.peerquery.keys.KeyLinks;
 import org.peerquery.model.Column;
 import org.peerquery.model.Layout;
 import org.peerquery.model.PeerQueryException;
@@ -171,5 +172,38 @@ class CatalogTest {
     executeSql(directory, "ALTER TABLE letter RENAME year TO written");
     assertThat(catalog.refreshLayout().tables()).extracting(Table::name).containsExactly("person");
     assertThat(layouts).containsExactly(catalog.getLayout());
+  }
+
+  @Test
+  void withholdsTheTablesWhoseKeysOrRecordsNeedAWithheldTable() throws Exception {
+    Catalog catalog =
+        createCatalog(
+            directory,
+            """
+            CREATE TABLE unit (id INTEGER PRIMARY KEY, code TEXT UNIQUE, dated TEXT);
+            CREATE TABLE sender (code TEXT REFERENCES unit (code), name TEXT);
+            CREATE TABLE note (unit_id INTEGER REFERENCES unit, body TEXT);
+            CREATE TABLE loan (unit_id INTEGER REFERENCES unit, borrower TEXT);
+            """,
+            "tables: all\ntypes: {unit.dated: period}\nrecords: {note: unit_id}");
+    executeSql(directory, "ALTER TABLE unit RENAME dated TO written");
+    assertThat(catalog.refreshLayout().tables()).extracting(Table::name).containsExactly("loan");
+  }
+
+  @Test
+  void keepsTheScopeOfForeignKeysToAnUnpublishedKey() throws Exception {
+    Layout layout =
+        createCatalog(
+                directory,
+                """
+                CREATE TABLE unit (code TEXT PRIMARY KEY);
+                CREATE TABLE addressee (code TEXT REFERENCES unit, name TEXT);
+                CREATE TABLE sender (code TEXT REFERENCES unit, name TEXT);
+                """,
+                "tables: [addressee, sender]\npeer_scoped: [unit.code]")
+            .getLayout();
+    assertThat(KeyLinks.collectDeclaredLinks(layout).retainPeerScoped(layout).getColumns())
+        .containsExactlyInAnyOrder(
+            layout.findColumn("addressee", "code"), layout.findColumn("sender", "code"));
   }
 }
