@@ -32,26 +32,61 @@ public record KeyedRule(int targetTableIndex, int line, Select select, List<Choi
    * Passes on the rows for {@code cells}, the values of {@link #listOutputs}, which it modifies.
    */
   public void expandChoices(@Nullable Object[] cells, Consumer<Row> consumer) {
-    expandChoices(cells, 0, select.outputs().size(), consumer);
+    expandChoices(cells, listAlternatives(cells), 0, consumer);
   }
 
-  /** The alternatives of choice {@code choiceIndex} start at {@code offset} in {@code cells}. */
+  /** Returns how many rows {@link #expandChoices} passes on for {@code cells}. */
+  public double countChoiceRows(@Nullable Object[] cells) {
+    return listAlternatives(cells).stream()
+        .mapToDouble(List::size)
+        .reduce(1, (left, right) -> left * right);
+  }
+
+  /**
+   * Passes on those rows of {@link #expandChoices} in which all choices but at most one have their
+   * last alternative. Their number is linear in the choices.
+   */
+  public void expandEachChoice(@Nullable Object[] cells, Consumer<Row> consumer) {
+    List<List<Integer>> alternatives = listAlternatives(cells);
+    List<List<Integer>> last = alternatives.stream().map(each -> List.of(each.getLast())).toList();
+    for (int index = 0; index < choices.size(); index++) {
+      List<List<Integer>> varied = new ArrayList<>(last);
+      varied.set(index, alternatives.get(index));
+      expandChoices(cells, varied, 0, consumer);
+    }
+  }
+
+  /** Lists for each choice the indexes of its alternatives in {@code cells}. */
+  private List<List<Integer>> listAlternatives(@Nullable Object[] cells) {
+    List<List<Integer>> alternatives = new ArrayList<>();
+    int offset = select.outputs().size();
+    for (Choice choice : choices) {
+      List<Integer> indexes = new ArrayList<>();
+      for (int end = offset + choice.alternatives().size(); offset < end; offset++) {
+        // A NULL alternative after the first gives a row that the first one subsumes.
+        if (indexes.isEmpty() || cells[offset] != null) {
+          indexes.add(offset);
+        }
+      }
+      alternatives.add(indexes);
+    }
+    return alternatives;
+  }
+
   private void expandChoices(
-      @Nullable Object[] cells, int choiceIndex, int offset, Consumer<Row> consumer) {
+      @Nullable Object[] cells,
+      List<List<Integer>> alternatives,
+      int choiceIndex,
+      Consumer<Row> consumer) {
     if (choiceIndex == choices.size()) {
       consumer.accept(new Row(Arrays.copyOf(cells, select.outputs().size())));
       return;
     }
-    Choice choice = choices.get(choiceIndex);
-    int end = offset + choice.alternatives().size();
-    for (int index = offset; index < end; index++) {
-      // A NULL alternative after the first gives a row that the first one subsumes.
-      if (index == offset || cells[index] != null) {
-        for (int column : choice.targetColumns()) {
-          cells[column] = cells[index];
-        }
-        expandChoices(cells, choiceIndex + 1, end, consumer);
+    for (int index : alternatives.get(choiceIndex)) {
+      for (int column : choices.get(choiceIndex).targetColumns()) {
+        cells[column] = cells[index];
       }
+      expandChoices(cells, alternatives, choiceIndex + 1, consumer);
     }
   }
 

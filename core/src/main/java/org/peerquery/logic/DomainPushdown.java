@@ -124,7 +124,9 @@ public final class DomainPushdown {
       }
     }
     List<Object> points = domain.getPoints();
-    if (points == null || usedParts.cardinality() < argumentIndexes.length) {
+    if (points == null
+        || !Templates.fitsGrowthLimit(source.segments(), points.size())
+        || usedParts.cardinality() < argumentIndexes.length) {
       return false;
     }
     List<String> sourceTexts = new ArrayList<>(points.size());

@@ -45,7 +45,7 @@ public final class Functions {
 
   /**
    * Returns exactly the arguments that the unary {@code function} maps into {@code domain}, or null
-   * if no domain describes them.
+   * if no domain of about that size describes them.
    */
   public static @Nullable Domain findPreimage(ValueFunction function, Domain domain) {
     if (function instanceof CodeList codeList) {
@@ -59,7 +59,10 @@ public final class Functions {
     }
     List<Object> points = domain.getPoints();
     ValueFunction inverse = getInverse(function);
-    if (points == null || inverse == null) {
+    if (points == null
+        || inverse == null
+        || (inverse instanceof FormatText format
+            && !Templates.fitsGrowthLimit(format.segments(), points.size()))) {
       return null;
     }
     List<Object> arguments = new ArrayList<>(points.size());

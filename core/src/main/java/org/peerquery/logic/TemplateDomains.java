@@ -104,6 +104,7 @@ final class TemplateDomains {
       Domain part = parts[index];
       List<Object> points = part == null ? null : part.getPoints();
       if (points == null
+          || !fitsGrowthLimit(heads, segments.get(index + 1), points.size())
           || (heads.size() > 1 && (long) heads.size() * points.size() > MAX_COMBINATION_COUNT)) {
         List<Interval> prefixes = new ArrayList<>(heads.size());
         for (String head : heads) {
@@ -123,6 +124,12 @@ final class TemplateDomains {
       heads = extended;
     }
     return Domain.ofPoints(heads);
+  }
+
+  private static boolean fitsGrowthLimit(List<String> heads, String separator, int pointCount) {
+    return heads.stream()
+        .allMatch(
+            head -> Templates.fitsGrowthLimit(List.of(head, separator), heads.size() * pointCount));
   }
 
   /**

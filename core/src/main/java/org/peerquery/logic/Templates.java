@@ -7,7 +7,29 @@ import org.peerquery.model.Values;
 
 /** Text templates, given as the literal segments around their placeholders. */
 public final class Templates {
+  /** About the size of the objects that hold one listed value. */
+  private static final int GROWTH_PER_VALUE = 128;
+
+  private static final int GROWTH_PER_LIST = 1 << 16;
+
   private Templates() {}
+
+  /**
+   * Returns how many characters a function may add to a list of {@code valueCount} values that it
+   * converts ahead of the rows. Otherwise a long constant takes memory once for each value.
+   */
+  public static long computeGrowthLimit(int valueCount) {
+    return GROWTH_PER_LIST + (long) GROWTH_PER_VALUE * valueCount;
+  }
+
+  /** Returns whether {@code textCount} filled templates stay within {@link #computeGrowthLimit}. */
+  static boolean fitsGrowthLimit(List<String> segments, int textCount) {
+    long length = 0;
+    for (String segment : segments) {
+      length += segment.length();
+    }
+    return length * (textCount - 1) <= computeGrowthLimit(textCount);
+  }
 
   /**
    * Returns the text of each placeholder, or null unless {@code text} matches in exactly one way.

@@ -6,6 +6,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.peerquery.model.ValueFunction;
 import org.peerquery.model.ValueFunction.OneWay;
@@ -170,5 +171,21 @@ class DomainPushdownTest {
     assertThat(pushThroughCall(createPrefix("1793-0"), cast))
         .isEqualTo(Domain.ofIntervals(List.of(year)));
     assertThat(pushThroughCall(createPrefix("179"), cast)).isNull();
+  }
+
+  @Test
+  void longTemplateIsNotFilledWithEachValue() {
+    List<String> segments = List.of("x".repeat(50_000), "");
+    Domain values =
+        Domain.ofPoints(IntStream.range(0, 500).mapToObj(index -> "v" + index).toList());
+    Term part = parsePart(segments, 0);
+    for (Term term :
+        List.of(
+            part, new Term.Call(new ValueFunction.FormatText(List.of("", "")), List.of(part)))) {
+      Domain[] domains = {Domain.VALUES};
+      DomainPushdown.pushDomain(term, values, domains);
+      assertThat(domains[0].intervals().size()).isOne();
+      assertThat(domains[0].contains(segments.getFirst() + "v7")).isTrue();
+    }
   }
 }

@@ -24,7 +24,7 @@ final class Disjuncts {
     if (countDisjuncts(new Condition.And(conditions), false) > SqlLimits.MAX_DISJUNCTS) {
       throw SqlErrors.createLimitExceeded(
           line,
-          "the number of alternatives that the OR conditions multiply to",
+          "the number of alternatives that the OR conditions and joins on peer_scoped keys multiply to",
           SqlLimits.MAX_DISJUNCTS,
           "use IN, or filter in a view in peer.yaml");
     }

@@ -242,7 +242,8 @@ public final class MappingParser {
         new RuleBinder(
             endpoints,
             requireLayout(layouts, endpoints.source(), firstLine),
-            requireLayout(layouts, endpoints.target(), firstLine));
+            requireLayout(layouts, endpoints.target(), firstLine),
+            header.networkScope());
     int ruleCount = 0;
     List<PeerQueryException> errors = new ArrayList<>();
     for (SqlStatement statement = header.firstRule();

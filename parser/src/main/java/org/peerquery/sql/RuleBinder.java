@@ -13,6 +13,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.keys.KeyCompiler;
+import org.peerquery.keys.KeyedLayout;
 import org.peerquery.model.Column;
 import org.peerquery.model.Expression;
 import org.peerquery.model.Layout;
@@ -28,9 +31,18 @@ final class RuleBinder {
   private final MappingParser.Endpoints endpoints;
   private final Layout sourceLayout;
   private final Layout targetLayout;
+
+  /** The source layout under network scope, where a join can gain an OR, and otherwise null. */
+  private final @Nullable KeyedLayout unionLayout;
+
   private final Map<String, LabelUse> firstLabelUses = new HashMap<>();
 
-  RuleBinder(MappingParser.Endpoints endpoints, Layout sourceLayout, Layout targetLayout) {
+  RuleBinder(
+      MappingParser.Endpoints endpoints,
+      Layout sourceLayout,
+      Layout targetLayout,
+      boolean networkScope) {
+    unionLayout = networkScope ? KeyedLayout.of(sourceLayout) : null;
     this.endpoints = endpoints;
     this.sourceLayout = sourceLayout;
     this.targetLayout = targetLayout;
@@ -91,7 +103,8 @@ final class RuleBinder {
       }
     }
     Select select = binder.createSelect(outputs);
-    Disjuncts.checkLimit(select, line);
+    Disjuncts.checkLimit(
+        unionLayout == null ? select : KeyCompiler.compileQuery(select, unionLayout), line);
     Set<Integer> explicitNullColumns = new HashSet<>(columnIndexes);
     explicitNullColumns.removeIf(index -> !outputs.get(index).equals(Expression.NULL));
     return new Rule(tableIndex, select, line, explicitNullColumns);

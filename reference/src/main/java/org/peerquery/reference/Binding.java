@@ -40,13 +40,17 @@ public final class Binding {
   public Row evaluateOutputs(List<Expression> outputs) {
     @Nullable Object[] cells = new Object[outputs.size()];
     for (int column = 0; column < cells.length; column++) {
-      Object cell = evaluateExpression(outputs.get(column));
-      cells[column] =
-          cell instanceof Key || cell instanceof KeyTerm
-              ? keys.computeIfAbsent(cell, _ -> new Key())
-              : cell;
+      cells[column] = evaluateOutput(outputs.get(column));
     }
     return new Row(cells);
+  }
+
+  /** Returns one cell of {@link #evaluateOutputs}. */
+  public @Nullable Object evaluateOutput(Expression output) {
+    Object cell = evaluateExpression(output);
+    return cell instanceof Key || cell instanceof KeyTerm
+        ? keys.computeIfAbsent(cell, _ -> new Key())
+        : cell;
   }
 
   private record KeyTerm(String label, List<Object> arguments) {}

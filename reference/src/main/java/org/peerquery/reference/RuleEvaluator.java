@@ -27,6 +27,8 @@ final class RuleEvaluator {
         checkpoint,
         rule.choices().isEmpty()
             ? consumer
-            : row -> rule.expandChoices(row.toList().toArray(), consumer));
+            : row ->
+                rule.expandChoices(
+                    row.toList().toArray(), consumer.andThen(_ -> checkpoint.run())));
   }
 }

@@ -25,6 +25,8 @@ import org.peerquery.wire.Messages;
  * busy or cannot confirm the version. Those that were starting are then asked without the option to
  * decline. If no coordinator is alive, it goes to one of the {@link StandIns}, and last to this
  * peer itself.
+ *
+ * <p>An attempt that ends without a reply may have ended its process, so those are limited.
  */
 final class QueryForwarder implements AutoCloseable {
   private static final int MAX_REMOTE_STAND_IN_COUNT = 2;
@@ -32,6 +34,9 @@ final class QueryForwarder implements AutoCloseable {
   private static final long OVERLOAD_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private static final int MAX_TIMED_REPLY_BYTES = 64 << 10;
+
+  /** A larger request is rare, and so a likely cause of the failure that it coincides with. */
+  private static final int MAX_RESENT_BODY_BYTES = 64 << 10;
 
   /** These failures carry no wait, and count as one of {@link #FAILURE_DELAY_NANOS}. */
   private static final Set<ErrorCode> SLOW_CODES =
@@ -107,6 +112,7 @@ final class QueryForwarder implements AutoCloseable {
     private final Set<String> failedNames = new HashSet<>();
 
     private boolean wasDeclined;
+    private boolean hasLostAttempt;
     private int standInCount;
 
     Route(QueryCall call, Deadline deadline, CompletableFuture<QueryResponse> response) {
@@ -179,16 +185,27 @@ final class QueryForwarder implements AutoCloseable {
                     }
                     if (failure == null) {
                       response.complete(written);
-                    } else if (chosen != null
-                        ? recordFailure(
-                            target, query.mayDecline(), QueryRouter.getErrorCode(failure))
-                        : canReplaceStandIn(target, QueryRouter.getErrorCode(failure))) {
+                    } else if ((chosen != null
+                            ? recordFailure(
+                                target, query.mayDecline(), QueryRouter.getErrorCode(failure))
+                            : canReplaceStandIn(target, QueryRouter.getErrorCode(failure)))
+                        && reserveResend(QueryRouter.getErrorCode(failure))) {
                       counters.addCount(Counter.QUERIES_REROUTED, 1);
                       sendAttempt();
                     } else {
                       response.completeExceptionally(failure);
                     }
                   });
+    }
+
+    /** Returns false if another attempt could let this query end one process after another. */
+    private boolean reserveResend(ErrorCode code) {
+      if (code != ErrorCode.OUTCOME_UNKNOWN) {
+        return true;
+      }
+      boolean isFirstLoss = !hasLostAttempt;
+      hasLostAttempt = true;
+      return isFirstLoss && call.request().body().length <= MAX_RESENT_BODY_BYTES;
     }
 
     private String chooseStandIn() {

@@ -18,6 +18,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.peerquery.dispatch.Dispatcher;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.Selection;
@@ -192,6 +194,24 @@ final class QueryRouterTest {
     ranked.getLast().stopNode();
     assertThat(requestAnswer(BODY).path("rows")).hasSize(2);
     assertThat(asker.deadlines).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 2", "70000, 1"})
+  void queryIsNotResentAfterEachExitOfItsCoordinator(int paddingLength, int expectedExitCount)
+      throws Exception {
+    Node standIn = startNode("ulm");
+    List<Node> ranked = startCoordinators();
+    List<Node> exiting = ranked.subList(0, expectedExitCount);
+    exiting.forEach(node -> node.repliesOnlyOnCancel = true);
+    CompletableFuture<QueryResponse> response = submitBody(BODY + " ".repeat(paddingLength));
+    for (Node node : exiting) {
+      waitUntil("the query is dispatched", () -> !node.deadlines.isEmpty());
+      node.stopNode();
+    }
+    assertFailure(response, ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(standIn.deadlines).isEmpty();
+    assertThat(requestAnswer(BODY).path("rows")).hasSize(2);
   }
 
   @Test

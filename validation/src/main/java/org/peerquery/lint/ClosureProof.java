@@ -32,14 +32,14 @@ final class ClosureProof {
    * Returns true only if rewriting closes on the mappings of {@code edges}, for each of their
    * tables.
    */
-  static boolean provesClosure(MappingGraph graph, List<ColumnGraph.Edge> edges) {
+  static boolean provesClosure(MappingGraph graph, List<ColumnGraph.Edge> edges, long maxMillis) {
     List<Mapping> mappings = edges.stream().map(ColumnGraph.Edge::mapping).distinct().toList();
-    if (mappings.stream().anyMatch(Mapping::networkScope)) {
+    if (maxMillis <= 0 || mappings.stream().anyMatch(Mapping::networkScope)) {
       return false;
     }
     MappingGraph subgraph = CycleRegions.createSubgraph(graph, mappings);
     RecursionFinder finder = new RecursionFinder();
-    Deadline deadline = Deadline.afterMillis(TIMEOUT_MILLIS);
+    Deadline deadline = Deadline.afterMillis(Math.min(TIMEOUT_MILLIS, maxMillis));
     return edges.stream()
         .map(edge -> new PeerTable(edge.mapping().target(), edge.flow().rule().targetTableIndex()))
         .distinct()

@@ -18,6 +18,11 @@ import org.peerquery.model.ValueType;
 record Conversion(List<Conversion.Step> steps) {
   static final Conversion IDENTITY = new Conversion(List.of());
 
+  /** The work of a step without text. The unit is about one character read. */
+  static final int STEP_WORK = 16;
+
+  private static final int SEGMENTS_PER_PASS = 32;
+
   sealed interface Step
       permits Spell,
           Calculate,
@@ -75,6 +80,48 @@ record Conversion(List<Conversion.Step> steps) {
       }
     }
     return new Conversion(List.copyOf(reduced));
+  }
+
+  /** Estimates the time and memory of {@link #appendSteps} and of hashing its result. */
+  long estimateWork(List<Step> appended) {
+    long size = STEP_WORK;
+    for (Step step : steps) {
+      size += measureStep(step);
+    }
+    long segmentCount = 0;
+    for (Step step : appended) {
+      size += measureStep(step);
+      segmentCount += step instanceof TextSteps.Split split ? split.segments().size() : 1;
+    }
+    return size * (1 + segmentCount / SEGMENTS_PER_PASS);
+  }
+
+  private static long measureStep(Step step) {
+    return STEP_WORK
+        + switch (step) {
+          case TextSteps.Wrap wrap -> (long) wrap.before().length() + wrap.after().length();
+          case TextSteps.Strip strip -> (long) strip.prefix().length() + strip.suffix().length();
+          case TextSteps.Join join -> measureTemplate(join.segments());
+          case TextSteps.Split split -> measureTemplate(split.segments());
+          case Calculate(FractionalMap map) -> {
+            // Reducing the fraction is quadratic in its digits.
+            long digitCount =
+                (long) map.a().precision()
+                    + map.b().precision()
+                    + map.c().precision()
+                    + map.d().precision();
+            yield digitCount * digitCount;
+          }
+          case Spell _, SelectDays _, Irreversible _ -> 0;
+        };
+  }
+
+  private static long measureTemplate(List<String> segments) {
+    long length = segments.size();
+    for (String segment : segments) {
+      length += segment.length();
+    }
+    return length;
   }
 
   private static boolean pushStep(List<Step> reduced, Step next) {

@@ -13,6 +13,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.lint.ColumnGraph.Edge;
+import org.peerquery.model.Deadline;
 import org.peerquery.model.ValueFunction;
 
 /**
@@ -28,6 +29,23 @@ import org.peerquery.model.ValueFunction;
 final class CycleCheck {
   private static final int MAX_STATE_COUNT = 1_000_000;
 
+  /** Bounds the memory of the states, in about characters. */
+  private static final long MAX_VISITED_SIZE = 48_000_000;
+
+  /** The work of one check, in the units of {@link Conversion#estimateWork}. */
+  private static final long BASE_WORK = 250_000_000;
+
+  /** Each further changed mapping adds this, so that a whole network can be checked. */
+  private static final long WORK_PER_MAPPING = 500_000;
+
+  private static final long PROOF_TIMEOUT_MILLIS = 6_000;
+
+  /** The limits that all components of one check share. Work does not depend on the machine. */
+  private static final class Budget {
+    private long remainingWork;
+    private long remainingProofMillis = PROOF_TIMEOUT_MILLIS;
+  }
+
   /** Arithmetic that returns to its input at all does so within six rounds. */
   private static final int MAX_ROUND_COUNT = 6;
 
@@ -38,16 +56,20 @@ final class CycleCheck {
   private record Visit(State state, Edge edge, @Nullable Visit parent) {}
 
   private final ColumnGraph columns;
+  private final Budget budget;
   private final Predicate<String> isChanged;
   private final Set<Object> testedCodes = new HashSet<>();
   private final Map<Integer, List<Edge>> edgesBySource;
   private final Set<State> visited = new HashSet<>();
   private final Deque<Visit> queue = new ArrayDeque<>();
+  private long visitedSize;
 
   /** An unbounded walk without a changed mapping, if the search met one. */
   private @Nullable List<Edge> earlierCycle;
 
-  private CycleCheck(ColumnGraph columns, List<Edge> edges, Predicate<String> isChanged) {
+  private CycleCheck(
+      ColumnGraph columns, List<Edge> edges, Predicate<String> isChanged, Budget budget) {
+    this.budget = budget;
     this.columns = columns;
     this.isChanged = isChanged;
     edges.forEach(edge -> testedCodes.addAll(edge.flow().codes().getTestedCodes()));
@@ -56,10 +78,17 @@ final class CycleCheck {
 
   /**
    * Returns, for each component that has one, an unbounded cycle through a mapping whose name
-   * satisfies {@code isChanged}.
+   * satisfies {@code isChanged}. The last finding can instead be a component that is too complex to
+   * search.
    */
   static List<Finding> findUnboundedCycles(ColumnGraph columns, Predicate<String> isChanged) {
     List<Finding> findings = new ArrayList<>();
+    Budget budget = new Budget();
+    budget.remainingWork =
+        BASE_WORK
+            + WORK_PER_MAPPING
+                * columns.getGraph().mappings().keySet().stream().filter(isChanged).count();
+
     for (List<Edge> component :
         columns.findCyclicEdges(columns.getEdges(), edge -> !edge.flow().steps().isEmpty())) {
       List<Edge> starts =
@@ -67,9 +96,13 @@ final class CycleCheck {
       Finding finding =
           starts.isEmpty()
               ? null
-              : new CycleCheck(columns, component, isChanged).checkComponent(component, starts);
+              : new CycleCheck(columns, component, isChanged, budget)
+                  .checkComponent(component, starts);
       if (finding != null) {
         findings.add(finding);
+        if (budget.remainingWork < 0) {
+          break;
+        }
       }
     }
     return findings;
@@ -84,7 +117,7 @@ final class CycleCheck {
             .anyMatch(Conversion.Irreversible.class::isInstance)) {
       return finding;
     }
-    if (ClosureProof.provesClosure(columns.getGraph(), component)) {
+    if (provesClosure(component)) {
       return null;
     }
     if (finding != null || earlierCycle == null) {
@@ -93,7 +126,7 @@ final class CycleCheck {
     // The search did not follow values through that cycle, which only the planner found finite.
     List<Edge> unchanged =
         component.stream().filter(edge -> !isChanged.test(edge.mapping().name())).toList();
-    return ClosureProof.provesClosure(columns.getGraph(), unchanged)
+    return provesClosure(unchanged)
         ? createFinding(
             starts.getFirst(),
             "together with the functions on the cycle through "
@@ -104,11 +137,31 @@ final class CycleCheck {
         : null;
   }
 
+  private boolean provesClosure(List<Edge> edges) {
+    Deadline deadline = Deadline.afterMillis(budget.remainingProofMillis);
+    boolean isProven =
+        ClosureProof.provesClosure(columns.getGraph(), edges, budget.remainingProofMillis);
+    budget.remainingProofMillis = deadline.getRemainingMillis();
+    return isProven;
+  }
+
+  /** Returns null once the budget is spent, which {@link #searchFrom} reports. */
+  private @Nullable Conversion appendSteps(Conversion conversion, List<Conversion.Step> steps) {
+    budget.remainingWork -= conversion.estimateWork(steps);
+    return budget.remainingWork < 0 ? null : conversion.appendSteps(steps);
+  }
+
+  private boolean exceedsLimits() {
+    return visited.size() > MAX_STATE_COUNT
+        || visitedSize > MAX_VISITED_SIZE
+        || budget.remainingWork < 0;
+  }
+
   private @Nullable Finding searchFrom(List<Edge> starts) {
     for (Edge start : starts) {
       followEdge(new State(start.from(), Map.of(), Conversion.IDENTITY), start, null);
     }
-    while (!queue.isEmpty()) {
+    while (!queue.isEmpty() && !exceedsLimits()) {
       Visit visit = queue.removeFirst();
       List<Edge> cycle = findUnboundedWalk(visit);
       if (cycle == null) {
@@ -120,26 +173,24 @@ final class CycleCheck {
       } else {
         earlierCycle = cycle;
       }
-      if (visited.size() > MAX_STATE_COUNT) {
-        return createFinding(
+    }
+    return exceedsLimits()
+        ? createFinding(
             starts.getFirst(),
             "the functions on the cycles through "
                 + columns.formatSource(starts.getFirst())
-                + " combine in more than "
-                + MAX_STATE_COUNT
-                + " ways; convert to one common form and back, or write FROM ONLY");
-      }
-    }
-    return null;
+                + " combine in too many ways to check; apply the inverse function on the way back, convert to one common form and back, or write FROM ONLY")
+        : null;
   }
 
   private void followEdge(State from, Edge edge, @Nullable Visit parent) {
-    Conversion conversion = from.conversion().appendSteps(edge.flow().steps());
+    Conversion conversion = appendSteps(from.conversion(), edge.flow().steps());
     Map<Integer, Object> codes =
         conversion == null ? null : edge.flow().codes().transferCodes(from.codes(), testedCodes);
     if (conversion != null && codes != null) {
       State state = new State(edge.to(), codes, conversion);
       if (visited.add(state)) {
+        visitedSize += conversion.estimateWork(List.of());
         queue.addLast(new Visit(state, edge, parent));
       }
     }
@@ -150,7 +201,7 @@ final class CycleCheck {
    */
   private @Nullable List<Edge> findUnboundedWalk(Visit last) {
     List<Edge> reversed = new ArrayList<>();
-    for (Visit visit = last; visit != null; visit = visit.parent()) {
+    for (Visit visit = last; visit != null && --budget.remainingWork >= 0; visit = visit.parent()) {
       reversed.add(visit.edge());
       if (visit.edge().from() == last.state().node() && isUnbounded(reversed.reversed())) {
         return reversed.reversed();
@@ -160,6 +211,7 @@ final class CycleCheck {
   }
 
   private boolean isUnbounded(List<Edge> cycle) {
+    budget.remainingWork -= 2L * cycle.size() * Conversion.STEP_WORK;
     Map<Integer, Object> codes = Map.of();
     for (int index = 0; index < 2 * cycle.size(); index++) {
       codes = cycle.get(index % cycle.size()).flow().codes().transferCodes(codes, testedCodes);
@@ -169,7 +221,7 @@ final class CycleCheck {
     }
     List<Conversion.Step> steps =
         cycle.stream().flatMap(edge -> edge.flow().steps().stream()).toList();
-    Conversion repeated = Conversion.IDENTITY.appendSteps(steps);
+    Conversion repeated = appendSteps(Conversion.IDENTITY, steps);
     if (steps.stream().anyMatch(Conversion.Irreversible.class::isInstance)) {
       return repeated != null;
     }
@@ -178,7 +230,7 @@ final class CycleCheck {
       if (earlier.size() > MAX_ROUND_COUNT) {
         return true;
       }
-      repeated = repeated.appendSteps(steps);
+      repeated = appendSteps(repeated, steps);
     }
     return false;
   }

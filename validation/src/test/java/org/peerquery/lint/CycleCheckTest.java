@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.peerquery.model.PeerQueryException;
@@ -125,5 +128,31 @@ class CycleCheckTest {
     assertThat(graph.checkNetwork())
         .extracting(Finding::kind)
         .doesNotContain(Finding.Kind.UNBOUNDED_CYCLE);
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void boundsTheSearchOfARecordWithShiftedFields() {
+    graph.loadMapping(formatRules("a", "b", formatFieldConversion(",", "|", 0)));
+    graph.loadMapping(formatRules("b", "a", formatFieldConversion("|", ",", 0)));
+    MappingChecker.checkCycles(graph.getGraph(), List.of("b_to_a"));
+    graph.loadMapping(formatRules("b", "a", formatFieldConversion("|", ",", 1)));
+    assertThatThrownBy(() -> MappingChecker.checkCycles(graph.getGraph(), List.of("b_to_a")))
+        .hasMessageContainingAll("b.t.x", "too many ways");
+  }
+
+  private static String formatFieldConversion(
+      String oldDelimiter, String newDelimiter, int offset) {
+    List<String> placeholders = Collections.nCopies(100, "{}");
+    return IntStream.range(0, placeholders.size())
+        .mapToObj(
+            index ->
+                "PARSE_TEXT('%s', x, %d)"
+                    .formatted(
+                        String.join(oldDelimiter, placeholders),
+                        (index + offset) % placeholders.size() + 1))
+        .collect(
+            Collectors.joining(
+                ", ", "x = FORMAT_TEXT('" + String.join(newDelimiter, placeholders) + "', ", ")"));
   }
 }

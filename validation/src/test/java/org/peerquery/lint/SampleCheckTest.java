@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.peerquery.model.ColumnId;
 import org.peerquery.model.PeerQueryException;
 
@@ -236,5 +238,43 @@ final class SampleCheckTest {
         .singleElement()
         .asString()
         .contains("not checked with the records of a, b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6, 14})
+  void checksTheRoundTripOfARowWithManyLookups(int lookupCount) {
+    StringBuilder sheet = new StringBuilder("sheet: id, title, sender, recipient");
+    StringBuilder document = new StringBuilder("document: id, title, sender, recipient");
+    List<String> tables = new ArrayList<>();
+    StringBuilder columns = new StringBuilder();
+    StringBuilder keys = new StringBuilder();
+    StringBuilder lookupRules = new StringBuilder();
+    List<Object> cells = new ArrayList<>(List.of(1L, "On Faust", "Goethe", "Zelter"));
+    for (int index = 0; index < lookupCount; index++) {
+      sheet.append(", code%1$d, name%1$d, uri%1$d".formatted(index));
+      document.append(", term%1$d_id term%1$d".formatted(index));
+      tables.add("term%d: id, code, name, uri".formatted(index));
+      columns.append(", term%d_id".formatted(index));
+      keys.append(", MAKE_KEY('t%1$d', code%1$d)".formatted(index));
+      lookupRules.append(
+          "INSERT INTO s.term%1$d SELECT MAKE_KEY('t%1$d', code%1$d), code%1$d, name%1$d, uri%1$d FROM f.sheet;"
+              .formatted(index));
+      cells.addAll(List.of("code" + index, "name" + index, "uri" + index));
+    }
+    tables.add(document.toString());
+    graph
+        .addPeers("f", sheet.toString())
+        .addPeers("s", tables.toArray(String[]::new))
+        .storeRow("f", 0, cells.toArray());
+    graph.saveMapping(
+        "INSERT INTO s.document (id, title, %1$s%2$s) SELECT MAKE_KEY('d', id), title, %1$s%3$s FROM f.sheet;%4$s"
+            .formatted(PARTIES, columns, keys, lookupRules));
+    String back =
+        "INSERT INTO f.sheet (title, "
+            + PARTIES
+            + ", name0, uri1) SELECT d.title, %s, x.name, y.uri FROM s.document d"
+            + " JOIN s.term0 x ON x.id = d.term0_id JOIN s.term1 y ON y.id = d.term1_id";
+    graph.saveMapping(back.formatted(PARTIES));
+    assertRefused(back.formatted(SWAPPED_PARTIES), "round_trip");
   }
 }

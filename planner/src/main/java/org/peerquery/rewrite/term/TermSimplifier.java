@@ -339,9 +339,14 @@ public final class TermSimplifier {
       ValueFunction outer, List<Term> outerArguments, CodeList inner, List<Term> innerArguments) {
     Object otherwise = applyToValue(outer, outerArguments, inner.otherwise());
     List<Code> codes = new ArrayList<>();
+    long remainingGrowth = Templates.computeGrowthLimit(inner.codes().size());
     for (int codeIndex = 0; codeIndex < inner.codes().size(); codeIndex++) {
       Code code = inner.codes().get(codeIndex);
       Object output = applyToValue(outer, outerArguments, code.output());
+      remainingGrowth -= measureText(output) - measureText(code.output());
+      if (remainingGrowth < 0) {
+        return new Term.Call(outer, outerArguments);
+      }
       if (!Objects.equals(output, otherwise)) {
         codes.add(new Code(code.input(), output));
       }
@@ -349,6 +354,10 @@ public final class TermSimplifier {
     return codes.isEmpty() && otherwise == null
         ? null
         : new Term.Call(new CodeList(codes, otherwise), innerArguments);
+  }
+
+  private static int measureText(@Nullable Object value) {
+    return value instanceof String text ? text.length() : 0;
   }
 
   /** Applies {@code function} with {@code value} in place of each argument that is not constant. */

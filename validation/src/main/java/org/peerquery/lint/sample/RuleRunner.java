@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.keys.KeyedRule;
 import org.peerquery.model.Condition;
@@ -26,6 +27,10 @@ final class RuleRunner {
   private static final int MAX_STEP_COUNT = 50_000;
   private static final int MAX_ROW_COUNT = 1_000;
   private static final int MAX_TEXT_LENGTH = 100_000;
+  private static final int CHARACTERS_PER_STEP = 64;
+
+  /** The combinations of lookup keys are exponential. Past this many, only some become rows. */
+  private static final int MAX_CHOICE_ROW_COUNT = 64;
 
   /**
    * One {@code FROM} entry.
@@ -113,16 +118,7 @@ final class RuleRunner {
 
     void runLoop(int fromIndex) {
       if (fromIndex == loops.size()) {
-        stepCount += outputs.size();
-        @Nullable Object[] cells = binding.evaluateOutputs(outputs).toList().toArray();
-        for (int column = 0; column < cells.length; column++) {
-          if (outputs.get(column) instanceof Expression.Call
-              && cells[column] instanceof String text
-              && text.length() > MAX_TEXT_LENGTH) {
-            stepCount += MAX_STEP_COUNT;
-          }
-        }
-        rule.expandChoices(cells, row -> results.add(new Fact(rule.targetTableIndex(), row)));
+        addRows();
         return;
       }
       Loop loop = loops.get(fromIndex);
@@ -135,6 +131,30 @@ final class RuleRunner {
       binding.bindEntry(fromIndex, null);
       if (!hasMatch && loop.entry().optional() && binding.testCondition(loop.filter())) {
         runLoop(fromIndex + 1);
+      }
+    }
+
+    private void addRows() {
+      @Nullable Object[] cells = new Object[outputs.size()];
+      for (int column = 0; column < cells.length && !isStopped(); column++) {
+        stepCount++;
+        cells[column] = binding.evaluateOutput(outputs.get(column));
+        if (outputs.get(column) instanceof Expression.Call
+            && cells[column] instanceof String text) {
+          stepCount +=
+              text.length() > MAX_TEXT_LENGTH
+                  ? MAX_STEP_COUNT
+                  : text.length() / CHARACTERS_PER_STEP;
+        }
+      }
+      if (isStopped()) {
+        return;
+      }
+      Consumer<Row> collector = row -> results.add(new Fact(rule.targetTableIndex(), row));
+      if (rule.countChoiceRows(cells) <= MAX_CHOICE_ROW_COUNT) {
+        rule.expandChoices(cells, collector);
+      } else {
+        rule.expandEachChoice(cells, collector);
       }
     }
 
