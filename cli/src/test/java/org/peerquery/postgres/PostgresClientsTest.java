@@ -105,6 +105,19 @@ class PostgresClientsTest {
   }
 
   @Test
+  void wholeNumericParameterIsADecimal() throws SQLException {
+    try (Connection connection = DriverManager.getConnection("jdbc:" + url)) {
+      PreparedStatement query =
+          connection.prepareStatement("SELECT YEAR(sent) / ? AS half FROM letter WHERE id = 1");
+      query.setBigDecimal(1, BigDecimal.TWO);
+      for (int repetition = 0; repetition < 7; repetition++) {
+        assertThat(readCells(query.executeQuery(), "half"))
+            .containsExactly(new BigDecimal("896.5"));
+      }
+    }
+  }
+
+  @Test
   void jdbcFetchesRowsInBatches() throws SQLException {
     try (Connection connection = DriverManager.getConnection("jdbc:" + url)) {
       connection.setAutoCommit(false);

@@ -95,7 +95,21 @@ public final class Fraction extends Number {
 
   /** Rounds to {@link #ANSWER_DIGITS} significant digits. */
   public BigDecimal roundDigits(RoundingMode mode) {
-    return getNumerator(this).divide(getDenominator(this), new MathContext(ANSWER_DIGITS, mode));
+    return roundNumber(this, mode);
+  }
+
+  /**
+   * Returns whether two canonical numbers agree in the digits that an answer keeps of a fraction.
+   */
+  public static boolean mayRoundEqually(Number left, Number right) {
+    return roundNumber(left, RoundingMode.HALF_EVEN)
+            .compareTo(roundNumber(right, RoundingMode.HALF_EVEN))
+        == 0;
+  }
+
+  private static BigDecimal roundNumber(Number number, RoundingMode mode) {
+    return getNumerator(number)
+        .divide(getDenominator(number), new MathContext(ANSWER_DIGITS, mode));
   }
 
   @Override

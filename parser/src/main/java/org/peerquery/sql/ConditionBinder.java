@@ -14,6 +14,7 @@ import org.peerquery.logic.WordPattern;
 import org.peerquery.model.Condition;
 import org.peerquery.model.Condition.ComparisonOperator;
 import org.peerquery.model.DatePeriod;
+import org.peerquery.model.Expression;
 import org.peerquery.model.ValueType;
 import org.peerquery.model.Values;
 
@@ -265,7 +266,21 @@ final class ConditionBinder {
       bounds.add(
           new Condition.Compare(operand.expression(), ComparisonOperator.LESS_OR_EQUAL, high));
     }
-    return new Condition.And(bounds);
+    return operand.type() == ValueType.INTEGER
+        ? restrictToYears(operand.expression(), bounds)
+        : new Condition.And(bounds);
+  }
+
+  /** Returns the conjunction of {@code bounds}, which is unknown for an integer that is no year. */
+  private Condition restrictToYears(Expression year, List<Condition> bounds) {
+    Condition isYear =
+        new Condition.And(
+            List.of(
+                new Condition.Compare(year, ComparisonOperator.GREATER_OR_EQUAL, 1000L),
+                new Condition.Compare(year, ComparisonOperator.LESS_OR_EQUAL, 9999L)));
+    return createUnknown().equals(FALSE)
+        ? new Condition.And(List.of(isYear, new Condition.And(bounds)))
+        : new Condition.Or(List.of(new Condition.Not(isYear), new Condition.And(bounds)));
   }
 
   private Condition bindLike(Syntax.Call call) {

@@ -5,6 +5,7 @@ import static org.peerquery.sql.SqlErrors.createInvalid;
 import static org.peerquery.sql.SqlErrors.createUnsupported;
 import static org.peerquery.sql.SqlErrors.quoteExcerpt;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,7 +24,10 @@ final class ExpressionBinder {
   private final List<@Nullable Object> parameters;
   private final boolean isQuery;
 
-  /** {@code parameters} holds a canonical value or null for each {@code ?}. */
+  /**
+   * {@code parameters} holds the result of {@link ValueConverter#normalizeParameter} or null for
+   * each {@code ?}.
+   */
   ExpressionBinder(Scope scope, List<@Nullable Object> parameters, boolean isQuery) {
     this.isQuery = isQuery;
     this.scope = scope;
@@ -46,7 +50,8 @@ final class ExpressionBinder {
       case Syntax.Parameter parameter -> {
         Object value = parameters.get(parameter.index());
         yield new Operand(
-            new Expression.Literal(value),
+            new Expression.Literal(
+                value instanceof BigDecimal decimal ? Values.normalizeNumber(decimal) : value),
             value == null ? ValueType.TEXT : Values.getType(value),
             false,
             Operand.Origin.PARAMETER,

@@ -17,12 +17,14 @@ import net.sf.jsqlparser.expression.CastExpression;
 import net.sf.jsqlparser.expression.DoubleValue;
 import net.sf.jsqlparser.expression.Expression;
 import net.sf.jsqlparser.expression.Function;
+import net.sf.jsqlparser.expression.HexValue;
 import net.sf.jsqlparser.expression.LongValue;
 import net.sf.jsqlparser.expression.NotExpression;
 import net.sf.jsqlparser.expression.NullValue;
 import net.sf.jsqlparser.expression.SignedExpression;
 import net.sf.jsqlparser.expression.TrimFunction;
 import net.sf.jsqlparser.expression.WhenClause;
+import net.sf.jsqlparser.expression.operators.arithmetic.Concat;
 import net.sf.jsqlparser.expression.operators.relational.Between;
 import net.sf.jsqlparser.expression.operators.relational.InExpression;
 import net.sf.jsqlparser.expression.operators.relational.IsNullExpression;
@@ -248,6 +250,12 @@ final class ExpressionReader {
         new ArrayList<>(List.of(like.getLeftExpression(), like.getRightExpression()));
     if (like.getEscape() != null) {
       operands.add(like.getEscape());
+    } else if (like.getRightExpression() instanceof Concat whole
+        && whole.getLeftExpression() instanceof Concat marked
+        && marked.getRightExpression() instanceof HexValue) {
+      // TokenScreen has rewritten ESCAPE ? to this form.
+      operands.set(1, marked.getLeftExpression());
+      operands.add(whole.getRightExpression());
     }
     return negateIf(like.isNot(), createCall(keyword, operands, line));
   }

@@ -25,6 +25,11 @@ final class TokenScreen {
   private static final Set<String> OPERATORS = Keywords.splitWords("AND OR NOT || + - * / ::");
   private static final Set<String> PUNCTUATION = Keywords.splitWords("( ) , . ? = < > <= >= <> !=");
 
+  /**
+   * Separates a pattern from its escape parameter. No statement may contain a hexadecimal literal.
+   */
+  private static final String ESCAPE_MARKER = "0x0";
+
   private final SqlStatement statement;
   private final List<Token> screenedTokens = new ArrayList<>();
   private final List<Integer> selectLines = new ArrayList<>();
@@ -49,6 +54,13 @@ final class TokenScreen {
           && Set.of("FROM", "JOIN", ",").contains(statement.getUpperCaseImage(index - 1))
           && !selectLines.isEmpty()) {
         storedOnlySelects.set(selectLines.size() - 1);
+      } else if (image.equals("ESCAPE") && statement.getImage(index + 1).equals("?")) {
+        // JSqlParser would read the rest of the condition as the escape character.
+        for (String part : List.of("||", ESCAPE_MARKER, "||")) {
+          Token replacement = SqlLexer.createToken(part);
+          replacement.beginLine = token.beginLine;
+          screenedTokens.add(replacement);
+        }
       } else {
         checkSupported(token, image, index);
         checkClauseOrder(token, image);

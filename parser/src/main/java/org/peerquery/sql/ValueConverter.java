@@ -17,11 +17,18 @@ final class ValueConverter {
 
   private ValueConverter() {}
 
-  /** Returns the canonical form of a parameter, or null if it is not a value. */
+  /**
+   * Returns the canonical form of a parameter, or null if it is not a value. A decimal stays a
+   * {@code BigDecimal} even if it is whole.
+   */
   static @Nullable Object normalizeParameter(Object parameter) {
     return switch (parameter) {
       case String text -> hasUnpairedSurrogate(text) ? null : Values.normalizeText(text);
       case Long _, Boolean _, LocalDate _ -> parameter;
+      case BigDecimal _, Double _, Float _ -> {
+        Object number = parseNumber(parameter.toString());
+        yield number == null ? null : Values.toDecimal(number);
+      }
       case Number number -> parseNumber(number.toString());
       default -> null;
     };

@@ -1,6 +1,7 @@
 package org.peerquery.rewrite;
 
 import java.util.List;
+import org.peerquery.logic.Goal;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.model.MappingPath;
 import org.peerquery.model.UnreachedReason;
@@ -14,16 +15,33 @@ import org.peerquery.model.UnreachedReason;
  *     can lead back to this root goal, which makes the plan recursive
  * @param unplanned peers whose rows may be missing even if all subqueries succeed; a peer can also
  *     have a subquery
+ * @param codeGoals further rows of the root goal, which follow from the layouts without a subquery
  */
 public record GoalPlan(
     List<PeerSubquery> subqueries,
     List<Derivation> derivations,
     List<UnplannedPeer> unplanned,
     List<String> warnings,
-    Statistics statistics) {
+    Statistics statistics,
+    List<CodeGoal> codeGoals) {
+  public GoalPlan(
+      List<PeerSubquery> subqueries,
+      List<Derivation> derivations,
+      List<UnplannedPeer> unplanned,
+      List<String> warnings,
+      Statistics statistics) {
+    this(subqueries, derivations, unplanned, warnings, statistics, List.of());
+  }
+
+  /** A rewriting of the root goal that requires only code tables of {@code peer}. */
+  public record CodeGoal(String peer, Goal goal) {}
+
   /** Returns whether no peer can supply a row. */
   public boolean isEmpty() {
-    return subqueries.isEmpty() && derivations.isEmpty() && unplanned.isEmpty();
+    return subqueries.isEmpty()
+        && derivations.isEmpty()
+        && unplanned.isEmpty()
+        && codeGoals.isEmpty();
   }
 
   /** A join at the peer where {@code path} ends, whose columns are those of the root goal. */

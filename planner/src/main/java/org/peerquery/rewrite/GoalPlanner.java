@@ -169,7 +169,8 @@ final class GoalPlanner {
             derivations,
             planGaps.listUnplannedPeers(),
             planGaps.listWarnings(search.getRecursions(), search.isTimedOut()),
-            search.getStatistics());
+            search.getStatistics(),
+            CodeGoals.listCodeGoals(graph, root, search, context, strictColumns));
     SearchTrace trace = isExact ? search.createTrace() : null;
     return new Result(
         plan,

@@ -113,12 +113,28 @@ final class GoalSplitter {
           && (!canHoldKeys(atoms, variable)
               || splitGoal(constrainVariable(goal, variable, Domain.KEYS)));
     }
+    BitSet constantComponents = new BitSet();
+    constantComponents.set(0, componentVariables.size());
+    for (int index = 0; index < components.length; index++) {
+      if (!isConstant(atoms.get(index))) {
+        constantComponents.clear(components[index]);
+      }
+    }
+    BitSet extendedComponents = new BitSet();
     int[] groupComponents = new int[goal.groups().size()];
     for (int index = 0; index < groupComponents.length; index++) {
       groupComponents[index] =
           findGroupComponent(goal.groups().get(index), goal.required(), componentVariables);
       if (groupComponents[index] < 0) {
         return splitGroup(goal, index, componentVariables);
+      }
+      // Constant rows are on every path, so two groups can match one of them on different paths.
+      if (constantComponents.get(groupComponents[index])
+          && !readsOnlyConstants(goal.groups().get(index))) {
+        if (extendedComponents.get(groupComponents[index])) {
+          return splitIntoUnion(goal, index);
+        }
+        extendedComponents.set(groupComponents[index]);
       }
     }
     joins.add(
@@ -344,6 +360,12 @@ final class GoalSplitter {
     }
   }
 
+  private boolean readsOnlyConstants(List<Conjunction> group) {
+    return group.stream()
+        .flatMap(alternative -> alternative.atoms().stream())
+        .allMatch(this::isConstant);
+  }
+
   private boolean isConstant(Atom atom) {
     return graph
         .getConstantTables(graph.getPeerIndex(peer.getName()))
@@ -371,7 +393,7 @@ final class GoalSplitter {
       BitSet connecting = findPathVariables(Goals.joinParts(required, alternative));
       int[] components =
           findComponents(Lists.concatenateLists(requiredAtoms, alternative.atoms()), connecting);
-      if (Arrays.stream(components).max().orElseThrow() != componentVariables.size() - 1) {
+      if (Arrays.stream(components).max().orElse(-1) != componentVariables.size() - 1) {
         return -1;
       }
     }

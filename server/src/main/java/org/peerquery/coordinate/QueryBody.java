@@ -142,8 +142,11 @@ record QueryBody(
           switch (json.currentToken()) {
             case VALUE_STRING -> json.getText();
             case VALUE_TRUE, VALUE_FALSE -> json.getBooleanValue();
-            case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT ->
-                Values.normalizeNumber(json.getDecimalValue());
+            case VALUE_NUMBER_INT -> Values.normalizeNumber(json.getDecimalValue());
+            case VALUE_NUMBER_FLOAT ->
+                Values.normalizeNumber(json.getDecimalValue()) instanceof Number number
+                    ? Values.toDecimal(number)
+                    : null;
             default -> null;
           };
       if (value == null && json.currentToken() != JsonToken.VALUE_NULL) {

@@ -1,7 +1,6 @@
 package org.peerquery.execute;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -27,12 +26,13 @@ import org.peerquery.logic.Subquery;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.logic.Term;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Layout;
 import org.peerquery.model.MappingGraph;
+import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.QueryBudget;
 import org.peerquery.model.Records;
 import org.peerquery.model.Row;
-import org.peerquery.model.Table;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.model.ValueFunction;
 import org.peerquery.reference.OriginChase;
@@ -123,36 +123,50 @@ final class ChaseFallback {
   }
 
   /**
-   * Adds the chased rows, and those that follow from a layout's code rows while its peer is down.
+   * Adds the chased rows, and those that follow from a layout's code rows while its peer is down or
+   * has left.
    */
   void addRows(Execution execution, RootTables tables, Deadline deadline) {
     rowsByOrigin.forEach(
         (origin, rows) -> addRows(execution, tables.getTable(origin.root()), origin.peer(), rows));
     MappingGraph graph = plan.graph();
-    for (RootGoal root : plan.goalPlans().keySet()) {
-      if (graph != null && requiresOnlyCodeTables(root, graph)) {
-        List<Row> rows =
-            GoalMatcher.matchGoal(
-                root.goal(),
-                List.of(OriginChase.createCodeTables(graph, root.peer())),
-                /* startsWithStoredRows= */ true,
-                execution.getLimits().maxRowCount(),
-                deadline);
-        List<Row> codeRows = Objects.requireNonNullElse(rows, List.of());
-        addRows(execution, tables.getTable(root), root.peer(), codeRows);
-        execution.getCodeRows().put(root, Set.copyOf(codeRows));
-      }
+    plan.goalPlans()
+        .forEach(
+            (root, goalPlan) -> {
+              for (GoalPlan.CodeGoal codeGoal : goalPlan.codeGoals()) {
+                List<Row> rows =
+                    matchCodeGoal(execution, Objects.requireNonNull(graph), codeGoal, deadline);
+                addRows(execution, tables.getTable(root), codeGoal.peer(), rows);
+                if (codeGoal.equals(new GoalPlan.CodeGoal(root.peer(), root.goal()))) {
+                  execution.getCodeRows().put(root, Set.copyOf(rows));
+                }
+              }
+            });
+  }
+
+  /** Past a limit, a member's subquery still has the rows. A link has none. */
+  private static List<Row> matchCodeGoal(
+      Execution execution, MappingGraph graph, GoalPlan.CodeGoal codeGoal, Deadline deadline) {
+    boolean isMember = !graph.departedPeers().contains(codeGoal.peer());
+    List<Row> rows =
+        GoalMatcher.matchGoal(
+            codeGoal.goal(),
+            List.of(OriginChase.createCodeTables(graph, codeGoal.peer())),
+            /* startsWithStoredRows= */ isMember,
+            execution.getLimits().maxRowCount(),
+            deadline);
+    if (rows == null && !isMember) {
+      throw new PeerQueryException(
+          deadline.isExpired() ? ErrorCode.DEADLINE_EXCEEDED : ErrorCode.TOO_LARGE,
+          "joining the code tables of the link '"
+              + codeGoal.peer()
+              + "' exceeds timeout_ms or the row limit");
     }
+    return Objects.requireNonNullElse(rows, List.of());
   }
 
   private static void addRows(Execution execution, RootTable table, String source, List<Row> rows) {
     execution.acceptResult(source, new SubqueryResult(rows, false, null), table.getDerivedRows());
-  }
-
-  private static boolean requiresOnlyCodeTables(RootGoal root, MappingGraph graph) {
-    List<Table> tables = graph.getLayout(root.peer()).tables();
-    return Arrays.stream(root.goal().required().getAtomArray())
-        .allMatch(atom -> tables.get(atom.getTableIndex()).isCodeTable());
   }
 
   private GoalPlan removeChasedPeers(RootGoal root, GoalPlan goalPlan) {
@@ -172,7 +186,8 @@ final class ChaseFallback {
                 .filter(limited -> !chased.contains(limited.peer()))
                 .toList(),
             goalPlan.warnings(),
-            goalPlan.statistics());
+            goalPlan.statistics(),
+            goalPlan.codeGoals());
   }
 
   private Map<PeerTable, SubqueryResult> fetchTables(Execution execution) {

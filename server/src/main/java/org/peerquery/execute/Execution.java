@@ -225,7 +225,11 @@ final class Execution {
       return refusal;
     }
     BitSet sources = new BitSet();
-    sources.set(coverage.findPeerIndex(peer));
+    int peerIndex = coverage.findPeerIndex(peer);
+    // The code rows of a link have no member as their source.
+    if (peerIndex >= 0) {
+      sources.set(peerIndex);
+    }
     for (Row row : result.rows()) {
       target.addRow(row, sources);
     }

@@ -63,6 +63,7 @@ final class JoinState {
         satisfiable = false;
       } else {
         constraints.add(new Constraint.Member(output.term(), entry.getValue()));
+        constraints.addAll(output.guards());
       }
     }
     @Nullable Object[] noValues = new Object[join.variableCount()];

@@ -4,11 +4,13 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Output;
 import org.peerquery.logic.RowOrder;
 import org.peerquery.logic.Term;
+import org.peerquery.model.Fraction;
 import org.peerquery.model.Row;
 import org.peerquery.model.SortKey;
 import org.peerquery.rewrite.JoinPlan;
@@ -80,6 +82,19 @@ record PageOrder(
                     throw new IllegalStateException(
                         "leading column " + column + " is a function call");
               };
+    }
+    for (int column : leadingColumns) {
+      Object answerCell = answerRow.get(column);
+      if (!Objects.equals(bound[column], answerCell)) {
+        // Peers sort exact values, and the answer rounded ones. Later rows can round to the same
+        // value and have smaller cells after it.
+        if (bound[column] instanceof Number exact
+            && answerCell instanceof Number rounded
+            && Fraction.mayRoundEqually(exact, rounded)) {
+          return true;
+        }
+        break;
+      }
     }
     int order = answerOrder.compare(new Row(bound), answerRow);
     return order < 0 || (order == 0 && leadingColumns.size() < join.columnCount());

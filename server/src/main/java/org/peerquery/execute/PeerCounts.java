@@ -35,6 +35,7 @@ record PeerCounts(GoalPlan goalPlan, JoinPlan join, Selection.Count count) {
     JoinPlan.Component component = join.components().getFirst();
     GoalPlan goalPlan = Objects.requireNonNull(plan.goalPlans().get(component.root()));
     if (!goalPlan.derivations().isEmpty()
+        || !goalPlan.codeGoals().isEmpty()
         || !join.constraints().stream().allMatch(PeerCounts::isFilter)) {
       return null;
     }

@@ -141,7 +141,7 @@ public final class QueryExecutor {
     RootTables tables = new RootTables(execution, plan, statistics);
     fallback.addRows(execution, tables, deadline);
     long neededRowCount = countNeededRows(query);
-    boolean looksAhead = neededRowCount > 0 && neededRowCount < limits.maxRowCount();
+    boolean looksAhead = neededRowCount > 0 && neededRowCount <= limits.maxRowCount();
     RowMerger merger =
         new RowMerger(
             execution,

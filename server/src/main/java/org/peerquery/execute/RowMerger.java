@@ -67,8 +67,9 @@ final class RowMerger {
                     && !member.domain().containsAll(Domain.VALUES));
   }
 
+  /** The needed rows include one past the page, which shows that more follow. */
   private boolean allowsPages() {
-    return neededRowCount <= execution.getLimits().maxRowCount();
+    return neededRowCount <= execution.getLimits().maxRowCount() + 1L;
   }
 
   /** Adds the rows that pass {@code demand}, as far as they are needed, and returns all so far. */

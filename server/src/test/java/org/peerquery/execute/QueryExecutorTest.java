@@ -123,6 +123,22 @@ final class QueryExecutorTest {
   }
 
   @Test
+  void pageThatEndsAtTheRowLimitReportsFurtherRows() {
+    RootGoal root =
+        network.addRoot(1, Map.of("weimar", createRows(110, index -> createRow((long) index))));
+    Answer answer =
+        new QueryExecutor(network, new ExecutionLimits(100, 16, 2_000, 256))
+            .executeQuery(
+                "asker",
+                createQuery(FIRST_COLUMN, OptionalLong.of(10), 90),
+                network.createPlan(
+                    List.of(createJoin(List.of(createComponent(root, 0)), List.of(), 0))),
+                Deadline.afterMillis(60_000));
+    assertThat(answer.rows()).isEqualTo(createRows(10, index -> createRow(90L + index)));
+    assertThat(answer.isTruncated()).isTrue();
+  }
+
+  @Test
   void limitOverAJoinShipsNeitherTable() {
     RootGoal letters =
         network.addRoot(

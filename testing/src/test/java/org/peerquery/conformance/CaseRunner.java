@@ -22,7 +22,6 @@ import org.peerquery.execute.Answer;
 import org.peerquery.execute.ExecutionLimits;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
-import org.peerquery.model.Mapping;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Query;
@@ -155,7 +154,6 @@ final class CaseRunner {
       LocalNetwork network, CaseQuery caseQuery, AnswerChecker checker, boolean isFinal) {
     Map<String, Integer> failures =
         new TreeMap<>(Objects.requireNonNullElse(caseQuery.failures(), Map.of()));
-    failures.keySet().removeAll(listPeersWithCodeRules(network.getGraph()));
 
     Answer answer;
     try {
@@ -185,30 +183,6 @@ final class CaseRunner {
           checker.needsOtherOrigins(answer.rows(), checker.reference().getOrigins()));
     }
     return checker.findViolation(answer, failures.keySet());
-  }
-
-  /**
-   * Lists the sources of rules that require code tables alone. Their rows are that peer's own, and
-   * are lost while it is down, whereas the reference derives them on every path through it.
-   */
-  private static List<String> listPeersWithCodeRules(MappingGraph graph) {
-    return graph.mappings().values().stream()
-        .filter(
-            mapping ->
-                mapping.rules().stream()
-                    .anyMatch(
-                        rule ->
-                            rule.select().from().stream()
-                                .filter(from -> !from.optional())
-                                .allMatch(
-                                    from ->
-                                        graph
-                                            .getLayout(mapping.source())
-                                            .tables()
-                                            .get(from.tableIndex())
-                                            .isCodeTable())))
-        .map(Mapping::source)
-        .toList();
   }
 
   /** Depends on the select list only, so that most shrinking steps keep the choice. */

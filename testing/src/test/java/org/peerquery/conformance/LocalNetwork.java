@@ -108,4 +108,9 @@ public final class LocalNetwork implements AutoCloseable {
   public void close() {
     evaluators.values().forEach(DatabaseEvaluator::close);
   }
+
+  /** Replaces the graph, for a change that {@link #saveMapping} cannot express. */
+  void setGraph(MappingGraph changed) {
+    graph = changed;
+  }
 }

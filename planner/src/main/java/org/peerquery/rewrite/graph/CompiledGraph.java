@@ -1,6 +1,7 @@
 package org.peerquery.rewrite.graph;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,6 +19,8 @@ import org.peerquery.model.BrokenMapping;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Mapping;
 import org.peerquery.model.MappingGraph;
+import org.peerquery.model.Rule;
+import org.peerquery.model.Table;
 import org.peerquery.rewrite.factor.ConversionTable;
 
 /**
@@ -94,6 +97,7 @@ public final class CompiledGraph {
   private final List<List<Mapping>> incidentMappings = new ArrayList<>();
   private final List<Set<Integer>> constantTables = new ArrayList<>();
   private final Map<String, Set<Object>> codesByPeer = new ConcurrentHashMap<>();
+  private final BitSet codeRuleSources = new BitSet();
   private final KeyColumns keyColumns;
   private int nodeCount;
 
@@ -109,6 +113,9 @@ public final class CompiledGraph {
         .map(mapping -> compileMapping(mapping, previous))
         .toList()
         .forEach(this::addMapping);
+    for (BrokenMapping mapping : graph.brokenMappings().values()) {
+      constantTables.get(getPeerIndex(mapping.target())).removeIf(mapping::affectsTable);
+    }
     for (int peerIndex = 0; peerIndex < peers.size(); peerIndex++) {
       if (relayNodes.get(peerIndex).isEmpty()) {
         relayNodes.get(peerIndex).put(KeyLinks.NONE, createNode(peerIndex));
@@ -168,6 +175,13 @@ public final class CompiledGraph {
     mappings.put(mapping.name(), compiled);
     incidentMappings.get(getPeerIndex(mapping.source())).add(mapping);
     incidentMappings.get(targetIndex).add(mapping);
+    List<Table> sourceTables = graph.getLayout(mapping.source()).tables();
+    for (Rule rule : mapping.rules()) {
+      if (rule.select().from().stream()
+          .allMatch(from -> from.optional() || sourceTables.get(from.tableIndex()).isCodeTable())) {
+        codeRuleSources.set(getPeerIndex(mapping.source()));
+      }
+    }
     if (!constantTables.get(targetIndex).isEmpty()) {
       mapping
           .rules()
@@ -329,6 +343,11 @@ public final class CompiledGraph {
   /** Returns a peer's code tables that no mapping adds rows to, in a set not to be modified. */
   public Set<Integer> getConstantTables(int peerIndex) {
     return constantTables.get(peerIndex);
+  }
+
+  /** Returns whether a peer is the source of a rule that requires only code tables. */
+  public boolean hasCodeRule(int peerIndex) {
+    return codeRuleSources.get(peerIndex);
   }
 
   /** Returns the cells of a peer's code tables and the literals of its mappings, such as roles. */

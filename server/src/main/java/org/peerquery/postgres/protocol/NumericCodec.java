@@ -71,6 +71,7 @@ final class NumericCodec {
     if (value == null) {
       throw new IllegalArgumentException("number is out of range");
     }
-    return value;
+    // The fraction marks a whole number as a decimal in the JSON of a query.
+    return value instanceof Long integer ? BigDecimal.valueOf(integer).setScale(1) : value;
   }
 }

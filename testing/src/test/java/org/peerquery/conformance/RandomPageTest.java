@@ -1,0 +1,104 @@
+package org.peerquery.conformance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.peerquery.reference.CaseFile;
+import org.peerquery.rewrite.Planner;
+
+/**
+ * Compares pages with the reference on random rows with many ties, for query forms that need more
+ * rows than {@link RandomNetwork} has.
+ */
+final class RandomPageTest {
+  private static final String SCHEMA =
+      """
+      CREATE TABLE letter (title TEXT, note TEXT, code TEXT, width DECIMAL);
+      CREATE TABLE person (name TEXT, note TEXT, code TEXT);
+      CREATE TABLE language (code TEXT, label TEXT);
+      INSERT INTO language VALUES ('de', 'German'), ('fr', 'French'), ('la', 'Latin');
+      CREATE TABLE region (code TEXT, name TEXT);
+      INSERT INTO region VALUES ('de', 'Saxony'), ('de', 'Tyrol');
+      """;
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT width, title FROM letter",
+        "SELECT NULLIF(l.note || p.note, ''), l.title FROM letter l JOIN person p ON p.code = l.code",
+        "SELECT c.label, l.title, p.name FROM language c LEFT JOIN letter l ON l.code = c.code LEFT JOIN person p ON p.code = c.code",
+        "SELECT c.label, r.name, p.name FROM language c LEFT JOIN region r ON r.code = c.code LEFT JOIN person p ON p.code = c.code"
+      })
+  void pagesAgreeWithTheReference(String select) {
+    CaseRunner runner = new CaseRunner(directory, () -> new Planner()::planQuery);
+    for (int seed = 0; seed < 12; seed++) {
+      assertThat(runner.runCase(generateCase(new Choices(seed), select)))
+          .as("seed %d", seed)
+          .isNull();
+    }
+    assertThat(runner.getCount(CaseRunner.Counter.COMPLETE))
+        .isGreaterThan(runner.getCount(CaseRunner.Counter.QUERY) / 2);
+  }
+
+  private static CaseFile generateCase(Choices choices, String select) {
+    SortedMap<String, CaseFile.Peer> peers = new TreeMap<>();
+    SortedMap<String, String> mappings = new TreeMap<>();
+    String divisor = choices.drawOne("25.4", "3.0", "0.3", "0.6", "1.5");
+    peers.put("a", generatePeer(choices));
+    for (String peer : List.of("b", "c")) {
+      peers.put(peer, generatePeer(choices));
+      mappings.put(
+          peer,
+          """
+          %2$s
+          INSERT INTO a.letter SELECT title, note, code, width / %3$s FROM %1$s.letter;
+          INSERT INTO a.person SELECT name, note, %4$s FROM %1$s.person;
+          """
+              .formatted(
+                  peer,
+                  choices.drawOne("", "", "SET JOIN SCOPE NETWORK;"),
+                  divisor,
+                  choices.drawOne("code", "'de'")));
+    }
+    List<CaseFile.CaseQuery> queries = new ArrayList<>();
+    for (int index = 0; index < 6; index++) {
+      String sql =
+          "%s ORDER BY 1 %s LIMIT %d OFFSET %d"
+              .formatted(
+                  select,
+                  choices.drawOne("ASC", "DESC"),
+                  choices.drawBetween(1, 30),
+                  choices.drawBetween(0, 60));
+      queries.add(new CaseFile.CaseQuery("a", sql, List.of(), List.of(), null, null));
+    }
+    return new CaseFile("pages", null, peers, mappings, queries);
+  }
+
+  private static CaseFile.Peer generatePeer(Choices choices) {
+    StringBuilder sql = new StringBuilder(SCHEMA);
+    // Runs of consecutive titles put most rows of a page at one peer.
+    int firstTitle = choices.drawBetween(100, 900);
+
+    for (int index = choices.drawBetween(0, 80); index > 0; index--) {
+      sql.append(
+          "INSERT INTO letter VALUES ('%d', %s, '%s', 1);"
+              .formatted(
+                  firstTitle + index,
+                  choices.drawOne("''", "''", "NULL", "'x'"),
+                  choices.drawOne("de", "fr")));
+    }
+    sql.append(
+        "INSERT INTO person VALUES ('%d', '', '%s');"
+            .formatted(firstTitle, choices.drawOne("de", "fr")));
+    return new CaseFile.Peer(sql.toString(), "tables: all\ncode_tables: [language, region]");
+  }
+}
