@@ -8,8 +8,8 @@ import org.peerquery.model.PeerQueryException;
 import org.peerquery.registry.protocol.Tasks;
 
 /** Runs file operations on a pool, and reports their failure as a coded error. */
-final class BlockingWork {
-  interface Work<T> {
+public final class BlockingWork {
+  public interface Work<T> {
     T computeResult() throws IOException;
   }
 

@@ -19,6 +19,9 @@ final class MirrorCapacity {
   private final Map<String, Long> storedBytesByOwner = new HashMap<>();
   private final Map<String, Long> reservedBytesByOwner = new HashMap<>();
 
+  /** For an owner whose last whole copy did not fit: the space it needed, divided by its size. */
+  private final Map<String, Double> overheadByOwner = new HashMap<>();
+
   MirrorCapacity(long capacityBytes, Path stateDirectory) {
     this.capacityBytes = capacityBytes;
     this.stateDirectory = stateDirectory;
@@ -28,8 +31,26 @@ final class MirrorCapacity {
    * Returns whether a copy of {@code byteCount} fits once it has replaced those for {@code owner}.
    */
   synchronized boolean canHold(String owner, long byteCount) {
-    return reservedBytesByOwner.containsKey(owner)
-        || byteCount - storedBytesByOwner.getOrDefault(owner, 0L) <= countFreeBytes();
+    Double overhead = overheadByOwner.get(owner);
+    return overhead == null
+        ? reservedBytesByOwner.containsKey(owner) || byteCount <= countAvailableBytes(owner)
+        : byteCount * overhead <= countAvailableBytes(owner);
+  }
+
+  /** Returns the free space together with that which {@code owner} uses. */
+  synchronized long countAvailableBytes(String owner) {
+    return countFreeBytes()
+        + storedBytesByOwner.getOrDefault(owner, 0L)
+        + reservedBytesByOwner.getOrDefault(owner, 0L);
+  }
+
+  /** Records that a copy of {@code byteCount} needed {@code requiredBytes}, which were not free. */
+  synchronized void recordShortage(String owner, long byteCount, long requiredBytes) {
+    overheadByOwner.put(owner, (double) requiredBytes / Math.max(1, byteCount));
+  }
+
+  synchronized void clearShortage(String owner) {
+    overheadByOwner.remove(owner);
   }
 
   private long countFreeBytes() {
@@ -71,9 +92,20 @@ final class MirrorCapacity {
     reservedBytesByOwner.put(owner, byteCount);
   }
 
-  /** Records the size of all copies for {@code owner}, and ends its reservation. */
-  synchronized void setStoredBytes(String owner, long byteCount) {
+  /** Raises the reservation for {@code owner} towards {@code maxByteCount}, and returns it. */
+  synchronized long extendReservation(String owner, long maxByteCount) {
+    long reservedBytes = reservedBytesByOwner.getOrDefault(owner, 0L);
+    reservedBytes += Math.max(0, Math.min(maxByteCount - reservedBytes, countFreeBytes()));
+    reservedBytesByOwner.put(owner, reservedBytes);
+    return reservedBytes;
+  }
+
+  synchronized void endReservation(String owner) {
     reservedBytesByOwner.remove(owner);
+  }
+
+  /** Records the size of all copies for {@code owner}. */
+  synchronized void setStoredBytes(String owner, long byteCount) {
     storedBytesByOwner.compute(owner, (_, _) -> byteCount == 0 ? null : byteCount);
   }
 

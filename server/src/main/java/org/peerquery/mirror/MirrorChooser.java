@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.peerquery.model.Deadline;
 import org.peerquery.proto.MirrorProto;
 import org.peerquery.registry.protocol.Tasks;
@@ -32,11 +33,13 @@ final class MirrorChooser {
   }
 
   /**
-   * Returns up to {@code count} members outside {@code excluded}. Of a random sample it takes those
-   * that mirror the fewest members, which spreads the copies without a view of the whole network.
+   * Returns up to {@code count} members outside {@code excluded}. It prefers those with the
+   * capacity for an update. Of a random sample it takes those that mirror the fewest members, which
+   * spreads the copies without a view of the whole network.
    */
   List<String> chooseMirrors(SnapshotFetcher.Target target, List<String> excluded, int count) {
     List<String> chosen = new ArrayList<>();
+    List<String> fallbacks = new ArrayList<>();
     List<String> candidates = new ArrayList<>(listCandidates(target, excluded));
     Collections.shuffle(candidates);
     int end = Math.min(candidates.size(), MAX_PROBE_COUNT);
@@ -51,10 +54,12 @@ final class MirrorChooser {
                       (Map.Entry<String, MirrorProto.ProbeReply> reply) ->
                           reply.getValue().getOwnerCount())
                   .thenComparingInt(reply -> candidates.indexOf(reply.getKey())))
-          .limit((long) count - chosen.size())
-          .forEach(reply -> chosen.add(reply.getKey()));
+          .forEach(
+              reply ->
+                  (reply.getValue().getLacksUpdateCapacity() ? fallbacks : chosen)
+                      .add(reply.getKey()));
     }
-    return chosen;
+    return Stream.concat(chosen.stream(), fallbacks.stream()).limit(Math.max(0, count)).toList();
   }
 
   /** Lists the members outside {@code excluded} whose offer is large enough, running or not. */

@@ -149,7 +149,7 @@ public final class MirrorService implements AutoCloseable {
                 SnapshotFetcher.Target.fromManifest(manifest),
                 context.fetcher().listSources(manifest),
                 ownStore,
-                (_, _) -> {});
+                new SnapshotFetcher.Listener() {});
     supervision.requestRun();
     return snapshot;
   }
@@ -158,6 +158,8 @@ public final class MirrorService implements AutoCloseable {
   public void close() {
     supervisorThread.shutdownNow();
     sender.close();
+    // One member's thread can wait for another's build.
+    membersByOwner.values().forEach(MirroredMember::cancelWork);
     membersByOwner.values().forEach(MirroredMember::close);
   }
 
@@ -228,6 +230,9 @@ public final class MirrorService implements AutoCloseable {
     return CompletableFuture.completedFuture(
         MirrorProto.ProbeReply.newBuilder()
             .setCanHold(context.capacity().canHold(request.getOwner(), request.getByteCount()))
+            .setLacksUpdateCapacity(
+                context.capacity().countAvailableBytes(request.getOwner()) / 2
+                    < request.getByteCount())
             .setOwnerCount(context.capacity().countOwners())
             .build()
             .toByteArray());

@@ -27,7 +27,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * This mirror's copies of one member's snapshots. One thread changes them.
+ * This mirror's copies of one member's snapshots. One thread changes them. While that is busy, a
+ * second deletes the replaced ones.
  *
  * <p>A staged snapshot is a file beside the current one, and no request names it before its commit.
  * The commit therefore applies it atomically, and no manifest can move a copy back: an older one
@@ -41,6 +42,9 @@ final class MirroredMember implements AutoCloseable {
 
   /** A publish waits this long for {@code thread}, which may await the registry or a transfer. */
   private static final long STAGE_START_TIMEOUT_MILLIS = 2_000;
+
+  /** Shorter work needs no second thread. */
+  private static final long ERASURE_START_MILLIS = 500;
 
   /** What the copies of all members share. */
   record Context(
@@ -57,16 +61,29 @@ final class MirroredMember implements AutoCloseable {
   private final Context context;
   private final ExecutorService thread;
   private final RepeatedTask reconciliation;
+  private final ExecutorService erasureThread;
+  private final RepeatedTask erasure;
+  private volatile boolean isBusy;
+  private volatile @Nullable CopyUpdate update;
   private volatile @Nullable SnapshotStore store;
 
   /** The latest staging that did not start in time. It is done once {@code thread} is past it. */
   private volatile CompletableFuture<?> refusedStaging = CompletableFuture.completedFuture(true);
 
-  // Confined to thread.
+  /** The latest staging that waits for a diff. */
+  private volatile CompletableFuture<?> waitingStaging = CompletableFuture.completedFuture(true);
+
+  /** Guarded by {@code this}. */
   private @Nullable SnapshotRetention retention;
 
-  /** The size of a copy that turned out larger than its owner declared, and did not fit. */
+  /** The space that a whole copy needs that did not fit. Confined to {@code thread}. */
   private Map<Long, Long> measuredBytesById = Map.of();
+
+  /**
+   * The result of the last fetch if a publish replaced it meanwhile, or 0. Confined to {@code
+   * thread}.
+   */
+  private long outdatedCopyId;
 
   MirroredMember(String owner, Context context) {
     this.owner = owner;
@@ -75,19 +92,30 @@ final class MirroredMember implements AutoCloseable {
     reconciliation =
         new RepeatedTask(
             "update the copy of the snapshot of peer '" + owner + "'",
-            this::reconcileCopies,
+            () -> runWithErasure(this::reconcileCopies),
             thread,
+            context.timer);
+    erasureThread = Tasks.createPool("mirror-erasure-of-" + owner, 1, 2);
+    erasure =
+        new RepeatedTask(
+            "delete the replaced snapshots of peer '" + owner + "'",
+            this::eraseWhileBusy,
+            erasureThread,
             context.timer);
   }
 
   /**
-   * Opens the stored copies, and deletes them if the capacity was lowered. Call it before all else.
+   * Opens the stored copies, and deletes those that exceed a lowered capacity, the oldest first.
+   * Call it before all else.
    */
   void loadCopies() throws IOException {
     recordSize();
-    if (context.capacity.isExceeded()) {
-      LOGGER.warn("Deleting the copies for peer '{}', which exceed mirror_capacity", owner);
-      deleteAllCopies();
+    for (Snapshot snapshot : getRetention().listOldestFirst()) {
+      if (context.capacity.isExceeded()) {
+        LOGGER.warn("Deleting a copy for peer '{}', which exceeds mirror_capacity", owner);
+        getRetention().deleteSnapshot(snapshot.getId());
+        recordSize();
+      }
     }
   }
 
@@ -104,7 +132,10 @@ final class MirroredMember implements AutoCloseable {
    * outlasts a request that times out.
    */
   CompletableFuture<Snapshot> stageSnapshot(MirrorProto.StageRequest request) {
-    if (!refusedStaging.isDone()) {
+    // A mirror that lags by a diff would otherwise miss each publish of a frequent refresh.
+    CopyUpdate running = update;
+    boolean awaitsDiff = running != null && running.isApplyingDiff() && waitingStaging.isDone();
+    if (!awaitsDiff && !refusedStaging.isDone()) {
       return CompletableFuture.failedFuture(createBusyError());
     }
     CompletableFuture<Boolean> start = new CompletableFuture<>();
@@ -116,16 +147,22 @@ final class MirroredMember implements AutoCloseable {
                 if (!start.complete(true)) {
                   throw createBusyError();
                 }
-                return obtainSnapshot(
-                    new SnapshotFetcher.Target(
-                        owner, request.getSnapshotId(), request.getByteCount()),
-                    request.getBaseVersion() + 1,
-                    List.of(owner),
-                    null);
+                return runWithErasure(
+                    () ->
+                        obtainSnapshot(
+                            new SnapshotFetcher.Target(
+                                owner, request.getSnapshotId(), request.getByteCount()),
+                            request.getBaseVersion() + 1,
+                            List.of(owner),
+                            null));
               } finally {
                 requestReconciliation();
               }
             });
+    if (awaitsDiff) {
+      waitingStaging = staging;
+      return staging;
+    }
     return start
         .completeOnTimeout(false, STAGE_START_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
         .thenCompose(
@@ -146,11 +183,18 @@ final class MirroredMember implements AutoCloseable {
             + "', and catches up later");
   }
 
+  /** Interrupts the running work, and accepts no more. */
+  void cancelWork() {
+    thread.shutdownNow();
+    erasureThread.shutdownNow();
+  }
+
   @Override
   public void close() {
-    thread.shutdownNow();
+    cancelWork();
     // Waits, since the next process may lock the state directory once this one has closed.
     thread.close();
+    erasureThread.close();
     SnapshotStore opened = store;
     if (opened != null) {
       opened.close();
@@ -165,41 +209,95 @@ final class MirroredMember implements AutoCloseable {
       deleteAllCopies();
       return RepeatedTask.NEVER;
     }
-    Manifests manifests = context.registry.getLocalManifests();
-    if (!manifests.byMember().containsKey(owner)) {
-      if (getStore().listSnapshots().isEmpty()) {
-        deleteAllCopies();
-        return RepeatedTask.NEVER;
-      }
-      manifests =
-          Tasks.awaitResult(
-              context.registry.readManifests(owner, MirrorProtocol.createRegistryDeadline()));
+    if (!context.registry.getLocalManifests().byMember().containsKey(owner)
+        && getStore().listSnapshots().isEmpty()) {
+      deleteAllCopies();
+      return RepeatedTask.NEVER;
     }
-    Manifest manifest = manifests.findSnapshotManifest(owner);
-    boolean isAssigned = manifest != null && manifest.involvesMember(context.localName);
+    Manifests manifests = readManifests();
+    Manifest manifest = findAssignment(manifests);
     boolean awaitsDeletion;
     try {
-      if (manifest != null && isAssigned && !manifest.isSuspended()) {
+      if (manifest != null && !manifest.isSuspended()) {
         catchUp(manifest);
       }
     } finally {
       // Withdrawn rows are erased even if no member can supply the current snapshot.
-      awaitsDeletion =
-          getRetention()
-              .deleteReplaced(
-                  manifests.getManifestVersion(owner),
-                  manifest != null && isAssigned ? manifest.snapshotId() : 0,
-                  false);
-      recordSize();
+      awaitsDeletion = eraseReplaced(manifests);
     }
     return awaitsDeletion || getStore().listSnapshots().isEmpty()
         ? context.settings.idleMillis() / 4
         : POLL_MILLIS;
   }
 
+  /** Runs {@code work}, which can block {@code thread} for hours. */
+  private <T> T runWithErasure(BlockingWork.Work<T> work) throws IOException {
+    isBusy = true;
+    CompletableFuture<Boolean> completion = new CompletableFuture<>();
+    Tasks.scheduleUnlessDone(completion, context.timer, ERASURE_START_MILLIS, erasure::requestRun);
+    try {
+      return work.computeResult();
+    } finally {
+      isBusy = false;
+      completion.complete(true);
+    }
+  }
+
+  private long eraseWhileBusy() throws IOException {
+    if (!isBusy) {
+      return RepeatedTask.NEVER;
+    }
+    if (context.hasLeft.getAsBoolean()) {
+      deleteReplaced(Long.MAX_VALUE, 0, /* skipsGrace= */ true);
+    } else {
+      eraseReplaced(readManifests());
+    }
+    return context.settings.idleMillis() / 4;
+  }
+
+  /** Asks the voters unless a local manifest names this mirror. */
+  private Manifests readManifests() {
+    Manifests local = context.registry.getLocalManifests();
+    return local.byMember().containsKey(owner)
+        ? local
+        : Tasks.awaitResult(
+            context.registry.readManifests(owner, MirrorProtocol.createRegistryDeadline()));
+  }
+
+  private @Nullable Manifest findAssignment(Manifests manifests) {
+    Manifest manifest = manifests.findSnapshotManifest(owner);
+    return manifest != null && manifest.involvesMember(context.localName) ? manifest : null;
+  }
+
+  /**
+   * Uses the local manifests if {@code known} is older. Returns whether a replaced copy is left.
+   */
+  private boolean eraseReplaced(Manifests known) throws IOException {
+    Manifests local = context.registry.getLocalManifests();
+    Manifests manifests =
+        local.getManifestVersion(owner) > known.getManifestVersion(owner) ? local : known;
+    Manifest manifest = findAssignment(manifests);
+    return deleteReplaced(
+        manifests.getManifestVersion(owner),
+        manifest == null ? 0 : manifest.snapshotId(),
+        /* skipsGrace= */ false);
+  }
+
+  private synchronized boolean deleteReplaced(
+      long manifestVersion, long currentId, boolean skipsGrace) throws IOException {
+    CopyUpdate running = update;
+    if (running != null) {
+      running.handleManifest(manifestVersion, currentId);
+    }
+    boolean awaitsDeletion = getRetention().deleteReplaced(manifestVersion, currentId, skipsGrace);
+    recordSize();
+    return awaitsDeletion;
+  }
+
   private void catchUp(Manifest manifest) throws IOException {
     boolean isListed = manifest.mirrors().holders().contains(context.localName);
-    if (isListed && getStore().findSnapshot(manifest.snapshotId()) == null) {
+    if (isListed
+        && getStore().findIntactSnapshot(manifest.snapshotId(), /* forcesCheck= */ false) == null) {
       reportCopy(manifest, false);
       isListed = false;
     }
@@ -220,51 +318,56 @@ final class MirroredMember implements AutoCloseable {
       List<String> sources,
       @Nullable Manifest committed)
       throws IOException {
-    Snapshot snapshot = getStore().findSnapshot(target.snapshotId());
-    if (snapshot == null) {
-      snapshot = fetchSnapshot(target, sources, committed);
+    // From here on, the erasure thread does not delete it.
+    getRetention().keepSnapshot(target.snapshotId(), keptVersion);
+    boolean isStaged = committed == null;
+    Snapshot snapshot =
+        getStore().findIntactSnapshot(target.snapshotId(), /* forcesCheck= */ isStaged);
+    if (snapshot == null || (isStaged && snapshot.isOutdated())) {
+      snapshot = fetchSnapshot(target, keptVersion, sources, committed);
     }
-    getRetention().keepSnapshot(snapshot.getId(), keptVersion);
+    context.capacity.clearShortage(owner);
     return snapshot;
   }
 
   private Snapshot fetchSnapshot(
-      SnapshotFetcher.Target target, List<String> sources, @Nullable Manifest committed)
+      SnapshotFetcher.Target target,
+      long keptVersion,
+      List<String> sources,
+      @Nullable Manifest committed)
       throws IOException {
-    long byteCount =
-        Math.max(target.byteCount(), measuredBytesById.getOrDefault(target.snapshotId(), 0L));
-    Snapshot snapshot;
-    try {
-      context.capacity.reserveBytes(owner, byteCount);
-      snapshot =
-          context.fetcher.fetchSnapshot(
-              target,
-              sources,
-              getStore(),
-              (transferByteCount, hasBase) -> {
-                if (committed != null && !hasBase) {
-                  // A whole copy can take hours, and needs no base.
-                  getRetention().deleteReplaced(committed.version(), committed.snapshotId(), true);
-                  recordSize();
-                }
-                context.capacity.reserveBytes(owner, byteCount + transferByteCount);
-              });
+    CopyUpdate started =
+        new CopyUpdate(
+            target,
+            keptVersion,
+            context.capacity,
+            getRetention(),
+            () -> {
+              if (committed != null) {
+                deleteReplaced(committed.version(), committed.snapshotId(), /* skipsGrace= */ true);
+              }
+            });
+    update = started;
+    try (started) {
+      // A copy that was outdated on its completion stays while the source computes the diff.
+      getRetention().pinSnapshot(outdatedCopyId);
+      outdatedCopyId = 0;
+      recordSize();
+      context.capacity.reserveBytes(
+          owner, measuredBytesById.getOrDefault(target.snapshotId(), target.byteCount()));
+      Snapshot snapshot = context.fetcher.fetchSnapshot(target, sources, getStore(), started);
+      outdatedCopyId = started.isReplaced() ? snapshot.getId() : 0;
+      return snapshot;
+    } catch (PeerQueryException e) {
+      if (e.getCode() == ErrorCode.TOO_LARGE && started.getWholeCopyBytes() > 0) {
+        measuredBytesById = Map.of(target.snapshotId(), started.getWholeCopyBytes());
+        context.capacity.recordShortage(owner, target.byteCount(), started.getWholeCopyBytes());
+      }
+      throw e;
     } finally {
       recordSize();
+      context.capacity.endReservation(owner);
     }
-    if (context.capacity.isExceeded()) {
-      measuredBytesById = Map.of(snapshot.getId(), snapshot.getByteCount());
-      getRetention().deleteSnapshot(snapshot.getId());
-      recordSize();
-      throw new PeerQueryException(
-          ErrorCode.TOO_LARGE,
-          "the copy for peer '"
-              + owner
-              + "' takes "
-              + snapshot.getByteCount()
-              + " bytes, which exceeds the mirror's mirror_capacity");
-    }
-    return snapshot;
   }
 
   private void reportCopy(Manifest manifest, boolean holdsCopy) {
@@ -273,7 +376,7 @@ final class MirroredMember implements AutoCloseable {
   }
 
   /** Also deletes the files that the store could not open, since they may hold rows too. */
-  private void deleteAllCopies() throws IOException {
+  private synchronized void deleteAllCopies() throws IOException {
     for (Snapshot snapshot : getStore().listSnapshots()) {
       getRetention().deleteSnapshot(snapshot.getId());
     }
@@ -290,12 +393,12 @@ final class MirroredMember implements AutoCloseable {
     }
   }
 
-  private void recordSize() throws IOException {
+  private synchronized void recordSize() throws IOException {
     context.capacity.setStoredBytes(
         owner, getStore().listSnapshots().stream().mapToLong(Snapshot::getByteCount).sum());
   }
 
-  private SnapshotStore getStore() throws IOException {
+  private synchronized SnapshotStore getStore() throws IOException {
     SnapshotStore opened = store;
     if (opened == null) {
       opened = new SnapshotStore(context.settings.directory().resolve(owner), context.counters);
@@ -304,7 +407,7 @@ final class MirroredMember implements AutoCloseable {
     return opened;
   }
 
-  private SnapshotRetention getRetention() throws IOException {
+  private synchronized SnapshotRetention getRetention() throws IOException {
     if (retention == null) {
       // Withdrawn rows leave a mirror soon. A slow query finds its snapshot at the owner.
 

@@ -14,9 +14,9 @@ import org.slf4j.LoggerFactory;
  * Runs a blocking task on request, and again after the delay that it returns. A failure is logged
  * once, and retried with exponential backoff. Thread-safe.
  */
-final class RepeatedTask {
+public final class RepeatedTask {
   /** The task then runs only on request. */
-  static final long NEVER = Long.MAX_VALUE;
+  public static final long NEVER = Long.MAX_VALUE;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(RepeatedTask.class);
   private static final long MIN_RETRY_MILLIS = 250;
@@ -37,7 +37,7 @@ final class RepeatedTask {
   private boolean hasWarned;
 
   /** {@code thread} must run one task at a time. {@code task} returns a delay in milliseconds. */
-  RepeatedTask(
+  public RepeatedTask(
       String description,
       BlockingWork.Work<Long> task,
       ExecutorService thread,
@@ -48,7 +48,7 @@ final class RepeatedTask {
     this.timer = timer;
   }
 
-  void requestRun() {
+  public void requestRun() {
     if (!isQueued.getAndSet(true)
         && Tasks.submitTask(thread, this::runTask).isCompletedExceptionally()) {
       isQueued.set(false);

@@ -8,13 +8,17 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import java.util.zip.InflaterInputStream;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Manifest;
@@ -36,6 +40,7 @@ final class SnapshotFetcher {
   private static final long CHUNK_TIMEOUT_MILLIS = 30_000;
   private static final int CHUNK_ATTEMPT_COUNT = 3;
   private static final long CHUNK_RETRY_MILLIS = 500;
+  private static final Duration MIN_PERMIT_TIMEOUT = Duration.ofSeconds(5);
 
   /** The snapshot to fetch. {@code byteCount} is the size of the owner's copy. */
   record Target(String owner, long snapshotId, long byteCount) {
@@ -44,9 +49,22 @@ final class SnapshotFetcher {
     }
   }
 
-  /** Prepares the disk for a transfer, or throws. */
-  interface SpaceCheck {
-    void reserveSpace(long transferByteCount, boolean hasBase) throws IOException;
+  /** Follows the steps of a fetch, which start again if a source or a diff fails. */
+  interface Listener {
+    /** Prepares the disk, or throws. {@code base} is null for a transfer of all rows. */
+    default void beginTransfer(long transferByteCount, @Nullable Snapshot base)
+        throws IOException {}
+
+    /** Runs repeatedly while another snapshot is built, and throws to end the wait. */
+    default void checkWait(boolean hasTimedOut) throws IOException {}
+
+    /** Returns the size that the new file may reach. */
+    default long beginBuild() throws IOException {
+      return Long.MAX_VALUE;
+    }
+
+    /** Runs after each {@link #beginTransfer}, whatever the outcome. */
+    default void endTransfer() throws IOException {}
   }
 
   private record Chunk(long offset, long startNanos, CompletableFuture<Reply> reply) {}
@@ -76,7 +94,7 @@ final class SnapshotFetcher {
 
   /** Tries {@code sources} in turn, and throws {@code UNAVAILABLE} with each one's problem. */
   Snapshot fetchSnapshot(
-      Target target, List<String> sources, SnapshotStore store, SpaceCheck spaceCheck)
+      Target target, List<String> sources, SnapshotStore store, Listener listener)
       throws IOException {
     List<String> problems = new ArrayList<>();
     for (String source : sources) {
@@ -85,10 +103,10 @@ final class SnapshotFetcher {
             source,
             target,
             store,
-            store.listSnapshots().stream().map(Snapshot::getId).toList(),
-            spaceCheck);
+            store.listSnapshots().stream().filter(Snapshot::canBeBase).toList(),
+            listener);
       } catch (PeerQueryException e) {
-        if (e.getCode() == ErrorCode.TOO_LARGE) {
+        if (e.getCode() == ErrorCode.TOO_LARGE || Thread.currentThread().isInterrupted()) {
           throw e;
         }
         problems.add("peer '" + source + "': " + e.getMessage());
@@ -105,13 +123,13 @@ final class SnapshotFetcher {
   }
 
   private Snapshot fetchFrom(
-      String source, Target target, SnapshotStore store, List<Long> baseIds, SpaceCheck spaceCheck)
+      String source, Target target, SnapshotStore store, List<Snapshot> bases, Listener listener)
       throws IOException {
     byte[] request =
         MirrorProto.TransferRequest.newBuilder()
             .setOwner(target.owner)
             .setSnapshotId(target.snapshotId)
-            .addAllBaseIds(baseIds)
+            .addAllBaseIds(bases.stream().map(Snapshot::getId).toList())
             .build()
             .toByteArray();
     var transfer =
@@ -123,34 +141,57 @@ final class SnapshotFetcher {
                     MirrorProtocol.TRANSFER,
                     request,
                     MirrorProtocol.createWorkDeadline(target.byteCount))));
-    spaceCheck.reserveSpace(transfer.getByteCount(), transfer.getHasBase());
     Path file = store.createTemporaryFile();
     try {
+      listener.beginTransfer(transfer.getByteCount(), findBase(transfer, bases));
+      long startNanos = System.nanoTime();
       downloadFile(source, transfer, file);
-      try {
-        return buildSnapshot(target, store, file);
-      } catch (IOException | PeerQueryException e) {
-        if (!transfer.getHasBase() || baseIds.isEmpty() || Thread.currentThread().isInterrupted()) {
-          throw e;
-        }
+      return buildSnapshot(target, store, file, listener, System.nanoTime() - startNanos);
+    } catch (IOException | PeerQueryException e) {
+      if (!transfer.getHasBase() || bases.isEmpty() || Thread.currentThread().isInterrupted()) {
+        throw e;
       }
     } finally {
+      listener.endTransfer();
       Files.deleteIfExists(file);
     }
-    // The base or the diff is damaged.
-    return fetchFrom(source, target, store, List.of(), spaceCheck);
+    // The diff is damaged, or its base is damaged, deleted or too large to copy.
+    return fetchFrom(source, target, store, List.of(), listener);
   }
 
-  private Snapshot buildSnapshot(Target target, SnapshotStore store, Path file) throws IOException {
+  /** An earlier release does not name the base, so the largest one stands for it. */
+  private static @Nullable Snapshot findBase(MirrorProto.Transfer transfer, List<Snapshot> bases) {
+    return bases.stream()
+        .filter(
+            base ->
+                transfer.getHasBase()
+                    && (transfer.getBaseId() == 0 || transfer.getBaseId() == base.getId()))
+        .max(Comparator.comparingLong(Snapshot::getByteCount))
+        .orElse(null);
+  }
+
+  private Snapshot buildSnapshot(
+      Target target, SnapshotStore store, Path file, Listener listener, long downloadNanos)
+      throws IOException {
     try (DiffFile diff = new DiffFile(file)) {
       if (diff.getSnapshotId() != target.snapshotId) {
         throw Messages.createError(
             "the transfer holds the snapshot " + Snapshot.formatId(diff.getSnapshotId()));
       }
     }
-    buildPermit.acquireUninterruptibly();
     try {
-      return store.applyDiff(file, SnapshotProgress.IGNORED);
+      // A short wait must not discard a long download.
+      for (long timeoutNanos = 0;
+          !buildPermit.tryAcquire(timeoutNanos, TimeUnit.NANOSECONDS);
+          timeoutNanos = Math.max(downloadNanos, MIN_PERMIT_TIMEOUT.toNanos())) {
+        listener.checkWait(/* hasTimedOut= */ timeoutNanos > 0);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw Tasks.createStoppedError();
+    }
+    try {
+      return store.applyDiff(file, SnapshotProgress.IGNORED, listener.beginBuild());
     } finally {
       buildPermit.release();
     }

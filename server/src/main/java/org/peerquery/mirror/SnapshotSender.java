@@ -27,6 +27,7 @@ import org.peerquery.model.PeerQueryException;
 import org.peerquery.proto.MirrorProto;
 import org.peerquery.registry.protocol.Tasks;
 import org.peerquery.storage.snapshot.DiffFile;
+import org.peerquery.storage.snapshot.RowHashFile;
 import org.peerquery.storage.snapshot.Snapshot;
 import org.peerquery.storage.snapshot.SnapshotStore;
 import org.peerquery.transport.Message;
@@ -54,14 +55,14 @@ final class SnapshotSender implements AutoCloseable {
   private static final class Transfer {
     final long id = new SecureRandom().nextLong();
     final Snapshot snapshot;
-    final boolean hasBase;
+    final long baseId;
     final FileChannel channel;
     final Set<String> readers = ConcurrentHashMap.newKeySet();
     volatile Deadline expiry = Deadline.afterMillis(IDLE_TRANSFER_MILLIS);
 
-    Transfer(Snapshot snapshot, boolean hasBase, Path file) throws IOException {
+    Transfer(Snapshot snapshot, long baseId, Path file) throws IOException {
       this.snapshot = snapshot;
-      this.hasBase = hasBase;
+      this.baseId = baseId;
       channel = FileChannel.open(file);
     }
   }
@@ -73,7 +74,18 @@ final class SnapshotSender implements AutoCloseable {
   private final ExecutorService readThread =
       Tasks.createPool("mirror-read", 1, 16 * TransferWindow.MAX_SIZE);
 
+  /** Confined to {@code exportThread}. */
+  private final SentSnapshots sentSnapshots = new SentSnapshots();
+
+  private final RepeatedTask hashExpiry;
+
   SnapshotSender(AccessCheck accessCheck, ScheduledExecutorService timer) {
+    hashExpiry =
+        new RepeatedTask(
+            "delete the row hashes of sent snapshots",
+            sentSnapshots::deleteExpired,
+            exportThread,
+            timer);
     this.accessCheck = accessCheck;
     this.timer = timer;
   }
@@ -92,7 +104,8 @@ final class SnapshotSender implements AutoCloseable {
                                 .orElseGet(
                                     () ->
                                         BlockingWork.submitWork(
-                                            exportThread, () -> openRows(store, request)))))
+                                            exportThread,
+                                            () -> openRows(store, request, message.sender())))))
         .thenApply(transfer -> admitReader(transfer, message.sender()));
   }
 
@@ -114,6 +127,8 @@ final class SnapshotSender implements AutoCloseable {
   public void close() {
     exportThread.shutdownNow();
     readThread.shutdownNow();
+    exportThread.close();
+    sentSnapshots.close();
     transfers.values().forEach(this::closeTransfer);
   }
 
@@ -125,27 +140,50 @@ final class SnapshotSender implements AutoCloseable {
     if (file == null) {
       return null;
     }
+    long baseId;
     try (DiffFile diff = new DiffFile(file)) {
-      if (!request.getBaseIdsList().contains(diff.getBaseId())) {
-        return null;
-      }
+      baseId = diff.getBaseId();
+    } catch (PeerQueryException e) {
+      LOGGER.warn("Ignoring the diff file {}: {}", file, e.getMessage());
+      return null;
     }
-    Transfer open = findTransfer(snapshot, true);
-    return open != null ? open : addTransfer(new Transfer(snapshot, true, file));
+    if (!request.getBaseIdsList().contains(baseId)) {
+      return null;
+    }
+    Transfer open = findTransfer(snapshot, baseId);
+    return open != null ? open : addTransfer(new Transfer(snapshot, baseId, file));
+  }
+
+  /**
+   * Sends the rows that differ from the snapshot that {@code reader} was last sent, or else all.
+   */
+  private Transfer openRows(SnapshotStore store, MirrorProto.TransferRequest request, String reader)
+      throws IOException {
+    Snapshot snapshot = getSnapshot(store, request);
+    RowHashFile base =
+        sentSnapshots.findHashes(request.getOwner(), reader, request.getBaseIdsList());
+    // The snapshot can be deleted during the export, so its hashes are copied first.
+    RowHashFile hashes = sentSnapshots.copyHashes(store, snapshot);
+    try {
+      return exportRows(store, snapshot, base != null && snapshot.hasColumnsOf(base) ? base : null);
+    } finally {
+      sentSnapshots.recordTransfer(request.getOwner(), reader, hashes, snapshot.getByteCount());
+      hashExpiry.requestRun();
+    }
   }
 
   /** Mirrors that fetch together share one export. */
-  private Transfer openRows(SnapshotStore store, MirrorProto.TransferRequest request)
+  private Transfer exportRows(SnapshotStore store, Snapshot snapshot, @Nullable RowHashFile base)
       throws IOException {
-    Snapshot snapshot = getSnapshot(store, request);
-    Transfer open = findTransfer(snapshot, false);
+    long baseId = base == null ? DiffFile.NO_BASE : base.getSnapshotId();
+    Transfer open = findTransfer(snapshot, baseId);
     if (open != null) {
       return open;
     }
     Path file = store.createTemporaryFile();
     try {
-      snapshot.writeRows(file);
-      return addTransfer(new Transfer(snapshot, false, file));
+      snapshot.writeDiff(file, base);
+      return addTransfer(new Transfer(snapshot, baseId, file));
     } finally {
       Files.deleteIfExists(file);
     }
@@ -165,9 +203,9 @@ final class SnapshotSender implements AutoCloseable {
     return snapshot;
   }
 
-  private @Nullable Transfer findTransfer(Snapshot snapshot, boolean hasBase) {
+  private @Nullable Transfer findTransfer(Snapshot snapshot, long baseId) {
     return transfers.values().stream()
-        .filter(transfer -> transfer.snapshot.equals(snapshot) && transfer.hasBase == hasBase)
+        .filter(transfer -> transfer.snapshot.equals(snapshot) && transfer.baseId == baseId)
         .findAny()
         .orElse(null);
   }
@@ -185,7 +223,8 @@ final class SnapshotSender implements AutoCloseable {
       return MirrorProto.Transfer.newBuilder()
           .setTransferId(transfer.id)
           .setByteCount(transfer.channel.size())
-          .setHasBase(transfer.hasBase)
+          .setHasBase(transfer.baseId != DiffFile.NO_BASE)
+          .setBaseId(transfer.baseId)
           .build()
           .toByteArray();
     } catch (IOException e) {

@@ -12,11 +12,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.mirror.MirrorService;
+import org.peerquery.mirror.RepeatedTask;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Layout;
@@ -48,8 +51,8 @@ public final class Publisher implements AutoCloseable {
   private static final Duration READ_RETRY_DELAY = Duration.ofSeconds(1);
   private static final long CLOSE_TIMEOUT_MILLIS = 5000;
 
-  /** Bounds the effect of a change of the wall clock on the schedule. */
-  private static final Duration MAX_WAIT = Duration.ofMinutes(1);
+  /** Bounds the time until a damaged or deleted snapshot file is noticed. */
+  private static final Duration MAX_WAIT = Duration.ofSeconds(10);
 
   /** The longest query timeout. */
   private static final Duration RETENTION = Duration.ofMinutes(10);
@@ -74,6 +77,18 @@ public final class Publisher implements AutoCloseable {
   private final boolean publishesSnapshots;
   private final Thread thread =
       Thread.ofPlatform().name("publisher").daemon().unstarted(this::runLoop);
+
+  /** Replaced snapshots are deleted on time, also during a publish of hours. */
+  private final ScheduledExecutorService deletionThread =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("snapshot-deletion").daemon().factory());
+
+  private final RepeatedTask deletion =
+      new RepeatedTask(
+          "delete a replaced snapshot",
+          this::deleteExpiredSnapshots,
+          deletionThread,
+          deletionThread);
   private final Semaphore wakeUps = new Semaphore(0);
 
   /** Shared by the commands that have arrived since the last publish began. */
@@ -159,11 +174,13 @@ public final class Publisher implements AutoCloseable {
   @Override
   public void close() {
     isClosed = true;
+    deletionThread.shutdownNow();
     thread.interrupt();
     try {
       if (thread.isAlive()) {
         thread.join(CLOSE_TIMEOUT_MILLIS);
       }
+      var _ = deletionThread.awaitTermination(CLOSE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -207,8 +224,11 @@ public final class Publisher implements AutoCloseable {
     } else {
       live.close();
     }
-    Duration wait =
-        Collections.min(List.of(restoreSnapshot(manifest), deleteExpiredSnapshots(manifest)));
+    if (!store.listSnapshots().isEmpty() || manifest != null) {
+      deletion.requestRun();
+    }
+    discardDamagedSnapshot(manifest);
+    Duration wait = restoreSnapshot(manifest);
     Instant now = Instant.now();
     boolean isValid =
         manifest != null
@@ -282,6 +302,11 @@ public final class Publisher implements AutoCloseable {
         Snapshot snapshot = exportSnapshot(base);
         layout = snapshot.getLayout();
         retention.keepSnapshot(snapshot.getId(), (base == null ? 0 : base.version()) + 1);
+        if (store.findSnapshot(snapshot.getId()) == null) {
+          throw new PeerQueryException(
+              ErrorCode.PRECONDITION_FAILED,
+              "the export reused a replaced snapshot, which was deleted meanwhile");
+        }
         draft =
             Manifest.createDraft(
                 name,
@@ -386,18 +411,28 @@ public final class Publisher implements AutoCloseable {
     }
   }
 
-  private Duration deleteExpiredSnapshots(@Nullable Manifest manifest) {
+  /** The snapshot is then missing, and is fetched from a mirror or published again. */
+  private void discardDamagedSnapshot(@Nullable Manifest manifest) {
     try {
-      return retention.deleteReplaced(
-              manifest == null ? 0 : manifest.version(),
-              manifest == null ? 0 : manifest.snapshotId(),
-              false)
-          ? Duration.ofMillis(SnapshotRetention.IDLE_MILLIS)
-          : MAX_WAIT;
+      if (manifest != null) {
+        store.findIntactSnapshot(manifest.snapshotId(), /* forcesCheck= */ false);
+      }
     } catch (IOException e) {
-      LOGGER.warn("Deleting a replaced snapshot failed, and is retried: {}", e.toString());
-      return MAX_WAIT;
+      if (!isClosed) {
+        LOGGER.warn("Verifying the snapshot failed, and is retried: {}", e.toString());
+      }
     }
+  }
+
+  /** Returns the delay of the next run. */
+  private long deleteExpiredSnapshots() throws IOException {
+    Manifest manifest = registry.getLocalManifests().byMember().get(name);
+    return retention.deleteReplaced(
+            manifest == null ? 0 : manifest.version(),
+            manifest == null ? 0 : manifest.snapshotId(),
+            false)
+        ? SnapshotRetention.IDLE_MILLIS
+        : RepeatedTask.NEVER;
   }
 
   private void reportProblem(@Nullable String message) {

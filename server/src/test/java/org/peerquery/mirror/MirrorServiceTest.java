@@ -5,14 +5,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.peerquery.Polling.waitUntil;
 import static org.peerquery.mirror.MirrorNetwork.createDeadline;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -129,11 +134,7 @@ final class MirrorServiceTest {
 
   @Test
   void mirrorThatAwaitsTheRegistryBlocksNoPublish() throws Exception {
-    network.startNode("jena", GOTHA, 0);
-    publishSnapshot();
-    network.reportPermission = new CompletableFuture<>();
-    startMirrors("gotha");
-    waitUntil("gotha reports its copy", network.delayedReport::isDone);
+    blockMirrorAfterWholeCopy();
 
     withdrawRow();
     Deadline workDeadline = MirrorProtocol.createWorkDeadline(0);
@@ -326,6 +327,120 @@ final class MirrorServiceTest {
         .containsExactly("gotha");
     assertThat(network.storesText("gotha", "Goethe")).isTrue();
     assertThat(network.storesText("gotha", "Herder")).isFalse();
+  }
+
+  @Test
+  void publishListsNoMirrorWhoseFileIsDeletedOrDamaged() throws Exception {
+    startMirrors("gotha");
+    network.startNode("jena", GOTHA, 0);
+    String fileName = Snapshot.formatId(publishSnapshot().snapshotId()) + ".db";
+
+    network.eraseCopies("gotha");
+    assertThat(publishSnapshot().mirrors().holders()).containsExactly("gotha");
+    assertThat(network.storesText("gotha", SECRET)).isTrue();
+
+    Path file = network.resolveMirrors("gotha").resolve("jena").resolve(fileName);
+    String content = Files.readString(file, StandardCharsets.ISO_8859_1);
+    Files.writeString(
+        file,
+        content.replace("Withdrawn", "Corrupted"),
+        StandardCharsets.ISO_8859_1,
+        StandardOpenOption.WRITE);
+    assertThat(publishSnapshot().mirrors().holders()).containsExactly("gotha");
+    assertThat(network.storesText("gotha", SECRET)).isTrue();
+  }
+
+  @Test
+  void mirrorKeepsOnlyTheLastTwoUncommittedSnapshots() throws Exception {
+    startMirrors("gotha");
+    network.startNode("jena", GOTHA, 0);
+    List<Manifest> manifests = new ArrayList<>(List.of(publishSnapshot()));
+    for (int id = 1; id <= 5; id++) {
+      SqliteFixture.executeSql(directory, "DELETE FROM letter WHERE id = " + id);
+      manifests.add(stageSnapshot());
+    }
+
+    waitUntil(
+        "gotha deletes the earlier ones",
+        () ->
+            manifests.stream()
+                .filter(manifest -> findCopy("gotha", manifest) != null)
+                .toList()
+                .equals(List.of(manifests.get(0), manifests.get(4), manifests.get(5))));
+  }
+
+  @Test
+  void blockedMirrorErasesWithdrawnRows() throws Exception {
+    blockMirrorAfterWholeCopy();
+    withdrawRow();
+    publishSnapshot();
+
+    waitUntil("gotha erases the row", () -> !network.storesText("gotha", SECRET));
+  }
+
+  @Test
+  void wholeCopyIsTheBaseOfADiffAfterSeveralPublishes() throws Exception {
+    Manifest first = blockMirrorAfterWholeCopy();
+    withdrawRow();
+    publishSnapshot();
+    SqliteFixture.executeSql(directory, "DELETE FROM letter WHERE id = 1");
+    Manifest third = publishSnapshot();
+    network.getNode("jena").store().deleteSnapshot(first.snapshotId());
+
+    byte[] request =
+        MirrorProto.TransferRequest.newBuilder()
+            .setOwner("jena")
+            .setSnapshotId(third.snapshotId())
+            .addBaseIds(first.snapshotId())
+            .build()
+            .toByteArray();
+    var transfer =
+        MirrorProto.Transfer.parseFrom(
+            sendRequest("gotha", "jena", MirrorProtocol.TRANSFER, request));
+
+    assertThat(transfer.getHasBase()).isTrue();
+    assertThat(transfer.getByteCount()).isLessThan(1_000);
+  }
+
+  @Test
+  void chosenMirrorWithoutCapacityForTheTransferIsReplaced() throws Exception {
+    network.startNode("jena", new Publishing.Mirrors(List.of(), 1), 0);
+    network.startNode("gotha", Publishing.Mirrors.NONE, publishSnapshot().byteCount() + 10_000);
+    assertThat(publishSnapshot().mirrors().assigned()).containsExactly("gotha");
+
+    startMirrors("halle");
+
+    awaitHolders("halle");
+  }
+
+  @Test
+  void updateToASmallerSnapshotStaysWithinTheCapacity() throws Exception {
+    network.startNode("jena", GOTHA, 0);
+    long capacityBytes = publishSnapshot().byteCount() * 7 / 4;
+    network.startNode("gotha", Publishing.Mirrors.NONE, capacityBytes);
+    awaitHolders("gotha");
+    SqliteFixture.executeSql(directory, "DELETE FROM letter WHERE id > 200");
+
+    FutureTask<Manifest> publish = new FutureTask<>(this::publishSnapshot);
+    Thread.ofPlatform().start(publish);
+    long peakBytes = 0;
+    while (!publish.isDone()) {
+      File[] files = network.resolveMirrors("gotha").resolve("jena").toFile().listFiles();
+      peakBytes = Math.max(peakBytes, Stream.of(files).mapToLong(File::length).sum());
+    }
+
+    assertThat(peakBytes).isLessThanOrEqualTo(capacityBytes);
+    assertThat(publish.get().mirrors().holders()).containsExactly("gotha");
+  }
+
+  /** Returns the manifest whose copy gotha has built, and cannot report. */
+  private Manifest blockMirrorAfterWholeCopy() throws IOException {
+    network.startNode("jena", GOTHA, 0);
+    Manifest manifest = publishSnapshot();
+    network.reportPermission = new CompletableFuture<>();
+    startMirrors("gotha");
+    waitUntil("gotha reports its copy", network.delayedReport::isDone);
+    return manifest;
   }
 
   private void startMirrors(String... names) throws IOException {

@@ -3,6 +3,9 @@ package org.peerquery.storage.snapshot;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.storage.connector.Cursor;
 
@@ -52,6 +55,22 @@ final class RowHashTable {
       writeBlock(openBlockId, openBlock);
       openBlock = null;
     }
+  }
+
+  /** Adds the hashes that pass {@code filter} to {@code hashes}. */
+  void loadHashes(Predicate<RowHash> filter, RowHashSet hashes) throws IOException, SQLException {
+    List<RowHash> batch = new ArrayList<>();
+    visitRows(
+        (_, hash) -> {
+          if (filter.test(hash)) {
+            batch.add(hash);
+          }
+          if (batch.size() == RowHashSet.PREFETCH_COUNT) {
+            hashes.drainHashes(batch);
+          }
+          return false;
+        });
+    hashes.drainHashes(batch);
   }
 
   /** Visits the rows in the order of their ids. */

@@ -1,12 +1,13 @@
 package org.peerquery.storage.snapshot;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -35,8 +36,9 @@ import org.peerquery.wire.PackedValues;
  * One immutable state of a member's published tables, in a file of a {@link SnapshotStore}. It
  * evaluates subqueries with its id as the state id. Thread-safe.
  */
-public final class Snapshot implements SubqueryEvaluator {
+public final class Snapshot extends DiffBase implements SubqueryEvaluator {
   private static final long MAX_INLINE_FILE_BYTES = 256 << 20;
+  private static final long UNVERIFIED = -1;
 
   private final Path file;
   private final SnapshotProto.SnapshotMetadata metadata;
@@ -50,6 +52,10 @@ public final class Snapshot implements SubqueryEvaluator {
 
   private boolean isClosed;
   private volatile boolean isDamaged;
+  private volatile boolean hasReadError;
+
+  /** The modification time that the file had when it was built or last verified. */
+  private volatile long verifiedModificationMillis = UNVERIFIED;
 
   private final AtomicInteger runningTaskCount = new AtomicInteger();
   private volatile long lastCompletionNanos = System.nanoTime() - TimeUnit.DAYS.toNanos(1);
@@ -113,18 +119,59 @@ public final class Snapshot implements SubqueryEvaluator {
 
   /** Writes a diff without a base, from which another store builds this snapshot. */
   public void writeRows(Path diffFile) throws IOException {
+    writeDiff(diffFile, null);
+  }
+
+  /** Writes the diff from {@code base}, which is null or passes {@link #hasColumnsOf}. */
+  public void writeDiff(Path diffFile, @Nullable RowHashFile base) throws IOException {
     try (Session session = new ImmutableSession(file, getId());
         DiffWriter diff = new DiffWriter(diffFile)) {
       session.beginSnapshot(Thread.currentThread()::isInterrupted);
       for (PublishedTable table : StoreSchema.createSchema(layout, metadata).tables()) {
-        TableScan.scanCells(
-            session, table, cells -> diff.insertRow(PackedValues.packRow(table.convertRow(cells))));
+        if (base == null) {
+          TableScan.scanCells(
+              session,
+              table,
+              cells -> diff.insertRow(PackedValues.packRow(table.convertRow(cells))));
+        } else {
+          try (TableDiffer differ =
+              new TableDiffer(
+                  base,
+                  table.index(),
+                  diff,
+                  Objects.requireNonNull(diffFile.getParent()),
+                  TableDiffer.DEFAULT_MAX_HASH_COUNT)) {
+            TableScan.scanCells(
+                session,
+                table,
+                cells -> differ.addRow(PackedValues.packRow(table.convertRow(cells))));
+            differ.finishTable(Snapshot::checkInterruption);
+          }
+        }
         diff.finishTable();
       }
-      diff.writeFooter(DiffFile.NO_BASE, getId(), layout);
+      diff.writeFooter(base == null ? DiffFile.NO_BASE : base.getSnapshotId(), getId(), layout);
     } catch (SQLException e) {
-      throw createReadError(e);
+      throw recordReadError(e);
+    } finally {
+      // A receiver that refuses the rows does not report that.
+      verifiedModificationMillis = UNVERIFIED;
     }
+  }
+
+  public boolean hasColumnsOf(RowHashFile base) {
+    return StoreSchema.hasSameColumns(
+        LayoutCodec.decodeLayout(base.getMetadata().getLayout()), layout);
+  }
+
+  /** Returns whether a diff may be applied to a copy of the file, which needs its checksum. */
+  public boolean canBeBase() {
+    return hasChecksum() && !isDamaged;
+  }
+
+  /** Returns whether a publish of the same rows builds the file again. */
+  public boolean isOutdated() {
+    return !canBeBase() || !hasCurrentTokenizer();
   }
 
   /** Loads and compiles the subquery path with a few lookups. Blocks for up to a second. */
@@ -143,6 +190,11 @@ public final class Snapshot implements SubqueryEvaluator {
       started.submitBatch(
           tasks,
           completions -> {
+            for (Completion completion : completions) {
+              if (completion.result().failure() == UnreachedReason.DATABASE_ERROR) {
+                hasReadError = true;
+              }
+            }
             lastCompletionNanos = System.nanoTime();
             runningTaskCount.addAndGet(-completions.size());
             listener.accept(completions);
@@ -160,7 +212,7 @@ public final class Snapshot implements SubqueryEvaluator {
   @Override
   public void requestFilter(SemiJoin semiJoin) {
     // All filters of a summary must have the spellings of one tokenizer.
-    if (!isOutdated()) {
+    if (!isDamaged && hasCurrentTokenizer()) {
       filters.requestFilter(semiJoin);
     }
   }
@@ -175,37 +227,58 @@ public final class Snapshot implements SubqueryEvaluator {
     return file;
   }
 
+  @Override
   SnapshotProto.SnapshotMetadata getMetadata() {
     return metadata;
   }
 
-  void markDamaged() {
-    isDamaged = true;
+  void markVerified() {
+    verifiedModificationMillis = file.toFile().lastModified();
   }
 
-  /** Returns whether the file is damaged, or another tokenizer built its word indexes. */
-  boolean isOutdated() {
-    return isDamaged || !metadata.getTokenizerVersion().equals(Words.VERSION);
+  /**
+   * Returns whether the file is unverified, was modified or deleted since, or has failed a read.
+   */
+  boolean needsVerification() {
+    return isDamaged || hasReadError || file.toFile().lastModified() != verifiedModificationMillis;
   }
 
+  /** Reads the whole file, and returns whether it is intact. */
+  boolean verifyFile() throws IOException {
+    long modificationMillis = file.toFile().lastModified();
+    if (isDamaged
+        || !(hasChecksum()
+            ? FileChecksum.verifyChecksum(file)
+            : !Files.notExists(file) && (!hasReadError || StoreConnection.verifyStructure(file)))) {
+      isDamaged = true;
+      return false;
+    }
+    hasReadError = false;
+    verifiedModificationMillis = modificationMillis;
+    return true;
+  }
+
+  private static void checkInterruption() throws InterruptedIOException {
+    if (Thread.currentThread().isInterrupted()) {
+      throw new InterruptedIOException("the diff was cancelled");
+    }
+  }
+
+  private boolean hasChecksum() {
+    return metadata.getFileRevision() > 0;
+  }
+
+  private boolean hasCurrentTokenizer() {
+    return metadata.getTokenizerVersion().equals(Words.VERSION);
+  }
+
+  @Override
   void loadRowHashes(int tableIndex, Predicate<RowHash> filter, RowHashSet hashes)
       throws IOException {
     try (StoreConnection connection = StoreConnection.openForReading(file)) {
-      List<RowHash> batch = new ArrayList<>();
-      new RowHashTable(connection, tableIndex)
-          .visitRows(
-              (_, hash) -> {
-                if (filter.test(hash)) {
-                  batch.add(hash);
-                }
-                if (batch.size() == RowHashSet.PREFETCH_COUNT) {
-                  hashes.drainHashes(batch);
-                }
-                return false;
-              });
-      hashes.drainHashes(batch);
+      new RowHashTable(connection, tableIndex).loadHashes(filter, hashes);
     } catch (SQLException e) {
-      throw createReadError(e);
+      throw recordReadError(e);
     }
   }
 
@@ -236,7 +309,8 @@ public final class Snapshot implements SubqueryEvaluator {
     return evaluator;
   }
 
-  private IOException createReadError(SQLException cause) {
+  private IOException recordReadError(SQLException cause) {
+    hasReadError = true;
     return new IOException("cannot read " + file + ": " + cause.getMessage(), cause);
   }
 }

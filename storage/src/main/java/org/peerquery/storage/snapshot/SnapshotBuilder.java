@@ -33,16 +33,25 @@ final class SnapshotBuilder {
     this.progress = progress;
   }
 
-  /** Fills the empty {@code file}, which the caller syncs, or deletes after a failure. */
-  void buildFile(Path file) throws IOException, SQLException {
+  /**
+   * Fills the empty {@code file}, which the caller syncs, or deletes after a failure. Throws {@code
+   * SQLITE_FULL} instead of growing it past {@code maxByteCount}.
+   */
+  void buildFile(Path file, long maxByteCount) throws IOException, SQLException {
     if (base != null) {
       if (!StoreSchema.hasSameColumns(base.getLayout(), diff.getLayout())) {
         throw Messages.createError("the diff has other columns than its base");
       }
       Files.copy(base.getFile(), file, StandardCopyOption.REPLACE_EXISTING);
+      // The id is derived from the base's stored digests, so it does not verify the copied rows.
+      if (!FileChecksum.verifyChecksum(file)) {
+        throw new IOException("the copy of " + base.getFile() + " does not match its checksum");
+      }
     }
     boolean needsScrubbing;
     try (StoreConnection connection = StoreConnection.openForWriting(file)) {
+      connection.queryNumber(
+          "PRAGMA max_page_count = " + Math.max(1, maxByteCount / PageScrubber.PAGE_BYTES));
       List<TableWriter> writers = new ArrayList<>();
       for (int index = 0; index < diff.getLayout().tables().size(); index++) {
         writers.add(
@@ -57,6 +66,7 @@ final class SnapshotBuilder {
       SnapshotProto.SnapshotMetadata.Builder metadata =
           SnapshotProto.SnapshotMetadata.newBuilder()
               .setFormatVersion(StoreSchema.FORMAT_VERSION)
+              .setFileRevision(StoreSchema.FILE_REVISION)
               .setTokenizerVersion(Words.VERSION)
               .setSnapshotId(diff.getSnapshotId())
               .setLayout(LayoutCodec.encodeLayout(diff.getLayout()));
@@ -82,6 +92,7 @@ final class SnapshotBuilder {
     if (needsScrubbing) {
       PageScrubber.scrubFile(file);
     }
+    FileChecksum.writeChecksum(file);
   }
 
   /** The filters of a changed table are built anew, so that they keep no trace of deleted rows. */

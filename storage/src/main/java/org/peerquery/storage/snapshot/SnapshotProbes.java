@@ -31,6 +31,15 @@ public final class SnapshotProbes {
   private SnapshotProbes() {}
 
   public static List<Probe> planProbes(PublishedColumn column, int columnIndex, Domain domain) {
+    List<Probe> probes = planIndexProbes(column, columnIndex, domain);
+    return probes.stream().anyMatch(probe -> probe.parameters().contains(""))
+            && StoreSchema.omitsEmptyText(column.stored())
+        ? List.of(Probe.SCAN)
+        : probes;
+  }
+
+  private static List<Probe> planIndexProbes(
+      PublishedColumn column, int columnIndex, Domain domain) {
     Probe patternProbe =
         domain.patterns().isEmpty() || column.type() != ValueType.TEXT
             ? null

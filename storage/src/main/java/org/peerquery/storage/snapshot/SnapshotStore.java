@@ -18,10 +18,11 @@ import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.scheduler.EvaluatorCounters;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.sqlite.SQLiteErrorCode;
 
 /**
  * The snapshots of one member, at that member or at a mirror. Thread-safe, but only one thread at a
- * time may add or delete snapshots. Interrupting that thread cancels its work.
+ * time may add or verify snapshots. Interrupting that thread cancels its work.
  *
  * <p>Each snapshot is one file, named by its id, which gets that name once it is complete and
  * synced, and never changes. So a crash or a full disk loses no snapshot, and any number can be
@@ -61,6 +62,26 @@ public final class SnapshotStore implements AutoCloseable {
     return snapshots.get(snapshotId);
   }
 
+  /**
+   * Like {@link #findSnapshot}, but deletes a snapshot whose file is damaged or missing. Blocks
+   * while it reads the whole file.
+   *
+   * @param forcesCheck whether to read a verified file that has no new modification time or read
+   *     error
+   */
+  public @Nullable Snapshot findIntactSnapshot(long snapshotId, boolean forcesCheck)
+      throws IOException {
+    Snapshot snapshot = findSnapshot(snapshotId);
+    if (snapshot == null
+        || !(forcesCheck || snapshot.needsVerification())
+        || snapshot.verifyFile()) {
+      return snapshot;
+    }
+    LOGGER.warn("Discarding the snapshot file {}, which is damaged or missing", snapshot.getFile());
+    deleteSnapshot(snapshotId);
+    return null;
+  }
+
   public List<Snapshot> listSnapshots() {
     return List.copyOf(snapshots.values());
   }
@@ -91,25 +112,20 @@ public final class SnapshotStore implements AutoCloseable {
    */
   public Snapshot exportSnapshot(
       Catalog catalog, @Nullable Snapshot base, SnapshotProgress progress) throws IOException {
-    try {
-      return exportFromBase(catalog, base, progress);
-    } catch (IOException e) {
-      if (base == null
-          || !(e.getCause() instanceof SQLException cause
-              && StoreConnection.reportsDamage(cause))) {
-        throw e;
-      }
-      LOGGER.warn("Exporting all rows, since the last snapshot is damaged: {}", e.getMessage());
-      base.markDamaged();
-      return exportFromBase(catalog, null, progress);
-    }
-  }
-
-  private Snapshot exportFromBase(
-      Catalog catalog, @Nullable Snapshot base, SnapshotProgress progress) throws IOException {
+    Snapshot intactBase =
+        base != null && base.canBeBase()
+            ? findIntactSnapshot(base.getId(), /* forcesCheck= */ true)
+            : null;
     Path diffFile = createTemporaryFile();
     try {
-      lastExport = new SnapshotExporter(catalog, base, diffFile, progress).exportDiff(lastExport);
+      lastExport =
+          new SnapshotExporter(catalog, intactBase, diffFile, progress).exportDiff(lastExport);
+      if (intactBase != null
+          && intactBase.getId() == lastExport.snapshotId()
+          && !intactBase.isOutdated()
+          && !intactBase.needsVerification()) {
+        return intactBase;
+      }
       Snapshot snapshot = applyDiff(diffFile, progress);
       long baseId;
       try (DiffFile diff = new DiffFile(diffFile)) {
@@ -130,10 +146,16 @@ public final class SnapshotStore implements AutoCloseable {
    * resulting rows hash to the diff's snapshot id.
    */
   public Snapshot applyDiff(Path diffFile, SnapshotProgress progress) throws IOException {
+    return applyDiff(diffFile, progress, Long.MAX_VALUE);
+  }
+
+  /** Also throws {@code TOO_LARGE} instead of growing the new file past {@code maxByteCount}. */
+  public Snapshot applyDiff(Path diffFile, SnapshotProgress progress, long maxByteCount)
+      throws IOException {
     Path file = createTemporaryFile();
     try (DiffFile diff = new DiffFile(diffFile)) {
       Snapshot existing = findSnapshot(diff.getSnapshotId());
-      if (existing != null && !existing.isOutdated()) {
+      if (existing != null && !existing.isOutdated() && existing.verifyFile()) {
         return existing;
       }
       Snapshot base = findSnapshot(diff.getBaseId());
@@ -142,24 +164,38 @@ public final class SnapshotStore implements AutoCloseable {
             ErrorCode.NOT_FOUND,
             "the diff needs the snapshot " + Snapshot.formatId(diff.getBaseId()));
       }
-      new SnapshotBuilder(diff, base, progress).buildFile(file);
-      Path snapshotFile = resolveFile(diff.getSnapshotId(), SNAPSHOT_SUFFIX);
-      if (existing != null) {
-        existing.closeEvaluator();
-      }
-      moveDurably(file, snapshotFile);
-      Snapshot snapshot = new Snapshot(snapshotFile, counters);
-      snapshots.put(snapshot.getId(), snapshot);
-      return snapshot;
+      new SnapshotBuilder(diff, base, progress).buildFile(file, maxByteCount);
+      return addSnapshot(file, diff.getSnapshotId());
     } catch (SQLException e) {
+      if (maxByteCount != Long.MAX_VALUE
+          && StoreConnection.hasErrorCode(e, SQLiteErrorCode.SQLITE_FULL)) {
+        throw new PeerQueryException(
+            ErrorCode.TOO_LARGE,
+            "the snapshot does not fit in the " + maxByteCount + " bytes that are free for it",
+            e);
+      }
       throw new IOException("cannot write a snapshot in " + directory + ": " + e.getMessage(), e);
     } finally {
       Files.deleteIfExists(file);
     }
   }
 
+  /** Replaces an outdated or damaged file of the same {@code snapshotId}. */
+  private synchronized Snapshot addSnapshot(Path builtFile, long snapshotId)
+      throws IOException, SQLException {
+    Path snapshotFile = resolveFile(snapshotId, SNAPSHOT_SUFFIX);
+    moveDurably(builtFile, snapshotFile);
+    Snapshot snapshot = new Snapshot(snapshotFile, counters);
+    snapshot.markVerified();
+    Snapshot replaced = snapshots.put(snapshotId, snapshot);
+    if (replaced != null) {
+      replaced.closeEvaluator();
+    }
+    return snapshot;
+  }
+
   /** Fails the snapshot's running subqueries, and deletes its file and its diff. */
-  public void deleteSnapshot(long snapshotId) throws IOException {
+  public synchronized void deleteSnapshot(long snapshotId) throws IOException {
     Snapshot snapshot = snapshots.get(snapshotId);
     if (snapshot != null) {
       snapshot.closeEvaluator();

@@ -1,11 +1,11 @@
 package org.peerquery.storage.snapshot;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.proto.SnapshotProto;
 import org.peerquery.proto.SummaryProto;
@@ -81,13 +81,24 @@ final class StoreConnection implements AutoCloseable {
     }
   }
 
-  /** Returns whether {@code failure} means that a file is missing or corrupt. */
-  static boolean reportsDamage(SQLException failure) {
-    return Stream.of(
-            SQLiteErrorCode.SQLITE_CORRUPT,
-            SQLiteErrorCode.SQLITE_NOTADB,
-            SQLiteErrorCode.SQLITE_CANTOPEN)
-        .anyMatch(error -> error.code == (failure.getErrorCode() & 0xFF));
+  /** Returns whether the pages of {@code file} are consistent. A changed value passes. */
+  static boolean verifyStructure(Path file) throws IOException {
+    try (StoreConnection opened = openForReading(file)) {
+      return opened.queryNumber(
+              "SELECT count(*) FROM pragma_quick_check(1) WHERE quick_check <> 'ok'")
+          == 0;
+    } catch (SQLException e) {
+      if (hasErrorCode(e, SQLiteErrorCode.SQLITE_CORRUPT)
+          || hasErrorCode(e, SQLiteErrorCode.SQLITE_NOTADB)) {
+        return false;
+      }
+      throw new IOException("cannot verify " + file + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Ignores the extended part of the code of {@code failure}. */
+  static boolean hasErrorCode(SQLException failure, SQLiteErrorCode expected) {
+    return (failure.getErrorCode() & 0xFF) == expected.code;
   }
 
   /** Runs a statement that is not repeated. */

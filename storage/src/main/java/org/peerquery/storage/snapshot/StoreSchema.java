@@ -3,6 +3,7 @@ package org.peerquery.storage.snapshot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.peerquery.logic.Words;
@@ -25,6 +26,9 @@ import org.peerquery.storage.connector.ProbeMethod;
  */
 final class StoreSchema {
   static final int FORMAT_VERSION = 1;
+
+  /** See {@code SnapshotMetadata.file_revision}. */
+  static final int FILE_REVISION = 1;
 
   /** The index of a long text column holds this many bytes of each value. */
   static final int INDEXED_PREFIX_BYTES = 48;
@@ -49,9 +53,19 @@ final class StoreSchema {
   /** Returns the index key of {@code operand}. It never descends as the value ascends. */
   static String formatIndexKey(String operand, ValueType type, boolean isLongText) {
     if (isLongText) {
-      return "substr(CAST(%s AS BLOB), 1, %d)".formatted(operand, INDEXED_PREFIX_BYTES);
+      // SQLite's substr gives NULL for an empty blob. Appending a zero byte keeps the order.
+      return formatPrefix(operand + " || x'00'");
     }
     return type == ValueType.DECIMAL ? "CAST(" + operand + " AS REAL)" : operand;
+  }
+
+  /** Returns whether the index key of an empty text is NULL, as in a file of revision 0. */
+  static boolean omitsEmptyText(StoredColumn column) {
+    return column.probeSql().equals(formatPrefix(column.readSql()));
+  }
+
+  private static String formatPrefix(String operand) {
+    return "substr(CAST(%s AS BLOB), 1, %d)".formatted(operand, INDEXED_PREFIX_BYTES);
   }
 
   /** Returns whether a snapshot of {@code base} can take a diff to one of {@code layout}. */
@@ -75,14 +89,18 @@ final class StoreSchema {
       for (Column column : table.columns()) {
         String name = formatColumnName(columns.size());
         boolean isLongText = longTextColumns.contains(columns.size());
+        UnaryOperator<String> keyFormatter =
+            isLongText && metadata.getFileRevision() == 0
+                ? StoreSchema::formatPrefix
+                : operand -> formatIndexKey(operand, column.type(), isLongText);
         StoredColumn stored =
             new StoredColumn(
                 column.name(),
                 column.type(),
                 Storage.SNAPSHOT,
                 name,
-                formatIndexKey(name, column.type(), isLongText),
-                formatIndexKey("?", column.type(), isLongText),
+                keyFormatter.apply(name),
+                keyFormatter.apply("?"),
                 /* indexed= */ true,
                 column.unique());
         columns.add(

@@ -35,7 +35,7 @@ final class TableDiffer implements AutoCloseable {
     void checkExport() throws IOException, SQLException;
   }
 
-  private final @Nullable Snapshot base;
+  private final @Nullable DiffBase base;
   private final int tableIndex;
   private final DiffWriter diff;
   private final Path directory;
@@ -52,7 +52,7 @@ final class TableDiffer implements AutoCloseable {
 
   /** {@code directory} receives the temporary files. */
   TableDiffer(
-      @Nullable Snapshot base, int tableIndex, DiffWriter diff, Path directory, long maxHashCount)
+      @Nullable DiffBase base, int tableIndex, DiffWriter diff, Path directory, long maxHashCount)
       throws IOException {
     SnapshotProto.SnapshotMetadata.Table baseTable =
         base == null
@@ -113,7 +113,7 @@ final class TableDiffer implements AutoCloseable {
   }
 
   private RowHashSet loadPartition() throws IOException {
-    Snapshot source = passIndex < partitionCount ? base : null;
+    DiffBase source = passIndex < partitionCount ? base : null;
     RowHashSet loaded =
         new RowHashSet(directory, source == null ? 0 : baseRowCount / partitionCount);
     try {

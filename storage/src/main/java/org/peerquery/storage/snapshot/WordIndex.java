@@ -21,6 +21,7 @@ import org.peerquery.storage.connector.Cursor;
 final class WordIndex {
   static final int MAX_WORD_LENGTH = 256;
   private static final int BUFFER_BYTES = 8 << 20;
+  private static final long UNUSED_ROW_ID = 0;
 
   private final StoreConnection connection;
   private final String postings;
@@ -90,7 +91,7 @@ final class WordIndex {
         rowListener.accept(1);
       }
     }
-    connection.executeSql("INSERT INTO %1$s (%1$s) VALUES ('optimize')".formatted(postings));
+    mergeSegments();
     connection.executeSql(
         "CREATE TABLE %s (word TEXT PRIMARY KEY) WITHOUT ROWID".formatted(vocabulary));
     connection.executeSql(
@@ -111,10 +112,7 @@ final class WordIndex {
 
   /** Removes the row {@code rowId}, which must still be stored. Needs {@link #finishUpdate}. */
   void deleteRow(long rowId) throws SQLException {
-    connection.executeUpdate(
-        "INSERT INTO " + postings + " (" + postings + ", rowid, words) VALUES ('delete', ?, ?)",
-        rowId,
-        readDocument(rowId));
+    connection.executeUpdate(formatDeleteSql(), rowId, readDocument(rowId));
     recordWords("INSERT OR IGNORE INTO temp.deleted_words VALUES (?)");
   }
 
@@ -129,7 +127,30 @@ final class WordIndex {
         DELETE FROM %2$s WHERE word IN (SELECT word FROM temp.deleted_words
         WHERE NOT EXISTS (SELECT 1 FROM %1$s WHERE %1$s MATCH '"' || word || '"'))"""
             .formatted(postings, vocabulary));
+    if (connection.queryNumber("SELECT changes()") > 0) {
+      rewriteSegments();
+    }
     connection.executeSql("DROP TABLE temp.deleted_words");
+  }
+
+  /**
+   * FTS5's {@code secure-delete} leaves the separator keys of a segment, each a prefix of the word
+   * that began a leaf page. A merge writes new ones. It skips a single segment, so a temporary
+   * document without a word adds a second.
+   */
+  private void rewriteSegments() throws SQLException {
+    String document = columnTags.getFirst();
+    connection.executeUpdate(formatInsertSql(), UNUSED_ROW_ID, document);
+    mergeSegments();
+    connection.executeUpdate(formatDeleteSql(), UNUSED_ROW_ID, document);
+  }
+
+  private void mergeSegments() throws SQLException {
+    connection.executeSql("INSERT INTO %1$s (%1$s) VALUES ('optimize')".formatted(postings));
+  }
+
+  private String formatDeleteSql() {
+    return "INSERT INTO " + postings + " (" + postings + ", rowid, words) VALUES ('delete', ?, ?)";
   }
 
   private String formatInsertSql() {

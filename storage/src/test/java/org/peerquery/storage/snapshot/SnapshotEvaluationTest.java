@@ -3,7 +3,9 @@ package org.peerquery.storage.snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.math.BigDecimal;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -41,6 +43,12 @@ import org.peerquery.storage.scheduler.EvaluatorCounters;
 import org.peerquery.storage.scheduler.SubqueryEvaluator;
 
 class SnapshotEvaluationTest {
+  static final String LONG_TEXTS_SQL =
+      """
+      CREATE TABLE t (v TEXT);
+      INSERT INTO t VALUES (''), (NULL), (char(0)), (char(0) || 'abc'), (' 1790'), ('1790'), ('b'), ('c'), (printf('%.2000c', 'a'));
+      """;
+
   @TempDir Path directory;
 
   @Test
@@ -115,6 +123,49 @@ class SnapshotEvaluationTest {
           });
     }
     checkDomains("tables: all", domains);
+  }
+
+  @Test
+  void longTextProbesFindEmptyTextsAndAcceptEmptyBounds() throws Exception {
+    SqliteFixture.executeSql(directory, LONG_TEXTS_SQL);
+    checkDomains("tables: all", listEmptyTextDomains());
+  }
+
+  @Test
+  void longTextProbesFindEveryRowInAFileOfRevision0() throws Exception {
+    SqliteFixture.executeSql(directory, LONG_TEXTS_SQL);
+    copyFileOfRevision0(directory.resolve("snapshots"));
+    try (SnapshotStore store = openStore()) {
+      checkDomains(
+          SqliteFixture.openCatalog(directory, "tables: all"),
+          store.listSnapshots().getFirst(),
+          listEmptyTextDomains());
+    }
+  }
+
+  /** Copies the snapshot of {@link #LONG_TEXTS_SQL} that release 0.2.0 wrote. */
+  static void copyFileOfRevision0(Path storeDirectory) throws IOException {
+    String name = "4e004498faad680b.db";
+    try (InputStream input =
+        SnapshotEvaluationTest.class.getResourceAsStream("/snapshot-revision-0/" + name)) {
+      Files.copy(input, Files.createDirectories(storeDirectory).resolve(name));
+    }
+  }
+
+  private static List<Domain> listEmptyTextDomains() {
+    List<Domain> domains = new ArrayList<>();
+    for (String bound : List.of("", "\0", "b")) {
+      domains.add(Domain.ofPoints(List.of(bound, "c")));
+      for (boolean isInclusive : List.of(true, false)) {
+        domains.add(Domain.ofIntervals(List.of(new Interval(null, false, bound, isInclusive))));
+        domains.add(Domain.ofIntervals(List.of(new Interval(bound, isInclusive, null, false))));
+      }
+    }
+    for (String pattern : List.of("", "%", "\0AB%")) {
+      domains.add(Domain.ofPattern(new LikePattern(pattern, true, false)));
+    }
+    domains.addAll(PeriodSamples.listDomains());
+    return domains;
   }
 
   @ParameterizedTest
@@ -226,22 +277,25 @@ class SnapshotEvaluationTest {
 
   private void checkDomains(String peerYaml, List<Domain> domains) throws IOException {
     Catalog catalog = SqliteFixture.openCatalog(directory, peerYaml);
+    try (SnapshotStore store = openStore()) {
+      checkDomains(catalog, store.exportSnapshot(catalog, null, SnapshotProgress.IGNORED), domains);
+    }
+  }
+
+  private static void checkDomains(Catalog catalog, Snapshot snapshot, List<Domain> domains) {
     List<Row> rows = new ArrayList<>();
     catalog.scanTable(0, rows::add);
     Goal goal = Subqueries.createGoal(List.of(Subqueries.createAtom(0, 0)), 0);
-    try (SnapshotStore store = openStore()) {
-      Snapshot snapshot = store.exportSnapshot(catalog, null, SnapshotProgress.IGNORED);
-      for (Domain domain : domains) {
-        SubqueryEvaluator.Task task =
-            Subqueries.createTask(snapshot.getLayout(), Subqueries.selectDomain(0, domain), goal);
-        Set<Row> expected =
-            rows.stream().filter(row -> domain.contains(row.get(0))).collect(Collectors.toSet());
-        assertThat(Set.copyOf(Subqueries.runTask(snapshot, task).rows()))
-            .as("%s", domain)
-            .isEqualTo(expected);
-        if (snapshot.getSummary().excludesRequest(task.subquery(), task.selection())) {
-          assertThat(expected).as("%s", domain).isEmpty();
-        }
+    for (Domain domain : domains) {
+      SubqueryEvaluator.Task task =
+          Subqueries.createTask(snapshot.getLayout(), Subqueries.selectDomain(0, domain), goal);
+      Set<Row> expected =
+          rows.stream().filter(row -> domain.contains(row.get(0))).collect(Collectors.toSet());
+      assertThat(Set.copyOf(Subqueries.runTask(snapshot, task).rows()))
+          .as("%s", domain)
+          .isEqualTo(expected);
+      if (snapshot.getSummary().excludesRequest(task.subquery(), task.selection())) {
+        assertThat(expected).as("%s", domain).isEmpty();
       }
     }
   }

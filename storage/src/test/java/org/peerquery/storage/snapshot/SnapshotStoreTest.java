@@ -149,6 +149,36 @@ class SnapshotStoreTest {
   }
 
   @Test
+  void rowHashesOfADeletedSnapshotGiveTheDiffFromIt() throws Exception {
+    Catalog catalog = createLargeCatalog(1000);
+    Snapshot first = exportSnapshot(catalog, null);
+    Path diff = directory.resolve("diff");
+    try (SnapshotStore mirror = openStore("mirror");
+        RowHashFile hashes = new RowHashFile(store, first)) {
+      first.writeRows(diff);
+      mirror.applyDiff(diff, SnapshotProgress.IGNORED);
+      store.deleteSnapshot(first.getId());
+      SqliteFixture.executeSql(directory, "UPDATE letter SET title = 'changed' WHERE id % 400 = 0");
+      Snapshot second = exportSnapshot(catalog, null);
+
+      second.writeDiff(diff, hashes);
+
+      assertThat(Files.size(diff)).isLessThan(500);
+      assertThat(readTitles(mirror.applyDiff(diff, SnapshotProgress.IGNORED)))
+          .containsExactlyInAnyOrderElementsOf(readTitles(second));
+    }
+  }
+
+  @Test
+  void restartDoesNotExtendTheGracePeriodOfAReplacedSnapshot() throws Exception {
+    Snapshot replaced = exportSnapshot(createLargeCatalog(1), null);
+
+    new SnapshotRetention(store, 0, 600_000).deleteReplaced(2, 0, false);
+
+    assertThat(replaced.getFile()).doesNotExist();
+  }
+
+  @Test
   void diffOfALargeTableHoldsOnlyTheChange() throws Exception {
     Catalog catalog = createLargeCatalog(80_000);
     Snapshot first = exportSnapshot(catalog, null);
@@ -193,6 +223,65 @@ class SnapshotStoreTest {
                   "SELECT count(*) FROM pragma_integrity_check WHERE integrity_check <> 'ok'"))
           .isZero();
     }
+  }
+
+  @Test
+  void wordIndexKeepsNoWithdrawnWordAsASeparatorKey() throws Exception {
+    Catalog catalog = createLargeCatalog(40_000);
+    SqliteFixture.executeSql(directory, "UPDATE letter SET title = substr(title, -12)");
+    Snapshot first = exportSnapshot(catalog, null);
+    SqliteFixture.executeSql(directory, "DELETE FROM letter WHERE id BETWEEN 20000 AND 21900");
+    Snapshot second = exportSnapshot(catalog, first);
+    store.deleteSnapshot(first.getId());
+
+    assertThat(findMarkers().size()).isEqualTo(second.getRowCount());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void exportCopiesNoDamageFromItsBase(boolean hasChanges) throws Exception {
+    Catalog catalog = createLargeCatalog(100);
+    Snapshot first = exportSnapshot(catalog, null);
+    replaceText(first.getFile(), " letter ", " better ");
+    if (hasChanges) {
+      SqliteFixture.executeSql(directory, "INSERT INTO letter VALUES (0, 'A letter more')");
+    }
+
+    assertThat(readTitles(exportSnapshot(catalog, first)))
+        .hasSize(hasChanges ? 101 : 100)
+        .allMatch(title -> title.toString().contains(" letter "));
+  }
+
+  @Test
+  void diffIsNotAppliedToADamagedBase() throws Exception {
+    Catalog catalog = createLargeCatalog(100);
+    Snapshot first = exportSnapshot(catalog, null);
+    SqliteFixture.executeSql(directory, "INSERT INTO letter VALUES (0, 'A letter more')");
+    long secondId = exportSnapshot(catalog, first).getId();
+    Path diff = Files.copy(store.findDiffFile(secondId), directory.resolve("diff"));
+    store.deleteSnapshot(secondId);
+    replaceText(first.getFile(), " letter ", " better ");
+
+    assertThatThrownBy(() -> store.applyDiff(diff, SnapshotProgress.IGNORED))
+        .hasMessageContaining("checksum");
+  }
+
+  @Test
+  void exportReplacesAFileOfRevision0() throws Exception {
+    Catalog catalog =
+        SqliteFixture.createCatalog(
+            directory, SnapshotEvaluationTest.LONG_TEXTS_SQL, "tables: all");
+    SnapshotEvaluationTest.copyFileOfRevision0(directory.resolve("owner"));
+    store = openStore("owner");
+    Snapshot old = store.listSnapshots().getFirst();
+    replaceText(old.getFile(), "1790", "1970");
+
+    Snapshot replacement = exportSnapshot(catalog, old);
+
+    assertThat(replacement.getId()).isEqualTo(old.getId());
+    assertThat(
+            Files.readString(replacement.getFile(), StandardCharsets.ISO_8859_1).contains("1970"))
+        .isFalse();
   }
 
   @Test
@@ -310,6 +399,11 @@ class SnapshotStoreTest {
         """
             .formatted(rowCount),
         "tables: all");
+  }
+
+  private static void replaceText(Path file, String text, String replacement) throws IOException {
+    String content = Files.readString(file, StandardCharsets.ISO_8859_1);
+    Files.writeString(file, content.replace(text, replacement), StandardCharsets.ISO_8859_1);
   }
 
   private Set<String> findMarkers() throws IOException {
