@@ -4,23 +4,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.peerquery.lint.MappingChecker;
 import org.peerquery.logic.GoalCodec;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.model.BrokenMapping;
+import org.peerquery.model.Condition;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Mapping;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.model.MappingPath;
 import org.peerquery.model.Query;
+import org.peerquery.model.Rule;
+import org.peerquery.model.Select;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.sql.MappingParser;
 import org.peerquery.sql.QueryParser;
@@ -128,6 +135,55 @@ final class PlannerTest {
     addMapping("b", "a", rule);
     assertThat(printGoals(planGoal("SELECT x, n FROM t"), "b"))
         .containsExactly("SELECT DISTINCT " + expectedSql);
+  }
+
+  @Test
+  void mappingThatFailsToCompileBreaksOnlyItself() {
+    addMapping("b", "a", "(x) SELECT x FROM b.t");
+    addMapping("c", "b", "(x) SELECT x FROM c.t WHERE y = 'a' OR n = 1");
+    Select select = mappings.get("c_to_b").rules().getFirst().select();
+    Select oversized =
+        new Select(
+            select.from(),
+            new Condition.And(Collections.nCopies(9, select.where())),
+            select.outputs(),
+            false);
+    mappings.put(
+        "c_to_b",
+        new Mapping("c_to_b", "c", "b", false, List.of(new Rule(0, oversized, 1, Set.of()))));
+    GoalPlan plan = planGoal("SELECT x FROM t");
+    assertThat(plan.subqueries()).extracting(PeerSubquery::peer).containsExactly("a", "b");
+    assertThat(plan.unplanned()).extracting(GoalPlan.UnplannedPeer::peer).containsExactly("c");
+    assertThat(plan.warnings()).singleElement().asString().contains("'c_to_b'", "256");
+
+    addMapping("c", "b", "(x) SELECT x FROM c.t");
+    assertThat(planGoal("SELECT x FROM t").unplanned()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT x FROM t WHERE PARSE_TEXT(?, x, 1) IN (%1$s)",
+        "SELECT FORMAT_TEXT(?, CASE x %2$s END) FROM t",
+        "SELECT REPLACE(CASE x %2$s END, 'v', ?) FROM t"
+      })
+  void longConstantIsNotCopiedForEachListedValue(String format) {
+    List<String> values = IntStream.range(0, 500).mapToObj(index -> "'v" + index + "'").toList();
+    String sql =
+        format.formatted(
+            String.join(", ", values),
+            String.join(" ", values.stream().map("WHEN %1$s THEN %1$s"::formatted).toList()));
+    Query query =
+        new QueryParser().parseQuery(sql, List.of("x".repeat(50_000) + "{}"), "a", LAYOUT);
+    QueryPlan plan = planner.planQuery(buildGraph(), "a", query, Deadline.afterMillis(120_000));
+    assertThat(plan.joins().toString().length()).isLessThan(500_000);
+    assertThat(plan.goalPlans().values())
+        .flatExtracting(GoalPlan::subqueries)
+        .singleElement()
+        .satisfies(
+            subquery ->
+                assertThat(GoalCodec.decodeSubquery(subquery.subquery()).toString().length())
+                    .isLessThan(500_000));
   }
 
   private void addMapping(String source, String target, String rule) {

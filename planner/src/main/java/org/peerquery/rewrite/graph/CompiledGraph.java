@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.keys.KeyLinks;
@@ -82,6 +83,19 @@ public final class CompiledGraph {
     BROKEN
   }
 
+  /** Names the mapping whose compilation failed. */
+  private static final class MappingException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    private final String mappingName;
+
+    MappingException(String mappingName, RuntimeException cause) {
+      super("mapping '" + mappingName + "' does not compile: " + cause.getMessage(), cause);
+      this.mappingName = mappingName;
+    }
+  }
+
+  private final MappingGraph savedGraph;
   private final MappingGraph graph;
   private final boolean tracksRecords;
   private final ConversionTable conversions;
@@ -101,8 +115,36 @@ public final class CompiledGraph {
   private final KeyColumns keyColumns;
   private int nodeCount;
 
-  /** Compiles {@code graph}, and takes from {@code previous} all that did not change. */
-  CompiledGraph(MappingGraph graph, @Nullable CompiledGraph previous, boolean tracksRecords) {
+  /**
+   * Compiles {@code savedGraph}, and takes from {@code previous} all that did not change. A mapping
+   * that fails counts as broken, since every query needs the result.
+   */
+  static CompiledGraph compileGraph(
+      MappingGraph savedGraph, @Nullable CompiledGraph previous, boolean tracksRecords) {
+    MappingGraph graph = savedGraph;
+    while (true) {
+      try {
+        return new CompiledGraph(savedGraph, graph, previous, tracksRecords);
+      } catch (MappingException e) {
+        graph = graph.breakMapping(e.mappingName, String.valueOf(e.getMessage()));
+      }
+    }
+  }
+
+  private static <T> T attributeFailure(Mapping mapping, Supplier<T> compilation) {
+    try {
+      return compilation.get();
+    } catch (RuntimeException e) {
+      throw new MappingException(mapping.name(), e);
+    }
+  }
+
+  private CompiledGraph(
+      MappingGraph savedGraph,
+      MappingGraph graph,
+      @Nullable CompiledGraph previous,
+      boolean tracksRecords) {
+    this.savedGraph = savedGraph;
     this.graph = graph;
     this.tracksRecords = tracksRecords;
     conversions = previous == null ? new ConversionTable() : previous.conversions;
@@ -110,7 +152,7 @@ public final class CompiledGraph {
     // A first load compiles thousands of mappings, and an edit stays on the calling thread.
     boolean isFirstLoad = previous == null && graph.mappings().size() > 100;
     streamMappings(graph.mappings().values(), isFirstLoad)
-        .map(mapping -> compileMapping(mapping, previous))
+        .map(mapping -> attributeFailure(mapping, () -> compileMapping(mapping, previous)))
         .toList()
         .forEach(this::addMapping);
     for (BrokenMapping mapping : graph.brokenMappings().values()) {
@@ -197,8 +239,14 @@ public final class CompiledGraph {
     if (!mapping.networkScope()) {
       int sourceIndex = getPeerIndex(mapping.source());
       for (KeyLinks links : relayNodes.get(sourceIndex).keySet()) {
-        compiled.getRelayTransition(links, getConstantTables(sourceIndex));
+        attributeFailure(
+            mapping, () -> compiled.getRelayTransition(links, getConstantTables(sourceIndex)));
       }
+    }
+    if (mapping.networkScope() || compiled.needsFirstTransition()) {
+      attributeFailure(
+          mapping,
+          () -> compiled.getFirstTransition(getConstantTables(getPeerIndex(mapping.source()))));
     }
   }
 
@@ -262,6 +310,11 @@ public final class CompiledGraph {
     Node node = new Node(nodeCount++, peerIndex, getPeer(peerIndex).getName());
     nodesByPeer.get(peerIndex).add(node);
     return node;
+  }
+
+  /** Returns the instance that was passed to {@link #compileGraph}. */
+  MappingGraph getSavedGraph() {
+    return savedGraph;
   }
 
   public MappingGraph getGraph() {

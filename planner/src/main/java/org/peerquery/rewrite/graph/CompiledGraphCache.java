@@ -33,7 +33,7 @@ public final class CompiledGraphCache {
       compiled = findCompiledGraph(graph);
       if (compiled == null) {
         CompiledGraph newest = newestGraph;
-        compiled = new CompiledGraph(graph, newest, tracksRecords);
+        compiled = CompiledGraph.compileGraph(graph, newest, tracksRecords);
         boolean isNewest = newest == null || newest.getGraph().version() <= graph.version();
         earlierGraph = isNewest ? newest : compiled;
         if (isNewest) {
@@ -65,8 +65,8 @@ public final class CompiledGraphCache {
   private @Nullable CompiledGraph findCompiledGraph(MappingGraph graph) {
     CompiledGraph newest = newestGraph;
     CompiledGraph earlier = earlierGraph;
-    return newest != null && newest.getGraph() == graph
+    return newest != null && newest.getSavedGraph() == graph
         ? newest
-        : earlier != null && earlier.getGraph() == graph ? earlier : null;
+        : earlier != null && earlier.getSavedGraph() == graph ? earlier : null;
   }
 }
