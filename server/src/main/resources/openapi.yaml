@@ -166,8 +166,13 @@ paths:
         "200": {$ref: "#/components/responses/Change"}
         default: {$ref: "#/components/responses/Error"}
     post:
-      summary: Saves several mappings whose target is this peer in one version, or none of them.
+      summary: Saves several mappings whose target is this peer in one version, or none of them, with the checks of a single save.
       x-access: admin
+      parameters:
+        - name: first_load
+          in: query
+          description: Sent by `cluster up`. If the peer has no mapping yet, the mappings are loaded as written, with only the check for unbounded cycles.
+          schema: {type: boolean}
       requestBody:
         required: true
         description: The SQL text by mapping name.

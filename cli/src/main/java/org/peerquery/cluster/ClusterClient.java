@@ -106,7 +106,8 @@ final class ClusterClient implements AutoCloseable {
     for (ClusterFile.Peer target : targets) {
       Path file = directory.getPendingMappingsFile(target.name());
       JsonNode mappings = Json.MAPPER.readTree(file.toFile());
-      retryCall(() -> getPeerClient(target).postJson("/v1/mappings", mappings), deadline);
+      retryCall(
+          () -> getPeerClient(target).postJson("/v1/mappings?first_load=true", mappings), deadline);
       Files.delete(file);
     }
   }

@@ -4,8 +4,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 
 /** The rules that the registry's leader applies to a graph before it saves a change. */
 public interface GraphValidator {
@@ -13,13 +12,25 @@ public interface GraphValidator {
   void checkMappings(MappingGraph graph, Collection<String> mappings);
 
   /**
-   * Checks an edit of the mapping {@code name}, at least as {@link #checkMappings} does, and
+   * Checks an edit of the mappings {@code names}, at least as {@link #checkMappings} does, and
    * returns its warnings.
    *
-   * @param previousVersion gives the mapping before the edit, or null for a new one
+   * @param previous the graph before the edit, with the same columns
    */
-  List<String> checkEdit(
-      MappingGraph graph, String name, Supplier<@Nullable Mapping> previousVersion);
+  List<String> checkEdit(MappingGraph graph, Collection<String> names, MappingGraph previous);
+
+  /**
+   * Returns those of {@code names} that {@link #checkEdit} would refuse for a conflict with other
+   * mappings. It passes the warnings to {@code warnings}.
+   */
+  List<String> findConflicts(
+      MappingGraph graph,
+      Collection<String> names,
+      MappingGraph previous,
+      Consumer<String> warnings);
+
+  /** Returns a validator that reads the rows of {@code draft}'s member as if it were committed. */
+  GraphValidator withManifest(Manifest draft);
 
   /**
    * Checks the {@code defaults} of {@code peer} that differ from those of {@code previousLayout},

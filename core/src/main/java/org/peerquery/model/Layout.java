@@ -77,7 +77,8 @@ public record Layout(List<Table> tables) {
   }
 
   /**
-   * Returns this layout with the defaults that the columns of the same names have in {@code other}.
+   * Returns this layout with the defaults that the columns of the same names and types have in
+   * {@code other}, and without any other.
    */
   public Layout copyDefaults(Layout other) {
     List<Table> copies = new ArrayList<>();
@@ -96,8 +97,9 @@ public record Layout(List<Table> tables) {
                 column.referencedTable(),
                 column.referencedColumn(),
                 column.peerScoped(),
-                (original != null && original.type() == column.type() ? original : column)
-                    .defaultValue()));
+                original != null && original.type() == column.type()
+                    ? original.defaultValue()
+                    : null));
       }
       copies.add(
           new Table(

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.dispatch.Dispatcher;
@@ -33,14 +34,16 @@ import org.peerquery.registry.ManifestRegistry;
 
 /**
  * Reads sample rows with ordinary subqueries, so that a check sees what a query would: published
- * columns, and a snapshot member's snapshot. While a member is down, its last replies stand in.
+ * columns, and a snapshot member's snapshot. While a member is down, its last replies stand in,
+ * unless it has published since.
  */
 public final class DispatchedRows implements RowSource {
   private static final long READ_TIMEOUT_MILLIS = 2_000;
   private static final long MAX_RETAINED_BYTES = Runtime.getRuntime().maxMemory() / 32;
   private static final int CELL_BYTES = 32;
 
-  private record RetainedRequest(String peer, long layoutFingerprint, Request request) {}
+  private record RetainedRequest(
+      String peer, long layoutFingerprint, long snapshotId, Request request) {}
 
   private final String asker;
   private final Dispatcher dispatcher;
@@ -69,7 +72,13 @@ public final class DispatchedRows implements RowSource {
 
   @Override
   public Reader openReader(String peer, Layout layout, Deadline deadline) {
-    return new PeerReader(peer, layout, deadline);
+    return new PeerReader(peer, layout, deadline, null);
+  }
+
+  @Override
+  public RowSource withManifest(Manifest draft) {
+    return (peer, layout, deadline) ->
+        new PeerReader(peer, layout, deadline, peer.equals(draft.member()) ? draft : null);
   }
 
   private static int estimateBytes(List<Row> rows) {
@@ -92,12 +101,22 @@ public final class DispatchedRows implements RowSource {
     /** After one failure the member is not asked again, so that it costs one timeout at most. */
     private volatile boolean hasFailed;
 
-    PeerReader(String peer, Layout layout, Deadline deadline) {
+    private volatile boolean hasStaleRows;
+
+    PeerReader(String peer, Layout layout, Deadline deadline, @Nullable Manifest draft) {
       this.peer = peer;
       this.layout = layout;
       this.deadline = deadline;
       layoutFingerprint = layout.computeFingerprint();
-      manifests = registry.readManifests(peer, createReadDeadline());
+      manifests =
+          draft == null
+              ? registry.readManifests(peer, createReadDeadline())
+              : CompletableFuture.completedFuture(new Manifests(0, Map.of(peer, draft)));
+    }
+
+    @Override
+    public boolean hasStaleRows() {
+      return hasStaleRows;
     }
 
     private Deadline createReadDeadline() {
@@ -117,12 +136,14 @@ public final class DispatchedRows implements RowSource {
                     ? CompletableFuture.completedFuture(
                         SubqueryResult.ofFailure(UnreachedReason.UNREACHABLE))
                     : dispatchRequest(new Manifests(0, current.byMember()), request))
-                .thenApply(result -> selectRows(request, result));
+                .thenApply(
+                    result ->
+                        selectRows(request, manifest == null ? 0 : manifest.snapshotId(), result));
           });
     }
 
-    private List<Row> selectRows(Request request, SubqueryResult result) {
-      RetainedRequest key = new RetainedRequest(peer, layoutFingerprint, request);
+    private List<Row> selectRows(Request request, long snapshotId, SubqueryResult result) {
+      RetainedRequest key = new RetainedRequest(peer, layoutFingerprint, snapshotId, request);
       if (result.failure() == null
           || (result.failure() == UnreachedReason.ROW_LIMIT && !result.rows().isEmpty())) {
         getReplies().put(key, result.rows());
@@ -132,6 +153,9 @@ public final class DispatchedRows implements RowSource {
       List<Row> earlier = getReplies().getIfPresent(key);
       if (earlier == null) {
         throw createFailure();
+      }
+      if (snapshotId == 0) {
+        hasStaleRows = true;
       }
       return earlier;
     }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -122,10 +123,7 @@ final class GraphRoutes {
         "POST",
         "/v1/mappings",
         Access.ADMIN,
-        call ->
-            registry
-                .putMappings(decodeMappings(call.getBodyJson()), call.createChangeDeadline())
-                .thenApply(GraphRoutes::encodeChange));
+        call -> saveMappings(registry, call).thenApply(GraphRoutes::encodeChange));
     routes.addWorkerRoute(
         "PATCH",
         "/v1/mappings",
@@ -136,6 +134,14 @@ final class GraphRoutes {
         "/v1/mappings/{name}/suspend",
         Access.ADMIN,
         call -> suspendMapping(registry, call).thenApply(GraphRoutes::encodeChange));
+  }
+
+  private static CompletableFuture<SavedChange> saveMappings(Registry registry, ApiCall call) {
+    Map<String, String> sqlByName = decodeMappings(call.getBodyJson());
+    return "true".equals(call.getQueryParameter("first_load"))
+        ? registry.putMappings(sqlByName, call.createChangeDeadline())
+        : registry.applyMappings(
+            sqlByName, Set.of(), OptionalLong.empty(), call.createChangeDeadline());
   }
 
   private static RemovalMode parseRemovalMode(ApiCall call) {

@@ -5,13 +5,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import org.peerquery.lint.sample.RowSource;
 import org.peerquery.model.GraphValidator;
 import org.peerquery.model.Layout;
-import org.peerquery.model.Mapping;
+import org.peerquery.model.Manifest;
 import org.peerquery.model.MappingGraph;
 
 /** Gives the registry the checks of {@link MappingChecker}, whose classes load on first use. */
@@ -44,10 +44,39 @@ public final class LintGraphValidator implements GraphValidator {
 
   @Override
   public List<String> checkEdit(
-      MappingGraph graph, String name, Supplier<@Nullable Mapping> previousVersion) {
-    return applyVerdict(
-        Objects.requireNonNull(graph.mappings().get(name), name).target(),
-        MappingChecker.checkEdit(graph, name, previousVersion.get(), rows.get()));
+      MappingGraph graph, Collection<String> names, MappingGraph previous) {
+    return names.isEmpty()
+        ? List.of()
+        : applyVerdict(
+            Objects.requireNonNull(graph.mappings().get(names.iterator().next())).target(),
+            MappingChecker.checkEdits(graph, names, previous, rows.get()));
+  }
+
+  @Override
+  public List<String> findConflicts(
+      MappingGraph graph,
+      Collection<String> names,
+      MappingGraph previous,
+      Consumer<String> warnings) {
+    Verdict verdict = MappingChecker.checkEdits(graph, names, previous, rows.get());
+    verdict.warnings().forEach(warnings);
+    return verdict.errors().stream()
+        .filter(
+            error ->
+                Set.of(
+                        Finding.Kind.ROUND_TRIP,
+                        Finding.Kind.MERGED_RECORDS,
+                        Finding.Kind.RECURSIVE_CYCLE)
+                    .contains(error.kind()))
+        .map(Finding::mapping)
+        .distinct()
+        .toList();
+  }
+
+  /** It tells the listener nothing, because a refusal quotes rows that then stay unpublished. */
+  @Override
+  public GraphValidator withManifest(Manifest draft) {
+    return new LintGraphValidator(() -> rows.get().withManifest(draft), (_, _) -> {});
   }
 
   @Override

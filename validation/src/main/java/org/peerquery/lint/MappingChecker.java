@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.lint.sample.Conflict;
@@ -31,6 +32,7 @@ public final class MappingChecker {
   private static final int MAX_WARNING_COUNT = 50;
   private static final long MAX_SEARCH_MILLIS = 10_000;
   private static final long SAMPLE_TIMEOUT_MILLIS = 6_000;
+  private static final long RECURSION_TIMEOUT_MILLIS = 5_000;
 
   private MappingChecker() {}
 
@@ -63,35 +65,103 @@ public final class MappingChecker {
    */
   public static Verdict checkEdit(
       MappingGraph graph, String name, @Nullable Mapping previous, RowSource rows) {
-    Mapping mapping = Objects.requireNonNull(graph.mappings().get(name), name);
-    List<Finding> errors = new ArrayList<>(KeyCheck.findNewAmbiguousKeys(mapping, graph, previous));
-
-    CompletableFuture<List<Finding>> cycles =
-        CompletableFuture.supplyAsync(
-            () -> findCycleErrors(mapping, graph, previous),
-            task -> Thread.ofPlatform().name("cycle-check").daemon().start(task));
     SortedMap<String, Mapping> earlier = new TreeMap<>(graph.mappings());
     earlier.compute(name, (_, _) -> previous);
-    Verdict samples =
-        checkSamples(
-            graph,
-            new MappingGraph(graph.version(), graph.layouts(), earlier, graph.brokenMappings()),
-            List.of(mapping),
-            rows);
-    Set<String> warnings = new LinkedHashSet<>(samples.warnings());
-    listRuleWarnings(mapping, graph).forEach(finding -> warnings.add(finding.message()));
-    errors.addAll(cycles.join());
+    return checkEdits(
+        graph,
+        List.of(name),
+        new MappingGraph(graph.version(), graph.layouts(), earlier, graph.brokenMappings()),
+        rows);
+  }
+
+  /**
+   * Checks the mappings {@code names} of one change, within the time limits of one mapping. A
+   * mistake that {@code previous} has too is no error.
+   */
+  static Verdict checkEdits(
+      MappingGraph graph, Collection<String> names, MappingGraph previous, RowSource rows) {
+    // An unchanged mapping must not use up the time of a changed one.
+    List<Mapping> mappings =
+        names.stream()
+            .map(name -> Objects.requireNonNull(graph.mappings().get(name), name))
+            .sorted(
+                Comparator.comparing(
+                        (Mapping mapping) ->
+                            mapping.equals(previous.mappings().get(mapping.name())))
+                    .thenComparing(Mapping::name))
+            .toList();
+    MappingGraph earlier = applyRenames(previous, graph, mappings);
+    List<Finding> errors = new ArrayList<>();
+    for (Mapping mapping : mappings) {
+      errors.addAll(
+          KeyCheck.findNewAmbiguousKeys(mapping, graph, earlier.mappings().get(mapping.name())));
+    }
+    CompletableFuture<Verdict> cycles =
+        CompletableFuture.supplyAsync(
+            () -> findCycleErrors(mappings, graph, earlier),
+            task -> Thread.ofPlatform().name("cycle-check").daemon().start(task));
+    Verdict samples = checkSamples(graph, earlier, mappings, rows);
+    Set<String> warnings = new LinkedHashSet<>(cycles.join().warnings());
+    warnings.addAll(samples.warnings());
+    for (Mapping mapping : mappings) {
+      listRuleWarnings(mapping, graph).forEach(finding -> warnings.add(finding.message()));
+    }
+    errors.addAll(cycles.join().errors());
     errors.addAll(samples.errors());
     return new Verdict(errors, limitWarnings(warnings));
   }
 
-  private static List<Finding> findCycleErrors(
-      Mapping mapping, MappingGraph graph, @Nullable Mapping previous) {
-    List<Finding> unbounded = findUnboundedCycles(graph, Set.of(mapping.name()));
+  /**
+   * A mapping that the change deletes is the previous version of a new one between the same peers.
+   */
+  private static MappingGraph applyRenames(
+      MappingGraph previous, MappingGraph graph, List<Mapping> mappings) {
+    SortedMap<String, Mapping> renamed = new TreeMap<>(previous.mappings());
+    for (Mapping old : previous.mappings().values()) {
+      for (Mapping mapping :
+          graph.mappings().containsKey(old.name()) ? List.<Mapping>of() : mappings) {
+        if (!renamed.containsKey(mapping.name())
+            && mapping.source().equals(old.source())
+            && mapping.target().equals(old.target())
+            && renamed.remove(old.name()) != null) {
+          renamed.put(
+              mapping.name(),
+              new Mapping(
+                  mapping.name(),
+                  old.source(),
+                  old.target(),
+                  old.networkScope(),
+                  old.keyMode(),
+                  old.rules(),
+                  old.acceptedKinds()));
+        }
+      }
+    }
+    return new MappingGraph(
+        previous.version(), previous.layouts(), renamed, previous.brokenMappings());
+  }
+
+  private static Verdict findCycleErrors(
+      List<Mapping> mappings, MappingGraph graph, MappingGraph previous) {
+    List<Finding> unbounded =
+        findUnboundedCycles(
+            graph, mappings.stream().map(Mapping::name).collect(Collectors.toSet()));
     // A value that changes in each round looks like a recursion too, and has another remedy.
-    return unbounded.isEmpty()
-        ? RecursionCheck.findNewRecursion(mapping, graph, previous)
-        : List.of(unbounded.getFirst());
+    if (!unbounded.isEmpty()) {
+      return new Verdict(List.of(unbounded.getFirst()), List.of());
+    }
+    Deadline deadline = Deadline.afterMillis(RECURSION_TIMEOUT_MILLIS);
+    List<Finding> errors = new ArrayList<>();
+    for (Mapping mapping : mappings) {
+      if (deadline.isExpired()) {
+        return new Verdict(
+            errors,
+            List.of(
+                "not checked for all recursive cycles, because the check reached its timeout; run 'network check'"));
+      }
+      errors.addAll(RecursionCheck.findNewRecursion(mapping, graph, previous));
+    }
+    return new Verdict(errors, List.of());
   }
 
   /**
@@ -114,6 +184,7 @@ public final class MappingChecker {
             rows);
     return new Verdict(
         samples.errors().stream()
+            .limit(1)
             .map(
                 error ->
                     new Finding(
@@ -134,9 +205,7 @@ public final class MappingChecker {
     SampleCheck check = new SampleCheck(graph, previous, rows, deadline);
     List<Finding> errors = new ArrayList<>();
     List<String> warnings = new ArrayList<>();
-    for (int index = 0;
-        index < mappings.size() && errors.isEmpty() && !deadline.isExpired();
-        index++) {
+    for (int index = 0; index < mappings.size() && !deadline.isExpired(); index++) {
       for (Conflict conflict : check.findConflicts(mappings.get(index))) {
         Finding finding = SampleFindings.createFinding(mappings.get(index).name(), conflict);
         if (SampleFindings.refusesChange(conflict)) {
@@ -146,7 +215,7 @@ public final class MappingChecker {
         }
       }
     }
-    warnings.addAll(SampleFindings.describeGaps(check, deadline));
+    warnings.addAll(0, SampleFindings.describeGaps(check, deadline));
     return new Verdict(errors, warnings);
   }
 

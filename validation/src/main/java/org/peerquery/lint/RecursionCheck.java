@@ -43,14 +43,14 @@ final class RecursionCheck {
 
   /** Finds a recursive cycle through {@code mapping} whose mappings had none before. */
   static List<Finding> findNewRecursion(
-      Mapping mapping, MappingGraph graph, @Nullable Mapping previous) {
+      Mapping mapping, MappingGraph graph, MappingGraph previous) {
     RecursionCheck check = new RecursionCheck(graph, Deadline.afterMillis(SAVE_TIMEOUT_MILLIS));
     for (List<Mapping> region : CycleRegions.listRegions(mapping, check.index)) {
       for (RecursionExample example = check.searchRegion(region);
           example != null;
           example = check.searchRegion(region)) {
         Set<Mapping> others = new LinkedHashSet<>(example.cycle());
-        if (others.remove(mapping) && check.isNewRecursion(others, previous)) {
+        if (others.remove(mapping) && check.isNewRecursion(example.cycle(), previous)) {
           return List.of(check.createFinding(example, mapping));
         }
         check.excludedMappings.add(
@@ -109,8 +109,12 @@ final class RecursionCheck {
         : null;
   }
 
-  private boolean isNewRecursion(Set<Mapping> others, @Nullable Mapping previous) {
-    List<Mapping> earlier = Stream.concat(others.stream(), Stream.ofNullable(previous)).toList();
+  private boolean isNewRecursion(List<Mapping> cycle, MappingGraph previous) {
+    List<Mapping> earlier =
+        cycle.stream()
+            .distinct()
+            .flatMap(each -> Stream.ofNullable(previous.mappings().get(each.name())))
+            .toList();
     MappingGraph region = CycleRegions.createSubgraph(graph, earlier);
     GraphIndex regionIndex = GraphIndex.getIndex(region);
     Deadline timeout = Deadline.afterMillis(PREVIOUS_VERSION_TIMEOUT_MILLIS);

@@ -77,6 +77,10 @@ final class SampleFindings {
                   : "")
               + ", which gave no sample; run 'network check' once they are up");
     }
+    if (check.hasUndecidedConflict()) {
+      gaps.add(
+          "not checked whether a record that returns contradicted did so before this change; run 'network check'");
+    }
     if (deadline.isExpired()) {
       gaps.add("not checked with all sample records, because the check reached its timeout");
     }

@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -150,7 +152,12 @@ final class SampleCheckTest {
     List<Finding> errors = new ArrayList<>();
     LintGraphValidator validator =
         new LintGraphValidator(graph::getRows, (_, refusal) -> errors.addAll(refusal));
-    assertThatThrownBy(() -> validator.checkEdit(graph.getGraph(), "c_to_a", () -> null))
+    assertThatThrownBy(
+            () ->
+                validator.checkEdit(
+                    graph.getGraph(),
+                    List.of("c_to_a"),
+                    graph.getGraph().breakMapping("c_to_a", "new")))
         .hasMessageContaining("round_trip");
     assertThat(errors)
         .singleElement()
@@ -276,5 +283,21 @@ final class SampleCheckTest {
             + " JOIN s.term0 x ON x.id = d.term0_id JOIN s.term1 y ON y.id = d.term1_id";
     graph.saveMapping(back.formatted(PARTIES));
     assertRefused(back.formatted(SWAPPED_PARTIES), "round_trip");
+  }
+
+  @Test
+  void warnsOfAConflictAfterEarlierOnesHaveUsedUpTheSteps() {
+    String codes =
+        IntStream.range(0, 30)
+            .mapToObj(index -> " WHEN 'k%1$d' THEN 'k%1$d'".formatted(index))
+            .collect(Collectors.joining("", "CASE kind WHEN 'letter' THEN 'letter'", " END"));
+    graph.loadMapping(formatCopy("a", "b", PARTIES + ", kind", PARTIES + ", " + codes));
+    graph.loadMapping(formatCopy("b", "a", PARTIES, SWAPPED_PARTIES));
+    graph.loadMapping(formatCopy("a", "c", PARTIES, PARTIES));
+    graph.loadMapping(formatCopy("a", "d", "mark", "sender"));
+    graph.loadMapping(formatCopy("d", "c", "mark", "mark"));
+    assertThat(
+            graph.saveMapping(formatCopy("c", "a", PARTIES + ", mark", SWAPPED_PARTIES + ", mark")))
+        .anyMatch(warning -> warning.startsWith("not checked"));
   }
 }

@@ -61,7 +61,7 @@ final class ManifestValidator {
     }
     MirrorSet mirrors =
         draft.hasSnapshot() ? restrictMirrors(state, author, draft.mirrors()) : MirrorSet.NONE;
-    Proposal layout = mappingValidator.validateLayout(state, author, commit.layout());
+    Proposal layout = mappingValidator.validatePublishedLayout(state, draft, commit.layout());
     long dataVersion = manifests.dataVersion() + 1;
     return new Proposal(
         layout.changes(),

@@ -9,12 +9,14 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.BrokenMapping;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.GraphValidator;
 import org.peerquery.model.Layout;
+import org.peerquery.model.Manifest;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.model.NameCheck;
 import org.peerquery.model.PeerQueryException;
@@ -93,19 +95,27 @@ final class MappingValidator {
               .changes());
     }
     MappingGraph graph = compileWithChanges(state, changes);
-    if (!put.reportsWarnings()) {
+    if (!put.reportsWarnings() && isFirstLoad(state, author, changes)) {
       graphValidator.checkMappings(graph, put.sqlByName().keySet());
       return Proposal.createWithoutWarnings(changes);
     }
-    List<String> warnings = new ArrayList<>();
-    for (String name : put.sqlByName().keySet()) {
-      warnings.addAll(
-          graphValidator.checkEdit(
-              graph,
-              name,
-              () -> awaitCompiler().compileGraph(state, state.getVersion()).mappings().get(name)));
-    }
-    return new Proposal(changes, warnings);
+    return new Proposal(
+        changes,
+        graphValidator.checkEdit(
+            graph,
+            put.sqlByName().keySet(),
+            awaitCompiler().compileGraph(state, state.getVersion())));
+  }
+
+  /** Returns whether {@code changes} give {@code author} its first mappings, or repeat that. */
+  private static boolean isFirstLoad(RegistryState state, String author, List<Change> changes) {
+    return changes.isEmpty()
+        || (changes.stream().allMatch(change -> state.findLastRevision(change.getKey()) == null)
+            && state.listRevisionsInForce(state.getVersion()).stream()
+                .noneMatch(
+                    revision ->
+                        revision.change() instanceof Change.MappingChange saved
+                            && saved.target().equals(author)));
   }
 
   /** Validates the mappings of a new network, whatever their targets. */
@@ -188,6 +198,16 @@ final class MappingValidator {
    * cycle, and resumes the others.
    */
   Proposal validateLayout(RegistryState state, String author, Layout layout) {
+    return validateLayout(state, author, layout, graphValidator);
+  }
+
+  /** Validates the layout that is committed with {@code draft}, on the rows that this publishes. */
+  Proposal validatePublishedLayout(RegistryState state, Manifest draft, Layout layout) {
+    return validateLayout(state, draft.member(), layout, graphValidator.withManifest(draft));
+  }
+
+  private Proposal validateLayout(
+      RegistryState state, String author, Layout layout, GraphValidator rowValidator) {
     Layout saved = state.findLayout(author);
     if (layout.equals(saved)) {
       return Proposal.NO_CHANGE;
@@ -197,10 +217,19 @@ final class MappingValidator {
       return Proposal.createWithoutWarnings(changes);
     }
     Map<String, Change> suspensions = reviseSuspensions(state, author, changes.getFirst());
-    MappingGraph graph =
-        compileWithChanges(
-            state, Stream.concat(changes.stream(), suspensions.values().stream()).toList());
-    List<String> warnings = new ArrayList<>(graphValidator.checkDefaults(graph, author, saved));
+    Supplier<MappingGraph> draft =
+        () ->
+            compileWithChanges(
+                state, Stream.concat(changes.stream(), suspensions.values().stream()).toList());
+    MappingGraph graph = draft.get();
+    List<String> warnings = new ArrayList<>(rowValidator.checkDefaults(graph, author, saved));
+    ResumptionCheck resumptions =
+        new ResumptionCheck(state, awaitCompiler().compileGraph(state, state.getVersion()), author);
+    for (Change.SuspensionChange suspension :
+        resumptions.listSuspensions(graph, rowValidator, warnings::add)) {
+      suspensions.put(suspension.mapping(), suspension);
+      graph = draft.get();
+    }
     List<BrokenMapping> brokenMappings =
         graph.brokenMappings().values().stream()
             .filter(broken -> broken.source().equals(author) || broken.target().equals(author))

@@ -36,6 +36,7 @@ final class RoundTripCheck {
   private final List<List<Mapping>> cycles;
   private final Map<RoundTripSearch.Probe, Set<ColumnId>> earlierColumns = new HashMap<>();
   private @Nullable Conflict respelling;
+  private boolean hasUndecidedConflict;
 
   /** A contradiction that the graph {@code previous} has too is not reported. */
   RoundTripCheck(
@@ -56,6 +57,10 @@ final class RoundTripCheck {
   /** Lists the peers whose samples the check needs. */
   List<String> listOrigins() {
     return streamCyclePeers().limit(MAX_ORIGIN_COUNT).toList();
+  }
+
+  boolean hasUndecidedConflict() {
+    return hasUndecidedConflict;
   }
 
   private Stream<String> streamCyclePeers() {
@@ -160,12 +165,12 @@ final class RoundTripCheck {
       }
     }
     Map<ColumnId, String> examples = new LinkedHashMap<>(found.examples());
+    examples.keySet().removeAll(earlier);
     // Without a finished search of the previous graph, nothing is known to be new.
-    examples
-        .keySet()
-        .removeIf(
-            column ->
-                earlier.contains(column) || previousBudget.isExhausted() || deadline.isExpired());
+    if (!examples.isEmpty() && (previousBudget.isExhausted() || deadline.isExpired())) {
+      hasUndecidedConflict = true;
+      examples.clear();
+    }
     return new RoundTripSearch.Contradiction(found.probe(), found.path(), examples);
   }
 

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.Layout;
+import org.peerquery.model.Manifest;
 import org.peerquery.model.Row;
 
 /** Reads a few of the rows that members store. Thread-safe. */
@@ -24,10 +25,20 @@ public interface RowSource {
   interface Reader {
     /** Completes by the reader's deadline, and exceptionally if the member gave no rows. */
     CompletableFuture<List<Row>> readRows(Request request);
+
+    /** Returns whether a reply held rows from an earlier time, which may be withdrawn by now. */
+    default boolean hasStaleRows() {
+      return false;
+    }
   }
 
   /** May block until {@code deadline}. */
   Reader openReader(String peer, Layout layout, Deadline deadline);
+
+  /** Returns a source that reads the member of {@code draft} as if that were committed. */
+  default RowSource withManifest(Manifest draft) {
+    return this;
+  }
 
   /** Returns a source of {@code storedRows}, by peer and table. Other peers store nothing. */
   static RowSource ofRows(Map<String, List<List<Row>>> storedRows) {

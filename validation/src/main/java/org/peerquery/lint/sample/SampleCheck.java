@@ -18,6 +18,7 @@ public final class SampleCheck {
   private final @Nullable RelayGraph previous;
   private final Samples samples;
   private final Deadline deadline;
+  private boolean hasUndecidedConflict;
 
   /**
    * Creates a check of {@code graph}.
@@ -33,8 +34,37 @@ public final class SampleCheck {
     samples = new Samples(graph, rows, deadline);
   }
 
-  /** Returns the conflicts in which {@code mapping} takes part, at most one for all its cycles. */
+  /**
+   * Returns the conflicts in which {@code mapping} takes part, at most one for all its cycles. No
+   * description quotes a {@linkplain RowSource.Reader#hasStaleRows stale row}.
+   */
   public List<Conflict> findConflicts(Mapping mapping) {
+    List<Conflict> conflicts = findConflicts(mapping, samples);
+    List<String> stalePeers = samples.listStalePeers();
+    if (conflicts.isEmpty() || stalePeers.isEmpty()) {
+      return conflicts;
+    }
+    List<Conflict> quoted = findConflicts(mapping, samples.removeStaleRows());
+    boolean hasNewStalePeer = !samples.listStalePeers().equals(stalePeers);
+    quoted.removeIf(
+        other ->
+            hasNewStalePeer || conflicts.stream().noneMatch(each -> each.kind() == other.kind()));
+    for (Conflict conflict : conflicts) {
+      if (quoted.stream().noneMatch(other -> other.kind() == conflict.kind())) {
+        quoted.add(
+            new Conflict(
+                conflict.kind(),
+                conflict.suspects(),
+                "rows from an earlier check show this in "
+                    + String.join(", ", conflict.suspects())
+                    + ". They may be withdrawn by now, so repeat the check for the example and the remedy once these members are up: "
+                    + String.join(", ", stalePeers)));
+      }
+    }
+    return quoted;
+  }
+
+  private List<Conflict> findConflicts(Mapping mapping, Samples samples) {
     RoundTripCheck roundTrips = new RoundTripCheck(graph, previous, samples, mapping, deadline);
     MergeCheck merges = new MergeCheck(graph, previous, samples, mapping, deadline);
     List<String> origins = new ArrayList<>(List.of(mapping.source()));
@@ -50,11 +80,17 @@ public final class SampleCheck {
                 Objects.requireNonNull(samples.findSample(mapping.source()))));
     Stream.ofNullable(merges.findConflict()).forEach(conflicts::add);
     Stream.ofNullable(roundTrips.findConflict(previous != null)).forEach(conflicts::add);
+    hasUndecidedConflict |= roundTrips.hasUndecidedConflict();
     return conflicts;
   }
 
   /** Lists the members that did not give all the rows that were asked for. */
   public List<String> listUnreadPeers() {
     return samples.listFailedPeers();
+  }
+
+  /** Returns whether a conflict was omitted although the previous graph may not have it. */
+  public boolean hasUndecidedConflict() {
+    return hasUndecidedConflict;
   }
 }

@@ -36,6 +36,10 @@ final class SampleReader {
     this.reader = reader;
   }
 
+  boolean hasStaleRows() {
+    return reader.hasStaleRows();
+  }
+
   boolean hasFailed() {
     return hasFailed;
   }

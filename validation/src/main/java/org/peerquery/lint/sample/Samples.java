@@ -58,6 +58,21 @@ final class Samples {
     return samples.get(peer);
   }
 
+  List<String> listStalePeers() {
+    return samples.entrySet().stream()
+        .filter(entry -> entry.getValue().getReader().hasStaleRows())
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Returns these samples, in which the stale peers and those not yet loaded have no rows. */
+  Samples removeStaleRows() {
+    Samples current = new Samples(graph, RowSource.ofRows(Map.of()), deadline);
+    current.samples.putAll(samples);
+    listStalePeers().forEach(current.samples::remove);
+    return current;
+  }
+
   List<String> listFailedPeers() {
     return samples.entrySet().stream()
         .filter(entry -> entry.getValue().getReader().hasFailed())
