@@ -15,6 +15,7 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
@@ -35,12 +36,16 @@ import org.peerquery.transport.EventLoops;
 class HttpServerTest {
   private static final Tokens TOKENS = new Tokens("query-token", "admin-token");
   private static final String HEADERS = " HTTP/1.1\r\nAuthorization: Bearer admin-token\r\n";
+  private static final String QUERY_HEADERS = HEADERS.replace("admin", "query");
+  private static final int MAX_CONNECTIONS = 64;
 
   private record HeldCall(ApiCall call, CompletableFuture<ApiResponse> response) {}
 
   private final EventLoopGroup eventLoops = EventLoops.createGroup(1);
-  private final HttpCounters counters = new HttpCounters();
+  private final HttpCounters counters = new HttpCounters(MAX_CONNECTIONS, 80 << 20);
   private final BlockingQueue<HeldCall> heldCalls = new LinkedBlockingQueue<>();
+  private final CompletableFuture<ApiResponse> blockedResponse = new CompletableFuture<>();
+  private final List<Socket> sockets = new ArrayList<>();
   private volatile boolean isRevoked;
   private HttpServer server;
   private String url;
@@ -77,6 +82,12 @@ class HttpServerTest {
           heldCalls.add(held);
           return held.response();
         });
+    routes.addBlockingRoute(
+        "GET",
+        "/parameter",
+        Access.PUBLIC,
+        call -> ApiResponse.ofText("=" + call.getQueryParameter("value")));
+    routes.addBlockingRoute("GET", "/blocking", Access.QUERY, call -> blockedResponse.join());
     server =
         new HttpServer(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
@@ -92,9 +103,13 @@ class HttpServerTest {
   @AfterEach
   void stopServerAndCheckForLeaks() throws Exception {
     admin.close();
+    blockedResponse.complete(ApiResponse.ofText(""));
+    for (Socket socket : sockets) {
+      socket.close();
+    }
     waitUntil(
         "no request is active",
-        () -> counters.activeRequests.get() == 0 && counters.bufferedBodyBytes.get() == 0);
+        () -> counters.activeRequests.get() == 0 && counters.bodyBytes.getUsedAmount() == 0);
     server.close();
     eventLoops.shutdownGracefully(0, 0, TimeUnit.SECONDS).sync();
   }
@@ -252,7 +267,7 @@ class HttpServerTest {
   void refusesRequestWhoseTokenIsRevokedDuringItsUpload() throws Exception {
     try (Socket socket =
         sendBytes("GET /held" + HEADERS + "Connection: close\r\nContent-Length: 2\r\n\r\nx")) {
-      waitUntil("the first byte is accepted", () -> counters.bufferedBodyBytes.get() == 1);
+      waitUntil("the first byte is accepted", () -> counters.bodyBytes.getUsedAmount() == 1);
       isRevoked = true;
       socket.getOutputStream().write('y');
       assertThat(readAll(socket)).startsWith("HTTP/1.1 401").contains("revoked");
@@ -270,6 +285,83 @@ class HttpServerTest {
       held.response().complete(ApiResponse.ofText("finished"));
       assertThat(readAll(socket)).startsWith("HTTP/1.1 200").endsWith("finished");
       closer.join();
+    }
+  }
+
+  @Test
+  void boundsUnreadResponsesOfOneTokenAndServesOthers() throws Exception {
+    ApiResponse large = ApiResponse.ofText("x".repeat(14 << 20));
+    assertThat(requestHeldResponse(QUERY_HEADERS, large)).isEqualTo("200");
+    assertThat(requestHeldResponse(QUERY_HEADERS, large)).isEqualTo("429");
+    assertThat(requestHeldResponse(QUERY_HEADERS, ApiResponse.ofText("x".repeat(9000))))
+        .isEqualTo("200");
+    assertThat(requestHeldResponse(HEADERS, ApiResponse.ofText("x".repeat(1 << 20))))
+        .isEqualTo("200");
+  }
+
+  @Test
+  void bodiesOfOneTokenLeaveMemoryForOthers() throws Exception {
+    for (int byteCount = AuthorizedRequest.MAX_BODY_BYTES; byteCount > 0; ) {
+      Socket socket =
+          sendBytes(
+              "GET /held"
+                  + QUERY_HEADERS
+                  + "Content-Length: "
+                  + byteCount
+                  + "\r\n\r\n"
+                  + "x".repeat(byteCount));
+      waitUntil(
+          "the request is held or refused",
+          () -> !heldCalls.isEmpty() || socket.getInputStream().available() > 0);
+      if (heldCalls.poll() == null) {
+        assertThat(readStatus(socket)).isEqualTo("429");
+        byteCount /= 2;
+      }
+    }
+    assertThat(admin.requestText("PUT", "/echo/a", "body")).isEqualTo("a0body");
+  }
+
+  @Test
+  void connectionsWithoutATokenDisplaceNoTokenHolder() throws Exception {
+    Socket authenticated = sendBytes("GET /held" + HEADERS + "\r\n");
+    HeldCall held = heldCalls.take();
+    for (int index = 0; index < 2 * MAX_CONNECTIONS; index++) {
+      sendBytes("");
+    }
+    assertThat(admin.requestText("PUT", "/echo/a", "")).isEqualTo("a0");
+    held.response().complete(ApiResponse.ofText(""));
+    assertThat(readStatus(authenticated)).isEqualTo("200");
+  }
+
+  @Test
+  void connectionsOfOneTokenLockOutNoOtherToken() throws Exception {
+    for (int index = 0; index < MAX_CONNECTIONS; index++) {
+      assertThat(requestHeldResponse(QUERY_HEADERS, ApiResponse.ofText(""))).isEqualTo("200");
+    }
+    assertThat(admin.requestText("PUT", "/echo/a", "")).isEqualTo("a0");
+  }
+
+  @Test
+  void queryTokenCannotOccupyTheWorkersOfTheAdminToken() throws Exception {
+    for (int index = 0; index < 20; index++) {
+      sendBytes("GET /blocking" + QUERY_HEADERS + "\r\nGET /held" + QUERY_HEADERS + "\r\n");
+      heldCalls.take();
+    }
+    assertThat(admin.requestText("PUT", "/echo/a", "")).isEqualTo("a0");
+  }
+
+  @Test
+  void readsQueryParametersAsUtf8AndKeepsSemicolons() throws IOException {
+    String suffix = " HTTP/1.1\r\nConnection: close\r\n\r\n";
+    assertThat(readAll(sendBytes("GET /parameter?value=a;%20b+c" + suffix))).endsWith("=a; b c");
+    String rawBytes =
+        new String("Müllerà…".getBytes(StandardCharsets.UTF_8), StandardCharsets.ISO_8859_1);
+    assertThat(readAll(sendBytes("GET /parameter?value=%C3%BC" + rawBytes + suffix)))
+        .endsWith("=üMüllerà…");
+    for (String latin1 : List.of("M%FCller", "Müller")) {
+      assertThat(readAll(sendBytes("GET /parameter?value=" + latin1 + suffix)))
+          .startsWith("HTTP/1.1 400")
+          .contains("UTF-8");
     }
   }
 
@@ -295,8 +387,21 @@ class HttpServerTest {
 
   private Socket sendBytes(String request) throws IOException {
     Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort());
+    sockets.add(socket);
+    socket.setSoTimeout(30_000);
     socket.getOutputStream().write(request.getBytes(StandardCharsets.ISO_8859_1));
     return socket;
+  }
+
+  private static String readStatus(Socket socket) throws IOException {
+    return new String(socket.getInputStream().readNBytes(12), StandardCharsets.UTF_8)
+        .replace("HTTP/1.1 ", "");
+  }
+
+  private String requestHeldResponse(String headers, ApiResponse response) throws Exception {
+    Socket socket = sendBytes("GET /held" + headers + "\r\n");
+    heldCalls.take().response().complete(response);
+    return readStatus(socket);
   }
 
   private static String readAll(Socket socket) throws IOException {

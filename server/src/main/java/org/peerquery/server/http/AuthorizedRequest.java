@@ -8,6 +8,8 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
@@ -38,15 +40,10 @@ public final class AuthorizedRequest {
    */
   public static AuthorizedRequest authorizeRequest(
       HttpRequest request, Client client, Routes routes) {
-    // A server must accept a request target in absolute form too (RFC 9112, section 3.2.2).
-    QueryStringDecoder uri =
-        new QueryStringDecoder(
-            request.uri().startsWith("/")
-                ? request.uri()
-                : request.uri().replaceFirst("^(?i)https?://[^/?]*", ""));
+    QueryStringDecoder uri;
     Routes.Match match;
     try {
-      var _ = uri.parameters();
+      uri = decodeTarget(request.uri());
       match = routes.matchRoute(request.method().name(), uri.path());
     } catch (IllegalArgumentException exception) {
       throw new PeerQueryException(
@@ -69,22 +66,30 @@ public final class AuthorizedRequest {
     return new AuthorizedRequest(match, client, uri, request.headers());
   }
 
-  void appendBody(ByteBuf content) throws IOException {
-    checkBodySize(client.access(), (long) body.size() + content.readableBytes());
-    content.readBytes(body, content.readableBytes());
+  /** Refuses the request if {@code byteCount} more bytes make its body too long. */
+  void checkBodyGrowth(int byteCount) {
+    checkBodySize(client.access(), (long) body.size() + byteCount);
   }
 
   /** Authenticates again, since the token can be revoked while the body arrives. */
-  public CompletableFuture<ApiResponse> callHandler(
-      Authenticator authenticator,
-      long arrivalNanos,
-      long transferNanos,
-      CompletableFuture<Boolean> disconnection) {
+  void checkToken(Authenticator authenticator) {
     if (!client.equals(
         authenticator.authenticateHeader(headers.get(HttpHeaderNames.AUTHORIZATION)))) {
       throw new PeerQueryException(
           ErrorCode.UNAUTHENTICATED, "the token was revoked before the request was complete");
     }
+  }
+
+  void appendBody(ByteBuf content) throws IOException {
+    content.readBytes(body, content.readableBytes());
+  }
+
+  boolean mayChangeState() {
+    return match.route().access() == Access.ADMIN && !match.route().method().equals("GET");
+  }
+
+  public CompletableFuture<ApiResponse> callHandler(
+      long arrivalNanos, long transferNanos, CompletableFuture<Boolean> disconnection) {
     ApiCall call =
         new ApiCall(
             client,
@@ -96,6 +101,31 @@ public final class AuthorizedRequest {
             transferNanos,
             disconnection);
     return match.route().handler().handleCall(call);
+  }
+
+  /** Each character of {@code target} is one byte of the request line. */
+  private static QueryStringDecoder decodeTarget(String target) {
+    // QueryStringDecoder would replace percent-encoded bytes that are not UTF-8.
+    var _ = decodeUtf8(QueryStringDecoder.decodeComponent(target, StandardCharsets.ISO_8859_1));
+    // A server must accept a request target in absolute form too (RFC 9112, section 3.2.2).
+    String relativeTarget =
+        target.startsWith("/") ? target : target.replaceFirst("^(?i)https?://[^/?]*", "");
+    return QueryStringDecoder.builder()
+        .semicolonIsNormalChar(true)
+        .maxParams(Integer.MAX_VALUE)
+        .build(decodeUtf8(relativeTarget));
+  }
+
+  private static String decodeUtf8(String bytes) {
+    try {
+      return StandardCharsets.UTF_8
+          .newDecoder()
+          .decode(StandardCharsets.ISO_8859_1.encode(bytes))
+          .toString();
+    } catch (CharacterCodingException exception) {
+      throw new IllegalArgumentException(
+          "it is not valid UTF-8; percent-encode the UTF-8 bytes of each value", exception);
+    }
   }
 
   private static void checkBodySize(Access access, long byteCount) {

@@ -34,12 +34,10 @@ import org.slf4j.LoggerFactory;
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   static final int IDLE_INTERVAL_SECONDS = 30;
   private static final int KEEP_ALIVE_INTERVAL_COUNT = 40;
-  private static final long MAX_BUFFERED_BODY_BYTES =
-      Math.clamp(
-          Runtime.getRuntime().maxMemory() / 16,
-          AuthorizedRequest.MAX_BODY_BYTES + (1 << 20),
-          32 << 20);
-  private static final int MAX_UNCOUNTED_RESPONSE_BYTES = 64 << 10;
+
+  /** The refusal of a response of this size would take as much memory. */
+  private static final int MAX_UNCOUNTED_RESPONSE_BYTES = 256;
+
   private static final int MAX_PIPELINED_REQUESTS = 32;
 
   /** One request, from its first line until its response is written. */
@@ -49,7 +47,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     final CompletableFuture<Boolean> disconnection = new CompletableFuture<>();
     boolean keepsAlive;
     int bodyByteCount;
-    int anonymousResponseByteCount;
+    int responseByteCount;
+    Client client = Client.ANONYMOUS;
+    boolean mayChangeState;
     @Nullable ApiResponse response;
 
     Exchange(long arrivalNanos, long handshakeNanos) {
@@ -153,7 +153,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     boolean expectsContinue = HttpUtil.is100ContinueExpected(request);
     try {
       checkDecoding(exchange, request);
-      upload = authorizeRequest(exchange, request);
+      upload = authorizeRequest(context, exchange, request);
       if (expectsContinue && exchanges.size() == 1) {
         var _ =
             context.writeAndFlush(
@@ -166,14 +166,19 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
-  private Upload authorizeRequest(Exchange exchange, HttpRequest request) {
+  private Upload authorizeRequest(
+      ChannelHandlerContext context, Exchange exchange, HttpRequest request) {
     if (isDraining.getAsBoolean()) {
       throw new PeerQueryException(
           ErrorCode.UNAVAILABLE, "the peer is shutting down; retry once it has restarted");
     }
     Client client =
         authenticator.authenticateHeader(request.headers().get(HttpHeaderNames.AUTHORIZATION));
+    exchange.client = client;
     isAuthenticated |= client.access() != Access.PUBLIC;
+    if (client.access() != Access.PUBLIC || !isAuthenticated) {
+      counters.connections.recordRequest(context.channel(), client);
+    }
     return new Upload(exchange, AuthorizedRequest.authorizeRequest(request, client, routes));
   }
 
@@ -189,20 +194,20 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void appendBody(Upload current, ByteBuf content) throws IOException {
     int byteCount = content.readableBytes();
-    current.request().appendBody(content);
-    current.exchange().bodyByteCount += byteCount;
-    if (counters.bufferedBodyBytes.addAndGet(byteCount) > MAX_BUFFERED_BODY_BYTES
-        && byteCount > 0) {
+    current.request().checkToken(authenticator);
+    current.request().checkBodyGrowth(byteCount);
+    if (!counters.bodyBytes.tryReserve(current.exchange().client.id(), byteCount)) {
       throw new PeerQueryException(
           ErrorCode.OVERLOADED,
-          "the bodies of concurrent requests exceed "
-              + MAX_BUFFERED_BODY_BYTES
-              + " bytes; retry later");
+          "the bodies of concurrent requests exceed this token's share of memory; retry later");
     }
+    current.exchange().bodyByteCount += byteCount;
+    current.request().appendBody(content);
   }
 
   private void dispatchCall(ChannelHandlerContext context, Upload finished) {
     Exchange exchange = finished.exchange();
+    exchange.mayChangeState = finished.request().mayChangeState();
     long uploadNanos =
         exchange.bodyByteCount == 0
             ? 0
@@ -211,7 +216,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         finished
             .request()
             .callHandler(
-                authenticator,
                 exchange.arrivalNanos + uploadNanos,
                 exchange.handshakeNanos + uploadNanos,
                 exchange.disconnection)
@@ -232,24 +236,27 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private void completeExchange(
       ChannelHandlerContext context, Exchange exchange, ApiResponse response) {
     exchange.response =
-        isAuthenticated || reserveAnonymousResponse(exchange, response.body().length)
+        reserveResponse(exchange, response.body().length)
             ? response
             : ApiResponse.ofError(
                 ErrorCode.OVERLOADED,
-                "too many large responses without a token are being sent; retry later");
+                "the responses that are still being downloaded exceed this client's share of memory; retry later");
     writeNextResponse(context);
   }
 
-  /** Bounds the memory that clients without a token can hold by reading slowly. */
-  private boolean reserveAnonymousResponse(Exchange exchange, int byteCount) {
+  /** Bounds the memory that clients can hold by reading slowly. */
+  private boolean reserveResponse(Exchange exchange, int byteCount) {
     if (byteCount <= MAX_UNCOUNTED_RESPONSE_BYTES || exchange.disconnection.isDone()) {
       return true;
     }
-    if (counters.anonymousResponseBytes.addAndGet(byteCount) > MAX_BUFFERED_BODY_BYTES) {
-      counters.anonymousResponseBytes.addAndGet(-byteCount);
+    ClientQuota quota = counters.getResponseQuota(exchange.client, byteCount);
+    if (exchange.mayChangeState) {
+      // A refusal would tell the client that its change was not made.
+      quota.forceReserve(exchange.client.id(), byteCount);
+    } else if (!quota.tryReserve(exchange.client.id(), byteCount)) {
       return false;
     }
-    exchange.anonymousResponseByteCount = byteCount;
+    exchange.responseByteCount = byteCount;
     return true;
   }
 
@@ -280,8 +287,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void releaseExchange(Exchange exchange) {
     counters.activeRequests.decrementAndGet();
-    counters.bufferedBodyBytes.addAndGet(-exchange.bodyByteCount);
-    counters.anonymousResponseBytes.addAndGet(-exchange.anonymousResponseByteCount);
+    counters.bodyBytes.releaseAmount(exchange.client.id(), exchange.bodyByteCount);
+    counters
+        .getResponseQuota(exchange.client, exchange.responseByteCount)
+        .releaseAmount(exchange.client.id(), exchange.responseByteCount);
   }
 
   @Override

@@ -4,13 +4,18 @@ import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.snapshots.Unit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** The state that the connections of one server share, for its limits and metrics. Thread-safe. */
 public final class HttpCounters {
+  private static final int MAX_CONNECTIONS = 8192;
+  private static final int MAX_SMALL_BYTES = 64 << 10;
+
   public final AtomicInteger activeRequests = new AtomicInteger();
-  final AtomicLong bufferedBodyBytes = new AtomicLong();
-  final AtomicLong anonymousResponseBytes = new AtomicLong();
+  final ConnectionTable connections;
+  final ClientQuota bodyBytes;
+  private final ClientQuota smallResponseBytes;
+  private final ClientQuota largeResponseBytes;
+  private final ClientQuota largeAnonymousResponseBytes;
   final Counter responses =
       Counter.builder()
           .name(Metrics.PREFIX + "http_responses")
@@ -24,6 +29,32 @@ public final class HttpCounters {
           .classicUpperBounds(0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 5)
           .withoutExemplars()
           .build();
+
+  public HttpCounters() {
+    this(MAX_CONNECTIONS, Runtime.getRuntime().maxMemory());
+  }
+
+  HttpCounters(int maxConnections, long heapBytes) {
+    connections = new ConnectionTable(maxConnections);
+    long maxClientBytes =
+        Math.clamp(heapBytes / 16, AuthorizedRequest.MAX_BODY_BYTES + (1 << 20), 32 << 20);
+    long capacityBytes = maxClientBytes * 4 / 3;
+    bodyBytes = new ClientQuota(capacityBytes, MAX_SMALL_BYTES);
+    smallResponseBytes = new ClientQuota(capacityBytes, MAX_SMALL_BYTES);
+    largeAnonymousResponseBytes = new ClientQuota(capacityBytes, 0);
+    largeResponseBytes = new ClientQuota(heapBytes / 4, 0);
+  }
+
+  /**
+   * Returns the quota for an unsent response of {@code byteCount}. Large responses take nothing
+   * from small ones, nor the public's large ones from those of token holders.
+   */
+  ClientQuota getResponseQuota(Client client, int byteCount) {
+    if (byteCount <= MAX_SMALL_BYTES) {
+      return smallResponseBytes;
+    }
+    return client.access() == Access.PUBLIC ? largeAnonymousResponseBytes : largeResponseBytes;
+  }
 
   void recordResponse(int status, long latencyNanos) {
     responses.labelValues(Integer.toString(status)).inc();

@@ -30,8 +30,6 @@ public final class HttpServer implements AutoCloseable {
    */
   public static final int HTTPS_THREAD_COUNT = 4;
 
-  private static final int MAX_CONNECTIONS = 8192;
-
   /**
    * By default Netty's epoll transport accepts one connection for each poll, so a busy event loop
    * leaves the others in the backlog for seconds.
@@ -66,10 +64,7 @@ public final class HttpServer implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    if (connections.size() >= MAX_CONNECTIONS) {
-                      var _ = channel.close();
-                      return;
-                    }
+                    counters.connections.addConnection(channel);
                     connections.add(channel);
                     HandshakeTimer handshakeTimer = new HandshakeTimer();
                     if (tlsContext != null) {

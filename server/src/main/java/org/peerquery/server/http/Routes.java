@@ -32,6 +32,9 @@ public final class Routes {
   private final List<Route> routes = new ArrayList<>();
   private final Executor workers = createWorkers();
 
+  /** Other tokens cannot delay or refuse the admin token's requests, such as their revocation. */
+  private final Executor adminWorkers = createWorkers();
+
   public void addRoute(String method, String pattern, Access access, Handler handler) {
     routes.add(new Route(method, pattern, access, handler));
   }
@@ -53,7 +56,9 @@ public final class Routes {
         pattern,
         access,
         call ->
-            CompletableFuture.completedFuture(call).thenComposeAsync(handler::handleCall, workers));
+            CompletableFuture.completedFuture(call)
+                .thenComposeAsync(
+                    handler::handleCall, call.access() == Access.ADMIN ? adminWorkers : workers));
   }
 
   public List<Route> listRoutes() {
