@@ -4,9 +4,11 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Row;
@@ -18,12 +20,19 @@ public final class Subsumption {
 
   private Subsumption() {}
 
+  /** Above this, comparing all pairs of NULL patterns costs more than an index of the cells. */
+  private static final int MAX_PROJECTED_PATTERN_COUNT = 64;
+
   /**
    * Returns the distinct rows that have a known cell and that no other row subsumes, in their
-   * order. For many rows, the cost is the number of rows times the number of distinct NULL
-   * patterns.
+   * order.
    */
   public static List<Row> removeSubsumed(Collection<Row> rows) {
+    return removeSubsumed(rows, () -> {});
+  }
+
+  /** {@code deadlineCheck} can throw. It runs after work that is at most linear in {@code rows}. */
+  public static List<Row> removeSubsumed(Collection<Row> rows, Runnable deadlineCheck) {
     // Only a row with a NULL can be subsumed, and a large answer often has none.
     if (rows instanceof Set && rows.stream().allMatch(Subsumption::isFullyKnown)) {
       return new ArrayList<>(rows);
@@ -38,9 +47,13 @@ public final class Subsumption {
     }
     Set<Row> kept = new LinkedHashSet<>(rows);
     rowsByKnownColumns.getOrDefault(new BitSet(), List.of()).forEach(kept::remove);
+    if (rowsByKnownColumns.size() > MAX_PROJECTED_PATTERN_COUNT) {
+      return removeByRarestCell(kept, deadlineCheck);
+    }
     rowsByKnownColumns.forEach(
         (known, subsumingRows) -> {
           for (BitSet subset : rowsByKnownColumns.keySet()) {
+            deadlineCheck.run();
             if (isProperSubset(subset, known)) {
               for (Row row : subsumingRows) {
                 kept.remove(projectRow(row, subset));
@@ -49,6 +62,38 @@ public final class Subsumption {
           }
         });
     return new ArrayList<>(kept);
+  }
+
+  /** Compares each row only with those that share its rarest known cell. */
+  private static List<Row> removeByRarestCell(Set<Row> rows, Runnable deadlineCheck) {
+    IdentityHashMap<Row, List<Row>> candidates = new IdentityHashMap<>();
+    for (int column = rows.iterator().next().size() - 1; column >= 0; column--) {
+      deadlineCheck.run();
+      Map<Object, List<Row>> rowsByCell = new HashMap<>();
+      for (Row row : rows) {
+        Object cell = row.get(column);
+        if (cell != null) {
+          rowsByCell.computeIfAbsent(cell, _ -> new ArrayList<>(1)).add(row);
+        }
+      }
+      for (List<Row> group : rowsByCell.values()) {
+        for (Row row : group) {
+          candidates.merge(
+              row, group, (known, other) -> known.size() <= other.size() ? known : other);
+        }
+      }
+    }
+    List<Row> kept = new ArrayList<>();
+    for (Row row : rows) {
+      deadlineCheck.run();
+      if (Objects.requireNonNull(candidates.get(row)).stream()
+          .noneMatch(
+              candidate ->
+                  hasKnownCellsOf(candidate, /* other= */ row) && !candidate.equals(row))) {
+        kept.add(row);
+      }
+    }
+    return kept;
   }
 
   /**

@@ -50,11 +50,11 @@ final class Aggregator {
    * Adds input rows, which must include all those of their records. A row is left out if another
    * has its record and group values, and knows more of them.
    */
-  void addRows(List<SourcedRow> rows) {
+  void addRows(List<SourcedRow> rows, Runnable deadlineCheck) {
     int recordColumn = aggregation.getRecordColumn();
     Set<Row> members = new HashSet<>();
     rows.forEach(row -> members.add(row.row().getPrefix(recordColumn + 1)));
-    Set<Row> keptMembers = new HashSet<>(Subsumption.removeSubsumed(members));
+    Set<Row> keptMembers = new HashSet<>(Subsumption.removeSubsumed(members, deadlineCheck));
     for (SourcedRow input : rows) {
       Row row = input.row();
       if (keptMembers.contains(row.getPrefix(recordColumn + 1))) {

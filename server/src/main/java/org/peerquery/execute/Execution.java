@@ -54,6 +54,9 @@ final class Execution {
   static final long MERGED_ROWS_PER_MILLI =
       Math.min(100, 25L * Runtime.getRuntime().availableProcessors());
 
+  /** Merging and writing this many cells takes as long as one more row. */
+  private static final int CELLS_PER_ROW_COST = 20;
+
   private final Dispatcher dispatcher;
   private final ReadLog readLog;
   private final String asker;
@@ -77,6 +80,10 @@ final class Execution {
       Collections.newSetFromMap(new IdentityHashMap<>());
   private final Map<RootGoal, Set<Row>> codeRows = new HashMap<>(0);
   private int largestTableSize;
+  private long largestCellCount;
+
+  /** The outstanding dispatches that are no probes, and so can bring many rows. */
+  private int fullDispatchCount;
 
   Execution(
       Dispatcher dispatcher,
@@ -120,6 +127,15 @@ final class Execution {
     return deadline.isExpired();
   }
 
+  /** Throws once no client waits for the answer. */
+  void checkAnswerDeadline() {
+    if (answerDeadline.isExpired()) {
+      throw new PeerQueryException(
+          ErrorCode.DEADLINE_EXCEEDED,
+          "the rows were not merged within timeout_ms; raise it, or select fewer rows or columns");
+    }
+  }
+
   /** Gives repeated reads some time, even if a slow peer has used up that of the last round. */
   void extendDeadlineForRepetition() {
     deadline = QueryBudget.createRepetitionDeadline(answerDeadline, deadline);
@@ -139,9 +155,14 @@ final class Execution {
   <T extends @Nullable Object> T awaitFuture(CompletableFuture<T> future) {
     try {
       while (!tasks.isEmpty() || !timeoutActions.isEmpty()) {
-        permit.setSuspended(
-            tasks.isEmpty() && stragglingDispatches.size() == timeoutActions.size());
-        Runnable task = tasks.poll(computeWaitMillis(), TimeUnit.MILLISECONDS);
+        boolean awaitsStragglers =
+            tasks.isEmpty() && stragglingDispatches.size() == timeoutActions.size();
+        boolean awaitsStalledProbes = awaitsStragglers && fullDispatchCount == 0;
+        permit.setSuspended(awaitsStragglers);
+        if (awaitsStalledProbes) {
+          permit.suspendLargePermit();
+        }
+        Runnable task = tasks.poll(computeWaitMillis(awaitsStalledProbes), TimeUnit.MILLISECONDS);
         if (task != null) {
           task.run();
         } else if (deadline.isExpired()) {
@@ -161,10 +182,17 @@ final class Execution {
     }
   }
 
-  /** Returns how long peers can be waited for, so that the accepted rows are merged in time. */
-  private long computeWaitMillis() {
-    long spareMillis =
-        answerDeadline.getRemainingMillis() - largestTableSize / MERGED_ROWS_PER_MILLI;
+  /**
+   * Returns how long peers can be waited for, so that the accepted rows are merged in time. A
+   * stalled probe also gives way to the other results of its round, and to the cells of wide rows.
+   */
+  private long computeWaitMillis(boolean awaitsStalledProbes) {
+    long rowCost =
+        largestTableSize
+            + (awaitsStalledProbes
+                ? largestTableSize / 2 + largestCellCount / CELLS_PER_ROW_COST
+                : 0);
+    long spareMillis = answerDeadline.getRemainingMillis() - rowCost / MERGED_ROWS_PER_MILLI;
     return GRACE_MILLIS + Math.clamp(spareMillis, 0, deadline.getRemainingMillis());
   }
 
@@ -234,6 +262,8 @@ final class Execution {
       target.addRow(row, sources);
     }
     largestTableSize = Math.max(largestTableSize, target.size());
+    largestCellCount =
+        Math.max(largestCellCount, (long) target.size() * result.rows().getFirst().size());
     return null;
   }
 
@@ -345,10 +375,12 @@ final class Execution {
 
     Runnable timeoutAction = () -> reply.complete(timeouts);
     timeoutActions.add(timeoutAction);
+    fullDispatchCount += selection.isProbe() ? 0 : 1;
     var _ =
         reply.whenCompleteAsync(
             (results, failure) -> {
               timeoutActions.remove(timeoutAction);
+              fullDispatchCount -= selection.isProbe() ? 0 : 1;
               stragglingDispatches.remove(delivered);
               permit.setSuspended(false);
               if (failure == null) {

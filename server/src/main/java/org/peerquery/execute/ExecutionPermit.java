@@ -7,4 +7,7 @@ public interface ExecutionPermit {
 
   /** Sets whether the query waits only for stragglers, and so puts no load on the network. */
   default void setSuspended(boolean suspends) {}
+
+  /** Frees the permit of {@link #acquireLargePermit} until the query is no longer suspended. */
+  default void suspendLargePermit() {}
 }

@@ -110,7 +110,9 @@ public final class QueryExecutor {
         PeerCounts counts =
             fallback.hasOrigins() ? null : PeerCounts.planCounts(remaining, aggregation);
         if (counts == null || !counts.collectCounts(execution, aggregator)) {
-          aggregator.addRows(mergeRows(execution, fallback, remaining, input, deadline));
+          aggregator.addRows(
+              mergeRows(execution, fallback, remaining, input, deadline),
+              execution::checkAnswerDeadline);
         }
         rows = aggregator.listResultRows(new RowOrder(query.orderBy()));
         warnings = aggregator.listWarnings();

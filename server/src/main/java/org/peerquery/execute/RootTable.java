@@ -80,7 +80,10 @@ final class RootTable {
                           .count();
               if (overflowCount == 0) {
                 requested.addFilters(filters);
-                for (int index = 0; index < results.size(); index++) {
+              }
+              for (int index = 0; index < results.size(); index++) {
+                // An unrecorded timeout would let that peer use up the next round too.
+                if (overflowCount == 0 || results.get(index).failure() == UnreachedReason.TIMEOUT) {
                   execution.acceptResult(
                       plan.subqueries().get(index).peer(), results.get(index), storedRows);
                 }

@@ -80,7 +80,7 @@ final class RowMerger {
             : joins.stream().map(join -> startJoin(join, demand)).toList();
     while (true) {
       execution.awaitFuture(Execution.combineFutures(round));
-      List<Row> merged = Subsumption.removeSubsumed(rows.getRows());
+      List<Row> merged = Subsumption.removeSubsumed(rows.getRows(), execution::checkAnswerDeadline);
       if (needsOrder || merged.size() <= MAX_OPTIONAL_SORT_ROW_COUNT) {
         merged.sort(order);
       }

@@ -7,16 +7,19 @@ import static org.peerquery.execute.FakeNetwork.createJoin;
 import static org.peerquery.execute.FakeNetwork.createQuery;
 import static org.peerquery.execute.FakeNetwork.createRow;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.peerquery.dispatch.MemoryPool;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.Query;
@@ -73,6 +76,49 @@ final class QueryExecutorTest {
     assertThat(answer.isComplete()).isTrue();
     assertThat(answer.rows()).containsExactly(createRow(7L));
     assertThat(network.shippedRowCount).isLessThan(200);
+  }
+
+  @Test
+  void stalledPeerUsesUpOnlyOneProbeOfAJoin() {
+    Map<String, List<Row>> rows =
+        Map.of("weimar", createRows(200, index -> createRow("x", (long) index)), "slow", List.of());
+    network.stalledPeers.add("slow");
+    JoinPlan join =
+        createJoin(
+            List.of(
+                createComponent(network.addRoot(2, rows), 0, 1),
+                createComponent(network.addRoot(2, rows), 2, 1)),
+            List.of(createFilter(0, "x"), createFilter(2, "x")),
+            1);
+    Answer answer =
+        new QueryExecutor(network)
+            .executeQuery(
+                "asker", ALL_ROWS, network.createPlan(List.of(join)), Deadline.afterMillis(5_000));
+    assertThat(answer.unreached()).containsOnlyKeys("slow");
+    assertThat(answer.rows()).hasSize(200);
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void rowsWithManyNullPatternsAreMerged() {
+    Random random = new Random(1);
+    List<Row> rows = new ArrayList<>();
+    for (long index = 0; index < 40_000; index++) {
+      Object[] cells = random.doubles(25).mapToObj(draw -> draw < 0.7 ? "x" : null).toArray();
+      cells[0] = index;
+      rows.add(createRow(cells.clone()));
+      cells[1] = null;
+      rows.add(createRow(cells));
+    }
+    Integer[] variables = IntStream.range(0, 25).boxed().toArray(Integer[]::new);
+    Answer answer =
+        executeJoins(
+            ALL_ROWS,
+            createJoin(
+                List.of(createComponent(network.addRoot(25, Map.of("bonn", rows)), variables)),
+                List.of(),
+                IntStream.range(0, 25).toArray()));
+    assertThat(answer.rows().size()).isEqualTo(40_000);
   }
 
   @Test

@@ -6,12 +6,17 @@ import static org.peerquery.execute.FakeNetwork.createComponent;
 import static org.peerquery.execute.FakeNetwork.createJoin;
 import static org.peerquery.execute.FakeNetwork.createRow;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.peerquery.dispatch.Dispatcher;
 import org.peerquery.dispatch.MemoryPool;
@@ -19,6 +24,7 @@ import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.Row;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.rewrite.JoinPlan;
 import org.peerquery.rewrite.QueryPlan;
 import org.peerquery.rewrite.RootGoal;
 
@@ -27,6 +33,7 @@ final class RowFetchTest {
 
   private final FakeNetwork network = new FakeNetwork();
   private final Map<String, List<Row>> rowsByPeer = new HashMap<>();
+  private int suspensionCount;
 
   @Test
   void queryForWholeTablesReadsOnlyThoseThatFillTheAnswer() {
@@ -94,6 +101,80 @@ final class RowFetchTest {
                       network.getGoalPlan(root).subqueries(), Filters.NONE.createProbe(1))))
           .containsExactly(SubqueryResult.EMPTY);
     }
+  }
+
+  @Test
+  void stalledPeerAndALargeOneDoNotCostTheRowsOfASmallOne() {
+    addPeers(1, 0);
+    addPeers(1, 250);
+    addPeers(1, (int) (2_000 * Execution.MERGED_ROWS_PER_MILLI));
+    assertThat(executeWithStraggler(1, 15_000, _ -> {}).unreached()).containsOnlyKeys("peer0");
+    assertThat(suspensionCount).isPositive();
+  }
+
+  @Test
+  void waitForAStalledPeerEndsEarlierForWideRows() {
+    addPeers(1, 0);
+    rowsByPeer.put(
+        "peer1",
+        LongStream.range(0, 300 * Execution.MERGED_ROWS_PER_MILLI)
+            .mapToObj(id -> createRow(Collections.nCopies(100, id).toArray()))
+            .toList());
+    List<Long> remainingMillis = new ArrayList<>();
+    executeWithStraggler(100, 10_000, remainingMillis::add);
+    assertThat(remainingMillis).isNotEmpty().allMatch(millis -> millis > 700);
+  }
+
+  /**
+   * Lets peer0 stall. {@code cancelListener} gets the query's remaining milliseconds when the wait
+   * for it is cancelled.
+   */
+  private Answer executeWithStraggler(
+      int columnCount, long timeoutMillis, LongConsumer cancelListener) {
+    Deadline queryDeadline = Deadline.afterMillis(timeoutMillis);
+    network.failures.put("peer0", UnreachedReason.TIMEOUT);
+    Dispatcher dispatcher =
+        (asker, subqueries, selection, deadline, listener) -> {
+          List<SubqueryResult> results =
+              network.dispatchSubqueries(asker, subqueries, selection, deadline, listener).join();
+          if (subqueries.size() == 1) {
+            return CompletableFuture.completedFuture(results);
+          }
+          listener.handleStragglers();
+          CompletableFuture<List<SubqueryResult>> reply = new CompletableFuture<>();
+          deadline.addCancelListener(
+              () -> {
+                cancelListener.accept(queryDeadline.getRemainingMillis());
+                reply.complete(results);
+              });
+          return reply.completeOnTimeout(
+              results, deadline.getRemainingMillis(), TimeUnit.MILLISECONDS);
+        };
+    JoinPlan join =
+        createJoin(
+            List.of(
+                createComponent(
+                    network.addRoot(columnCount, rowsByPeer),
+                    IntStream.range(0, columnCount).boxed().toArray(Integer[]::new))),
+            List.of(),
+            IntStream.range(0, columnCount).toArray());
+    ExecutionPermit permit =
+        new ExecutionPermit() {
+          @Override
+          public void acquireLargePermit() {}
+
+          @Override
+          public void suspendLargePermit() {
+            suspensionCount++;
+          }
+        };
+    return new QueryExecutor(dispatcher)
+        .executeQuery(
+            "asker",
+            FakeNetwork.createQuery(List.of(), OptionalLong.empty(), 0),
+            network.createPlan(List.of(join)),
+            queryDeadline,
+            permit);
   }
 
   @Test

@@ -158,6 +158,7 @@ public final class AdmissionController {
     private boolean isSuspended;
     private boolean hasSearched;
     private boolean isLarge;
+    private boolean holdsLargePermit;
 
     private Permit(String asker, long clientId, Deadline deadline, long arrivalNanos) {
       waitNanos = grantNanos - arrivalNanos;
@@ -182,6 +183,10 @@ public final class AdmissionController {
           queries.releasePermit(asker);
         } else {
           queries.forcePermit(asker);
+          if (isLarge && !holdsLargePermit) {
+            largeQueries.forcePermit(asker);
+            holdsLargePermit = true;
+          }
         }
       }
     }
@@ -243,6 +248,15 @@ public final class AdmissionController {
             largeQueries,
             "other queries with many rows are running; retry later, or add a condition or LIMIT");
         isLarge = true;
+        holdsLargePermit = true;
+      }
+    }
+
+    @Override
+    public void suspendLargePermit() {
+      if (holdsLargePermit) {
+        holdsLargePermit = false;
+        largeQueries.releasePermit(asker);
       }
     }
 
@@ -250,9 +264,7 @@ public final class AdmissionController {
     public void close() {
       recordFinish(waitNanos);
       setSuspended(true);
-      if (isLarge) {
-        largeQueries.releasePermit(asker);
-      }
+      suspendLargePermit();
     }
 
     private void awaitPermit(FairQueue queue, String refusalMessage) {

@@ -140,6 +140,20 @@ final class AdmissionControllerTest {
   }
 
   @Test
+  void largeQueryThatWaitsForAStalledPeerFreesItsPermit() {
+    try (Permit waiting = admitAtOnce("bonn")) {
+      waiting.acquireLargePermit();
+      waiting.setSuspended(true);
+      waiting.suspendLargePermit();
+      try (Permit other = admitAtOnce("bonn")) {
+        other.acquireLargePermit();
+      }
+      waiting.setSuspended(false);
+      assertRefused(admitAtOnce("bonn")::acquireLargePermit);
+    }
+  }
+
+  @Test
   void fullSearchSlotsRefuseOnlyTheFirstSearchOfAQuery() {
     Permit planning = admitAtOnce("bonn");
     assertThat(planning.runSearch(admission::isNearlyIdle)).isFalse();
