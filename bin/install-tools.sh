@@ -76,6 +76,7 @@ install_test_tools() {
   # Ubuntu has no firefox-esr. The tests that need one of these programs are skipped without it.
   has_program "${FIREFOX:-firefox-esr}" || (install_system_packages firefox-esr) || true
   has_program soffice || (install_system_packages libreoffice-calc-nogui) || true
+  has_program promtool || (install_system_packages prometheus) || true
 
   if has_program micromamba; then
     has_node_20 || install_conda_package node nodejs=20

@@ -24,7 +24,9 @@ groups:
   - name: peerquery-network
     rules:
       - alert: PeerqueryNoVoterMajority
-        expr: 2 * max(peerquery_network_role_live{role="voter"}) <= min(peerquery_network_role_holders{role="voter"})
+        expr: >-
+          2 * max(peerquery_network_role_live{role="voter"}) <= min(peerquery_network_role_holders{role="voter"})
+          or absent(peerquery_network_role_live{role="voter"})
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -57,6 +57,18 @@ final class RollingUpgradeTest {
       assertThat(start.waitFor()).as(Files.readString(log)).isZero();
       JsonNode expectedRows = requestRows(cluster);
       assertThat(expectedRows).isNotEmpty();
+      String personalToken =
+          cluster
+              .getClient("bonn")
+              .postJson("/v1/tokens", Map.of("name", "reader"))
+              .path("token")
+              .asText();
+      Path liveMember = network.root().resolve("peers/prague");
+      String table =
+          cluster.getClient("prague").getJson("/v1/peers/prague").at("/tables/0/name").asText();
+      SqliteFixture.executeSql(liveMember, "ALTER TABLE " + table + " ADD accepted_note TEXT");
+      cluster.getClient("prague").requestJson("POST", "/v1/layout/accept", "");
+      SqliteFixture.executeSql(liveMember, "ALTER TABLE " + table + " ADD private_note TEXT");
 
       for (String name : names) {
         cluster.stopPeer(name);
@@ -88,6 +100,14 @@ final class RollingUpgradeTest {
                     + name);
       }
       assertThat(requestRows(cluster)).isEqualTo(expectedRows);
+      assertThat(
+              cluster
+                  .getClient("bonn")
+                  .withPeer(cluster.getPeer("bonn").url(), personalToken)
+                  .getJson("/v1/peers/prague")
+                  .toString())
+          .contains("accepted_note")
+          .doesNotContain("private_note");
     }
   }
 

@@ -17,10 +17,19 @@ import org.peerquery.model.Column;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.model.Row;
 import org.peerquery.model.Table;
+import org.peerquery.reference.ChaseLimits;
 import org.peerquery.reference.ReferenceEvaluator;
 
 /** Tells which rows were stored or published during a query, and chases them. Thread-safe. */
 final class StoredLetters {
+  /** A network of 40 peers has more distinct paths than the default permits. */
+  private static final ChaseLimits CHASE_LIMITS =
+      new ChaseLimits(
+          10_000,
+          ChaseLimits.DEFAULT.rowCount(),
+          ChaseLimits.DEFAULT.roundCount(),
+          ChaseLimits.DEFAULT.textLength());
+
   private static final int MAX_CACHED_CHASE_COUNT = 512;
 
   private record Lifetime(Letter letter, Operation insert, @Nullable Operation delete) {}
@@ -126,7 +135,7 @@ final class StoredLetters {
                     .map(table -> listRows(peer, table, letters))
                     .toList());
           }
-          return ReferenceEvaluator.chaseNetwork(graph, storedRows);
+          return ReferenceEvaluator.chaseNetwork(graph, storedRows, CHASE_LIMITS);
         });
   }
 

@@ -1,0 +1,17 @@
+# Run with: promtool test rules packaging/prometheus-alerts.test.yml
+rule_files: [prometheus-alerts.yml]
+tests:
+  - name: the only voter stops
+    interval: 1m
+    input_series:
+      - series: peerquery_network_role_live{role="voter"}
+        values: 1 1 1 1 stale
+      - series: peerquery_network_role_holders{role="voter"}
+        values: 1 1 1 1 stale
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="PeerqueryNoVoterMajority", alertstate="firing"})
+        eval_time: 3m
+        exp_samples: []
+      - expr: count(ALERTS{alertname="PeerqueryNoVoterMajority", alertstate="firing"})
+        eval_time: 6m
+        exp_samples: [{labels: "{}", value: 1}]
