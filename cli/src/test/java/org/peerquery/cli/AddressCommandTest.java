@@ -9,6 +9,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -144,6 +148,7 @@ class AddressCommandTest {
     checkSuccess(network.callPeer("bonn", "peer role grant voter jena"));
     network.sendSignal("gotha", "STOP");
     copyState();
+    Files.deleteIfExists(network.resolveFile("copy", "state/location"));
     network.startPeer("copy");
     network.waitUntilReady("copy");
     // Without jena, an acknowledged change is in the log of gotha's process.
@@ -157,6 +162,71 @@ class AddressCommandTest {
         () -> network.readLog("gotha").split("recovered the registry's log", -1).length > 2);
     network.killPeer("jena");
     assertThat(network.invitePeer("bonn", "trier")).isNotEmpty();
+  }
+
+  @Test
+  void copyIsRefusedUntilItsOperatorDeletesTheLocationFile() throws Exception {
+    checkSuccess(network.createState("gotha", joinCommand + "--host 127.0.0.1"));
+    startAndLink("gotha");
+    network.killPeer("gotha");
+    copyState();
+    Path locationFile = network.resolveFile("copy", "state/location");
+    assertThat(network.createState("copy", joinCommand + "--host 127.0.0.1").err())
+        .contains("delete " + locationFile);
+    Process copy = network.startPeer("copy");
+    waitUntil("the copy has exited", () -> !copy.isAlive());
+    assertThat(network.readLog("copy")).contains("delete " + locationFile);
+
+    Files.delete(locationFile);
+    network.startPeer("copy");
+    network.waitUntilReady("copy");
+    waitUntil(
+        "the copy is covered",
+        () -> listTitles(network.queryTitles("bonn", 1800)).equals(List.of("bonn", "copy")));
+  }
+
+  @Test
+  void pausedMemberRestoresTheLayoutThatACopyWithItsAddressSaved() throws Exception {
+    checkSuccess(network.createState("gotha", joinCommand + "--host 127.0.0.1"));
+    copyState();
+    startAndLink("gotha");
+    appendSettings(
+        "copy",
+        "port=" + network.getPort("gotha") + "\nlisten_port=" + network.getPort("copy") + "\n");
+    renameColumnOfCopy();
+    network.sendSignal("gotha", "STOP");
+    network.startPeer("copy");
+    waitUntil(
+        "the copy's layout is saved",
+        () -> !checkSuccess(network.callPeer("bonn", "layout gotha")).out().contains("year"));
+    network.killPeer("copy");
+    network.sendSignal("gotha", "CONT");
+    waitUntilCovered("gotha");
+  }
+
+  @Test
+  void copyWithTheAddressOfARunningMemberSavesNothing() throws Exception {
+    checkSuccess(network.createState("gotha", joinCommand + "--host 127.0.0.1"));
+    copyState();
+    // The copy's own probe misses the original, since its directory has the earlier port.
+    int port = network.getPort("moved");
+    appendSettings("gotha", "port=" + port + "\n");
+    appendSettings("copy", "port=" + port + "\nlisten_port=" + network.getPort("copy") + "\n");
+    startAndLink("gotha");
+    renameColumnOfCopy();
+    long version = network.queryTitles("bonn", 1800).path("version").asLong();
+    network.startPeer("copy");
+    waitUntil("the copy is refused", () -> network.readLog("copy").contains("another process"));
+    assertThat(network.queryTitles("bonn", 1800).path("version").asLong()).isEqualTo(version);
+  }
+
+  private void renameColumnOfCopy() throws SQLException {
+    try (Connection database =
+            DriverManager.getConnection(
+                "jdbc:sqlite:" + network.resolveFile("copy", "catalog.db"));
+        Statement statement = database.createStatement()) {
+      statement.execute("ALTER TABLE item RENAME COLUMN year TO made");
+    }
   }
 
   private void startAndLink(String peer) throws IOException {

@@ -35,6 +35,7 @@ import org.slf4j.LoggerFactory;
 final class AddressKeeper {
   private static final Logger LOGGER = LoggerFactory.getLogger(AddressKeeper.class);
   private static final long CHANGE_TIMEOUT_MILLIS = 5_000;
+  private static final long DUPLICATE_CHECK_MILLIS = 3_000;
   private static final long MIN_RETRY_MILLIS = 500;
   private static final long MAX_RETRY_MILLIS = 15_000;
 
@@ -68,8 +69,12 @@ final class AddressKeeper {
           new PeerQueryException(ErrorCode.NAME_TAKEN, lastResult.problem()));
     }
     Member saved = findSavedMember();
-    if (saved == null || saved.address().equals(address)) {
+    if (saved == null
+        || (saved.address().equals(address) && lastResult.state() == State.REACHABLE)) {
       return replaceAddress(address, timeoutMillis);
+    }
+    if (saved.address().equals(address)) {
+      return checkNotDuplicate(saved).thenCompose(_ -> replaceAddress(address, timeoutMillis));
     }
     // A process behind NAT often cannot reach the public address of another in its own network.
     return prober
@@ -87,7 +92,11 @@ final class AddressKeeper {
                 recordResult(result);
                 throw new PeerQueryException(ErrorCode.NAME_TAKEN, result.problem());
               }
-              return replaceAddress(saved.address(), timeoutMillis);
+              // With an outdated directory, this changes nothing if the original has that address.
+              return replaceAddress(saved.address(), timeoutMillis)
+                  .thenCompose(
+                      change ->
+                          checkNotDuplicate(saved.replaceAddress(address)).thenApply(_ -> change));
             },
             eventLoop);
   }
@@ -111,7 +120,9 @@ final class AddressKeeper {
             eventLoop.execute(this::scheduleCheck);
           }
         });
-    var _ = checkAddress();
+    if (lastResult.state() != State.REACHABLE || isAddressReplaced() || address.usesGateways()) {
+      var _ = checkAddress();
+    }
   }
 
   boolean isUnreachable() {
@@ -139,6 +150,24 @@ final class AddressKeeper {
                     "connected", transport.listConnectedGateways().contains(gateway));
               });
         });
+  }
+
+  /** Fails if other members reach another process at this peer's own host and port. */
+  private CompletableFuture<?> checkNotDuplicate(Member saved) {
+    return prober
+        .requestProbe(saved)
+        .completeOnTimeout(
+            new Reachability(State.UNKNOWN, ""), DUPLICATE_CHECK_MILLIS, TimeUnit.MILLISECONDS)
+        .thenAcceptAsync(
+            result -> {
+              if (result.state() == State.REACHABLE || result.state() == State.DUPLICATE) {
+                recordResult(result);
+              }
+              if (isDuplicate) {
+                throw new PeerQueryException(ErrorCode.NAME_TAKEN, lastResult.problem());
+              }
+            },
+            eventLoop);
   }
 
   private CompletableFuture<SavedChange> replaceAddress(Address replaced, long timeoutMillis) {

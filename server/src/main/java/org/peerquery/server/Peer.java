@@ -108,6 +108,7 @@ public final class Peer implements AutoCloseable {
       LayoutSource layoutSource = awaitCatalog(catalogOpening);
       // A copy of the state directory must not vote, publish or answer beside the original.
       addressProbe.join().checkNotDuplicate();
+      new StateLocation(state).saveLocation();
       Catalog catalog = layoutSource.getCatalog();
       EvaluatorCounters evaluatorCounters = new EvaluatorCounters();
       LiveEvaluator evaluator =
@@ -191,6 +192,7 @@ public final class Peer implements AutoCloseable {
 
       // From here on every query of the network waits for this peer, so slow steps come before.
       transport.bindPort(settings.getTransportHost(), settings.listenPort());
+      registry.addOwnVersionListener(publisher::publishChanges);
       registry.startRoles();
       mirrors.startFollowing();
       catalog.addLayoutListener(layout -> publisher.publishChanges());

@@ -19,6 +19,7 @@ import org.peerquery.registry.protocol.Invitation;
 import org.peerquery.security.Identity;
 import org.peerquery.server.PeerSettings;
 import org.peerquery.server.StateDirectory;
+import org.peerquery.server.StateLocation;
 import org.peerquery.transport.Member;
 import org.peerquery.transport.Reachability;
 import picocli.CommandLine.Command;
@@ -57,6 +58,7 @@ final class PeerJoinCommand extends ReportingCommand {
     PeerSettings settings = address.createSettings(name, gateways);
     NetworkJoiner.checkSameNetwork(text, state.path());
     checkNotRunningElsewhere(state, settings);
+    new StateLocation(state).checkNotCopied();
     state.initializeFiles(settings);
     long version =
         NetworkJoiner.joinWithKeyFile(

@@ -8,6 +8,7 @@ import org.peerquery.registry.node.NetworkRecovery;
 import org.peerquery.registry.voter.InitialLog;
 import org.peerquery.security.Identity;
 import org.peerquery.server.StateDirectory;
+import org.peerquery.server.StateLocation;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -46,6 +47,7 @@ final class PeerRecoverCommand extends ReportingCommand {
     String name = state.readSettings().name();
     try (var _ = state.acquireLock()) {
       if (acceptsDataLoss) {
+        new StateLocation(state).checkNotCopied();
         getOut()
             .println(
                 name

@@ -8,6 +8,7 @@ import org.peerquery.cluster.PeerLauncher;
 import org.peerquery.cluster.RuntimeCache;
 import org.peerquery.registry.node.MemberDirectory;
 import org.peerquery.server.StateDirectory;
+import org.peerquery.server.StateLocation;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -36,6 +37,7 @@ final class PeerRunCommand extends ReportingCommand {
   public Integer call() throws IOException {
     StateDirectory state = new StateDirectory(stateDirectory);
     String name = state.readSettings().name();
+    new StateLocation(state).checkNotCopied();
     PeerLauncher launcher =
         new PeerLauncher(new RuntimeCache(state.path().resolve("cache")), jvmOptions.listEntries());
     throw ProcessImage.replaceWith(

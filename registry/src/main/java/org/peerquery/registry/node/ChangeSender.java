@@ -1,7 +1,10 @@
 package org.peerquery.registry.node;
 
 import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -9,17 +12,21 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.proto.RegistryProto;
 import org.peerquery.registry.protocol.ChangeCommand;
 import org.peerquery.registry.protocol.ChangeReply;
 import org.peerquery.registry.protocol.ChangeRequest;
 import org.peerquery.registry.protocol.Protocol;
 import org.peerquery.registry.protocol.Tasks;
+import org.peerquery.registry.protocol.VersionStamp;
+import org.peerquery.registry.state.Change;
 import org.peerquery.transport.Member;
 import org.peerquery.transport.Transport;
+import org.peerquery.wire.Messages;
 
 /**
- * Sends a change to the leader, and retries it under one request id until its deadline.
- * Thread-safe.
+ * Sends a change to the leader, and retries it under one request id until its deadline. A change
+ * waits for the earlier ones with a common key, whose clients may have given up. Thread-safe.
  */
 final class ChangeSender {
   private static final long MIN_RETRY_MILLIS = 20;
@@ -36,7 +43,14 @@ final class ChangeSender {
   private final Transport transport;
   private final MemberDirectory directory;
   private final Function<Deadline, CompletableFuture<?>> quorumCheck;
+  private final SeenVersions seenVersions;
+
+  /** In the order of their calls. Guarded by {@code this}. */
+  private final List<RunningChange> runningChanges = new ArrayList<>();
+
   private volatile @Nullable Member lastLeader;
+
+  private record RunningChange(Set<Change.Key> keys, CompletableFuture<Boolean> completion) {}
 
   /**
    * Creates a sender whose {@code quorumCheck} fails with the cause if no majority is available.
@@ -44,14 +58,41 @@ final class ChangeSender {
   ChangeSender(
       Transport transport,
       MemberDirectory directory,
+      SeenVersions seenVersions,
       Function<Deadline, CompletableFuture<?>> quorumCheck) {
     this.transport = transport;
     this.directory = directory;
+    this.seenVersions = seenVersions;
     this.quorumCheck = quorumCheck;
   }
 
   /** Blocks until the change is saved or refused. */
   ChangeReply.Saved sendChange(ChangeCommand command, Deadline deadline) {
+    RunningChange change =
+        new RunningChange(
+            Set.copyOf(command.listKeys(transport.getLocalName())), new CompletableFuture<>());
+    CompletableFuture<?> predecessors;
+    synchronized (this) {
+      predecessors =
+          CompletableFuture.allOf(
+              runningChanges.stream()
+                  .filter(earlier -> !Collections.disjoint(earlier.keys, change.keys))
+                  .map(RunningChange::completion)
+                  .toArray(CompletableFuture<?>[]::new));
+      runningChanges.add(change);
+    }
+    try {
+      return sendWithRetries(command, predecessors, deadline);
+    } finally {
+      synchronized (this) {
+        runningChanges.remove(change);
+      }
+      change.completion.complete(true);
+    }
+  }
+
+  private ChangeReply.Saved sendWithRetries(
+      ChangeCommand command, CompletableFuture<?> predecessors, Deadline deadline) {
     long requestId = new SecureRandom().nextLong();
     Deadline checkDeadline = Deadline.afterMillis(OUTAGE_CHECK_MILLIS);
     CompletableFuture<?> check = CompletableFuture.completedFuture(true);
@@ -69,12 +110,24 @@ final class ChangeSender {
       } else if (check.isDone() && checkDeadline.isExpired()) {
         check = quorumCheck.apply(deadline);
       }
-      byte[] payload = new ChangeRequest(requestId, mayBeSaved, command).encodeRequest();
+      if (!Tasks.awaitCompletion(
+          predecessors, Math.min(MAX_RETRY_MILLIS, retryDeadline.getRemainingMillis()))) {
+        reason = "an earlier change of the same mapping or member is still running";
+        continue;
+      }
+      ChangeRequest request =
+          new ChangeRequest(
+              requestId,
+              mayBeSaved,
+              command,
+              OptionalLong.of(ChangeRequest.NO_TOKEN),
+              seenVersions.getStamp());
       List<Member> candidates = directory.getDirectory().listVoters();
       Member voter = leader != null ? leader : candidates.get(voterIndex++ % candidates.size());
-      switch (sendOnce(voter, payload, deadline)) {
+      switch (sendAttempt(voter, request, deadline)) {
         case ChangeReply.Saved saved -> {
           lastLeader = voter;
+          Tasks.awaitCompletion(seenVersions.getPendingWrite(), deadline.getRemainingMillis());
           return saved;
         }
         case ChangeReply.Refused refused ->
@@ -105,12 +158,26 @@ final class ChangeSender {
         "the change may or may not be saved, and repeating it is harmless: " + reason);
   }
 
+  /** A leader of release 0.2.0 issues no token, and saves the first message. */
+  private ChangeReply sendAttempt(Member voter, ChangeRequest request, Deadline deadline) {
+    ChangeReply reply = sendOnce(voter, request.encodeRequest(), deadline);
+    return reply instanceof ChangeReply.Retry retry
+            && retry.fencingToken() != ChangeRequest.NO_TOKEN
+            && !deadline.isExpired()
+        ? sendOnce(voter, request.replaceToken(retry.fencingToken()).encodeRequest(), deadline)
+        : reply;
+  }
+
   private ChangeReply sendOnce(Member voter, byte[] payload, Deadline deadline) {
     try {
-      return ChangeReply.decodeReply(
-          Tasks.awaitResult(
-              transport.sendRequest(
-                  directory.resolveAddress(voter), Protocol.CHANGE, payload, deadline)));
+      var reply =
+          Messages.parseMessage(
+              RegistryProto.ChangeReply.parser(),
+              Tasks.awaitResult(
+                  transport.sendRequest(
+                      directory.resolveAddress(voter), Protocol.CHANGE, payload, deadline)));
+      seenVersions.recordStamp(VersionStamp.fromProto(reply.getApplied()));
+      return ChangeReply.fromProto(reply);
     } catch (PeerQueryException e) {
       boolean wasHandled =
           Thread.currentThread().isInterrupted()

@@ -5,7 +5,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.registry.RemovalMode;
 import org.peerquery.registry.RoleTargets;
@@ -13,6 +15,7 @@ import org.peerquery.registry.SavedChange;
 import org.peerquery.registry.protocol.ChangeCommand;
 import org.peerquery.registry.protocol.Invitation;
 import org.peerquery.registry.protocol.Tasks;
+import org.peerquery.registry.voter.AddressValidator;
 import org.peerquery.security.Secrets;
 import org.peerquery.transport.Address;
 import org.peerquery.transport.Member;
@@ -70,16 +73,25 @@ final class MemberChanges {
   SavedChange removePeer(String name, RemovalMode mode, Deadline deadline) {
     Tasks.awaitResultOrNull(directory.refreshMembers());
     List<String> voters = directory.listVoterNames();
+    String replacement = null;
     if (voters.contains(name)
         && voters.contains(localName)
         && voters.size() <= RoleTargets.VOTER_COUNT) {
       if (mode == RemovalMode.DELETE_UNLESS_NEEDED) {
         // The leader checks this too, but a refused removal must not add a voter.
         reads.listNetwork(OptionalLong.empty(), deadline).checkRemovable(name);
+        AddressValidator.checkNotLastGateway(directory.getDirectory(), name);
       }
-      addReplacementVoter(deadline);
+      replacement = addReplacementVoter(deadline);
     }
-    return sender.sendChange(new ChangeCommand.RemoveMember(name, mode), deadline).change();
+    try {
+      return sender.sendChange(new ChangeCommand.RemoveMember(name, mode), deadline).change();
+    } catch (PeerQueryException e) {
+      if (replacement != null && e.getCode() != ErrorCode.OUTCOME_UNKNOWN) {
+        removeReplacementVoter(replacement, deadline);
+      }
+      throw e;
+    }
   }
 
   SavedChange setRole(String name, Role role, boolean granted, Deadline deadline) {
@@ -94,9 +106,9 @@ final class MemberChanges {
 
   /**
    * Prefers approved volunteers, then other volunteers, then coordinators, which already have the
-   * memory for the whole graph.
+   * memory for the whole graph. Returns the new voter, or null if no candidate can serve.
    */
-  private void addReplacementVoter(Deadline deadline) {
+  private @Nullable String addReplacementVoter(Deadline deadline) {
     List<Member> candidates =
         directory.listMembers().stream()
             .filter(member -> !member.hasRole(Role.VOTER))
@@ -110,12 +122,39 @@ final class MemberChanges {
     for (Member candidate : candidates) {
       try {
         setRole(candidate.name(), Role.VOTER, true, deadline);
-        return;
+        return candidate.name();
       } catch (PeerQueryException e) {
         if (deadline.isExpired()) {
           throw e;
         }
         LOGGER.warn("peer '{}' cannot replace a voter: {}", candidate.name(), e.getMessage());
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Undoes {@link #addReplacementVoter}. As an automatic change, it keeps the member's approval.
+   */
+  private void removeReplacementVoter(String name, Deadline deadline) {
+    while (true) {
+      Tasks.awaitResultOrNull(directory.refreshMembers());
+      try {
+        sender.sendChange(
+            new ChangeCommand.SetRole(
+                name, Role.VOTER, false, OptionalLong.of(directory.getVersion())),
+            deadline);
+        return;
+      } catch (PeerQueryException e) {
+        if (e.getCode() != ErrorCode.PRECONDITION_FAILED) {
+          throw new PeerQueryException(
+              ErrorCode.OUTCOME_UNKNOWN,
+              "the removal was refused, but peer '"
+                  + name
+                  + "' may keep the voter role that it got as a replacement: "
+                  + e.getMessage(),
+              e);
+        }
       }
     }
   }

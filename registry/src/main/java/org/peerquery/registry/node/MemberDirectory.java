@@ -75,8 +75,7 @@ public final class MemberDirectory implements AddressBook {
     Path file = resolveFile(stateDirectory);
     List<byte[]> records =
         isStoredIn(stateDirectory)
-            ? Version1Files.upgradeDirectory(
-                RecordFile.decodeFile(Files.readAllBytes(file), file.toString()))
+            ? Version1Files.upgradeDirectory(RecordFile.readReplicatedFile(file))
             : List.of();
     if (records.isEmpty()) {
       throw new PeerQueryException(

@@ -36,6 +36,7 @@ public final class NetworkBootstrap {
   /** Writes the member directory, and the log if {@code peer} is a voter. Thread-safe. */
   public void writeState(String peer, Path stateDirectory) throws IOException {
     Member member = Objects.requireNonNull(log.getState().findMember(peer), peer);
+    SeenVersions.deleteFile(stateDirectory);
     if (member.hasRole(Role.VOTER)) {
       log.writeLog(stateDirectory);
     }

@@ -58,18 +58,27 @@ public final class NetworkJoiner {
                   invitation.peer(),
                   String.join(",", address.gateways())));
     }
-    ChangeReply.Saved saved =
-        TemporaryTransport.runAction(
-            identity,
-            contacts,
-            new Egress(gateways, proxy),
-            transport ->
-                new ChangeSender(transport, contacts, _ -> CompletableFuture.completedFuture(true))
-                    .sendChange(
-                        new ChangeCommand.Join(invitation.secret(), address),
-                        Deadline.afterMillis(TIMEOUT_MILLIS)));
-    MemberDirectory.saveDirectory(stateDirectory, Objects.requireNonNull(saved.directory()));
-    return saved.change().version();
+    if (!MemberDirectory.isStoredIn(stateDirectory)) {
+      SeenVersions.deleteFile(stateDirectory);
+    }
+    try (SeenVersions seenVersions = new SeenVersions(contacts)) {
+      ChangeReply.Saved saved =
+          TemporaryTransport.runAction(
+              identity,
+              contacts,
+              new Egress(gateways, proxy),
+              transport ->
+                  new ChangeSender(
+                          transport,
+                          contacts,
+                          seenVersions,
+                          _ -> CompletableFuture.completedFuture(true))
+                      .sendChange(
+                          new ChangeCommand.Join(invitation.secret(), address),
+                          Deadline.afterMillis(TIMEOUT_MILLIS)));
+      MemberDirectory.saveDirectory(stateDirectory, Objects.requireNonNull(saved.directory()));
+      return saved.change().version();
+    }
   }
 
   /**

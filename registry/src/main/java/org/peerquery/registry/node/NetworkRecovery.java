@@ -3,10 +3,13 @@ package org.peerquery.registry.node;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.Versions;
+import org.peerquery.proto.WitnessProto;
 import org.peerquery.registry.protocol.Protocol;
 import org.peerquery.registry.protocol.Tasks;
 import org.peerquery.registry.state.Directory;
@@ -17,6 +20,7 @@ import org.peerquery.security.Identity;
 import org.peerquery.transport.Egress;
 import org.peerquery.transport.Member;
 import org.peerquery.transport.Transport;
+import org.peerquery.wire.Messages;
 
 /**
  * Restarts a network whose voters cannot form a majority again, from the log of one stopped voter.
@@ -38,7 +42,11 @@ public final class NetworkRecovery {
   public static long recoverNetwork(
       Identity voter, Egress egress, Path stateDirectory, boolean requiresFence, Deadline deadline)
       throws IOException {
-    InitialLog log = InitialLog.createForSoleVoter(stateDirectory, voter.getName());
+    InitialLog log =
+        InitialLog.createForSoleVoter(
+            stateDirectory,
+            voter.getName(),
+            readSeenVersions(voter, egress, stateDirectory, requiresFence));
     Directory directory = log.getState().getDirectory();
     Fence fence = new Fence(InitialLog.listVoters(stateDirectory));
     fence.addReply(voter.getName(), MarkStore.encodeFenceReply(stateDirectory));
@@ -61,6 +69,52 @@ public final class NetworkRecovery {
     log.writeLog(stateDirectory);
     MemberDirectory.saveDirectory(stateDirectory, directory);
     return log.getState().getVersion();
+  }
+
+  /** Returns the highest versions that the running members have seen. */
+  private static Versions readSeenVersions(
+      Identity voter, Egress egress, Path stateDirectory, boolean requiresFence)
+      throws IOException {
+    Directory directory = InitialLog.readDirectory(stateDirectory);
+    List<String> members =
+        directory.rankMembers(voter.getName()).stream().map(Member::name).toList();
+    byte[] request =
+        WitnessProto.MarkRequest.newBuilder()
+            .setDirectoryVersion(directory.version())
+            .build()
+            .toByteArray();
+    Map<String, WitnessProto.MarkReply> replies =
+        TemporaryTransport.runAction(
+            voter,
+            new MemberDirectory(stateDirectory, directory),
+            egress,
+            transport ->
+                Tasks.collectReplies(
+                    members,
+                    member ->
+                        transport
+                            .sendRequest(
+                                member,
+                                Protocol.MARK,
+                                request,
+                                Deadline.afterMillis(REQUEST_TIMEOUT_MILLIS))
+                            .thenApply(
+                                reply ->
+                                    Messages.parseMessage(
+                                        WitnessProto.MarkReply.parser(), reply))));
+    replies.forEach(
+        (member, reply) -> {
+          if (requiresFence && reply.getIsFenced()) {
+            throw new PeerQueryException(
+                ErrorCode.FORBIDDEN,
+                "peer '%s' has a later directory, in which '%s' is no voter, and would refuse this recovery. The log is unchanged. Run the command at a current voter"
+                    .formatted(member, voter.getName()));
+          }
+        });
+    return replies.values().stream()
+        .map(reply -> new Versions(reply.getSeenVersion(), reply.getSeenDataVersion()))
+        .max(Versions::compareTo)
+        .orElse(new Versions(0, 0));
   }
 
   private static void informMembers(Transport transport, Directory directory, Fence fence) {

@@ -1,6 +1,7 @@
 package org.peerquery.registry.node;
 
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -8,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -34,6 +36,7 @@ import org.peerquery.registry.protocol.NodeStatus;
 import org.peerquery.registry.protocol.Protocol;
 import org.peerquery.registry.protocol.QuorumReader;
 import org.peerquery.registry.protocol.Tasks;
+import org.peerquery.registry.protocol.VersionStamp;
 import org.peerquery.registry.state.RegistryState;
 import org.peerquery.registry.witness.MarkStore;
 import org.peerquery.security.Identity;
@@ -63,6 +66,7 @@ public final class RegistryNode implements Registry, AutoCloseable {
   private final Watcher watcher;
   private final RegistryService service;
   private final MarkStore markStore;
+  private final SeenVersions seenVersions;
   private final Announcer announcer;
   private final RemoteReads reads;
   private final ChangeSender sender;
@@ -88,6 +92,7 @@ public final class RegistryNode implements Registry, AutoCloseable {
       ScheduledExecutorService timer) {
     this.directory = directory;
     this.transport = transport;
+    seenVersions = new SeenVersions(directory);
     graphFollower = new GraphFollower(transport);
     directoryFollower = new DirectoryFollower(directory, transport, timer, this::applyRoles);
     QuorumReader quorumReader =
@@ -95,14 +100,26 @@ public final class RegistryNode implements Registry, AutoCloseable {
             transport,
             timer,
             directory::listVoterNames,
+            seenVersions::getStamp,
             reply -> {
               var _ = fetchMissingData(reply);
             });
     watcher =
         new Watcher(
-            transport, timer, directory, graphFollower, localManifests, this::fetchMissingData);
+            transport,
+            timer,
+            directory,
+            graphFollower,
+            localManifests,
+            seenVersions,
+            this::fetchMissingData);
     confirmer =
-        new VersionConfirmer(quorumReader, timer, directory::getVersion, watcher::isLockedOut);
+        new VersionConfirmer(
+            quorumReader,
+            timer,
+            directory::getVersion,
+            seenVersions.getVersionsAtStart(),
+            watcher::isLockedOut);
     graphLoader =
         new GraphLoader(
             graphFollower, watcher, confirmer, timer, () -> highestVersions.get().version());
@@ -116,7 +133,7 @@ public final class RegistryNode implements Registry, AutoCloseable {
             quorumReader,
             this::handleVoterState);
     reads = new RemoteReads(transport, directory, confirmer, () -> highestVersions.get().version());
-    sender = new ChangeSender(transport, directory, confirmer::checkQuorum);
+    sender = new ChangeSender(transport, directory, seenVersions, confirmer::checkQuorum);
     memberChanges = new MemberChanges(transport.getLocalName(), directory, sender, reads);
     survey = new NetworkSurvey(transport, directory, service.getContacts());
     voterDuties =
@@ -130,7 +147,12 @@ public final class RegistryNode implements Registry, AutoCloseable {
               };
             });
     markStore =
-        new MarkStore(directory.getStateDirectory(), directory::getDirectory, highestVersions::get);
+        new MarkStore(
+            directory.getStateDirectory(),
+            directory::getDirectory,
+            () ->
+                Collections.max(
+                    List.of(highestVersions.get(), seenVersions.getStamp().versions())));
     transport.registerRequestHandler(Protocol.MARK, markStore::handleRequest);
     announcer = new Announcer(transport, timer, directory, directoryFollower);
     transport.registerRequestHandler(Protocol.ANNOUNCE, announcer::handleAnnouncement);
@@ -157,6 +179,7 @@ public final class RegistryNode implements Registry, AutoCloseable {
     markStore.close();
     directoryFollower.close();
     graphFollower.close();
+    seenVersions.close();
   }
 
   @Override
@@ -173,10 +196,15 @@ public final class RegistryNode implements Registry, AutoCloseable {
   public CompletableFuture<Versions> confirmVersions(Deadline deadline) {
     return confirmer
         .confirmStatus(deadline)
-        .thenApply(
+        .thenCompose(
             reply -> {
               graphFollower.checkHistory(reply.status());
-              return reply.status().getVersions();
+              Versions versions = reply.status().getVersions();
+              return seenVersions
+                  .getPendingWrite()
+                  .thenApply(_ -> versions)
+                  .completeOnTimeout(
+                      versions, deadline.getRemainingMillis() / 4, TimeUnit.MILLISECONDS);
             });
   }
 
@@ -395,6 +423,13 @@ public final class RegistryNode implements Registry, AutoCloseable {
     return service.describeVoter(highestVersions.get().version());
   }
 
+  /**
+   * Runs {@code listener} when this member's saved entry or layout has changed. It must not block.
+   */
+  public void addOwnVersionListener(Runnable listener) {
+    watcher.addOwnVersionListener(listener);
+  }
+
   /** Returns whether the voters no longer accept this peer's key. */
   public boolean isLockedOut() {
     return watcher.isLockedOut();
@@ -424,6 +459,9 @@ public final class RegistryNode implements Registry, AutoCloseable {
   private CompletableFuture<?> fetchMissingData(QuorumReader.Reply reply) {
     NodeStatus status = reply.status();
     recordVersions(status.getVersions());
+    if (status.canConfirm()) {
+      seenVersions.recordStamp(VersionStamp.fromStatus(status));
+    }
     CompletableFuture<Long> directoryFetch = directoryFollower.fetchReportedVersion(reply);
     return graphFollower.isFollowing()
         ? CompletableFuture.allOf(

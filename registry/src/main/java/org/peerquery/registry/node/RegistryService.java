@@ -1,8 +1,10 @@
 package org.peerquery.registry.node;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
@@ -10,14 +12,20 @@ import org.peerquery.model.GraphValidator;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.proto.RegistryProto;
 import org.peerquery.registry.RegistryStatus;
+import org.peerquery.registry.protocol.ChangeCommand;
+import org.peerquery.registry.protocol.ChangeReply;
+import org.peerquery.registry.protocol.ChangeRequest;
 import org.peerquery.registry.protocol.NodeStatus;
 import org.peerquery.registry.protocol.Protocol;
 import org.peerquery.registry.protocol.QuorumReader;
 import org.peerquery.registry.protocol.StateReads;
+import org.peerquery.registry.protocol.VersionStamp;
 import org.peerquery.registry.state.Directory;
 import org.peerquery.registry.state.RegistryState;
 import org.peerquery.registry.voter.Voter;
 import org.peerquery.security.Identity;
+import org.peerquery.transport.Member;
+import org.peerquery.transport.Message;
 import org.peerquery.transport.Role;
 import org.peerquery.transport.Transport;
 import org.slf4j.Logger;
@@ -57,12 +65,16 @@ final class RegistryService implements AutoCloseable {
 
     this.quorumReader = quorumReader;
     this.stateListener = stateListener;
-    watches = new Watches(timer, this::getStatus, this::getState);
+    watches = new Watches(timer, this::getStatus, this::getState, this::checkSeenVersions);
   }
 
   void registerHandlers() {
     transport.registerRequestHandler(
-        Protocol.STATUS, _ -> CompletableFuture.completedFuture(getStatus().encodeStatus()));
+        Protocol.STATUS,
+        request -> {
+          checkSeenVersions(request.sender(), VersionStamp.decodeStamp(request.payload()));
+          return CompletableFuture.completedFuture(getStatus().encodeStatus());
+        });
     transport.registerRequestHandler(Protocol.WATCH, watches::handleWatch);
     transport.registerRequestHandler(
         Protocol.SURVEY, _ -> CompletableFuture.completedFuture(encodeSurveyReply()));
@@ -97,7 +109,7 @@ final class RegistryService implements AutoCloseable {
     transport.registerRequestHandler(
         Protocol.LOG_RANGE, request -> getVoter().handleLogRange(request));
     // The leader authenticates the sender of a change against the state that it validates it on.
-    transport.registerJoinHandler(Protocol.CHANGE, request -> getVoter().handleChange(request));
+    transport.registerJoinHandler(Protocol.CHANGE, this::handleChange);
     transport.registerMessageHandler(
         Protocol.RAFT,
         message -> {
@@ -194,6 +206,28 @@ final class RegistryService implements AutoCloseable {
           "peer '" + transport.getLocalName() + "' holds no replica of the registry");
     }
     return running;
+  }
+
+  private void checkSeenVersions(String member, VersionStamp seen) {
+    Voter running = voter;
+    if (running != null) {
+      running.checkSeenVersions(member, seen);
+    }
+  }
+
+  /** A former voter redirects a join, whose invitation names the voters of its time. */
+  private CompletableFuture<byte[]> handleChange(Message request) {
+    if (voter == null
+        && ChangeRequest.decodeRequest(request.payload()).command() instanceof ChangeCommand.Join) {
+      List<Member> voters = directory.getDirectory().listVoters();
+      return CompletableFuture.completedFuture(
+          new ChangeReply.Retry(
+                  voters.get(ThreadLocalRandom.current().nextInt(voters.size())),
+                  false,
+                  "peer '" + transport.getLocalName() + "' is no longer a voter")
+              .encodeReply());
+    }
+    return getVoter().handleChange(request);
   }
 
   private NodeStatus getStatus() {

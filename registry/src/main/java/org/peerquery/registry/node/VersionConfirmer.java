@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.Versions;
 import org.peerquery.registry.protocol.NodeStatus;
 import org.peerquery.registry.protocol.QuorumReader;
 import org.peerquery.registry.protocol.Tasks;
@@ -26,6 +27,7 @@ final class VersionConfirmer {
   private final QuorumReader quorumReader;
   private final ScheduledExecutorService timer;
   private final LongSupplier directoryVersion;
+  private final Versions seenBeforeStart;
   private final BooleanSupplier isLockedOut;
   private int runningReadCount;
   private List<CompletableFuture<QuorumReader.Reply>> waitingCallers = new ArrayList<>();
@@ -34,7 +36,9 @@ final class VersionConfirmer {
       QuorumReader quorumReader,
       ScheduledExecutorService timer,
       LongSupplier directoryVersion,
+      Versions seenBeforeStart,
       BooleanSupplier isLockedOut) {
+    this.seenBeforeStart = seenBeforeStart;
     this.quorumReader = quorumReader;
     this.timer = timer;
     this.directoryVersion = directoryVersion;
@@ -86,10 +90,11 @@ final class VersionConfirmer {
             .whenComplete((reply, failure) -> finishRead(callers, reply, failure));
   }
 
-  /** Rejects a voter that runs on an old disk, as the only voter or one of two. */
+  /** Rejects a voter that may run on an old disk. */
   private boolean isPlausible(NodeStatus status) {
-    return !status.configuration().canBeRolledBack()
-        || status.version() >= directoryVersion.getAsLong();
+    return !seenBeforeStart.isNewerThan(status.getVersions())
+        && (!status.configuration().canBeRolledBack()
+            || status.version() >= directoryVersion.getAsLong());
   }
 
   private void finishRead(

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -41,13 +42,16 @@ final class Watcher implements AutoCloseable {
   private final MemberDirectory directory;
   private final GraphFollower follower;
   private final LocalManifests localManifests;
+  private final SeenVersions seenVersions;
   private final VoterFinder finder;
+  private final List<Runnable> ownVersionListeners = new CopyOnWriteArrayList<>();
   private final Function<QuorumReader.Reply, CompletableFuture<?>> replyHandler;
   private final AtomicInteger voterIndex =
       new AtomicInteger(ThreadLocalRandom.current().nextInt(Short.MAX_VALUE));
   private final Set<String> refusingVoters = ConcurrentHashMap.newKeySet();
   private volatile RegistryProto.MappingProblems problems =
       RegistryProto.MappingProblems.getDefaultInstance();
+  private volatile long ownVersion;
   private volatile boolean lockedOut;
   private volatile Deadline runningPoll = Deadline.afterMillis(0);
   private volatile boolean closed;
@@ -59,12 +63,14 @@ final class Watcher implements AutoCloseable {
       MemberDirectory directory,
       GraphFollower follower,
       LocalManifests localManifests,
+      SeenVersions seenVersions,
       Function<QuorumReader.Reply, CompletableFuture<?>> replyHandler) {
     this.transport = transport;
     this.timer = timer;
     this.directory = directory;
     this.follower = follower;
     this.localManifests = localManifests;
+    this.seenVersions = seenVersions;
     finder = new VoterFinder(transport, directory);
     this.replyHandler = replyHandler;
   }
@@ -84,6 +90,10 @@ final class Watcher implements AutoCloseable {
    */
   boolean isLockedOut() {
     return lockedOut;
+  }
+
+  void addOwnVersionListener(Runnable listener) {
+    ownVersionListeners.add(listener);
   }
 
   List<MappingProblem> listMappingProblems() {
@@ -116,6 +126,8 @@ final class Watcher implements AutoCloseable {
             .setVersion(Long.MAX_VALUE)
             .setKnownProblems(problems)
             .setRelease(Release.VERSION)
+            .setSeen(seenVersions.getStamp().toProto())
+            .setOwnVersion(ownVersion)
             .setLocalDataVersion(local.dataVersion())
             .setLocalManifestCount(local.byMember().size());
     if (follower.isFollowing()) {
@@ -131,6 +143,11 @@ final class Watcher implements AutoCloseable {
         ManifestDelta.fromProto(status.getLocalManifests()).applyTo(Manifests.EMPTY));
     if (status.hasMappingProblems()) {
       problems = status.getMappingProblems();
+    }
+    long knownVersion = ownVersion;
+    ownVersion = Math.max(knownVersion, status.getOwnVersion());
+    if (knownVersion > 0 && ownVersion > knownVersion) {
+      ownVersionListeners.forEach(Runnable::run);
     }
     return NodeStatus.fromProto(status);
   }

@@ -6,11 +6,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +22,11 @@ import org.peerquery.proto.RegistryProto;
 import org.peerquery.registry.protocol.NodeStatus;
 import org.peerquery.registry.protocol.Protocol;
 import org.peerquery.registry.protocol.Tasks;
+import org.peerquery.registry.protocol.VersionStamp;
+import org.peerquery.registry.state.Change;
 import org.peerquery.registry.state.ManifestDelta;
 import org.peerquery.registry.state.RegistryState;
+import org.peerquery.registry.state.Revision;
 import org.peerquery.transport.Message;
 
 /**
@@ -32,6 +37,7 @@ final class Watches {
   private final ScheduledExecutorService timer;
   private final Supplier<NodeStatus> statuses;
   private final Supplier<RegistryState> states;
+  private final BiConsumer<String, VersionStamp> stampListener;
   private final ContactLog contacts = new ContactLog();
   private final Set<Watch> watches = ConcurrentHashMap.newKeySet();
   private volatile ManifestIndex index = new ManifestIndex(0, Map.of());
@@ -61,7 +67,9 @@ final class Watches {
   Watches(
       ScheduledExecutorService timer,
       Supplier<NodeStatus> statuses,
-      Supplier<RegistryState> states) {
+      Supplier<RegistryState> states,
+      BiConsumer<String, VersionStamp> stampListener) {
+    this.stampListener = stampListener;
     this.timer = timer;
     this.statuses = statuses;
     this.states = states;
@@ -73,6 +81,7 @@ final class Watches {
             request.sender(),
             parseMessage(RegistryProto.WatchRequest.parser(), request.payload()),
             new CompletableFuture<>());
+    stampListener.accept(watch.sender, VersionStamp.fromProto(watch.known.getSeen()));
     contacts.recordContact(
         watch.sender, new ContactLog.Contact(System.nanoTime(), watch.known.getRelease()));
     Runnable answer = () -> answerWatch(watch, statuses.get(), getIndex());
@@ -107,11 +116,23 @@ final class Watches {
         || status.version() > watch.known.getVersion()
         || (watch.known.hasDataVersion() && status.dataVersion() > watch.known.getDataVersion())
         || current.findChangedManifests(watch) != null
+        || (watch.known.hasOwnVersion() && findOwnVersion(watch) > watch.known.getOwnVersion())
         || findChangedProblems(watch) != null;
   }
 
+  /** Returns the last version that changed the sender's entry or layout, or 0. */
+  private long findOwnVersion(Watch watch) {
+    RegistryState state = states.get();
+    return Stream.of(Change.Kind.MEMBER, Change.Kind.LAYOUT)
+        .map(kind -> state.findLastRevision(new Change.Key(kind, watch.sender)))
+        .filter(Objects::nonNull)
+        .mapToLong(Revision::version)
+        .max()
+        .orElse(0);
+  }
+
   private void answerWatch(Watch watch, NodeStatus status, ManifestIndex current) {
-    var reply = status.toProto().toBuilder();
+    var reply = status.toProto().toBuilder().setOwnVersion(findOwnVersion(watch));
     ManifestDelta changed = current.findChangedManifests(watch);
     if (changed != null) {
       reply.setLocalManifests(changed.toProto());

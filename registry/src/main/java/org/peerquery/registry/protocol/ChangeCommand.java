@@ -7,16 +7,42 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Manifest;
 import org.peerquery.registry.RemovalMode;
+import org.peerquery.registry.state.Change;
 import org.peerquery.transport.Address;
 import org.peerquery.transport.Offer;
 import org.peerquery.transport.Role;
 
 /** What a member asks the leader to change. The author is the authenticated sender. */
 public sealed interface ChangeCommand {
+  /**
+   * Lists the keys of the mappings and members that this command of {@code sender} is about.
+   * Commands with a common key take effect in order.
+   */
+  default List<Change.Key> listKeys(String sender) {
+    return switch (this) {
+      case PutMappings put ->
+          createKeys(
+              Change.Kind.MAPPING,
+              Stream.concat(put.sqlByName().keySet().stream(), put.deletedNames().stream()));
+      case DeleteMapping delete -> createKeys(Change.Kind.MAPPING, Stream.of(delete.name()));
+      case SuspendMapping suspend -> createKeys(Change.Kind.MAPPING, Stream.of(suspend.name()));
+      case Invite invite -> createKeys(Change.Kind.MEMBER, Stream.of(sender, invite.peer()));
+      case RemoveMember remove -> createKeys(Change.Kind.MEMBER, Stream.of(remove.peer()));
+      case SetRole set -> createKeys(Change.Kind.MEMBER, Stream.of(set.peer()));
+      case ApproveRole approve -> createKeys(Change.Kind.MEMBER, Stream.of(approve.peer()));
+      default -> createKeys(Change.Kind.MEMBER, Stream.of(sender));
+    };
+  }
+
+  private static List<Change.Key> createKeys(Change.Kind kind, Stream<String> names) {
+    return names.distinct().map(name -> new Change.Key(kind, name)).toList();
+  }
+
   record PutMappings(
       Map<String, String> sqlByName,
       OptionalLong ifMatch,

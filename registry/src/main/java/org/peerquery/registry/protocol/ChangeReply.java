@@ -25,11 +25,23 @@ public sealed interface ChangeReply {
   /** The change was not saved, and a retry would not help. */
   record Refused(ErrorCode code, String message) implements ChangeReply {}
 
-  /** The sender should repeat the request, at {@code leader} if that is known. */
-  record Retry(@Nullable Member leader, boolean mayBeSaved, String reason) implements ChangeReply {}
+  /**
+   * The sender should repeat the request, at {@code leader} if that is known.
+   *
+   * @param fencingToken the token that the request asked for, or {@link ChangeRequest#NO_TOKEN}
+   */
+  record Retry(@Nullable Member leader, boolean mayBeSaved, String reason, long fencingToken)
+      implements ChangeReply {
+    public Retry(@Nullable Member leader, boolean mayBeSaved, String reason) {
+      this(leader, mayBeSaved, reason, ChangeRequest.NO_TOKEN);
+    }
+  }
 
   static ChangeReply decodeReply(byte[] payload) {
-    RegistryProto.ChangeReply reply = parseMessage(RegistryProto.ChangeReply.parser(), payload);
+    return fromProto(parseMessage(RegistryProto.ChangeReply.parser(), payload));
+  }
+
+  static ChangeReply fromProto(RegistryProto.ChangeReply reply) {
     return switch (reply.getOutcomeCase()) {
       case SAVED -> {
         var saved = reply.getSaved();
@@ -45,13 +57,18 @@ public sealed interface ChangeReply {
         yield new Retry(
             retry.hasLeader() ? Member.fromProto(retry.getLeader()) : null,
             retry.getMayBeSaved(),
-            retry.getReason());
+            retry.getReason(),
+            retry.getFencingToken());
       }
       case OUTCOME_NOT_SET -> throw Messages.createUnknownError("outcome of a change");
     };
   }
 
   default byte[] encodeReply() {
+    return toProto().toByteArray();
+  }
+
+  default RegistryProto.ChangeReply toProto() {
     RegistryProto.ChangeReply.Builder reply = RegistryProto.ChangeReply.newBuilder();
     switch (this) {
       case Saved saved -> {
@@ -69,10 +86,14 @@ public sealed interface ChangeReply {
           reply.setRefused(ErrorCodec.encodeError(refused.code(), refused.message()));
       case Retry retry -> {
         var encoded =
-            reply.getRetryBuilder().setMayBeSaved(retry.mayBeSaved()).setReason(retry.reason());
+            reply
+                .getRetryBuilder()
+                .setMayBeSaved(retry.mayBeSaved())
+                .setReason(retry.reason())
+                .setFencingToken(retry.fencingToken());
         Optional.ofNullable(retry.leader()).map(Member::toProto).ifPresent(encoded::setLeader);
       }
     }
-    return reply.build().toByteArray();
+    return reply.build();
   }
 }

@@ -22,22 +22,49 @@ import org.peerquery.wire.Messages;
  * A command with the random id that all its retries share.
  *
  * @param hasPendingAttempt whether an earlier attempt had no known outcome, and may still arrive
+ * @param fencingToken from the leader, or {@link #NO_TOKEN} to ask for one; empty in requests of
+ *     release 0.2.0
+ * @param seen the newest state that the sender has seen
  */
-public record ChangeRequest(long requestId, boolean hasPendingAttempt, ChangeCommand command) {
+public record ChangeRequest(
+    long requestId,
+    boolean hasPendingAttempt,
+    ChangeCommand command,
+    OptionalLong fencingToken,
+    VersionStamp seen) {
+  public static final long NO_TOKEN = 0;
+
   /** The limit on an encoded request, which bounds a log entry. */
   public static final int MAX_BYTES = 2 << 20;
+
+  public ChangeRequest(long requestId, boolean hasPendingAttempt, ChangeCommand command) {
+    this(requestId, hasPendingAttempt, command, OptionalLong.empty(), VersionStamp.NONE);
+  }
 
   public static ChangeRequest decodeRequest(byte[] payload) {
     checkSize(payload);
     RegistryProto.ChangeRequest request =
         parseMessage(RegistryProto.ChangeRequest.parser(), payload);
     return new ChangeRequest(
-        request.getRequestId(), request.getHasPendingAttempt(), decodeCommand(request));
+        request.getRequestId(),
+        request.getHasPendingAttempt(),
+        decodeCommand(request),
+        request.hasFencingToken()
+            ? OptionalLong.of(request.getFencingToken())
+            : OptionalLong.empty(),
+        VersionStamp.fromProto(request.getSeen()));
+  }
+
+  public ChangeRequest replaceToken(long token) {
+    return new ChangeRequest(requestId, hasPendingAttempt, command, OptionalLong.of(token), seen);
   }
 
   public byte[] encodeRequest() {
+    RegistryProto.ChangeRequest.Builder request = encodeCommand();
+    fencingToken.ifPresent(request::setFencingToken);
     byte[] payload =
-        encodeCommand()
+        request
+            .setSeen(seen.toProto())
             .setRequestId(requestId)
             .setHasPendingAttempt(hasPendingAttempt)
             .build()

@@ -46,6 +46,7 @@ public final class QuorumReader {
   private final Transport transport;
   private final ScheduledExecutorService timer;
   private final Supplier<List<String>> listedVoters;
+  private final Supplier<VersionStamp> seenStamps;
   private final Consumer<Reply> replyListener;
   private final AtomicReference<Configuration> newestConfiguration =
       new AtomicReference<>(Configuration.UNKNOWN);
@@ -61,13 +62,16 @@ public final class QuorumReader {
    * Creates a reader.
    *
    * @param listedVoters the members with the voter role in this process's directory
+   * @param seenStamps returns the newest state that this member has seen
    * @param replyListener receives every reply, also of a read that fails
    */
   public QuorumReader(
       Transport transport,
       ScheduledExecutorService timer,
       Supplier<List<String>> listedVoters,
+      Supplier<VersionStamp> seenStamps,
       Consumer<Reply> replyListener) {
+    this.seenStamps = seenStamps;
     this.transport = transport;
     this.timer = timer;
     this.listedVoters = listedVoters;
@@ -90,7 +94,7 @@ public final class QuorumReader {
 
   public CompletableFuture<NodeStatus> readStatus(String peer, Deadline deadline) {
     return transport
-        .sendRequest(peer, Protocol.STATUS, Protocol.encodeEmptyRequest(), deadline)
+        .sendRequest(peer, Protocol.STATUS, seenStamps.get().toProto().toByteArray(), deadline)
         .thenApply(NodeStatus::decodeStatus);
   }
 

@@ -13,6 +13,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +65,22 @@ public final class Tasks {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw createStoppedError();
+    }
+  }
+
+  /**
+   * Returns whether {@code future} is done within {@code timeoutMillis}. An interrupt ends the
+   * wait.
+   */
+  public static boolean awaitCompletion(CompletableFuture<?> future, long timeoutMillis) {
+    try {
+      future.get(timeoutMillis, TimeUnit.MILLISECONDS);
+      return true;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return future.isDone();
+    } catch (ExecutionException | TimeoutException e) {
+      return future.isDone();
     }
   }
 

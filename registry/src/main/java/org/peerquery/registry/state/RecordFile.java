@@ -11,6 +11,8 @@ import java.util.stream.IntStream;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.wire.Checksums;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The framing of the registry's files: a magic number and a format version, then records. A record
@@ -21,6 +23,7 @@ import org.peerquery.wire.Checksums;
  * @param damaged whether that record had been synced, so that no interrupted append explains it
  */
 public record RecordFile(List<byte[]> records, boolean damaged, int formatVersion) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RecordFile.class);
   private static final int MAGIC = 0x50515247;
   private static final int FORMAT_VERSION = 2;
   private static final int FILE_HEADER_BYTES = 2 * Integer.BYTES;
@@ -36,9 +39,22 @@ public record RecordFile(List<byte[]> records, boolean damaged, int formatVersio
 
   /** Returns the intact records of {@code file}, which are none if it does not exist. */
   public static List<byte[]> readRecords(Path file) throws IOException {
-    return Files.exists(file)
-        ? decodeFile(Files.readAllBytes(file), file.toString()).records()
-        : List.of();
+    return Files.exists(file) ? readReplicatedFile(file).records() : List.of();
+  }
+
+  /**
+   * Reads a file whose content other members can supply again. No checksum covers the format
+   * version, so an unknown one counts as damage.
+   */
+  public static RecordFile readReplicatedFile(Path file) throws IOException {
+    try {
+      return decodeFile(Files.readAllBytes(file), file.toString());
+    } catch (PeerQueryException unknownFormat) {
+      LOGGER.warn(
+          "treating a file as damaged, unless a later release wrote it: {}",
+          unknownFormat.getMessage());
+      return new RecordFile(List.of(), true, FORMAT_VERSION);
+    }
   }
 
   /** Returns the length of a file that holds {@code payloads}. */

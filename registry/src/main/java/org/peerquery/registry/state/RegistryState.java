@@ -112,10 +112,19 @@ public final class RegistryState {
     return currentByteCount;
   }
 
-  /** Returns the size of the revisions in force that {@code author} saved. */
+  /**
+   * Returns the size of the revisions in force that {@code author} saved. A mapping counts for its
+   * target, also if another member has suspended it.
+   */
   public long countAuthorBytes(String author) {
     return lastRevisions.values().stream()
-        .filter(revision -> revision.author().equals(author))
+        .filter(
+            revision ->
+                author.equals(
+                    revision.change() instanceof Change.MappingChange mapping
+                            && mapping.isSuspended()
+                        ? mapping.target()
+                        : revision.author()))
         .mapToLong(RegistryState::countReplacedBytes)
         .sum();
   }

@@ -5,12 +5,13 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.registry.state.Directory;
 import org.peerquery.registry.state.RegistryState;
 import org.peerquery.transport.Address;
 import org.peerquery.transport.Member;
 
 /** Checks members' addresses, and the gateways that they name. */
-final class AddressValidator {
+public final class AddressValidator {
   private static final Pattern HOST_PATTERN = Pattern.compile("[A-Za-z0-9_.:%-]{1,253}");
   private static final int MAX_PORT = 65_535;
 
@@ -38,16 +39,18 @@ final class AddressValidator {
                 "peer '%s' was %s of peer '%s'; change gateways in the peer.properties of '%3$s'"
                     .formatted(
                         peer,
-                        isLastGateway(state, peer, member) ? "the last gateway" : "a gateway",
+                        isLastGateway(state.getDirectory(), peer, member)
+                            ? "the last gateway"
+                            : "a gateway",
                         member.name()))
         .toList();
   }
 
   /** Refuses a change after which {@code peer} is no gateway, if a member has no other. */
-  static void checkNotLastGateway(RegistryState state, String peer) {
+  public static void checkNotLastGateway(Directory directory, String peer) {
     List<String> dependents =
-        state.getDirectory().members().stream()
-            .filter(member -> isLastGateway(state, peer, member))
+        directory.members().stream()
+            .filter(member -> isLastGateway(directory, peer, member))
             .map(Member::name)
             .toList();
     if (!dependents.isEmpty()) {
@@ -58,16 +61,17 @@ final class AddressValidator {
     }
   }
 
-  private static boolean isLastGateway(RegistryState state, String peer, Member member) {
-    return member.address().gateways().stream()
-        .filter(gateway -> canBeGateway(state, gateway))
-        .toList()
-        .equals(List.of(peer));
+  private static boolean isLastGateway(Directory directory, String peer, Member member) {
+    return member.address().gateways().contains(peer)
+        && member.address().gateways().stream()
+            .filter(gateway -> canBeGateway(directory, gateway))
+            .toList()
+            .equals(List.of(peer));
   }
 
-  private static boolean canBeGateway(RegistryState state, String name) {
-    Member member = state.findMember(name);
-    return member != null && !member.address().usesGateways();
+  private static boolean canBeGateway(Directory directory, String name) {
+    return directory.members().stream()
+        .anyMatch(member -> member.name().equals(name) && !member.address().usesGateways());
   }
 
   private static void checkGateways(RegistryState state, String name, Address address) {
@@ -81,7 +85,7 @@ final class AddressValidator {
               .formatted(name, Address.MAX_GATEWAY_COUNT));
     }
     for (String gateway : gateways) {
-      if (gateway.equals(name) || !canBeGateway(state, gateway)) {
+      if (gateway.equals(name) || !canBeGateway(state.getDirectory(), gateway)) {
         throw Address.createGatewayError(gateway);
       }
     }

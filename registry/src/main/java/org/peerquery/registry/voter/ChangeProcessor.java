@@ -49,6 +49,7 @@ final class ChangeProcessor {
   private final DiskSpaceCheck diskSpaceCheck;
   private final BlockingQueue<PendingChange> queue = new LinkedBlockingQueue<>(MAX_QUEUED_COUNT);
   private final AtomicLong queuedByteCount = new AtomicLong();
+  private final FencingTokens tokens = new FencingTokens();
   private @Nullable ChangeValidator validator;
 
   /**
@@ -70,13 +71,22 @@ final class ChangeProcessor {
     this.diskSpaceCheck = diskSpaceCheck;
   }
 
-  CompletableFuture<ChangeReply> submitChange(Message message) {
-    if (leaderships.get() == null) {
+  CompletableFuture<ChangeReply> submitChange(Message message, ChangeRequest request) {
+    Leadership leadership = leaderships.get();
+    if (leadership == null) {
       return CompletableFuture.completedFuture(redirects.apply(false));
     }
+    long token = request.fencingToken().orElseGet(() -> tokens.issueToken(leadership.getTerm()));
+    if (token == ChangeRequest.NO_TOKEN) {
+      return CompletableFuture.completedFuture(
+          new ChangeReply.Retry(
+              null,
+              false,
+              "the deadline passed before the change was sent with its token",
+              tokens.issueToken(leadership.getTerm())));
+    }
     PendingChange change =
-        new PendingChange(
-            message, ChangeRequest.decodeRequest(message.payload()), new CompletableFuture<>());
+        new PendingChange(message, request.replaceToken(token), new CompletableFuture<>());
     int byteCount = message.payload().length;
     var _ = change.reply().whenComplete((reply, failure) -> queuedByteCount.addAndGet(-byteCount));
     if (queuedByteCount.addAndGet(byteCount) > MAX_QUEUED_BYTES
@@ -151,7 +161,7 @@ final class ChangeProcessor {
     Deadline batchDeadline = Deadline.afterMillis(BATCH_MILLIS);
     List<ChangeReply> replies = new ArrayList<>();
     while (replies.size() < batch.size()) {
-      ChangeValidator.Outcome outcome = validateChange(draft, batch.getLast());
+      ChangeValidator.Outcome outcome = validateChange(leadership, draft, batch.getLast());
       if (!(outcome.reply() instanceof ChangeReply.Retry)) {
         outcome =
             ChangeValidator.recordRequest(outcome, batch.getLast(), System.currentTimeMillis());
@@ -194,10 +204,19 @@ final class ChangeProcessor {
     return replies;
   }
 
-  private ChangeValidator.Outcome validateChange(RegistryState draft, PendingChange change) {
+  private ChangeValidator.Outcome validateChange(
+      Leadership leadership, RegistryState draft, PendingChange change) {
     if (change.message().deadline().isExpired()) {
       return new ChangeValidator.Outcome(
           draft, new ChangeReply.Retry(null, false, "the request expired in the leader's queue"));
+    }
+    if (!tokens.acceptChange(change, leadership.getTerm(), draft)) {
+      return new ChangeValidator.Outcome(
+          draft,
+          new ChangeReply.Retry(
+              draft.findMember(leadership.getLeaderName()),
+              false,
+              "a later change or an election has voided the request's token"));
     }
     return prepareValidator().applyRequest(draft, change, System.currentTimeMillis());
   }
@@ -217,7 +236,7 @@ final class ChangeProcessor {
             ? set.peer()
             : ((ChangeCommand.RemoveMember) change.getCommand()).peer();
     RegistryState state = applied.getState();
-    RegistryState draft = validateChange(state, change).draft();
+    RegistryState draft = validateChange(leadership, state, change).draft();
     if (draft.getVersion() > state.getVersion()) {
       ChangeReply refusal = diskSpaceCheck.findRefusal(leadership, draft);
       if (refusal != null) {

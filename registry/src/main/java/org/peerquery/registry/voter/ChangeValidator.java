@@ -5,6 +5,7 @@ import org.peerquery.model.ErrorCode;
 import org.peerquery.model.GraphValidator;
 import org.peerquery.model.Manifest;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.registry.RemovalMode;
 import org.peerquery.registry.SavedChange;
 import org.peerquery.registry.protocol.ChangeCommand;
 import org.peerquery.registry.protocol.ChangeReply;
@@ -184,6 +185,13 @@ final class ChangeValidator {
     String fingerprint = change.message().senderFingerprint();
     if (change.getCommand() instanceof ChangeCommand.Join join) {
       return MemberValidator.validateJoin(state, sender, fingerprint, join, nowMillis);
+    }
+    if (change.getCommand() instanceof ChangeCommand.RemoveMember remove
+        && remove.peer().equals(sender)
+        && MemberValidator.hasLeft(state, sender, fingerprint)
+        && state.isDeparted(sender) == (remove.mode() == RemovalMode.KEEP)) {
+      // The repetition of a leave whose outcome was unknown.
+      return Proposal.NO_CHANGE;
     }
     Member author = MemberValidator.authenticateSender(state, sender, fingerprint);
     return switch (change.getCommand()) {

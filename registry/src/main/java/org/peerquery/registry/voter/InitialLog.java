@@ -13,7 +13,9 @@ import org.peerquery.model.ErrorCode;
 import org.peerquery.model.GraphValidator;
 import org.peerquery.model.Layout;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.Versions;
 import org.peerquery.registry.state.Change;
+import org.peerquery.registry.state.Directory;
 import org.peerquery.registry.state.DurableFiles;
 import org.peerquery.registry.state.RegistryState;
 import org.peerquery.registry.state.Revision;
@@ -90,8 +92,11 @@ public final class InitialLog {
     return new InitialLog(state, 1, 1, 0);
   }
 
-  /** Continues from all entries in the log of {@code voter}, which becomes the only voter. */
-  public static InitialLog createForSoleVoter(Path stateDirectory, String voter)
+  /**
+   * Continues from all entries in the log of {@code voter}, which becomes the only voter. The new
+   * versions are above {@code seen}, which an earlier recovery may have made.
+   */
+  public static InitialLog createForSoleVoter(Path stateDirectory, String voter, Versions seen)
       throws IOException {
     LogImage image = loadImage(stateDirectory);
     RegistryState state = image.computeState(Long.MAX_VALUE);
@@ -101,17 +106,24 @@ public final class InitialLog {
         Member member =
             RoleValidator.replaceRole(change.member(), Role.VOTER, change.name().equals(voter));
         revisions.add(revision.replaceChange(new Change.MemberChange(change.name(), member)));
-      } else {
+      } else if (revision.author().equals(voter) || !MemberValidator.isKeyInvitation(revision)) {
         revisions.add(revision);
       }
     }
+    long lostCount =
+        Math.max(
+            seen.version() - state.getVersion(),
+            seen.dataVersion() - state.getManifests().dataVersion());
+    int gap =
+        Math.toIntExact(
+            RESTART_GAP * (1 + Math.max(0, Math.round((double) lostCount / RESTART_GAP))));
     // A multiple of the snapshot interval keeps MicroRaft's next compaction within its log.
-    long index = (image.getLastPosition().index() / RESTART_GAP + 2) * RESTART_GAP;
+    long index = (image.getLastPosition().index() / RESTART_GAP + 1) * RESTART_GAP + gap;
     return new InitialLog(
-        RegistryState.createInitial(state.getVersion() + RESTART_GAP, revisions)
-            .suspendManifests(state.getManifests(), RESTART_GAP),
+        RegistryState.createInitial(state.getVersion() + gap, revisions)
+            .suspendManifests(state.getManifests(), gap),
         index,
-        image.vote().term() + RESTART_GAP,
+        image.vote().term() + gap,
         index);
   }
 
@@ -136,13 +148,12 @@ public final class InitialLog {
 
   /** Lists the voters as of the last entry of a voter's log. */
   public static List<String> listVoters(Path stateDirectory) throws IOException {
-    return loadImage(stateDirectory)
-        .computeState(Long.MAX_VALUE)
-        .getDirectory()
-        .listVoters()
-        .stream()
-        .map(Member::name)
-        .toList();
+    return readDirectory(stateDirectory).listVoters().stream().map(Member::name).toList();
+  }
+
+  /** Returns the members as of the last entry of a voter's log. */
+  public static Directory readDirectory(Path stateDirectory) throws IOException {
+    return loadImage(stateDirectory).computeState(Long.MAX_VALUE).getDirectory();
   }
 
   /** Keeps a copy of a voter's log as {@code raft.log.retired}, before it is replaced. */

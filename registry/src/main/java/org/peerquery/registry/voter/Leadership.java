@@ -51,6 +51,10 @@ final class Leadership {
    * no later request is validated while this one is undecided. It ends when the node steps down.
    */
   void saveDelta(Delta delta) {
+    if (replica.getTerm() != term) {
+      throw new PeerQueryException(
+          ErrorCode.UNAVAILABLE, "term " + term + " ended during validation");
+    }
     if (!Tasks.awaitResult(node.<Boolean>replicate(delta)).getResult()) {
       throw new PeerQueryException(
           ErrorCode.UNAVAILABLE,
@@ -68,6 +72,10 @@ final class Leadership {
   /** Returns once a majority has applied this node's state and knows no later term. */
   void confirmState() {
     awaitMajority(status -> status.term() <= term);
+  }
+
+  int getTerm() {
+    return term;
   }
 
   String getLeaderName() {

@@ -71,7 +71,7 @@ final class LogStore implements RaftStore, AutoCloseable {
     this.flushListener = flushListener;
     file = resolveFile(stateDirectory);
     if (Files.exists(file)) {
-      RecordFile content = RecordFile.decodeFile(Files.readAllBytes(file), file.toString());
+      RecordFile content = RecordFile.readReplicatedFile(file);
       image = LogImage.replayFile(content);
       damaged = content.damaged() || image == null;
       isResumable =

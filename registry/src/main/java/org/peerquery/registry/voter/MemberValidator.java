@@ -153,7 +153,7 @@ final class MemberValidator {
               + "'; ask a member for a new one");
     }
     if (invitation.replacesKey()) {
-      checkVoter(getMember(state, revision.author()), "replace a member's key");
+      checkAuthorStayedVoter(state, revision);
     } else {
       checkNameFree(state, sender);
     }
@@ -184,7 +184,7 @@ final class MemberValidator {
     }
     checkNotLastVoter(state, getMember(state, peer));
     if (mode == RemovalMode.DELETE_UNLESS_NEEDED) {
-      AddressValidator.checkNotLastGateway(state, peer);
+      AddressValidator.checkNotLastGateway(state.getDirectory(), peer);
     }
     List<Change> changes = deleteInvitationsOf(state, peer);
     changes.addAll(deleteLink(state, peer, mode));
@@ -207,15 +207,24 @@ final class MemberValidator {
       state.listNetwork(state.getVersion()).checkRemovable(peer);
     }
     List<Change> changes = new ArrayList<>();
-    for (Revision revision : state.listRevisionsInForce(state.getVersion())) {
-      if (revision.change() instanceof Change.MappingChange mapping
-          && (mapping.source().equals(peer) || mapping.target().equals(peer))) {
-        changes.add(mapping.createDeletion(OptionalLong.empty()));
-        changes.addAll(MappingValidator.deleteSuspension(state, mapping.name()));
-      }
+    for (Change.MappingChange mapping : listMappings(state, peer)) {
+      changes.add(mapping.createDeletion(OptionalLong.empty()));
+      changes.addAll(MappingValidator.deleteSuspension(state, mapping.name()));
     }
     changes.add(new Change.LayoutChange(peer, null));
     return changes;
+  }
+
+  /** Lists the mappings in force whose source or target is {@code peer}. */
+  static List<Change.MappingChange> listMappings(RegistryState state, String peer) {
+    List<Change.MappingChange> mappings = new ArrayList<>();
+    for (Revision revision : state.listRevisionsInForce(state.getVersion())) {
+      if (revision.change() instanceof Change.MappingChange mapping
+          && (mapping.source().equals(peer) || mapping.target().equals(peer))) {
+        mappings.add(mapping);
+      }
+    }
+    return mappings;
   }
 
   static Member createMember(
@@ -274,6 +283,53 @@ final class MemberValidator {
           "peer '"
               + member.name()
               + "' is the last voter; first make another running member a voter");
+    }
+  }
+
+  /** Deletes the invitations by {@code author} that replace a key. */
+  static List<Change> deleteKeyInvitations(RegistryState state, String author) {
+    return deleteInvitations(
+        state, revision -> revision.author().equals(author) && isKeyInvitation(revision));
+  }
+
+  static boolean isKeyInvitation(Revision revision) {
+    return revision.change() instanceof Change.InvitationChange invitation
+        && invitation.replacesKey();
+  }
+
+  /**
+   * Returns whether {@code name} is no member, and last was one with the key of {@code
+   * fingerprint}.
+   */
+  static boolean hasLeft(RegistryState state, String name, String fingerprint) {
+    List<Revision> history =
+        state.listHistory(new Change.Key(Change.Kind.MEMBER, name), state.getVersion());
+    return history.size() > 1
+        && history.getLast().change().isDeletion()
+        && history.get(history.size() - 2).change() instanceof Change.MemberChange last
+        && last.member() != null
+        && last.member().fingerprint().equals(fingerprint);
+  }
+
+  /** Release 0.2.0 kept an invitation that replaces a key when its author lost the voter role. */
+  private static void checkAuthorStayedVoter(RegistryState state, Revision invitation) {
+    for (Revision revision :
+        state
+            .listHistory(
+                new Change.Key(Change.Kind.MEMBER, invitation.author()), state.getVersion())
+            .reversed()) {
+      if (!(revision.change() instanceof Change.MemberChange change)
+          || change.member() == null
+          || !change.member().hasRole(Role.VOTER)) {
+        throw new PeerQueryException(
+            ErrorCode.FORBIDDEN,
+            "the invitation is void, since its author '"
+                + invitation.author()
+                + "' has lost the voter role; ask a voter for a new one");
+      }
+      if (revision.version() <= invitation.version()) {
+        return;
+      }
     }
   }
 

@@ -26,8 +26,8 @@ import org.peerquery.transport.Transport;
  * members have seen, which are all committed.
  */
 final class Recovery {
-  /** How long a voter waits for its witnesses and for all voters, before it accepts fewer. */
-  static final long GRACE_MILLIS = 10_000;
+  /** How long a voter waits for its witnesses, before it relies on the other voters alone. */
+  private static final long GRACE_MILLIS = 10_000;
 
   private final Transport transport;
   private final LogStore store;
@@ -38,6 +38,9 @@ final class Recovery {
   private @Nullable Deadline gracePeriod;
   private boolean hasRecovered;
 
+  /** Whether the log in memory holds all that this voter has acknowledged. */
+  private boolean isLogComplete;
+
   Recovery(
       Transport transport, LogStore store, MarkRegister marks, Supplier<Directory> directories) {
     this.transport = transport;
@@ -45,6 +48,11 @@ final class Recovery {
     this.marks = marks;
     this.directories = directories;
     this.localName = transport.getLocalName();
+  }
+
+  /** Records that the leader counts entries as acknowledged which the log lacks. */
+  void markLogIncomplete() {
+    isLogComplete = false;
   }
 
   /** Makes one attempt. It returns the endpoint to start as, or throws with what is missing. */
@@ -74,6 +82,7 @@ final class Recovery {
     store.openLog(image, new LogRecord.Vote(term, endpoint));
     marks.openRegister(reading, endpoint.incarnation(), term, image.highestPosition());
     hasRecovered = true;
+    isLogComplete = true;
     gracePeriod = null;
     return endpoint;
   }
@@ -87,7 +96,10 @@ final class Recovery {
   }
 
   private LogImage getComparedLog(StartRule rule, MarkReading reading, boolean hasWaited) {
-    String source = rule.chooseComparedSource(hasWaited);
+    if (isLogComplete && !rule.hasRunningLeader()) {
+      return loadLog(rule, rule.chooseLocalSource());
+    }
+    String source = rule.chooseComparedSource();
     if (rule.hasRunningLeader()) {
       return loadLog(rule, source);
     }
@@ -121,20 +133,26 @@ final class Recovery {
   }
 
   private static void checkLogVersion(LogImage image, String member, Versions seen) {
+    String missingVersion = describeMissingVersion(image, member, seen);
+    if (missingVersion != null) {
+      throw StartRule.createWaitError(
+          missingVersion + "; start the current voters, or see 'peerquery peer recover --help'");
+    }
+  }
+
+  /** Returns null if {@code image} reaches the versions that {@code member} has {@code seen}. */
+  static @Nullable String describeMissingVersion(LogImage image, String member, Versions seen) {
     Versions stored = image.computeState(Long.MAX_VALUE).getVersions();
     if (seen.isNewerThan(stored)) {
       boolean lacksVersion = stored.version() < seen.version();
-      throw StartRule.createWaitError(
-          "the log ends at "
-              + (lacksVersion
-                  ? "version " + stored.version()
-                  : "data version " + stored.dataVersion())
-              + ", but peer '"
-              + member
-              + "' has seen "
-              + (lacksVersion ? "version " + seen.version() : "data version " + seen.dataVersion())
-              + "; start the current voters, or see 'peerquery peer recover --help'");
+      return "the log ends at "
+          + (lacksVersion ? "version " + stored.version() : "data version " + stored.dataVersion())
+          + ", but peer '"
+          + member
+          + "' has seen "
+          + (lacksVersion ? "version " + seen.version() : "data version " + seen.dataVersion());
     }
+    return null;
   }
 
   /**

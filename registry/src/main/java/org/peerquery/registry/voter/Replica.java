@@ -76,6 +76,7 @@ final class Replica implements StateMachine {
   private final MajorityCommitFilter commitFilter;
   private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
   private volatile int appliedTerm;
+  private volatile boolean lacksEntries;
 
   /**
    * MicroRaft starts a pre-vote within a second of granting a vote. An election with slow flushes
@@ -125,6 +126,11 @@ final class Replica implements StateMachine {
       node.terminate().exceptionally(failure -> null).join();
       executor.stopThread();
     }
+  }
+
+  /** Returns whether the node ended because of its {@link RejectionTimer}. */
+  boolean lacksEntries() {
+    return lacksEntries;
   }
 
   RaftNode getNode() {
@@ -290,6 +296,7 @@ final class Replica implements StateMachine {
       }
       if (rejections.recordMessage(message)) {
         LOGGER.warn("this voter's log lacks entries that the leader does not send; recovering it");
+        lacksEntries = true;
         termination.complete(true);
       }
       if (message instanceof VoteRequest

@@ -1,11 +1,14 @@
 package org.peerquery.registry.voter;
 
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Volunteering;
 import org.peerquery.registry.protocol.ChangeCommand;
+import org.peerquery.registry.state.Change;
 import org.peerquery.registry.state.RegistryState;
 import org.peerquery.transport.Member;
 import org.peerquery.transport.Offer;
@@ -57,8 +60,15 @@ final class RoleValidator {
     // An approval ends where it would let the network undo an administrator's change.
     boolean keepsApproval =
         set.baseDirectoryVersion().isPresent() || (set.granted() && member.isEligible(set.role()));
-    return MemberValidator.proposeMember(
-        member, keepsApproval ? changed : replaceApproval(changed, set.role(), false));
+    List<Change> changes =
+        new ArrayList<>(
+            MemberValidator.proposeMember(
+                    member, keepsApproval ? changed : replaceApproval(changed, set.role(), false))
+                .changes());
+    if (member.hasRole(Role.VOTER) != changed.hasRole(Role.VOTER)) {
+      changes.addAll(MemberValidator.deleteKeyInvitations(state, member.name()));
+    }
+    return Proposal.createWithoutWarnings(changes);
   }
 
   static Member replaceRole(Member member, Role role, boolean granted) {

@@ -33,11 +33,8 @@ record StartRule(String localName, Map<String, ReplicaStatus> statuses, LogPosit
    * running majority that includes the leader, that log holds every committed entry unless a
    * majority lost their disks. The leader's log also covers all that this voter ever acknowledged,
    * which MicroRaft requires of a follower.
-   *
-   * @param toleratesAbsence whether the fewest voters suffice that still share two with every
-   *     majority, such as four of five, which tolerates one lost disk
    */
-  String chooseComparedSource(boolean toleratesAbsence) {
+  String chooseComparedSource() {
     String source = findMostAdvanced(_ -> true);
     Configuration configuration = getStatus(source).configuration();
     List<String> absentVoters =
@@ -47,18 +44,11 @@ record StartRule(String localName, Map<String, ReplicaStatus> statuses, LogPosit
             .filter(configuration.voters()::contains)
             .toList();
     if (!absentVoters.isEmpty() && !hasRunningLeader()) {
-      int toleratedCount = configuration.getMajority() - 1;
-      if (absentVoters.size() >= toleratedCount
-          || absentVoters.size() + emptyVoters.size() > toleratedCount) {
-        throw createWaitError(
-            "it needs "
-                + absentVoters
-                + " to rule out an old disk; start them, or see 'peerquery peer recover --help'");
-      }
-      if (!toleratesAbsence) {
-        throw createWaitError(
-            "it waits up to " + Recovery.GRACE_MILLIS + " ms for " + absentVoters);
-      }
+
+      throw createWaitError(
+          "it needs "
+              + absentVoters
+              + " to rule out an old disk; start them, or see 'peerquery peer recover --help'");
     }
     if (configuration.isMajorityIn(emptyVoters)) {
       throw createWaitError(
@@ -66,6 +56,11 @@ record StartRule(String localName, Map<String, ReplicaStatus> statuses, LogPosit
               + " lost their logs and are a majority, so saved changes may be missing; see 'peerquery peer recover --help'");
     }
     return checkSource(source);
+  }
+
+  /** Chooses for a voter that has held its whole log in memory since its last recovery. */
+  String chooseLocalSource() {
+    return checkSource(localName);
   }
 
   boolean hasRunningLeader() {

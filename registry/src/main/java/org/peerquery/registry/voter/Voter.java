@@ -15,15 +15,18 @@ import org.peerquery.model.Deadline;
 import org.peerquery.model.GraphValidator;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.registry.protocol.ChangeReply;
+import org.peerquery.registry.protocol.ChangeRequest;
 import org.peerquery.registry.protocol.NodeStatus;
 import org.peerquery.registry.protocol.QuorumReader;
 import org.peerquery.registry.protocol.StateReads;
 import org.peerquery.registry.protocol.Tasks;
+import org.peerquery.registry.protocol.VersionStamp;
 import org.peerquery.registry.state.Directory;
 import org.peerquery.registry.state.RegistryState;
 import org.peerquery.registry.witness.MarkRegister;
 import org.peerquery.registry.witness.WitnessRefresher;
 import org.peerquery.security.Identity;
+import org.peerquery.transport.Member;
 import org.peerquery.transport.Message;
 import org.peerquery.transport.Transport;
 import org.slf4j.Logger;
@@ -51,11 +54,13 @@ public final class Voter implements AutoCloseable {
   private final LogStore store;
   private final AppliedState applied;
   private final ChangeProcessor processor;
+  private final RollbackDetector rollbackDetector = new RollbackDetector();
   private final ExecutorService readPool =
       Tasks.createPool("registry-read", 1, MAX_QUEUED_READ_COUNT);
   private final List<Thread> threads;
   private volatile @Nullable Replica replica;
   private volatile String problem = "";
+  private volatile boolean hasWitnesses;
 
   /**
    * Loads the log in {@code stateDirectory}, if there is one.
@@ -80,7 +85,13 @@ public final class Voter implements AutoCloseable {
         new LogStore(
             stateDirectory,
             image -> marks.advanceMark(image.vote().term(), image.highestPosition()));
-    applied = new AppliedState(stateListener);
+    applied =
+        new AppliedState(
+            state -> {
+              hasWitnesses = MarkRegister.supportsWitnesses(state.getDirectory());
+              rollbackDetector.recordState(state);
+              stateListener.accept(state);
+            });
     processor =
         new ChangeProcessor(
             graphValidator,
@@ -119,9 +130,30 @@ public final class Voter implements AutoCloseable {
     return running == null ? null : running.findLeader();
   }
 
+  /**
+   * Compares what {@code member} has seen with this voter's history. Call it before answering that
+   * member.
+   */
+  public void checkSeenVersions(String member, VersionStamp seen) {
+    if (hasWitnesses) {
+      return;
+    }
+    RegistryState state = applied.getState();
+    rollbackDetector.checkHashes(seen, state);
+    if (seen.versions().isNewerThan(state.getVersions())
+        && applied.getConfiguration().canBeRolledBack()) {
+      // Of one or two voters, the leader cannot have been deposed without its vote.
+      Leadership leadership = findLeadership();
+      if (leadership != null && leadership.getConfiguration().canBeRolledBack()) {
+        rollbackDetector.checkLog(member, seen, store.getImage());
+      }
+    }
+  }
+
   public NodeStatus getStatus() {
+    String rollback = rollbackDetector.findProblem();
     // The flag is read first, since it vouches only for values read after it was set.
-    boolean canConfirm = applied.isCaughtUp();
+    boolean canConfirm = applied.isCaughtUp() && rollback == null;
     RegistryState state = applied.getState();
     LogImage image = store.findImage();
     return new NodeStatus(
@@ -134,7 +166,7 @@ public final class Voter implements AutoCloseable {
         image == null ? 0 : image.vote().term(),
         applied.getConfiguration(),
         state.findVersionHash(state.getVersion()),
-        problem);
+        rollback == null ? problem : rollback);
   }
 
   /** Answers one of the {@link StateReads} off the event loop. */
@@ -144,7 +176,12 @@ public final class Voter implements AutoCloseable {
   }
 
   public CompletableFuture<byte[]> handleChange(Message request) {
-    return processor.submitChange(request).thenApply(ChangeReply::encodeReply);
+    ChangeRequest change = ChangeRequest.decodeRequest(request.payload());
+    Member sender = applied.getState().findMember(request.sender());
+    if (sender != null && sender.fingerprint().equals(request.senderFingerprint())) {
+      checkSeenVersions(sender.name(), change.seen());
+    }
+    return processor.submitChange(request, change).thenApply(this::encodeReply);
   }
 
   public CompletableFuture<byte[]> handleReplicaStatus(Message request) {
@@ -183,6 +220,15 @@ public final class Voter implements AutoCloseable {
     store.close();
   }
 
+  private byte[] encodeReply(ChangeReply reply) {
+    return reply instanceof ChangeReply.Saved
+        ? reply.toProto().toBuilder()
+            .setApplied(VersionStamp.fromState(applied.getState()).toProto())
+            .build()
+            .toByteArray()
+        : reply.encodeReply();
+  }
+
   private void superviseReplica() {
     offerCommittedState();
     Recovery recovery = new Recovery(transport, store, marks, directories);
@@ -197,6 +243,9 @@ public final class Voter implements AutoCloseable {
         replica = started;
         problem = "";
         started.runUntilTerminated();
+        if (started.lacksEntries()) {
+          recovery.markLogIncomplete();
+        }
         quietPeriod = Deadline.afterMillis(QUIET_RECOVERY_MILLIS);
       } catch (IOException | RuntimeException e) {
         problem = e instanceof PeerQueryException ? String.valueOf(e.getMessage()) : e.toString();
@@ -225,7 +274,7 @@ public final class Voter implements AutoCloseable {
   private @Nullable Leadership findLeadership() {
     Replica running = replica;
     int term = running == null ? 0 : running.findLeadingTerm();
-    return running == null || term == 0
+    return running == null || term == 0 || rollbackDetector.findProblem() != null
         ? null
         : new Leadership(running, term, applied, quorumReader);
   }

@@ -77,7 +77,8 @@ record MarkClient(Transport transport, MarkSigner signer, Supplier<Directory> di
     }
     if (!condition.test(holders)
         || !groups.stream()
-            .allMatch(group -> group.hasWitnessQuorum(holders) || group.hasVoterQuorum(holders))) {
+            .allMatch(
+                group -> group.hasWitnessQuorum(holders) || group.hasFallbackQuorum(holders))) {
       Set<String> missing = new TreeSet<>(mark.policy().listHolders());
       missing.removeAll(holders);
       throw new PeerQueryException(

@@ -11,13 +11,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Versions;
 import org.peerquery.proto.WitnessProto;
+import org.peerquery.registry.protocol.Configuration;
 import org.peerquery.registry.protocol.LogPosition;
 import org.peerquery.registry.state.Directory;
 import org.peerquery.registry.state.DurableFiles;
 import org.peerquery.registry.state.RecordFile;
 import org.peerquery.security.Identity;
+import org.peerquery.transport.Member;
 import org.peerquery.transport.Transport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,6 +61,13 @@ public final class MarkRegister {
     this.directories = directories;
     signer = new MarkSigner(identity);
     client = new MarkClient(transport, signer, directories);
+  }
+
+  /** Returns whether the network of {@code directory} has the members and voters for witnesses. */
+  public static boolean supportsWitnesses(Directory directory) {
+    return directory.members().size() > WitnessGroup.WITNESS_COUNT
+        && !new Configuration(0, directory.listVoters().stream().map(Member::name).toList())
+            .canBeRolledBack();
   }
 
   /**
@@ -107,6 +117,7 @@ public final class MarkRegister {
     if (!isStored || !nextMark.equals(mark)) {
       storeMark(nextMark);
     }
+    replaceDepartedWitnesses();
   }
 
   /**
@@ -116,18 +127,43 @@ public final class MarkRegister {
    */
   public boolean refreshWitnesses() throws IOException {
     WitnessSelector selector = createSelector();
-    if (!selector.supportsWitnesses()) {
+    if (!supportsWitnesses(selector.directory())) {
       return changeGroup(WitnessGroup.NONE);
     }
     List<String> candidates = selector.listCandidates();
     Set<String> runningMembers = client.readMarks(candidates).keySet();
     WitnessGroup group = selector.selectGroup(runningMembers);
-    if (!group.hasWitnessQuorum(runningMembers) || !group.hasVoterQuorum(runningMembers)) {
+    if (!group.hasWitnessQuorum(runningMembers) || !group.hasVoterMajority(runningMembers)) {
       resendMark();
       return false;
     }
     return changeGroup(selector.completeGroup(group))
         && group.equals(selector.selectGroup(candidates));
+  }
+
+  /**
+   * Runs at each flush, since a replacement needs a quorum of the old group, and a series of leaves
+   * can end that before the next {@link #refreshWitnesses}.
+   */
+  private void replaceDepartedWitnesses() {
+    WitnessSelector selector = createSelector();
+    List<String> witnesses =
+        mark.policy().groups().stream().flatMap(group -> group.witnesses().stream()).toList();
+    if (!isOpen
+        || selector.directory().members().stream()
+            .map(Member::name)
+            .toList()
+            .containsAll(witnesses)) {
+      return;
+    }
+    try {
+      changeGroup(
+          supportsWitnesses(selector.directory())
+              ? selector.completeGroup(selector.selectGroup(witnesses))
+              : WitnessGroup.NONE);
+    } catch (IOException | PeerQueryException e) {
+      LOGGER.warn("cannot replace this voter's departed witnesses: {}", e.toString());
+    }
   }
 
   private synchronized void resendMark() throws IOException {
@@ -143,7 +179,7 @@ public final class MarkRegister {
       Set<WitnessGroup> jointGroups = new HashSet<>(mark.policy().groups());
       jointGroups.add(group);
       // A voter that loses its disk finds its witnesses at the other voters.
-      storeMark(mark.advanceEpoch(1, jointGroups), group::hasVoterQuorum);
+      storeMark(mark.advanceEpoch(1, jointGroups), group::hasVoterMajority);
       storeMark(mark.advanceEpoch(1, Set.of(group)));
       savePolicyFile();
       LOGGER.info("this voter's witnesses are {}", group.witnesses());

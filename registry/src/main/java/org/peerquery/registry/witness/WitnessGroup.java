@@ -47,8 +47,29 @@ record WitnessGroup(List<String> witnesses, List<String> voters) {
     return voters.isEmpty() || countNames(voters, names) > voters.size() - getVoterReadCount();
   }
 
+  /**
+   * Returns whether {@code names} complete a majority of the voters with the owner of the marks.
+   */
+  boolean hasVoterMajority(Collection<String> names) {
+    return countNames(voters, names) >= getVoterReadCount();
+  }
+
+  /**
+   * Returns whether a write without six witnesses counts. Every read must include two of its {@code
+   * holders}, since one of them can have an old disk besides the owner. Three voters cannot
+   * tolerate that, and need all.
+   */
+  boolean hasFallbackQuorum(Collection<String> holders) {
+    List<String> ordinaryWitnesses =
+        witnesses.stream().filter(witness -> !voters.contains(witness)).toList();
+    return hasVoterQuorum(holders)
+        && (countNames(voters, holders) > voters.size() - getVoterReadCount() + 1
+            || holders.containsAll(voters)
+            || countNames(ordinaryWitnesses, holders) > WITNESS_COUNT - WITNESS_QUORUM);
+  }
+
   boolean hasReadQuorum(Collection<String> members, Collection<String> replicas) {
-    return hasWitnessQuorum(members) && countNames(voters, replicas) >= getVoterReadCount();
+    return hasWitnessQuorum(members) && hasVoterMajority(replicas);
   }
 
   /** Returns how many of {@code voters} complete a majority with the owner of the marks. */

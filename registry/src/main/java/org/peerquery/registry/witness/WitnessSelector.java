@@ -3,7 +3,6 @@ package org.peerquery.registry.witness;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
-import org.peerquery.registry.protocol.Configuration;
 import org.peerquery.registry.state.Directory;
 import org.peerquery.transport.Member;
 import org.peerquery.transport.Role;
@@ -11,13 +10,6 @@ import org.peerquery.transport.Role;
 /** Chooses the witnesses of {@code voter} among the members of {@code directory}. */
 record WitnessSelector(Directory directory, String voter) {
   private static final int MAX_ORDINARY_CANDIDATE_COUNT = 32;
-
-  /** Returns whether the network has the members and voters for witnesses. */
-  boolean supportsWitnesses() {
-    return directory.members().size() > WitnessGroup.WITNESS_COUNT
-        && !new Configuration(0, directory.listVoters().stream().map(Member::name).toList())
-            .canBeRolledBack();
-  }
 
   /** Lists the voters last, so that a restore of all of them changes the fewest witnesses. */
   List<String> listCandidates() {

@@ -234,6 +234,7 @@ final class ManifestTest {
 
     network.stopNodes("bonn");
     network.getCutLinks().addAll(List.of(List.of("bonn", "halle"), List.of("halle", "bonn")));
+    network.deleteSeenVersions("jena");
     network.startNodes("jena bonn").awaitConfirmation("jena");
     network
         .getNode("jena")

@@ -350,6 +350,9 @@ class MappingChangeTest {
     assertFails(
         jena.putMappings(Map.of("excess", largeSql), createDeadline()), ErrorCode.TOO_LARGE);
 
+    bonn.suspendMapping("large_1", "wrong", createDeadline()).join();
+    assertFails(
+        jena.putMappings(Map.of("excess", largeSql), createDeadline()), ErrorCode.TOO_LARGE);
     long version = network.putEdit("jena", "bonn", 0);
     jena.deleteMapping("large_0", NO_VERSION, createDeadline()).join();
     assertThat(jena.putMappings(Map.of("excess", largeSql), createDeadline()).join().version())

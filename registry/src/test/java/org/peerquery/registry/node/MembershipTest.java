@@ -21,6 +21,10 @@ import org.peerquery.model.ErrorCode;
 import org.peerquery.registry.NetworkListing;
 import org.peerquery.registry.OpenInvitation;
 import org.peerquery.registry.Registry;
+import org.peerquery.registry.RemovalMode;
+import org.peerquery.registry.protocol.ChangeCommand;
+import org.peerquery.registry.protocol.ChangeReply;
+import org.peerquery.registry.protocol.ChangeRequest;
 import org.peerquery.registry.protocol.Invitation;
 import org.peerquery.security.Identity;
 import org.peerquery.transport.Address;
@@ -187,7 +191,7 @@ class MembershipTest {
       network.getNode(follower).setRole(follower, Role.VOTER, false, createDeadline()).join();
 
       assertThatThrownBy(() -> network.joinPeer(invitation, Identity.generateIdentity("jena")))
-          .hasMessageContaining("is not a voter");
+          .hasMessageContaining("revoked");
     }
   }
 
@@ -247,6 +251,96 @@ class MembershipTest {
 
       assertThat(network.putEdit("bonn", "jena", 1)).isEqualTo(version + 1);
       assertThat(network.listVoters("jena")).containsExactly("bonn");
+    }
+  }
+
+  @Test
+  void keyInvitationStaysVoidWhenItsAuthorRegainsTheVoterRole() throws IOException {
+    try (RegistryNetwork network =
+        new RegistryNetwork(directory, "a b c", "jena").startNodes("a b c")) {
+      String leader = network.awaitLeader();
+      String author = leader.equals("c") ? "b" : "c";
+      Registry registry = network.getNode(leader);
+      String invitation =
+          network.getNode(author).invitePeer("jena", true, List.of(), createDeadline()).join();
+      network.getNode(author).invitePeer("halle", false, List.of(), createDeadline()).join();
+      registry.setRole(author, Role.VOTER, false, createDeadline()).join();
+      assertThat(registry.listInvitations(createDeadline()).join())
+          .extracting(OpenInvitation::peer)
+          .containsExactly("halle");
+      waitUntil(author + " has retired its log", () -> !Files.exists(network.resolveLog(author)));
+      registry.setRole(author, Role.VOTER, true, createDeadline()).join();
+      assertThatThrownBy(() -> network.joinPeer(invitation, Identity.generateIdentity("jena")))
+          .hasMessageContaining("revoked");
+    }
+  }
+
+  @Test
+  void refusedLeaveOfLastGatewayAddsNoVoter() throws IOException {
+    try (RegistryNetwork network =
+        new RegistryNetwork(directory, "founder", "bonn jena").startNodes("founder bonn jena")) {
+      long version =
+          network
+              .getNode("jena")
+              .publishAddress(Address.ofGateways(List.of("founder")), null, createDeadline())
+              .join()
+              .version();
+      assertFails(
+          network.getNode("founder").removePeer("founder", createDeadline()),
+          ErrorCode.SPLITS_NETWORK);
+      assertThat(network.listVoters("founder")).containsExactly("founder");
+      assertThat(network.confirmVersion("founder")).isEqualTo(version);
+    }
+  }
+
+  @Test
+  void repeatedLeaveSucceeds() throws IOException {
+    try (RegistryNetwork network =
+        new RegistryNetwork(directory, "voter", "jena").startNodes("voter jena")) {
+      Registry jena = network.getNode("jena");
+      long version = jena.removePeer("jena", createDeadline()).join().version();
+      assertThat(jena.removePeer("jena", createDeadline()).join().version()).isEqualTo(version);
+    }
+  }
+
+  @Test
+  void invitationOutlastsTheRoleOfItsVoters() throws IOException {
+    try (RegistryNetwork network =
+        new RegistryNetwork(directory, "founder", "bonn").startNodes("founder bonn")) {
+      Registry founder = network.getNode("founder");
+      String invitation = founder.invitePeer("jena", false, List.of(), createDeadline()).join();
+      founder.setRole("bonn", Role.VOTER, true, createDeadline()).join();
+      long version =
+          founder.setRole("founder", Role.VOTER, false, createDeadline()).join().version();
+      waitUntil("founder has retired its log", () -> !Files.exists(network.resolveLog("founder")));
+      assertThat(network.joinPeer(invitation, Identity.generateIdentity("jena")))
+          .isGreaterThan(version);
+    }
+  }
+
+  @Test
+  void removalThatTheLeaderRefusesRevokesItsReplacementVoter() throws IOException {
+    try (RegistryNetwork network =
+        new RegistryNetwork(directory, "founder", "bonn").startNodes("founder bonn")) {
+      byte[] refusal =
+          new ChangeReply.Refused(ErrorCode.UNAVAILABLE, "the disk is full").encodeReply();
+      ChangeSender sender =
+          network.createSender(
+              "founder",
+              payload ->
+                  ChangeRequest.decodeRequest(payload).command()
+                          instanceof ChangeCommand.RemoveMember
+                      ? CompletableFuture.completedFuture(refusal)
+                      : null);
+      MemberChanges changes =
+          new MemberChanges(
+              "founder",
+              (MemberDirectory) network.getNode("founder").getAddressBook(),
+              sender,
+              null);
+      assertThatThrownBy(() -> changes.removePeer("founder", RemovalMode.DELETE, createDeadline()))
+          .hasMessage("the disk is full");
+      assertThat(network.listVoters("founder")).containsExactly("founder");
     }
   }
 }

@@ -8,6 +8,8 @@ import static org.peerquery.wire.Messages.parseMessage;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.peerquery.TestPorts;
 import org.peerquery.lint.LintGraphValidator;
@@ -54,6 +57,7 @@ public final class RegistryNetwork implements AutoCloseable {
   private final Set<List<String>> cutLinks = ConcurrentHashMap.newKeySet();
   private final Map<String, RunningNode> nodes = new ConcurrentHashMap<>();
   private final List<String> initialVoters;
+  private final List<SeenVersions> senderVersions = new ArrayList<>();
   private boolean hasStarted;
 
   /** Founds a network of {@code voters} and {@code others}, which are names separated by spaces. */
@@ -168,6 +172,36 @@ public final class RegistryNetwork implements AutoCloseable {
   void restoreState(String name) throws IOException {
     Files.move(resolveState(name), Files.createTempDirectory(directory, "replaced").resolve(name));
     copyTree(directory.resolve(name + ".backup"), resolveState(name));
+  }
+
+  /** Makes a stopped member forget the versions that it has seen, as the loss of its disk does. */
+  void deleteSeenVersions(String name) throws IOException {
+    SeenVersions.deleteFile(resolveState(name));
+  }
+
+  /** {@code interceptor} returns the reply to a payload, or null to send it to the voter. */
+  ChangeSender createSender(String member, Function<byte[], CompletableFuture<byte[]>> interceptor)
+      throws IOException {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          Object reply =
+              method.getName().equals("sendRequest")
+                  ? interceptor.apply((byte[]) arguments[2])
+                  : null;
+          return reply != null ? reply : method.invoke(getTransport(member), arguments);
+        };
+    MemberDirectory members =
+        new MemberDirectory(
+            Files.createTempDirectory(directory, "sender"),
+            MemberDirectory.loadDirectory(resolveState(member)).getDirectory());
+    senderVersions.add(new SeenVersions(members));
+    return new ChangeSender(
+        (Transport)
+            Proxy.newProxyInstance(
+                Transport.class.getClassLoader(), new Class<?>[] {Transport.class}, handler),
+        members,
+        senderVersions.getLast(),
+        _ -> CompletableFuture.completedFuture(true));
   }
 
   private static void copyTree(Path source, Path target) throws IOException {
@@ -318,5 +352,6 @@ public final class RegistryNetwork implements AutoCloseable {
     for (String name : List.copyOf(nodes.keySet())) {
       stopNodes(name);
     }
+    senderVersions.forEach(SeenVersions::close);
   }
 }

@@ -129,4 +129,18 @@ class WitnessTest {
     }
     assertThat(network.startNodes("a").awaitConfirmation("jena")).isEqualTo(recoveredVersion);
   }
+
+  @Test
+  void bareMajorityReplacesWitnessesThatLeave() throws IOException {
+    network.stopNodes("d e");
+    List<String> departed =
+        network.listWitnesses("a").stream().filter(name -> name.startsWith("m")).limit(5).toList();
+    for (String member : departed) {
+      network.getNode("a").removePeer(member, createDeadline()).join();
+    }
+    network.awaitVersion("a", network.putEdit("a", "jena", 0));
+    waitUntil(
+        "a has replaced the departed witnesses",
+        () -> Collections.disjoint(network.listWitnesses("a"), departed));
+  }
 }

@@ -1,7 +1,6 @@
 package org.peerquery.registry.voter;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.SnapshotChunk;
@@ -201,10 +200,17 @@ class LogStoreTest {
   }
 
   @Test
-  void refusesUnknownFormatVersion() throws IOException {
-    byte[] content = createFileContent();
-    content[7] = 3;
-    assertThatThrownBy(() -> reopenWith(content)).hasMessageContaining("format version 3");
+  void treatsUnknownFormatVersionAsDamage() throws IOException {
+    byte[] intact = createFileContent();
+    for (int bitIndex = 0; bitIndex < Integer.SIZE; bitIndex++) {
+      byte[] content = intact.clone();
+      content[4 + bitIndex / 8] ^= (byte) (1 << (bitIndex % 8));
+      LogStore store = reopenWith(content);
+      assertThat(store.isIntact()).isFalse();
+      assertThat(store.findImage()).isNull();
+      assertThat(LogStore.resolveFile(directory)).hasBinaryContent(content);
+      assertThat(RecordFile.readRecords(LogStore.resolveFile(directory))).isEmpty();
+    }
   }
 
   @Test

@@ -45,14 +45,16 @@ class StartRuleTest {
   }
 
   @Test
-  void fourOfFiveSufficeAfterTheGracePeriodWithOneLostDiskAtMost() {
-    assertThat(createRule(5, 0, 0, 0, 7, 5, 5).chooseComparedSource(false)).isEqualTo("c");
-    assertThatThrownBy(() -> createRule(5, 0, 5, 7, 5, 5).chooseComparedSource(false))
-        .hasMessageContaining("ms for [e]");
-    assertThat(createRule(5, 0, 0, 7, 5, 5).chooseComparedSource(true)).isEqualTo("b");
+  void startWithoutWitnessesOrLeaderNeedsAllVoters() {
+    assertThat(createRule(5, 0, 0, 0, 7, 5, 5).chooseComparedSource()).isEqualTo("c");
     for (StartRule rule :
-        List.of(createRule(5, 0, 0, 0, 5, 5), createRule(5, 0, 5, 5, 5), createRule(3, 0, 5, 5))) {
-      assertThatThrownBy(() -> rule.chooseComparedSource(true))
+        List.of(
+            createRule(5, 0, 5, 7, 5, 5),
+            createRule(5, 0, 0, 7, 5, 5),
+            createRule(5, 0, 0, 0, 5, 5),
+            createRule(5, 0, 5, 5, 5),
+            createRule(3, 0, 5, 5))) {
+      assertThatThrownBy(rule::chooseComparedSource)
           .hasMessageContaining("to rule out an old disk");
     }
   }

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -82,5 +83,32 @@ class MarkTest {
       }
       assertThat(group.hasReadQuorum(witnesses.subList(0, 5), voters)).isFalse();
     }
+  }
+
+  @Test
+  void everyReadIncludesTwoHoldersOfWriteWithoutWitnessQuorum() {
+    List<String> voters = List.of("b", "c", "d", "e");
+    List<String> witnesses = List.of("b", "c", "w1", "w2", "w3", "w4", "w5", "w6", "w7");
+    WitnessGroup group = new WitnessGroup(witnesses, voters);
+    List<String> members = group.streamHolders().distinct().toList();
+    IntFunction<List<String>> selectMembers =
+        mask ->
+            IntStream.range(0, members.size())
+                .filter(index -> (mask & (1 << index)) != 0)
+                .mapToObj(members::get)
+                .toList();
+    int[] reads =
+        IntStream.range(0, 1 << members.size())
+            .filter(
+                mask -> group.hasReadQuorum(selectMembers.apply(mask), selectMembers.apply(mask)))
+            .toArray();
+    assertThat(
+            IntStream.range(0, 1 << members.size())
+                .filter(mask -> group.hasFallbackQuorum(selectMembers.apply(mask)))
+                .flatMap(write -> IntStream.of(reads).map(read -> Integer.bitCount(read & write)))
+                .min())
+        .hasValue(2);
+    assertThat(group.hasFallbackQuorum(voters)).isTrue();
+    assertThat(group.hasFallbackQuorum(List.of("b", "d", "e", "w1", "w2", "w3", "w4"))).isTrue();
   }
 }

@@ -1,0 +1,127 @@
+package org.peerquery.registry.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.peerquery.registry.node.RegistryNetwork.LAYOUT;
+import static org.peerquery.registry.node.RegistryNetwork.createDeadline;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.peerquery.model.Manifest;
+import org.peerquery.model.MirrorSet;
+import org.peerquery.transport.Role;
+
+/** The members of a network without witnesses expose voters that were all restored. */
+class RestoredDiskTest {
+  @TempDir Path directory;
+  private RegistryNetwork network;
+
+  @BeforeEach
+  void startNetwork() throws IOException {
+    network = new RegistryNetwork(directory, "voter", "bonn jena");
+    network.backUpState("voter");
+    network.startNodes("voter jena");
+  }
+
+  @AfterEach
+  void stopNetwork() throws IOException {
+    network.close();
+  }
+
+  @Test
+  void restartedMemberRemembersAcknowledgedVersion() throws IOException {
+    long version = network.putEdit("bonn", "jena", 0);
+    network.stopNodes("voter jena");
+    network.restoreState("voter");
+    network.startNodes("jena voter").awaitOutage("jena", "peer 'jena' has seen version " + version);
+  }
+
+  @Test
+  void returningMemberStopsRestoredVoterUntilRecovery() throws IOException {
+    long version = network.putEdit("bonn", "voter", 0);
+    network.confirmVersion("jena");
+    restoreVoterWithoutJena();
+    network.startNodes("jena").awaitOutage("jena", "peer 'jena' has seen version " + version);
+    network.awaitOutage("bonn", "peer 'jena' has seen version " + version);
+    network.stopNodes("voter");
+    long recoveredVersion = network.recoverNetwork("voter", true);
+    assertThat(network.startNodes("voter").awaitConfirmation("jena")).isEqualTo(recoveredVersion);
+  }
+
+  @Test
+  void returningMemberExposesVersionThatWasReusedAndPassed() throws IOException {
+    long version = network.putEdit("bonn", "jena", 0);
+    restoreVoterWithoutJena();
+    network.putEdit("jena", "bonn", 0);
+    network.putEdit("jena", "bonn", 1);
+    network.startNodes("jena").awaitOutage("jena", "saved version " + version + " twice");
+  }
+
+  @Test
+  void returningMemberExposesDataVersionThatWasReusedAndPassed() throws IOException {
+    commitManifest("jena", 0, 11);
+    restoreVoterWithoutJena();
+    commitManifest("bonn", 0, 12);
+    commitManifest("bonn", 1, 13);
+    network.startNodes("jena").awaitOutage("jena", "saved data version 1 twice");
+  }
+
+  @Test
+  void runningMemberExposesReuseOfLowerDataVersion() throws IOException {
+    commitManifest("jena", 0, 11);
+    commitManifest("jena", 1, 12);
+    network.getNode("jena").getCurrentView(createDeadline()).join();
+    network.stopNodes("voter");
+    network.restoreState("voter");
+    network.getCutLinks().addAll(List.of(List.of("voter", "jena"), List.of("jena", "voter")));
+    network.startNodes("bonn voter").awaitConfirmation("bonn");
+    commitManifest("bonn", 0, 13);
+    network.getCutLinks().clear();
+    network.awaitOutage("jena", "peer 'jena' has seen data version 2");
+  }
+
+  @Test
+  void recoveryFromOlderBackupPassesTheVersionsOfEarlierRecovery() throws IOException {
+    network.stopNodes("voter");
+    network.recoverNetwork("voter", true);
+    network.startNodes("voter").awaitConfirmation("jena");
+    long version = network.putEdit("bonn", "jena", 0);
+    network.stopNodes("voter");
+    network.restoreState("voter");
+    long recoveredVersion = network.recoverNetwork("voter", true);
+    assertThat(recoveredVersion).isGreaterThan(version);
+    assertThat(network.startNodes("voter").awaitConfirmation("jena")).isEqualTo(recoveredVersion);
+  }
+
+  @Test
+  void recoveryIsRefusedAtFormerVoter() throws IOException {
+    network.getNode("voter").setRole("jena", Role.VOTER, true, createDeadline()).join();
+    network.getNode("jena").setRole("voter", Role.VOTER, false, createDeadline()).join();
+    network.stopNodes("voter");
+    network.restoreState("voter");
+    assertThatThrownBy(() -> network.recoverNetwork("voter", true))
+        .hasMessageContaining("is no voter");
+  }
+
+  private void restoreVoterWithoutJena() throws IOException {
+    network.stopNodes("voter jena");
+    network.restoreState("voter");
+    network.startNodes("bonn voter").awaitConfirmation("bonn");
+  }
+
+  private void commitManifest(String member, long baseVersion, long snapshotId) {
+    network
+        .getNode(member)
+        .commitManifest(
+            baseVersion,
+            Manifest.createDraft(member, snapshotId, snapshotId, 0, 0, MirrorSet.NONE),
+            LAYOUT,
+            createDeadline())
+        .join();
+  }
+}
