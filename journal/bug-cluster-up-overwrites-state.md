@@ -5,5 +5,5 @@
 - **Cause:** Only cluster.json marked a directory as used. `peer create` likewise tested only for `registry/members`.
 - **Fix:** `ClusterInitializer` refuses a directory with a peer's settings or registry files, or with a certificate file that it would write. Creating `ca.pem` exclusively decides between concurrent commands. `peer create` tests for any registry file.
 - **Test:** `ClusterSetupTest.initKeepsTheLogsOfADirectoryWithoutClusterFile` and `initKeepsAnExistingCaFile`.
-- **Script:** `operations/cluster_up_overwrites_registry.py`, `operations/cluster_up_overwrites_ca_file.py` exit with 0, with and without `--control`.
+- **Script:** `operations/cluster_up_overwrites_registry.py`, `operations/cluster_up_overwrites_ca_file.py`, `create_overwrites_registry_log.py` exit with 0, with and without `--control`.
 - **Cost:** A directory whose first `cluster up` was killed while it wrote must be deleted by hand.

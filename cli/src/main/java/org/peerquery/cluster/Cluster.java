@@ -67,6 +67,7 @@ public final class Cluster implements AutoCloseable {
       NetworkDirectory network, @Nullable String host, List<String> jvmOptions)
       throws IOException, InterruptedException {
     JvmProfile.checkExtraOptions(jvmOptions);
+    checkHost(ClusterFile.readFile(directory.root()), host);
     ClusterFile cluster =
         ClusterFile.updateFile(
             directory.root(),
@@ -80,6 +81,11 @@ public final class Cluster implements AutoCloseable {
                     current.publishDefaults(),
                     PeerProcesses.locateProcesses(directory, current.peers())));
     List<Peer> localPeers = listLocalPeers(cluster, network);
+    if (localPeers.isEmpty()) {
+      throw new PeerQueryException(
+          ErrorCode.INVALID_CONFIGURATION,
+          network.root() + " has no peer.yaml of this host's peers");
+    }
     RuntimeCache cache = openCache();
     if (localPeers.size() >= MIN_PEER_COUNT_FOR_TRAINING && cache.needsTraining()) {
       CacheTrainer.tryTraining(cache, log);
@@ -175,9 +181,7 @@ public final class Cluster implements AutoCloseable {
     return processes.size();
   }
 
-  /** Lists the peers with a role first, since the others wait for them. */
-  private List<Peer> listLocalPeers(ClusterFile cluster, NetworkDirectory network) {
-    String host = cluster.localHost();
+  private static void checkHost(ClusterFile cluster, @Nullable String host) {
     List<String> hosts = cluster.peers().stream().map(Peer::host).distinct().toList();
     if (host == null
         ? hosts.size() > 1 && !hosts.stream().allMatch(PeerSettings::isLoopback)
@@ -186,6 +190,11 @@ public final class Cluster implements AutoCloseable {
           ErrorCode.INVALID_CONFIGURATION,
           "--host must name one of the hosts that have peers: " + String.join(", ", hosts));
     }
+  }
+
+  /** Lists the peers with a role first, since the others wait for them. */
+  private List<Peer> listLocalPeers(ClusterFile cluster, NetworkDirectory network) {
+    String host = cluster.localHost();
     List<String> newNames =
         network.peerConfigFiles().keySet().stream()
             .filter(name -> cluster.findPeer(name).isEmpty())
@@ -197,10 +206,25 @@ public final class Cluster implements AutoCloseable {
     }
     return cluster.peers().stream()
         .filter(peer -> host == null || peer.host().equals(host))
+        .filter(peer -> checkConfigExists(cluster, peer))
         .sorted(
             Comparator.comparing((Peer peer) -> !peer.voter())
                 .thenComparing(peer -> !peer.coordinator() && !peer.relay()))
         .toList();
+  }
+
+  /** The directory of a member that has left can be gone. */
+  private boolean checkConfigExists(ClusterFile cluster, Peer peer) {
+    Path file = getConfigFile(cluster, peer);
+    boolean exists = Files.exists(file);
+    if (!exists) {
+      log.accept("peer '" + peer.name() + "' was not started, because " + file + " does not exist");
+    }
+    return exists;
+  }
+
+  private static Path getConfigFile(ClusterFile cluster, Peer peer) {
+    return Path.of(cluster.network(), "peers", peer.name(), PeerConfig.FILE_NAME);
   }
 
   private RuntimeCache openCache() {
@@ -263,7 +287,7 @@ public final class Cluster implements AutoCloseable {
       MemberDirectory.copyDirectory(sourceDirectory, state.path());
     }
     MemberDirectory members = MemberDirectory.loadDirectory(state.path());
-    Path configFile = Path.of(cluster.network(), "peers", peer.name(), PeerConfig.FILE_NAME);
+    Path configFile = getConfigFile(cluster, peer);
     Set<Role> roles = PeerLauncher.getRoles(peer.name(), members);
     ProcessBuilder builder = launcher.createProcessBuilder(peer.name(), members, state, configFile);
     long localCount =

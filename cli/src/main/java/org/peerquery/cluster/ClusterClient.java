@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Json;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.reference.NetworkDirectory;
 import org.peerquery.server.PeerPhase;
 
 /** The HTTP calls with which the cluster commands watch and configure peers. Thread-safe. */
@@ -103,12 +105,38 @@ final class ClusterClient implements AutoCloseable {
         Thread.sleep(4 * RETRY_MILLIS);
       }
     }
+    Map<String, String> sqlByName =
+        NetworkDirectory.scanDirectory(Path.of(cluster.network())).readMappings();
     for (ClusterFile.Peer target : targets) {
       Path file = directory.getPendingMappingsFile(target.name());
-      JsonNode mappings = Json.MAPPER.readTree(file.toFile());
-      retryCall(
-          () -> getPeerClient(target).postJson("/v1/mappings?first_load=true", mappings), deadline);
+      Map<String, String> mappings = new TreeMap<>();
+      for (var pending : Json.MAPPER.readTree(file.toFile()).properties()) {
+        String name = pending.getKey();
+        // Other copies of the directory keep this file, and must not undo later changes.
+        if (!hasResource(target, "/v1/mappings/" + name + "/history", deadline)
+            && hasResource(target, "/v1/network?version=1", deadline)) {
+          mappings.put(name, sqlByName.getOrDefault(name, pending.getValue().asText()));
+        }
+      }
+      if (!mappings.isEmpty()) {
+        retryCall(
+            () -> getPeerClient(target).postJson("/v1/mappings?first_load=true", mappings),
+            deadline);
+      }
       Files.delete(file);
+    }
+  }
+
+  private boolean hasResource(ClusterFile.Peer peer, String path, Deadline deadline)
+      throws IOException, InterruptedException {
+    try {
+      retryCall(() -> getPeerClient(peer).getJson(path), deadline);
+      return true;
+    } catch (PeerQueryException exception) {
+      if (exception.getCode() != ErrorCode.NOT_FOUND) {
+        throw exception;
+      }
+      return false;
     }
   }
 

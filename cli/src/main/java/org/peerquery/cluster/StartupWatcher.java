@@ -46,7 +46,10 @@ final class StartupWatcher {
         running.stream()
             .filter(peer -> Files.exists(directory.getPendingMappingsFile(peer.name())))
             .toList();
-    boolean awaitsOtherHosts = running.size() < cluster.peers().size() && pendingTargets.isEmpty();
+    boolean awaitsOtherHosts =
+        cluster.localHost() != null
+            && running.size() < cluster.peers().size()
+            && pendingTargets.isEmpty();
     Deadline readyDeadline =
         awaitsOtherHosts ? Deadline.afterMillis(OTHER_HOSTS_TIMEOUT_MILLIS) : deadline;
     for (Peer peer : running) {

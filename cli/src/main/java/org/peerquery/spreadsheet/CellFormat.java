@@ -168,10 +168,13 @@ record CellFormat(
   }
 
   private static CellFormat createDateFormat(String pattern, boolean isDeclared) {
-    if (!pattern.contains("yyyy")) {
+    String letters = pattern.replaceAll("'[^']*'", "");
+    if (!letters.contains("yyyy") || !letters.contains("M") || !letters.contains("d")) {
       throw new PeerQueryException(
           ErrorCode.INVALID_REQUEST,
-          "--date-format " + pattern + " needs a four-digit year, as in d/M/yyyy.");
+          "--date-format "
+              + pattern
+              + " needs d for the day, M for the month and a four-digit year, as in d/M/yyyy.");
     }
     DateTimeFormatter formatter;
     try {

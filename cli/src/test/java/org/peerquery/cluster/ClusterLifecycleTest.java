@@ -130,6 +130,10 @@ class ClusterLifecycleTest {
     assertThat(runAt("bonn", "layout", "gotha").err()).contains("not_found");
     assertThat(cluster.getClient("gotha").sendRequest("GET", "/ready", "").statusCode())
         .isEqualTo(503);
+    cluster.stopPeer("gotha");
+    Path removed = Files.move(peers.resolve("gotha"), directory.resolve("removed"));
+    cluster.startAll();
+    Files.move(removed, peers.resolve("gotha"));
     cluster.startPeer("gotha");
     assertThat(cluster.runQuery("gotha", "SELECT betreff FROM brief", List.of()).path("rows"))
         .hasSize(2);

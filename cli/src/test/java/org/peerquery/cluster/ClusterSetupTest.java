@@ -146,6 +146,18 @@ class ClusterSetupTest {
   }
 
   @Test
+  void refusedUpKeepsTheClusterFile() throws IOException {
+    Path state = directory.resolve("state");
+    NetworkDirectory network = createNetwork();
+    ClusterFile initial =
+        new ClusterInitializer(network, state, RoleCounts.AUTOMATIC).initializeLoopback(null);
+    assertThat(
+            runCommand("cluster", "up", network.root(), "--state", state, "--host", "other").err())
+        .contains("--host must name");
+    assertThat(ClusterFile.readFile(state)).isEqualTo(initial);
+  }
+
+  @Test
   void refusedInitWritesNoFile() throws IOException {
     Path root = createNetwork().root();
     Files.writeString(

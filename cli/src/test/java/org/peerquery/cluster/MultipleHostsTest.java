@@ -25,6 +25,10 @@ class MultipleHostsTest {
     Path database = network.root().resolve("peers/weimar/catalog.db");
     Path moved = Files.move(database, directory.resolve("moved.db"));
     Path hosts = Files.writeString(directory.resolve("hosts"), "127.0.0.1\n127.0.0.2\n");
+    Path mappingFile = network.mappingFiles().get("weimar_to_bonn");
+    String mappingSql = Files.readString(mappingFile);
+    Files.writeString(
+        mappingFile, "INSERT INTO bonn.document (title) SELECT misspelled FROM weimar.letter");
     CommandResult init =
         runCommand(
             "cluster",
@@ -41,6 +45,7 @@ class MultipleHostsTest {
             new ProcessBuilder("cp", "-Rp", first.toString(), second.toString()).start().waitFor())
         .isZero();
     Files.move(moved, database);
+    Files.writeString(mappingFile, mappingSql);
 
     try (TestCluster firstHost = new TestCluster(network, first);
         TestCluster secondHost = new TestCluster(network, second)) {
@@ -68,6 +73,17 @@ class MultipleHostsTest {
           .isEqualTo("[[\"weimar\"],[\"bonn\"]]");
       assertThat(runCommand("cluster", "start", "weimar", "--state", first).err())
           .contains("belongs to host 127.0.0.2");
+
+      // A reinstalled host gets its files from another one.
+      firstHost.getClient("bonn").requestJson("DELETE", "/v1/mappings/weimar_to_bonn", "");
+      Files.copy(
+          new ClusterDirectory(second).getPendingMappingsFile("bonn"),
+          new ClusterDirectory(first).getPendingMappingsFile("bonn"));
+      assertThat(
+              runCommand("cluster", "up", network.root(), "--state", first, "--host", "127.0.0.1")
+                  .exitStatus())
+          .isZero();
+      assertThat(firstHost.getClient("bonn").getJson("/v1/network").path("mappings")).isEmpty();
     }
   }
 

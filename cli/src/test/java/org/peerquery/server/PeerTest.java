@@ -96,6 +96,18 @@ class PeerTest {
       assertThat(isTrusted(url, oldAuthorityFile)).isFalse();
       oldAuthorityFile = authorityFile;
     }
+    Identity unfinished =
+        new CertificateAuthority().issueServerIdentity("jena", List.of("localhost"));
+    String certificate = unfinished.formatCertificate();
+    Files.writeString(
+        state.resolve("https-chain.pem"), certificate + certificate.substring(0, 100));
+    unfinished.saveFile(state.resolve("https-key.pem"));
+    for (int attempt = 0; attempt < 2; attempt++) {
+      Thread.sleep(RenewableTlsContext.CHECK_INTERVAL_MILLIS);
+      assertThat(isTrusted(url, oldAuthorityFile))
+          .as("the earlier certificate outlasts a truncated chain")
+          .isTrue();
+    }
   }
 
   private static boolean isTrusted(String url, Path authorityFile) {

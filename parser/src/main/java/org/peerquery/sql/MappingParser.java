@@ -61,7 +61,7 @@ public final class MappingParser {
   public static Mapping parseMapping(
       String name, String sql, Function<String, @Nullable Layout> layouts) {
     try {
-      SqlLexer lexer = new SqlLexer(sql);
+      SqlLexer lexer = createLexer(sql);
       Header header = readHeader(lexer);
       List<Rule> rules = new ArrayList<>();
       compileRules(name, header, lexer, layouts, (_, _, _, binder) -> rules.add(binder.get()));
@@ -89,7 +89,7 @@ public final class MappingParser {
       Function<String, @Nullable Layout> layouts,
       Function<String, @Nullable Layout> baselineLayouts) {
     try {
-      SqlLexer lexer = new SqlLexer(sql);
+      SqlLexer lexer = createLexer(sql);
       Header header = readHeader(lexer);
       RuleFitter fitter =
           new RuleFitter(
@@ -128,7 +128,7 @@ public final class MappingParser {
   /** Reads the peers from the tokens of the first rule, without parsing or checking the rest. */
   public static Endpoints readEndpoints(String sql) {
     try {
-      return findEndpoints(readHeader(new SqlLexer(sql)).firstRule());
+      return findEndpoints(readHeader(createLexer(sql)).firstRule());
     } catch (PeerQueryException e) {
       throw createMappingError("", e);
     }
@@ -379,5 +379,10 @@ public final class MappingParser {
               + table.name().text()
               + ", or save a separate mapping for each pair of peers");
     }
+  }
+
+  /** A checkout can change a file's line endings, also within a literal. */
+  private static SqlLexer createLexer(String sql) {
+    return new SqlLexer(sql.replace("\r\n", "\n"));
   }
 }

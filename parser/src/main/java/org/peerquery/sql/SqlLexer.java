@@ -89,6 +89,12 @@ final class SqlLexer {
       throw createLexicalError();
     }
     for (Token comment = token.specialToken; comment != null; comment = comment.specialToken) {
+      if (comment.image.startsWith("--")
+          && comment.image.chars().anyMatch(unit -> "\u0085\u2028\u2029".indexOf(unit) >= 0)) {
+        throw createInvalid(
+            comment.beginLine,
+            "a Unicode line separator does not end a comment; replace it with a line feed");
+      }
       if (comment.image.startsWith("//") || comment.image.startsWith("#")) {
         throw createInvalid(
             comment.beginLine,

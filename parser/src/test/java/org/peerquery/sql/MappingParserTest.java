@@ -44,6 +44,18 @@ class MappingParserTest {
   }
 
   @Test
+  void lineEndingsDoNotChangeALiteral() {
+    String sql = COPY + " WHERE l.title = 'two\nlines'";
+    assertThat(parseMapping(sql.replace("\n", "\r\n"))).isEqualTo(parseMapping(sql));
+  }
+
+  @Test
+  void refusesACommentThatSeemsToEndAtAUnicodeLineSeparator() {
+    assertThatThrownBy(() -> parseMapping(COPY + " -- public\u2028WHERE l.year = 1"))
+        .hasMessageContaining("line separator");
+  }
+
+  @Test
   void ordersOutputsByTargetColumn() {
     Mapping mapping =
         parseMapping(

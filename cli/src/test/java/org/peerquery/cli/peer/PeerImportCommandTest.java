@@ -143,6 +143,12 @@ class PeerImportCommandTest {
   }
 
   @Test
+  void refusesADateFormatWithMinutesOrDaysOfTheYear() throws IOException {
+    assertThat(importText("written\n15/06/1793\n", "--date-format", "DD/mm/yyyy")).isEqualTo(1);
+    assertThat(output.toString()).contains("d/M/yyyy");
+  }
+
+  @Test
   void reportsScientificNotation() throws IOException {
     assertThat(importText("title,isbn\nBriefe,9.78316E+12\nWerke,9.78305E+12\n")).isZero();
     assertThat(output.toString())

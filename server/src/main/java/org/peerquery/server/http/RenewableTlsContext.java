@@ -4,7 +4,9 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -114,7 +116,14 @@ public final class RenewableTlsContext extends SslContext {
 
   private static SslContext loadFiles(Path chainFile, Path keyFile) {
     try {
-      X509Certificate[] chain = toX509Certificates(chainFile.toFile());
+      byte[] pem = Files.readAllBytes(chainFile);
+      X509Certificate[] chain = toX509Certificates(new ByteArrayInputStream(pem));
+      // Netty skips an unfinished block.
+      String text = new String(pem, StandardCharsets.ISO_8859_1);
+      if (text.lastIndexOf("-----BEGIN CERTIFICATE")
+          > text.lastIndexOf("-----END CERTIFICATE-----")) {
+        throw new GeneralSecurityException("the last certificate is truncated");
+      }
       // Netty may parse the key with Bouncy Castle, whose EC keys the JDK's signatures refuse.
       PrivateKey key =
           KeyFactory.getInstance(chain[0].getPublicKey().getAlgorithm())

@@ -26,6 +26,7 @@ import org.peerquery.model.ValueType;
 import org.peerquery.model.Values;
 import org.peerquery.model.Volunteering;
 import org.peerquery.storage.config.PeerConfig.Name;
+import org.yaml.snakeyaml.DumperOptions.ScalarStyle;
 import org.yaml.snakeyaml.LoaderOptions;
 import org.yaml.snakeyaml.composer.Composer;
 import org.yaml.snakeyaml.error.MarkedYAMLException;
@@ -139,7 +140,7 @@ final class PeerConfigParser {
         file,
         parseDatabase(settings),
         publishesAll ? null : readList(tables, this::readName),
-        readMap(settings.get("views"), this::readText),
+        readMap(settings.get("views"), this::readViewSql),
         parseDeclarations(settings),
         parseLoadLimit(settings.get("load_limit")),
         parsePublishing(settings),
@@ -477,6 +478,25 @@ final class PeerConfigParser {
 
   private @Nullable String readOptionalText(@Nullable Node node) {
     return node == null ? null : readText(node);
+  }
+
+  /**
+   * YAML joins the lines of all but a literal block, so a comment could swallow the condition that
+   * hides rows.
+   */
+  private String readViewSql(Node node) {
+    String sql = readText(node);
+    ScalarStyle style = ((ScalarNode) node).getScalarStyle();
+    int firstLine = node.getStartMark().getLine() + (style == ScalarStyle.FOLDED ? 1 : 0);
+    int lastLine = node.getEndMark().getLine() - (node.getEndMark().getColumn() == 0 ? 1 : 0);
+    if (style != ScalarStyle.LITERAL
+        && lastLine > firstLine
+        && sql.replaceAll("'[^']*'|\"[^\"]*\"", "?").contains("--")) {
+      throw createError(
+          node,
+          "YAML joins this view's lines, so its `--` comment would hide the SQL after it. Start the view with `|`, or write the comment as `/* ... */`.");
+    }
+    return sql;
   }
 
   private String readText(Node node) {

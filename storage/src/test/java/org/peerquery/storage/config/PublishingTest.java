@@ -36,6 +36,19 @@ class PublishingTest {
   }
 
   @Test
+  void refusesAFoldedViewWithALineComment() throws IOException {
+    String view =
+        "views:\n  letter: >-\n    SELECT title FROM item -- no drafts\n    WHERE is_public\n";
+    assertThatThrownBy(() -> parseSettings(view, Publishing.DEFAULT))
+        .hasMessageContaining("comment");
+    for (String safe :
+        List.of(
+            view.replace(">-", "|"), view.replace("-- no drafts", "").replace("title", "'--'"))) {
+      assertThat(parseSettings(safe, Publishing.DEFAULT)).isEqualTo(Publishing.DEFAULT);
+    }
+  }
+
+  @Test
   void fileOverridesDefaults() throws IOException {
     assertThat(parseSettings("", CLUSTER_DEFAULTS)).isEqualTo(CLUSTER_DEFAULTS);
     assertThat(
