@@ -1,6 +1,7 @@
 package org.peerquery.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.peerquery.Polling.waitUntil;
 import static org.peerquery.cli.CommandResult.runCommand;
 import static org.peerquery.storage.SqliteFixture.executeSql;
@@ -70,12 +71,17 @@ class LayoutRoutesTest {
           "the new code row is published",
           () -> runAsAdmin(cluster, "layout").out().contains("scribe"));
       assertThat(runAsAdmin(cluster, "status").out()).contains("unit.donor", "1 (1 in unit.year)");
-      assertThat(
-              cluster
-                  .getClient("jena")
-                  .withPeer(cluster.getPeer("jena").url(), cluster.getPeer("jena").queryToken())
-                  .requestText("GET", "/v1/layout/status", ""))
-          .doesNotContain("donor");
+      var queryClient =
+          cluster
+              .getClient("jena")
+              .withPeer(cluster.getPeer("jena").url(), cluster.getPeer("jena").queryToken());
+      assertThat(queryClient.requestText("GET", "/v1/layout/status", "")).doesNotContain("donor");
+      Path movedFile =
+          Files.move(peerDirectory.resolve("catalog.db"), directory.resolve("moved.db"));
+      assertThatThrownBy(() -> queryClient.requestText("GET", "/v1/layout/status", ""))
+          .hasMessageContaining("database")
+          .hasMessageNotContaining("catalog.db");
+      Files.move(movedFile, peerDirectory.resolve("catalog.db"));
 
       // The previous release has no such file, so the layout in the registry counts as accepted.
       cluster.stopPeer("jena");

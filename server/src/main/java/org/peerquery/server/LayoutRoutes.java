@@ -51,9 +51,22 @@ final class LayoutRoutes {
           ErrorCode.OVERLOADED, "another request is scanning the database; repeat this one later");
     }
     return CompletableFuture.supplyAsync(
-            () -> encodeStatus(call, scanSeconds),
+            () -> readStatus(call, scanSeconds),
             task -> Thread.ofPlatform().name("layout-status").daemon().start(task))
         .whenComplete((_, _) -> isScanning.set(false));
+  }
+
+  /** A database's error can name its address, its user and unpublished tables. */
+  private ApiResponse readStatus(ApiCall call, int scanSeconds) {
+    try {
+      return encodeStatus(call, scanSeconds);
+    } catch (PeerQueryException e) {
+      if (call.access() == Access.ADMIN) {
+        throw e;
+      }
+      return ApiResponse.ofError(
+          e.getCode(), "the database cannot be read; the admin token gets the cause");
+    }
   }
 
   /** Unpublished names, which the problems can list too, are for the administrator alone. */

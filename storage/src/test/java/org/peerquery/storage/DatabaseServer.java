@@ -112,6 +112,15 @@ public final class DatabaseServer implements AutoCloseable {
                 : "?user=root&allowMultiQueries=true&sslMode=disable"));
   }
 
+  /** Connects with the account that peers use. Requires MariaDB. */
+  Connection openReaderConnection(String database) throws SQLException {
+    return DriverManager.getConnection(getUrl(database) + "?sslMode=disable", READER, PASSWORD);
+  }
+
+  int getPort() {
+    return port;
+  }
+
   public void executeSql(String database, String sql) throws SQLException {
     try (Connection connection = openConnection(database);
         Statement statement = connection.createStatement()) {

@@ -101,9 +101,9 @@ final class ProbeChecker {
   }
 
   /**
-   * Returns the conditions on the first column of a table for which the probes miss a row, alone or
-   * in a batch. They are equality with each value, a random prefix and substring of it, and a
-   * range.
+   * Returns the conditions on the first column of a table for which the probes miss or invent a
+   * row, alone or in a batch. They are equality with each value, a random prefix and substring of
+   * it, and a range.
    */
   static List<String> findMisses(Catalog catalog, Random random) {
     return findMisses(catalog, scanned -> createDomains(scanned, random));
@@ -119,6 +119,10 @@ final class ProbeChecker {
           for (PublishedTable table : catalog.resolveSchema(session, digest).tables()) {
             List<Object> scanned = readValues(session, table, Probe.SCAN);
             assertThat(scanned).as(table.fromSql()).isNotEmpty();
+            if (!readValues(session, table, new Probe(Probe.Kind.DISTINCT, 0, List.of()))
+                .containsAll(scanned)) {
+              misses.add(table.fromSql() + " for a filter");
+            }
             List<Domain> domains = domainFactory.apply(scanned);
             List<Session.RowReader> readers = new ArrayList<>();
             for (Domain domain : domains) {
@@ -189,7 +193,8 @@ final class ProbeChecker {
     for (Probe probe : probes) {
       probed.addAll(readValues(session, table, probe));
     }
-    return scanned.stream().filter(domain::contains).anyMatch(value -> !probed.remove(value));
+    return !scanned.containsAll(probed)
+        || scanned.stream().filter(domain::contains).anyMatch(value -> !probed.remove(value));
   }
 
   private static List<Object> readValues(Session session, PublishedTable table, Probe probe)

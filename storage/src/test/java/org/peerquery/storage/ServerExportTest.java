@@ -15,7 +15,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -31,6 +31,9 @@ import org.peerquery.storage.snapshot.SnapshotStore;
 
 /** A snapshot of a server holds one committed state, with the values that a live read gives. */
 class ServerExportTest extends ServerEngineFixture {
+  private static final String MANY_VALUES =
+      IntStream.range(0, 3000).mapToObj(id -> "(" + id + ")").collect(Collectors.joining(", "));
+
   @Test
   void snapshotEqualsNestedLoopsOnTheServer() throws Exception {
     Catalog catalog =
@@ -51,30 +54,19 @@ class ServerExportTest extends ServerEngineFixture {
 
   @Test
   void commitDuringTheExportIsInNoTable() throws Exception {
-    String values =
-        IntStream.range(0, 3000).mapToObj(id -> "(" + id + ")").collect(Collectors.joining(", "));
     Catalog catalog =
         createCatalog(
             "atomic_export",
             "CREATE TABLE a (n INTEGER); CREATE TABLE b (n INTEGER); CREATE TABLE code (n INTEGER); INSERT INTO a VALUES "
-                + values,
+                + MANY_VALUES,
             "tables: all\ncode_tables: [code]");
-    AtomicBoolean hasWritten = new AtomicBoolean();
     try (SnapshotStore store = openStore()) {
       Snapshot first =
           store.exportSnapshot(
               catalog,
               null,
-              (_, _, _) -> {
-                try {
-                  if (!hasWritten.getAndSet(true)) {
-                    server.executeSql(
-                        "atomic_export", "INSERT INTO b VALUES (1); INSERT INTO code VALUES (1)");
-                  }
-                } catch (SQLException e) {
-                  throw new AssertionError(e);
-                }
-              });
+              writeDuringExport(
+                  "atomic_export", "INSERT INTO b VALUES (1); INSERT INTO code VALUES (1)", 1));
       assertThat(first.getRowCount()).isEqualTo(3000);
       assertThat(first.getLayout().tables().getLast().codeRows()).isEmpty();
       Snapshot second = store.exportSnapshot(catalog, first, SnapshotProgress.IGNORED);
@@ -109,6 +101,52 @@ class ServerExportTest extends ServerEngineFixture {
             .containsExactly("[18446744073709551615, StA]");
       }
     }
+  }
+
+  @Test
+  void storedViewIsExportedWhileItsTableIsWritten() throws Exception {
+    Catalog catalog =
+        createCatalog(
+            "viewed",
+            "CREATE TABLE a (n INTEGER); CREATE VIEW v AS SELECT n FROM a; INSERT INTO a VALUES "
+                + MANY_VALUES,
+            "tables: all");
+    try (SnapshotStore store = openStore()) {
+      SnapshotProgress writer =
+          writeDuringExport("viewed", "INSERT INTO a SELECT max(n) + 1 FROM a", 1000);
+      assertThat(store.exportSnapshot(catalog, null, writer).getRowCount()).isEqualTo(6000);
+    }
+  }
+
+  @Test
+  void writeToATableWithoutTransactionsRestartsTheExport() throws Exception {
+    assumeFalse(isPostgres());
+    Catalog catalog =
+        createCatalog(
+            "mixed_engines",
+            "CREATE TABLE a (n INTEGER); CREATE TABLE b (n INTEGER) ENGINE = MyISAM; CREATE VIEW v AS SELECT n FROM b; INSERT INTO a VALUES "
+                + MANY_VALUES,
+            "tables: [a, v]");
+    try (SnapshotStore store = openStore()) {
+      SnapshotProgress writer =
+          writeDuringExport(
+              "mixed_engines", "INSERT INTO a VALUES (-1); INSERT INTO b VALUES (-1)", 1);
+      assertThat(store.exportSnapshot(catalog, null, writer).getRowCount()).isEqualTo(3002);
+    }
+  }
+
+  /** Runs {@code sql} at each of the first {@code writeCount} progress reports. */
+  private static SnapshotProgress writeDuringExport(String database, String sql, int writeCount) {
+    AtomicInteger reportCount = new AtomicInteger();
+    return (_, _, _) -> {
+      try {
+        if (reportCount.getAndIncrement() < writeCount) {
+          server.executeSql(database, sql);
+        }
+      } catch (SQLException e) {
+        throw new AssertionError(e);
+      }
+    };
   }
 
   private SnapshotStore openStore() throws IOException {

@@ -12,11 +12,14 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerquery.logic.Domain;
+import org.peerquery.logic.Interval;
 import org.peerquery.model.DatePeriod;
 import org.peerquery.storage.DatabaseServer.Engine;
 import org.peerquery.storage.catalog.Catalog;
@@ -37,10 +40,16 @@ class ServerProbeTest extends ServerEngineFixture {
   /** The rows without a value make the server prefer the index. */
   private void createTable(Connection connection, String name, String type, List<String> valueSqls)
       throws SQLException {
+    createTable(connection, name, type, "v", valueSqls);
+  }
+
+  private void createTable(
+      Connection connection, String name, String type, String indexKeySql, List<String> valueSqls)
+      throws SQLException {
     Jdbc.executeSql(
         connection,
         """
-        CREATE TABLE %1$s (v %2$s, padding INTEGER); CREATE INDEX %1$s_v ON %1$s (v);
+        CREATE TABLE %1$s (v %2$s, padding INTEGER); CREATE INDEX %1$s_v ON %1$s (%6$s);
         INSERT INTO %1$s (v) VALUES (%3$s)%4$s; ANALYZE %5$s %1$s
         """
             .formatted(
@@ -48,7 +57,8 @@ class ServerProbeTest extends ServerEngineFixture {
                 type,
                 String.join("), (", valueSqls),
                 ", (NULL)".repeat(4 * valueSqls.size() + 300),
-                isPostgres() ? "" : "TABLE"));
+                isPostgres() ? "" : "TABLE",
+                indexKeySql));
   }
 
   private List<String> createValueSqls() {
@@ -109,11 +119,20 @@ class ServerProbeTest extends ServerEngineFixture {
             + (engine == Engine.MYSQL
                 ? "utf8mb4_0900_bin utf8mb4_0900_ai_ci utf8mb4_0900_as_cs utf8mb4_ja_0900_as_cs"
                 : "utf8mb4_nopad_bin utf8mb4_uca1400_ai_ci utf8mb4_uca1400_as_cs"
-                    + " utf8mb4_uca1400_ai_cs utf8mb4_uca1400_nopad_ai_ci utf8mb4_thai_520_w2");
+                    + " utf8mb4_uca1400_ai_cs utf8mb4_uca1400_nopad_ai_ci utf8mb4_thai_520_w2"
+                    + " utf8mb4_uca1400_nopad_ai_cs");
     try (Connection connection = server.openConnection("collated")) {
       Jdbc.executeSql(connection, "SET sql_mode = ''");
       for (String collation : collations.split(" ", -1)) {
         createTable(connection, collation, "VARCHAR(40) COLLATE " + collation, createValueSqls());
+        createTable(
+            connection,
+            collation + "_prefix",
+            "VARCHAR(40) COLLATE " + collation,
+            "v(2)",
+            createValueSqls());
+        createTable(
+            connection, collation + "_filled", "CHAR(2) COLLATE " + collation, createValueSqls());
       }
       createTable(connection, "padded", "CHAR(40)", createValueSqls());
     }
@@ -198,5 +217,124 @@ class ServerProbeTest extends ServerEngineFixture {
           END LOOP; END $$
         """);
     checkProbes(database);
+  }
+
+  @Test
+  void ofAccentedKeysThatFillTheIndex() throws Exception {
+    assumeFalse(isPostgres());
+    server.createDatabase("accented", "ALTER DATABASE accented COLLATE utf8mb4_unicode_ci");
+    List<String> values =
+        PeriodSamples.quoteTexts(List.of("Göt", "Sömmerring", "So\u0308mmerring", "Ko\u0308"));
+    try (Connection connection = server.openConnection("accented")) {
+      Jdbc.executeSql(connection, "SET sql_mode = ''");
+      createTable(connection, "filled", "CHAR(3)", values);
+      createTable(connection, "prefixed", "VARCHAR(40)", "v(5)", values);
+    }
+    checkProbes("accented");
+  }
+
+  @Test
+  void ofViewsThatMergeSpellings() throws Exception {
+    server.createDatabase("merged", isPostgres() ? "CREATE EXTENSION citext" : "DO 0");
+    try (Connection connection = server.openConnection("merged")) {
+      createTable(
+          connection,
+          "t",
+          isPostgres() ? "CITEXT" : "VARCHAR(40) COLLATE utf8mb4_unicode_ci",
+          "padding",
+          createValueSqls());
+      Jdbc.executeSql(
+          connection,
+          """
+          INSERT INTO t (v) SELECT upper(v) FROM t; CREATE VIEW grouped AS SELECT v FROM t GROUP BY v;
+          CREATE VIEW deduplicated AS SELECT DISTINCT v FROM t; CREATE VIEW united AS SELECT v FROM t UNION SELECT v FROM t
+          """);
+    }
+    checkProbes("merged");
+  }
+
+  @Test
+  void ofComputedDecimals() throws Exception {
+    server.createDatabase("computed", "SELECT 1");
+    try (Connection connection = server.openConnection("computed")) {
+      createTable(
+          connection,
+          "t",
+          "INTEGER",
+          random.ints(40, -999, 999).mapToObj(String::valueOf).toList());
+    }
+    checkPointProbes(
+        "computed",
+        """
+        tables: []
+        views:
+          quotient: SELECT v / 25.4 AS q FROM t
+          average: SELECT avg(v) AS a FROM t GROUP BY v % 3
+        """);
+  }
+
+  @Test
+  void ofDatesOfZonedTimestamps() throws Exception {
+    server.createDatabase(
+        "zoned", isPostgres() ? "ALTER DATABASE zoned SET timezone = 'America/Denver'" : "DO 0");
+    try (Connection connection = server.openConnection("zoned")) {
+      createTable(
+          connection,
+          "t",
+          isPostgres() ? "TIMESTAMPTZ" : "TIMESTAMP NULL",
+          IntStream.range(0, 24)
+              .mapToObj(hour -> "'2001-03-%02d %02d:30:00'".formatted(hour + 1, hour))
+              .toList());
+    }
+    checkPointProbes("zoned", "tables: all\ntypes: {t.v: date}");
+  }
+
+  /** Checks each value alone, in a list with another, and as either bound of a range. */
+  private void checkPointProbes(String database, String peerYaml) throws IOException {
+    Catalog catalog =
+        SqliteFixture.openCatalog(directory, server.formatSettings(database) + peerYaml);
+    assertThat(
+            ProbeChecker.findMisses(
+                catalog,
+                scanned -> {
+                  List<Object> values = scanned.stream().filter(Objects::nonNull).toList();
+                  List<Domain> domains = new ArrayList<>();
+                  for (Object value : values) {
+                    domains.add(Domain.ofPoints(List.of(value)));
+                    domains.add(
+                        Domain.ofPoints(List.of(value, values.get(random.nextInt(values.size())))));
+                    domains.add(
+                        Domain.ofIntervals(List.of(new Interval(value, true, null, false))));
+                    domains.add(
+                        Domain.ofIntervals(List.of(new Interval(null, false, value, true))));
+                  }
+                  return domains;
+                }))
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"NO_ZERO_IN_DATE", "TRADITIONAL"})
+  void ofPartialDatesInEachSqlMode(String mode) throws Exception {
+    assumeFalse(isPostgres());
+    String settings =
+        server.createDatabase(
+            mode,
+            """
+            SET sql_mode = 'ALLOW_INVALID_DATES'; CREATE TABLE t (v DATE); INSERT INTO t VALUES ('1790-00-00'), ('1793-06-00');
+            CREATE TABLE u (v DATE); INSERT INTO u VALUES ('1793-02-30'), ('1793-02-31'); SET GLOBAL sql_mode = '%s'
+            """
+                .formatted(mode));
+    try {
+      Catalog catalog =
+          SqliteFixture.openCatalog(
+              directory,
+              settings
+                  + "tables: all\nviews: {w: SELECT v FROM t UNION SELECT v FROM t}\ntypes: {t.v: period, u.v: text, w.v: period}");
+      assertThat(ProbeChecker.findMisses(catalog, _ -> PeriodSamples.listDomains())).isEmpty();
+      assertThat(SqliteFixture.scanRows(catalog, 2)).containsExactly("[1790]", "[1793-06]");
+    } finally {
+      server.executeSql(mode, "SET GLOBAL sql_mode = DEFAULT");
+    }
   }
 }

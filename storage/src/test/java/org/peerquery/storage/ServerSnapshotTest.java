@@ -3,6 +3,7 @@ package org.peerquery.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.peerquery.Polling.waitUntil;
 import static org.peerquery.storage.Subqueries.createAtom;
 import static org.peerquery.storage.Subqueries.createGoal;
 import static org.peerquery.storage.Subqueries.createTask;
@@ -14,6 +15,7 @@ import java.lang.reflect.Proxy;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,10 +23,14 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.model.Layout;
 import org.peerquery.storage.DatabaseServer.Engine;
 import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.catalog.PublishedTable;
+import org.peerquery.storage.catalog.Schema;
 import org.peerquery.storage.catalog.SchemaReader;
+import org.peerquery.storage.catalog.TableScan;
 import org.peerquery.storage.connector.Jdbc;
 import org.peerquery.storage.connector.Session;
 import org.peerquery.storage.scheduler.DatabaseEvaluator;
@@ -187,7 +193,9 @@ class ServerSnapshotTest extends ServerEngineFixture {
                     }
                     return method.invoke(rebuilding, arguments);
                   });
-      long newDigest = rebuilding.beginSnapshot(() -> false) + 1;
+      Jdbc.executeSql(member, "CREATE TABLE added (id INTEGER)");
+      long newDigest = rebuilding.beginSnapshot(() -> false);
+      rebuilding.releaseTables();
       waiting.beginSnapshot(() -> false);
       waiting.prepareTables(catalog.getSchema().tables());
       Future<?> first = executor.submit(() -> catalog.resolveSchema(delayed, newDigest));
@@ -285,6 +293,170 @@ class ServerSnapshotTest extends ServerEngineFixture {
       assertThat(SqliteFixture.scanRows(catalog, 0)).containsExactly("[ab]", "[]");
     } finally {
       server.executeSql("modes", "SET GLOBAL sql_mode = DEFAULT");
+    }
+  }
+
+  /** Returns whether a snapshot is valid if {@code sql} commits between two scans of each table. */
+  private boolean isValidAcross(Catalog catalog, String database, String sql) throws Exception {
+    try (Session session = Catalog.createSession(catalog.getConfig())) {
+      List<PublishedTable> tables =
+          catalog.resolveSchema(session, session.beginSnapshot(() -> false)).tables();
+      session.prepareTables(tables);
+      for (String nextSql : List.of(sql, "SELECT 1")) {
+        for (PublishedTable table : tables) {
+          TableScan.scanCells(session, table, _ -> {});
+        }
+        server.executeSql(database, nextSql);
+      }
+      return session.validateSnapshot();
+    }
+  }
+
+  @Test
+  void catalogChangeThatLocksNoTableInvalidatesTheSnapshot() throws Exception {
+    assumeTrue(isPostgres());
+    Catalog catalog =
+        createCatalog(
+            "unlocked",
+            """
+            CREATE TYPE form AS ENUM ('note'); CREATE TABLE letter (form form); CREATE TABLE heir (form form);
+            CREATE SCHEMA staging; CREATE TABLE staging.letter (form form)
+            """,
+            "tables: [letter]");
+    List<String> undetectedSqls = new ArrayList<>();
+    String insertion = "INSERT INTO letter VALUES ('note')";
+    for (String sql :
+        List.of(
+            insertion,
+            "ALTER TYPE form RENAME VALUE 'note' TO 'card'",
+            "ALTER TABLE heir INHERIT letter",
+            "BEGIN; ALTER SCHEMA public RENAME TO previous; ALTER SCHEMA staging RENAME TO public; COMMIT")) {
+      if (isValidAcross(catalog, "unlocked", sql)) {
+        undetectedSqls.add(sql);
+      }
+    }
+    assertThat(undetectedSqls).containsExactly(insertion);
+  }
+
+  @Test
+  void parentThatSpellsAKeyIsPartOfTheSnapshot() throws Exception {
+    assumeFalse(isPostgres());
+    Catalog catalog =
+        createCatalog(
+            "respelled",
+            """
+            CREATE TABLE child (code VARCHAR(9)); CREATE TABLE parent (code VARCHAR(9) PRIMARY KEY) ENGINE = MyISAM;
+            INSERT INTO child VALUES ('sta'); INSERT INTO parent VALUES ('StA')
+            """,
+            "tables: all\nreferences: {child.code: parent.code}");
+    PublishedTable child = catalog.getSchema().tables().getFirst();
+    try (Session session = Catalog.createSession(catalog.getConfig())) {
+      session.beginSnapshot(() -> false);
+      TableScan.scanCells(session, child, _ -> {});
+      server.executeSql("respelled", "UPDATE parent SET code = 'STA'");
+      TableScan.scanCells(session, child, _ -> {});
+      assertThat(session.validateSnapshot()).isFalse();
+    }
+  }
+
+  @Test
+  void schemaIsStoredUnderTheDigestOfItsOwnRead() throws Exception {
+    String definition = "CREATE TABLE person (id INTEGER)";
+    Catalog catalog = createCatalog("restored", "CREATE TABLE letter (id INTEGER)", "tables: all");
+    server.executeSql("restored", definition);
+    try (Session session = Catalog.createSession(catalog.getConfig())) {
+      long digest = session.beginSnapshot(() -> false);
+      session.releaseTables();
+      server.executeSql("restored", "DROP TABLE person");
+      assertThat(catalog.resolveSchema(session, digest).tables()).hasSize(1);
+    }
+    server.executeSql("restored", definition);
+    assertThat(catalog.refreshLayout().tables()).hasSize(2);
+  }
+
+  @Test
+  void changeOutsideTheDigestRebuildsTheSchema() throws Exception {
+    server.createDatabase("elsewhere", TABLES.formatted(""));
+    Catalog catalog =
+        createCatalog(
+            "retyped",
+            TABLES.formatted(""),
+            isPostgres() ? PUBLISHED : PUBLISHED.replace("FROM letter", "FROM elsewhere.letter"));
+    server.executeSql(
+        "retyped",
+        isPostgres()
+            ? "ALTER TABLE person ALTER id ADD GENERATED BY DEFAULT AS IDENTITY"
+            : "ALTER TABLE elsewhere.letter MODIFY title TEXT");
+    try (DatabaseEvaluator evaluator = new DatabaseEvaluator(catalog)) {
+      assertThat(formatRows(runTask(evaluator, createJoin(catalog, "own_view"))))
+          .containsExactly("[Goethe, by Goethe]");
+    }
+  }
+
+  @Test
+  void tableThatBecameVolatileSinceTheDigestInvalidatesTheSnapshot() throws Exception {
+    Catalog catalog = createCatalog("converted", "CREATE TABLE letter (id INTEGER)", "tables: all");
+    String sql =
+        isPostgres()
+            ? """
+                CREATE EXTENSION file_fdw; CREATE SERVER files FOREIGN DATA WRAPPER file_fdw; DROP TABLE letter;
+                CREATE FOREIGN TABLE letter (id INTEGER) SERVER files OPTIONS (filename '/dev/null')
+                """
+            : "ALTER TABLE letter ENGINE = MyISAM";
+    assertThat(readSchemaAfterInvalidScan(catalog, "converted", sql).tables())
+        .singleElement()
+        .matches(PublishedTable::isVolatile);
+  }
+
+  @Test
+  @ExpectedToFail(
+      "a stored view is validated by reading it again, which each commit to its rows defeats")
+  void joinWithAStoredViewSurvivesACommit() throws Exception {
+    assumeFalse(isPostgres());
+    Catalog catalog = createCatalog("written", TABLES.formatted(""), PUBLISHED);
+    assertThat(isValidAcross(catalog, "written", "UPDATE letter SET title = 'edited'")).isTrue();
+  }
+
+  @Test
+  void keyThatChangedSinceTheDigestInvalidatesTheSnapshot() throws Exception {
+    Catalog catalog =
+        createCatalog("rekeyed", "CREATE TABLE letter (id INTEGER PRIMARY KEY)", "tables: all");
+    String sql =
+        "ALTER TABLE letter DROP " + (isPostgres() ? "CONSTRAINT letter_pkey" : "PRIMARY KEY");
+    assertThat(
+            readSchemaAfterInvalidScan(catalog, "rekeyed", sql)
+                .layout()
+                .tables()
+                .getFirst()
+                .primaryKey())
+        .isEmpty();
+  }
+
+  /** Runs {@code sql} between the hash of the schema and a scan, and returns the next schema. */
+  private Schema readSchemaAfterInvalidScan(Catalog catalog, String database, String sql)
+      throws Exception {
+    try (Session session = Catalog.createSession(catalog.getConfig())) {
+      session.beginSnapshot(() -> false);
+      session.releaseTables();
+      server.executeSql(database, sql);
+      TableScan.scanCells(session, catalog.getSchema().tables().getFirst(), _ -> {});
+      assertThat(session.validateSnapshot()).isFalse();
+      session.endSnapshot();
+      return catalog.resolveSchema(session, session.beginSnapshot(() -> false));
+    }
+  }
+
+  @Test
+  void lockWaitDoesNotPostponeTheNextDigest() throws Exception {
+    assumeFalse(isPostgres());
+    Catalog catalog = createCatalog("postponed", "CREATE TABLE letter (id INTEGER)", "tables: all");
+    try (Session session = Catalog.createSession(catalog.getConfig());
+        Connection member = server.openConnection("postponed")) {
+      Jdbc.executeSql(member, "CREATE TABLE note (id INTEGER); LOCK TABLES letter WRITE");
+      long digest = session.beginSnapshot(() -> false);
+      session.endSnapshot();
+      Jdbc.executeSql(member, "UNLOCK TABLES; CREATE TABLE person (id INTEGER)");
+      waitUntil("the digest changes", () -> session.beginSnapshot(() -> false) != digest);
     }
   }
 }

@@ -21,8 +21,11 @@ import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.WordPattern;
+import org.peerquery.model.UnreachedReason;
 import org.peerquery.storage.DatabaseServer.Engine;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.catalog.PublishedTable;
@@ -229,5 +232,33 @@ class ServerTokenTest extends ServerEngineFixture {
                 assertThat(table.isVolatile())
                     .as(table.fromSql())
                     .isEqualTo(!table.fromSql().startsWith("stable_", 1)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"table_grant, person", "database_grant, *"})
+  void revokeEndsTheSummaryAndTheReads(String database, String object) throws Exception {
+    assumeFalse(isPostgres());
+    String user = database + "@'127.0.0.1'";
+    String settings =
+        server.createDatabase(
+            database,
+            PERSON
+                + "CREATE TABLE other (n INTEGER); CREATE USER %1$s IDENTIFIED BY 'test password'; GRANT SELECT ON other TO %1$s; GRANT SELECT ON %2$s TO %1$s"
+                    .formatted(user, object));
+    Catalog catalog =
+        SqliteFixture.openCatalog(
+            directory, settings.replace("user: reader", "user: " + database) + "tables: [person]");
+    Task lookup = createLookup(catalog, 0, "Goethe");
+    try (DatabaseEvaluator evaluator = new DatabaseEvaluator(catalog)) {
+      assertThat(formatRows(runTask(evaluator, lookup))).containsExactly("[Goethe]");
+      waitUntil(
+          "MariaDB has a summary", () -> engine == Engine.MYSQL || findSummary(evaluator) != null);
+      DataSummary previous = findSummary(evaluator);
+      server.executeSql(database, "REVOKE SELECT ON " + object + " FROM " + user);
+      if (previous != null) {
+        assertThat(findSummary(evaluator)).isNotSameAs(previous);
+      }
+      assertThat(runTask(evaluator, lookup).failure()).isEqualTo(UnreachedReason.LAYOUT_CHANGED);
+    }
   }
 }

@@ -17,14 +17,17 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
+import java.sql.Statement;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.config.PeerConfig;
 import org.peerquery.storage.connector.Jdbc;
@@ -203,5 +206,47 @@ class SqlitePresenceTest {
     String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     process.waitFor();
     return output.strip();
+  }
+
+  /** Runs {@code sql} and closes its writer during a locked read, and then runs {@code action}. */
+  private void closeWriterDuringRead(String sql, Executable action) throws Throwable {
+    evaluator.close();
+    try (Session session = Catalog.createSession(catalog.getConfig())) {
+      try (Connection writer = SqliteFixture.openWriter(directory);
+          Statement statement = writer.createStatement()) {
+        statement.executeUpdate("CREATE TABLE note (body TEXT)");
+        session.preferLocks();
+        session.beginSnapshot(() -> false);
+        statement.executeUpdate(sql);
+      }
+      action.execute();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"PRAGMA wal_checkpoint; %s", "%s; PRAGMA wal_checkpoint"})
+  void logIsAppliedAfterACheckpointDuringTheRead(String sql) throws Throwable {
+    closeWriterDuringRead(sql.formatted("UPDATE letter SET title = 'edited'"), () -> {});
+    assertThat(log).doesNotExist();
+    assertThat(readBackup()).containsExactly("[edited]");
+  }
+
+  @Test
+  void logIsNotAppliedToAFileThatWasOverwrittenDuringTheRead() throws Throwable {
+    Path export = Files.createDirectory(directory.resolve("export"));
+    SqliteFixture.executeSql(export, formatDefinition("new"));
+    byte[] replacement = Files.readAllBytes(export.resolve("catalog.db"));
+    closeWriterDuringRead(
+        "UPDATE letter SET title = 'edited'",
+        () -> Files.setLastModifiedTime(Files.write(file, replacement), FileTime.fromMillis(0)));
+    assertThat(file).hasBinaryContent(replacement);
+  }
+
+  @Test
+  @ExpectedToFail("SQLite applies no log while another reader holds a lock")
+  void copyDuringALockedReadHasTheLastCommit() throws Throwable {
+    closeWriterDuringRead(
+        "UPDATE letter SET title = 'edited'",
+        () -> assertThat(readBackup()).containsExactly("[edited]"));
   }
 }

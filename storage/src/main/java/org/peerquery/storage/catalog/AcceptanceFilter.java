@@ -67,6 +67,10 @@ final class AcceptanceFilter {
     return selected;
   }
 
+  boolean acceptsAll() {
+    return acceptsAll;
+  }
+
   AcceptedLayout getAccepted() {
     return new AcceptedLayout(entries);
   }

@@ -18,7 +18,9 @@ import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Row;
 import org.peerquery.storage.config.PeerConfig;
 import org.peerquery.storage.connector.Session;
+import org.peerquery.storage.connector.StateWatch;
 import org.peerquery.storage.connector.server.ServerSession;
+import org.peerquery.storage.connector.server.ServerWatch;
 import org.peerquery.storage.connector.sqlite.OptimisticSession;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +28,9 @@ import org.slf4j.LoggerFactory;
 public final class Catalog {
   public static final long LOCK_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long LOCK_TIMEOUT_MILLIS = 5000;
+
+  /** Reading withheld tables again takes at most one part in this many of the time. */
+  private static final int RETRY_INTERVAL_FACTOR = 10;
 
   /** Reads within one snapshot. */
   public interface SnapshotReader<T> {
@@ -53,6 +58,12 @@ public final class Catalog {
   private @Nullable Acceptance acceptance;
 
   private volatile @Nullable CodeRowCheck lastCheck;
+
+  /** When to rebuild a schema that withholds a table for a reason outside its digest, or null. */
+  private volatile @Nullable Deadline retryDeadline;
+
+  /** Guarded by {@code schemaLock}. */
+  private long retryIntervalMillis;
 
   private Catalog(PeerConfig config, Schema schema) {
     this.config = config;
@@ -237,17 +248,30 @@ public final class Catalog {
    * other code rows has another fingerprint, and so is never run on that snapshot.
    */
   public Schema resolveSchema(Session session, long digest) throws SQLException {
+    Deadline retry = retryDeadline;
+    if (retry != null && retry.isExpired() && schemaLock.tryLock()) {
+      try {
+        return replaceSchema(session, digest, /* acceptsAll= */ false);
+      } finally {
+        schemaLock.unlock();
+      }
+    }
     Schema current = schema;
     return matchesSnapshot(current, session, digest)
         ? current
         : readWithSchemaLock(session, digest, this::rebuildSchema);
   }
 
-  @SuppressWarnings("ReferenceEquality")
   private boolean matchesSnapshot(Schema candidate, Session session, long digest)
       throws SQLException {
-    if (candidate.digest() != digest || candidate.codeTables().isEmpty()) {
-      return candidate.digest() == digest;
+    return candidate.digest() == digest && matchesCodeRows(candidate, session);
+  }
+
+  /** Returns whether the snapshot of {@code session} holds the code rows of {@code candidate}. */
+  @SuppressWarnings("ReferenceEquality")
+  public boolean matchesCodeRows(Schema candidate, Session session) throws SQLException {
+    if (candidate.codeTables().isEmpty()) {
+      return true;
     }
     long stateId = session.hasStableStateId() ? session.getStateId() : 0;
     CodeRowCheck last = lastCheck;
@@ -272,19 +296,15 @@ public final class Catalog {
   private Schema replaceSchema(Session session, long digest, boolean acceptsAll)
       throws SQLException {
     Schema previous = schema;
-    AcceptedLayout accepted = acceptance == null ? null : acceptance.accepted();
-    Schema rebuilt =
-        new SchemaBuilder(
-                config,
-                session,
-                accepted == null
-                    ? new AcceptanceFilter(AcceptedLayout.EMPTY, /* acceptsAll= */ true)
-                    : new AcceptanceFilter(accepted, acceptsAll),
-                error ->
-                    LoggerFactory.getLogger(Catalog.class)
-                        .warn("Withholding a table. {}", error.getMessage()))
-            .buildSchema(digest);
-    session.checkSnapshot();
+    Schema rebuilt = buildSchema(session, digest, acceptsAll);
+    if (rebuilt.equals(previous)) {
+      return previous;
+    }
+    for (String problem : rebuilt.omissions().problems()) {
+      if (!previous.omissions().problems().contains(problem)) {
+        LoggerFactory.getLogger(Catalog.class).warn("Withholding a table. {}", problem);
+      }
+    }
     saveAccepted(rebuilt);
     schema = rebuilt;
     List<String> unacceptedNames = rebuilt.omissions().unacceptedNames();
@@ -300,6 +320,32 @@ public final class Catalog {
     return rebuilt;
   }
 
+  private Schema buildSchema(Session session, long digest, boolean acceptsAll) throws SQLException {
+    AcceptedLayout accepted = acceptance == null ? null : acceptance.accepted();
+    long startNanos = System.nanoTime();
+    try {
+      SchemaBuilder builder =
+          new SchemaBuilder(
+              config,
+              session,
+              accepted == null
+                  ? new AcceptanceFilter(AcceptedLayout.EMPTY, /* acceptsAll= */ true)
+                  : new AcceptanceFilter(accepted, acceptsAll),
+              _ -> {});
+      Schema built = builder.buildSchema(digest);
+      session.checkSnapshot();
+      retryIntervalMillis = builder.getRetryIntervalMillis();
+      return built;
+    } finally {
+      long buildMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+      retryDeadline =
+          retryIntervalMillis == 0
+              ? null
+              : Deadline.afterMillis(
+                  Math.max(retryIntervalMillis, buildMillis * RETRY_INTERVAL_FACTOR));
+    }
+  }
+
   private void saveAccepted(Schema built) {
     AcceptedLayout accepted = built.omissions().accepted();
     if (acceptance != null && !accepted.equals(acceptance.accepted())) {
@@ -309,9 +355,14 @@ public final class Catalog {
   }
 
   public static Session createSession(PeerConfig config) {
+    return createSession(config, null);
+  }
+
+  /** The snapshots of the session have the state ids of the versions of {@code watch}. */
+  public static Session createSession(PeerConfig config, @Nullable StateWatch watch) {
     return isEmbedded(config)
         ? new OptimisticSession(resolveFile(config))
-        : new ServerSession(config);
+        : new ServerSession(config, watch instanceof ServerWatch serverWatch ? serverWatch : null);
   }
 
   public static Path resolveFile(PeerConfig config) {

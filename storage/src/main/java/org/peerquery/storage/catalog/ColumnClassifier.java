@@ -43,7 +43,7 @@ public final class ColumnClassifier {
       if (name.equalsIgnoreCase("id") || name.toLowerCase(Locale.ROOT).endsWith("_id")) {
         return new Classification(true, "integer named id or *_id");
       }
-      if (table.findForeignKey(name) != null) {
+      if (!table.listForeignKeys(name).isEmpty()) {
         return new Classification(true, "integer foreign key that leads to no readable column");
       }
       if (table.view() && !settings.types.containsKey(column)) {

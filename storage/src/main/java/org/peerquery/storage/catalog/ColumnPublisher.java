@@ -3,8 +3,10 @@ package org.peerquery.storage.catalog;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
@@ -29,6 +31,9 @@ public final class ColumnPublisher {
   /** Whether a column of the table that is being published is read from a volatile table. */
   private boolean readsVolatileParent;
 
+  /** The {@link PublishedTable#digestsBySourceSql} of the table that is being published. */
+  private final Map<String, Long> digestsBySourceSql = new HashMap<>();
+
   public ColumnPublisher(SchemaReader reader, Settings settings, Collection<StoredTable> published)
       throws SQLException {
     this.reader = reader;
@@ -48,6 +53,8 @@ public final class ColumnPublisher {
       throws SQLException {
     List<PublishedColumn> publishedColumns = new ArrayList<>();
     readsVolatileParent = false;
+    digestsBySourceSql.clear();
+    digestsBySourceSql.put(table.fromSql(), reader.getTableDigest(table));
     for (TableColumn column : columns) {
       publishedColumns.add(publishColumn(column));
     }
@@ -56,31 +63,57 @@ public final class ColumnPublisher {
         readsVolatileParent || reader.isVolatile(table),
         table.fromSql(),
         List.copyOf(publishedColumns),
-        table.signature());
+        table.signature(),
+        Map.copyOf(digestsBySourceSql));
+  }
+
+  private PublishedColumn publishColumn(TableColumn column) throws SQLException {
+    PublishedColumn published = publishStoredSpelling(column);
+    if (published.type() != ValueType.TEXT || !activeColumns.add(column)) {
+      return published;
+    }
+    PublishedColumn respelled = null;
+    for (List<Settings.KeyPart> parts : settings.listForeignKeys(column)) {
+      if (respelled == null) {
+        respelled = readParentSpelling(column, published, parts);
+      }
+    }
+    activeColumns.remove(column);
+    return respelled != null ? respelled : published;
+  }
+
+  /** A view that replaces the parent table gives the spelling if it has another than that table. */
+  private List<Settings.KeyPart> selectSpellingSource(
+      TableColumn child, List<Settings.KeyPart> parts) throws SQLException {
+    List<Settings.KeyPart> visibleParts = new ArrayList<>();
+    for (Settings.KeyPart part : parts) {
+      visibleParts.add(
+          new Settings.KeyPart(part.child(), settings.findVisibleColumn(part.parent())));
+    }
+    if (visibleParts.equals(parts)
+        || visibleParts.stream().anyMatch(part -> !part.parent().table().view())) {
+      return parts;
+    }
+    TableColumn visibleParent = Settings.getParent(visibleParts, child);
+    publishColumn(visibleParent);
+    return respelledColumns.contains(visibleParent) ? visibleParts : parts;
   }
 
   /** A column without a type, which only a draft reads, is text. */
-  private PublishedColumn publishColumn(TableColumn column) throws SQLException {
+  private PublishedColumn publishStoredSpelling(TableColumn column) throws SQLException {
     ValueType type = Objects.requireNonNullElse(settings.findType(column), ValueType.TEXT);
     Set<Object> nullValues = new HashSet<>();
     for (String text : settings.nullValues.getOrDefault(column, List.of())) {
       nullValues.add(Objects.requireNonNullElse(StoredValues.convertValue(text, type), text));
     }
-    StoredColumn stored = isKey(column) ? reader.describeKey(column) : column.column();
-    PublishedColumn published =
-        new PublishedColumn(
-            stored,
-            type,
-            Set.copyOf(nullValues),
-            stored.probeSql().equals(StoredColumn.NO_PROBE)
-                ? ProbeMethod.NONE
-                : ProbeMethod.findMethod(stored.storage(), type));
-    if (type != ValueType.TEXT || !activeColumns.add(column)) {
-      return published;
-    }
-    PublishedColumn respelled = readParentSpelling(column, published);
-    activeColumns.remove(column);
-    return respelled != null ? respelled : published;
+    StoredColumn stored = isKey(column) ? reader.describeKey(column, type) : column.column();
+    return new PublishedColumn(
+        stored,
+        type,
+        Set.copyOf(nullValues),
+        stored.probeSql().equals(StoredColumn.NO_PROBE)
+            ? ProbeMethod.NONE
+            : ProbeMethod.findMethod(stored.storage(), type));
   }
 
   private boolean isKey(TableColumn column) throws SQLException {
@@ -94,29 +127,28 @@ public final class ColumnPublisher {
 
   /**
    * Returns {@code child} read as the referenced row spells it, or null if the spellings cannot
-   * differ. A value that references no row, or several, keeps its own spelling.
+   * differ. A value that references no row, or several spellings, keeps its own.
    */
-  private @Nullable PublishedColumn readParentSpelling(TableColumn child, PublishedColumn published)
+  private @Nullable PublishedColumn readParentSpelling(
+      TableColumn child, PublishedColumn published, List<Settings.KeyPart> declaredParts)
       throws SQLException {
-    List<Settings.KeyPart> parts = settings.listKeyParts(child);
-    TableColumn parent =
-        parts.stream()
-            .filter(part -> part.child().equals(child))
-            .map(Settings.KeyPart::parent)
-            .findFirst()
-            .orElse(null);
+    TableColumn declaredParent = Settings.getParent(declaredParts, child);
+    TableColumn visibleParent = settings.findVisibleColumn(declaredParent);
     // Without an index, which only `references` can lack, each row would scan the parent.
-    if (parent == null
-        || !publishedNames.contains(parent.table().name())
-        || settings.findType(parent) != ValueType.TEXT
-        || parts.stream()
+    if (!publishedNames.contains(visibleParent.table().name())
+        || settings.findType(declaredParent) != ValueType.TEXT
+        || declaredParts.stream()
             .noneMatch(
                 part -> part.parent().column().indexed() || part.parent().column().unique())) {
       return null;
     }
+    List<Settings.KeyPart> parts = selectSpellingSource(child, declaredParts);
+    TableColumn parent = Settings.getParent(parts, child);
     SchemaReader.Collation collation = reader.findCollation(child, parent);
-    PublishedColumn publishedParent = publishColumn(parent);
-    boolean isParentRespelled = respelledColumns.contains(parent);
+    boolean isReplaced = !parent.equals(visibleParent);
+    PublishedColumn publishedParent =
+        isReplaced ? publishStoredSpelling(parent) : publishColumn(parent);
+    boolean isParentRespelled = !isReplaced && respelledColumns.contains(parent);
     if (collation == null && !isParentRespelled) {
       return null;
     }
@@ -127,23 +159,26 @@ public final class ColumnPublisher {
       SchemaReader.Collation partCollation = reader.findCollation(part.child(), part.parent());
       keys.add(reader.quoteIdentifier(part.parent().column().name()) + " AS peerquery_key" + index);
       conditions.add(
-          "peerquery_key%d = %s"
+          "peerquery_key%d %s %s"
               .formatted(
                   index,
+                  partCollation != null ? partCollation.operatorSql() : "=",
                   partCollation != null
                       ? partCollation.operandSql()
                       : reader.quoteIdentifier(part.child().column().name())));
     }
     // The derived table hides the parent's column names, so the child's need no qualifier.
     String readSql =
-        "coalesce((SELECT CASE count(*) WHEN 1 THEN min(peerquery_value) END FROM (SELECT %s, %s AS peerquery_value FROM %s) AS peerquery_parent WHERE %s), %s)"
+        "coalesce((SELECT CASE count(DISTINCT %s) WHEN 1 THEN min(peerquery_value) END FROM (SELECT %s, %s AS peerquery_value FROM %s) AS peerquery_parent WHERE %s), %s)"
             .formatted(
+                reader.formatExactText("peerquery_value"),
                 keys,
                 publishedParent.stored().readSql(),
                 parent.table().fromSql(),
                 conditions,
                 published.stored().readSql());
     respelledColumns.add(child);
+    digestsBySourceSql.put(parent.table().fromSql(), reader.getTableDigest(parent.table()));
     readsVolatileParent |= reader.isVolatile(parent.table());
     // LIKE and ranges need not agree with equality, so only probes for keys remain.
     boolean probesKeys =

@@ -2,6 +2,7 @@ package org.peerquery.storage.catalog;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Row;
@@ -11,13 +12,25 @@ import org.peerquery.model.Row;
  *
  * @param isVolatile whether its rows can change without a commit that the peer detects, as those of
  *     a view that reads the clock do. Nothing of such a table is cached.
+ * @param digestsBySourceSql the {@linkplain SchemaReader#getTableDigest hash} of this table and of
+ *     each parent from which a column is read, by its {@code fromSql}
  */
 public record PublishedTable(
     int index,
     boolean isVolatile,
     String fromSql,
     List<PublishedColumn> columns,
-    List<String> signature) {
+    List<String> signature,
+    Map<String, Long> digestsBySourceSql) {
+  public PublishedTable(
+      int index,
+      boolean isVolatile,
+      String fromSql,
+      List<PublishedColumn> columns,
+      List<String> signature) {
+    this(index, isVolatile, fromSql, columns, signature, Map.of(fromSql, 0L));
+  }
+
   /** Returns {@code SELECT ... FROM ...} for the given columns, in their order. */
   public String formatSelect(BitSet selectedColumns) {
     StringJoiner expressions = new StringJoiner(", ").setEmptyValue("1");

@@ -25,6 +25,11 @@ import org.peerquery.storage.connector.Session;
 
 /** Applies {@code peer.yaml} to the tables of a database. Used once. */
 final class SchemaBuilder {
+  private static final long RETRY_INTERVAL_MILLIS = 3000;
+
+  /** Applies to an unreadable table that was never published, and may stay so for years. */
+  private static final long UNPUBLISHED_RETRY_INTERVAL_MILLIS = 60_000;
+
   private final PeerConfig config;
   private final SchemaReader reader;
   private final Consumer<PeerQueryException> errorHandler;
@@ -40,6 +45,7 @@ final class SchemaBuilder {
   private final Map<String, String> viewDefinitions = new HashMap<>();
   private final Map<String, List<TableColumn>> publishedColumns = new HashMap<>();
   private final List<String> problems = new ArrayList<>();
+  private long retryIntervalMillis;
 
   /**
    * If {@code errorHandler} returns, the table at fault is withheld. Publishing it without a
@@ -60,6 +66,7 @@ final class SchemaBuilder {
   }
 
   Schema buildSchema(long digest) throws SQLException {
+    filter.recordTables(storedTables.getNames());
     collectTables();
     Settings settings =
         new SettingsResolver(storedTables, this::reportError)
@@ -85,7 +92,7 @@ final class SchemaBuilder {
       withholdDependentTables(settings);
       if (withheldNames.isEmpty()) {
         return new Schema(
-            digest,
+            reader.getDigest(digest),
             layout,
             layout.computeFingerprint(),
             List.copyOf(publishedTables),
@@ -96,6 +103,14 @@ final class SchemaBuilder {
                 filter.getAccepted(), filter.getHiddenNames(), List.copyOf(problems)));
       }
     }
+  }
+
+  /**
+   * Returns the interval at which to build the schema again, since a withheld table can recover
+   * without a new digest, or else 0.
+   */
+  long getRetryIntervalMillis() {
+    return retryIntervalMillis;
   }
 
   private Table createTable(Settings settings, StoredTable table, PublishedTable publishedTable)
@@ -124,7 +139,7 @@ final class SchemaBuilder {
               settings.defaults.get(column)));
     }
     List<String> names = columns.stream().map(Column::name).toList();
-    List<String> primaryKey = settings.getPrimaryKey(table);
+    List<String> primaryKey = findUniquePrimaryKey(settings, table);
     return new Table(
         table.name(),
         columns,
@@ -136,11 +151,19 @@ final class SchemaBuilder {
         settings.links.get(table));
   }
 
+  private List<String> findUniquePrimaryKey(Settings settings, StoredTable table)
+      throws SQLException {
+    return !settings.primaryKeys.containsKey(table) && reader.hasInheritingTables(table)
+        ? List.of()
+        : settings.getPrimaryKey(table);
+  }
+
   private @Nullable List<Row> readCodeRows(
       Settings settings, StoredTable table, PublishedTable publishedTable) throws SQLException {
     Name name = settings.codeTables.get(table);
     List<Row> rows = name == null ? null : CodeRows.readRows(session, publishedTable);
     if (name != null && rows == null) {
+      retryIntervalMillis = RETRY_INTERVAL_MILLIS;
       reportError(
           name,
           table,
@@ -160,7 +183,6 @@ final class SchemaBuilder {
   }
 
   private void selectColumns(Settings settings) {
-    filter.recordTables(storedTables.getNames());
     for (StoredTable table : published.values()) {
       String viewSql = viewDefinitions.getOrDefault(table.name(), "");
       List<TableColumn> columns =
@@ -196,11 +218,21 @@ final class SchemaBuilder {
                 + ".");
         continue;
       }
+      String shadowedName = findShadowedTable(storedName);
+      if (shadowedName != null) {
+        reportError(
+            name,
+            "the table `%s` is not accepted, and differs from the accepted `%s` only in case. Correct the name, or run `peerquery peer accept-layout` to publish it with all its columns."
+                .formatted(storedName, shadowedName));
+        continue;
+      }
       try {
         published.put(storedName, storedTables.getTable(storedName));
       } catch (SQLException e) {
         reportInvalidSql(
-            name, e, "Repair it, grant the SELECT privilege on it, or leave it out of `tables`.");
+            new Name(storedName, name.line()),
+            e,
+            "Repair it, grant the SELECT privilege on it, or leave it out of `tables`.");
       }
     }
     for (Map.Entry<Name, String> view : config.views().entrySet()) {
@@ -220,12 +252,40 @@ final class SchemaBuilder {
         viewDefinitions.put(name.text(), view.getValue());
         published.put(name.text(), table);
       } catch (SQLException e) {
-        reportInvalidSql(name, e, "A view is one SELECT with distinct column names.");
+        reportInvalidSql(
+            name,
+            e,
+            "A view is one SELECT with distinct column names, and has its text in single quotes.");
       }
     }
   }
 
-  private void checkTypes(Settings settings) {
+  /**
+   * Returns the accepted table whose name in {@code peer.yaml} now finds {@code storedName}, or
+   * null.
+   */
+  private @Nullable String findShadowedTable(String storedName) {
+    if (filter.acceptsAll() || hasBeenPublished(storedName)) {
+      return null;
+    }
+    return StoredTables.findName(
+        filter.getAccepted().tables().keySet().stream()
+            .filter(this::hasBeenPublished)
+            .sorted()
+            .toList(),
+        storedName);
+  }
+
+  private boolean isAccepted(String tableName) {
+    return filter.getAccepted().tables().containsKey(tableName);
+  }
+
+  private boolean hasBeenPublished(String tableName) {
+    AcceptedLayout.Entry entry = filter.getAccepted().tables().get(tableName);
+    return entry != null && !entry.columns().isEmpty();
+  }
+
+  private void checkTypes(Settings settings) throws SQLException {
     for (StoredTable table : published.values()) {
       for (TableColumn column : getPublishedColumns(table)) {
         if (settings.findType(column) == null) {
@@ -306,8 +366,14 @@ final class SchemaBuilder {
 
   /** Rethrows a transient failure, which must not remove a table from the layout. */
   private void reportInvalidSql(Name name, SQLException cause, String remedy) throws SQLException {
-    if (!reader.isInvalidSql(cause)) {
+    boolean belongsToLayout =
+        config.tables() != null || config.views().containsKey(name) || isAccepted(name.text());
+    if (!reader.isInvalidSql(cause) && (belongsToLayout || session.isCausedByWriter(cause))) {
       throw cause;
+    }
+    if (retryIntervalMillis != RETRY_INTERVAL_MILLIS) {
+      retryIntervalMillis =
+          hasBeenPublished(name.text()) ? RETRY_INTERVAL_MILLIS : UNPUBLISHED_RETRY_INTERVAL_MILLIS;
     }
     reportError(
         name,

@@ -3,6 +3,7 @@ package org.peerquery.storage.catalog;
 import java.sql.SQLException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.ValueType;
 
 /** Describes the tables of one database. */
 public interface SchemaReader {
@@ -11,8 +12,21 @@ public interface SchemaReader {
    *
    * @param operandSql the referencing column, converted for that comparison
    * @param matchesProbes whether probes of the referencing column compare in the same way
+   * @param operatorSql the equality operator of that comparison
    */
-  record Collation(String operandSql, boolean matchesProbes) {}
+  record Collation(String operandSql, boolean matchesProbes, String operatorSql) {
+    public Collation(String operandSql, boolean matchesProbes) {
+      this(operandSql, matchesProbes, "=");
+    }
+  }
+
+  /**
+   * Returns the hash of the schema that this describes. A server's can be later than the one that
+   * had {@code snapshotDigest} when the snapshot began.
+   */
+  default long getDigest(long snapshotDigest) {
+    return snapshotDigest;
+  }
 
   /** Lists the tables and views, without those that are internal to the engine. */
   List<String> listTables() throws SQLException;
@@ -22,13 +36,23 @@ public interface SchemaReader {
   /** Describes a view that {@code peer.yaml} defines. */
   StoredTable describeView(String name, String sql) throws SQLException;
 
+  /** Returns the hash of the definition from which {@code table} was described, or 0 if none. */
+  default long getTableDigest(StoredTable table) {
+    return 0;
+  }
+
+  /** Returns {@code textSql} in a form that is equal only for identical text. */
+  default String formatExactText(String textSql) {
+    return textSql + " COLLATE BINARY";
+  }
+
   /** See {@link PublishedTable#isVolatile}. */
   default boolean isVolatile(StoredTable table) throws SQLException {
     return table.view();
   }
 
   /** Returns {@code column} as it is read when it holds keys: binary and unsigned values too. */
-  StoredColumn describeKey(TableColumn column);
+  StoredColumn describeKey(TableColumn column, ValueType publishedType);
 
   /** Returns null if only identical values of {@code child} and {@code parent} are equal. */
   @Nullable Collation findCollation(TableColumn child, TableColumn parent) throws SQLException;
@@ -37,6 +61,13 @@ public interface SchemaReader {
 
   /** Returns whether a table that {@link #listTables} omits is denied to the database user. */
   default boolean lacksPrivilege(String name) throws SQLException {
+    return false;
+  }
+
+  /**
+   * Returns whether {@code table} has rows of other tables, which its primary key does not cover.
+   */
+  default boolean hasInheritingTables(StoredTable table) throws SQLException {
     return false;
   }
 

@@ -38,9 +38,26 @@ public final class Settings {
     this.tables = tables;
   }
 
-  public @Nullable ValueType findType(TableColumn column) {
-    ValueType override = types.get(column);
-    return override != null ? override : column.column().type();
+  /** A {@code TINYINT(1)} is a boolean, unless it is a key or references an integer. */
+  public @Nullable ValueType findType(TableColumn column) throws SQLException {
+    TableColumn parent = isNumericBoolean(column) ? findReference(column) : null;
+    return parent != null && findOwnType(parent) == ValueType.INTEGER
+        ? ValueType.INTEGER
+        : findOwnType(column);
+  }
+
+  private @Nullable ValueType findOwnType(TableColumn column) {
+    return isNumericBoolean(column)
+            && (column.column().unique()
+                || getPrimaryKey(column.table()).contains(column.column().name()))
+        ? ValueType.INTEGER
+        : types.containsKey(column) ? types.get(column) : column.column().type();
+  }
+
+  private boolean isNumericBoolean(TableColumn column) {
+    return column.column().type() == ValueType.BOOLEAN
+        && column.column().storage() == Storage.INTEGER
+        && !types.containsKey(column);
   }
 
   public List<String> getPrimaryKey(StoredTable table) {
@@ -49,29 +66,45 @@ public final class Settings {
 
   /** Returns the column that a foreign key on {@code column} references, if that can be read. */
   public @Nullable TableColumn findReference(TableColumn column) throws SQLException {
-    for (KeyPart part : listKeyParts(column)) {
-      if (part.child().equals(column)) {
-        // A view that replaces a table under its name inherits the foreign keys that point to it.
-        StoredTable visible = tables.findTable(part.parent().table().name());
-        TableColumn replacement =
-            visible == null
-                ? null
-                : StoredTables.findColumn(visible, part.parent().column().name());
-        return replacement != null ? replacement : part.parent();
-      }
-    }
-    return null;
+    List<List<KeyPart>> keys = listForeignKeys(column);
+    return keys.isEmpty() ? null : findVisibleColumn(getParent(keys.getFirst(), column));
   }
 
-  /** Returns all parts of the foreign key on {@code column}, or none if one cannot be read. */
-  List<KeyPart> listKeyParts(TableColumn column) throws SQLException {
+  /** A view that replaces a table under its name inherits the foreign keys that point to it. */
+  TableColumn findVisibleColumn(TableColumn parent) throws SQLException {
+    StoredTable visible = tables.findTable(parent.table().name());
+    TableColumn replacement =
+        visible == null ? null : StoredTables.findColumn(visible, parent.column().name());
+    return replacement != null ? replacement : parent;
+  }
+
+  static TableColumn getParent(List<KeyPart> parts, TableColumn child) {
+    return parts.stream()
+        .filter(part -> part.child().equals(child))
+        .findFirst()
+        .orElseThrow()
+        .parent();
+  }
+
+  /** Returns the parts of each readable foreign key on {@code column}, the shortest key first. */
+  List<List<KeyPart>> listForeignKeys(TableColumn column) throws SQLException {
     TableColumn declared = references.get(column);
     if (declared != null) {
-      return List.of(new KeyPart(column, declared));
+      return List.of(List.of(new KeyPart(column, declared)));
     }
-    StoredTable.ForeignKey key = column.table().findForeignKey(column.column().name());
-    StoredTable parentTable = key == null ? null : tables.findStoredTable(key.table());
-    if (key == null || parentTable == null) {
+    List<List<KeyPart>> keys = new ArrayList<>();
+    for (StoredTable.ForeignKey key : column.table().listForeignKeys(column.column().name())) {
+      keys.add(listKeyParts(column, key));
+    }
+    keys.removeIf(List::isEmpty);
+    return keys;
+  }
+
+  /** Returns none if a part of {@code key} cannot be read. */
+  private List<KeyPart> listKeyParts(TableColumn column, StoredTable.ForeignKey key)
+      throws SQLException {
+    StoredTable parentTable = tables.findStoredTable(key.table());
+    if (parentTable == null) {
       return List.of();
     }
     List<String> parentNames =

@@ -25,7 +25,9 @@ public record StoredColumn(
     boolean unique,
     IndexUse indexLimit,
     @Nullable TextOrder textOrder) {
-  /** The {@code probeSql} of a column on which any condition is slower than a scan. */
+  /**
+   * The {@code probeSql} of a column on which a condition is slower than a scan, or misses rows.
+   */
   public static final String NO_PROBE = "";
 
   /**

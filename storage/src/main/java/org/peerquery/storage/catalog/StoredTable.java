@@ -4,7 +4,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A table or view as the database describes it.
@@ -43,12 +42,12 @@ public record StoredTable(
         .toList();
   }
 
-  /** Returns the foreign key with the fewest columns that includes {@code column}, or null. */
-  public @Nullable ForeignKey findForeignKey(String column) {
+  /** Returns the foreign keys that include {@code column}, those with the fewest columns first. */
+  public List<ForeignKey> listForeignKeys(String column) {
     return foreignKeys.stream()
         .filter(key -> key.columns().contains(column))
-        .min(Comparator.comparingInt(key -> key.columns().size()))
-        .orElse(null);
+        .sorted(Comparator.comparingInt(key -> key.columns().size()))
+        .toList();
   }
 
   public List<TableColumn> listColumns() {

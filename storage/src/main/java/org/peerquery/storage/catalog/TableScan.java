@@ -3,7 +3,6 @@ package org.peerquery.storage.catalog;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.BitSet;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -17,13 +16,35 @@ import org.peerquery.storage.connector.Session;
 
 /** Reads the rows of a table, and passes each one's unconverted cells on by column index. */
 public final class TableScan {
-  private static final int ROWS_PER_WRITER_CHECK = 4096;
+  private static final long WRITER_CHECK_MILLIS = 10;
 
   /** How many rows a scan read, and whether those were all. */
   public record Progress(long rowCount, boolean complete) {}
 
   public interface CellConsumer {
     void acceptCells(@Nullable Object[] cells) throws IOException, SQLException;
+  }
+
+  /** Holds after {@code deadline}, and once {@code session} has blocked a writer. */
+  private static final class ScanInterruption implements BooleanSupplier {
+    private final Deadline deadline;
+    private volatile @Nullable Session session;
+    private Deadline writerCheckDeadline = Deadline.afterMillis(WRITER_CHECK_MILLIS);
+    private boolean blocksWriter;
+
+    ScanInterruption(Deadline deadline) {
+      this.deadline = deadline;
+    }
+
+    @Override
+    public synchronized boolean getAsBoolean() {
+      Session current = session;
+      if (current != null && !blocksWriter && writerCheckDeadline.isExpired()) {
+        writerCheckDeadline = Deadline.afterMillis(WRITER_CHECK_MILLIS);
+        blocksWriter = current.isBlockingWriter();
+      }
+      return blocksWriter || deadline.isExpired();
+    }
   }
 
   private TableScan() {}
@@ -64,14 +85,14 @@ public final class TableScan {
       BitSet columns,
       Deadline deadline,
       Consumer<@Nullable Object[]> consumer) {
-    AtomicBoolean blocksWriter = new AtomicBoolean();
-    BooleanSupplier interruption = () -> blocksWriter.get() || deadline.isExpired();
+    ScanInterruption interruption = new ScanInterruption(deadline);
     long[] rowCount = {0};
     try {
       return Catalog.readDatabase(
           config,
           interruption,
           (session, _) -> {
+            interruption.session = session;
             // The interruption ends the scan. Closing a cursor early would make MariaDB send the
             // remaining rows.
             scanWhile(
@@ -80,9 +101,7 @@ public final class TableScan {
                 columns,
                 cells -> {
                   consumer.accept(cells);
-                  if (++rowCount[0] % ROWS_PER_WRITER_CHECK == 0 && session.isBlockingWriter()) {
-                    blocksWriter.set(true);
-                  }
+                  rowCount[0]++;
                   return true;
                 });
             return new Progress(rowCount[0], true);

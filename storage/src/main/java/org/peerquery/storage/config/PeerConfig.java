@@ -71,10 +71,13 @@ public record PeerConfig(
       @Nullable String user,
       @Nullable String passwordVariable,
       @Nullable String passwordFile) {
-    /** Omits the URL's parameters, which can hold a password. */
+    /** Omits the URL's parameters and user information, which can hold a password. */
     @Override
     public String toString() {
-      return location.replaceFirst("[?;].*", "").replaceFirst("//.*@", "//");
+      return location
+          .replaceFirst("(?s)[?;&].*", "")
+          .replaceFirst("//.*@", "//")
+          .replaceFirst("(//[^/:\\[]*):(?!\\d+([/,]|$)).*", "$1");
     }
   }
 

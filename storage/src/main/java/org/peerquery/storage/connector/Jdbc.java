@@ -19,9 +19,7 @@ public final class Jdbc {
   public static List<String[]> queryRows(Connection connection, String sql, String... parameters)
       throws SQLException {
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      for (int index = 0; index < parameters.length; index++) {
-        statement.setString(index + 1, parameters[index]);
-      }
+      setParameters(statement, parameters);
       try (ResultSet results = statement.executeQuery()) {
         List<String[]> rows = new ArrayList<>();
         while (results.next()) {
@@ -33,6 +31,13 @@ public final class Jdbc {
         }
         return rows;
       }
+    }
+  }
+
+  public static void setParameters(PreparedStatement statement, String... parameters)
+      throws SQLException {
+    for (int index = 0; index < parameters.length; index++) {
+      statement.setString(index + 1, parameters[index]);
     }
   }
 
@@ -52,14 +57,17 @@ public final class Jdbc {
   }
 
   /** Returns a 64-bit FNV-1a hash of a query's rows, without holding them in memory. */
-  public static long hashRows(Connection connection, String sql) throws SQLException {
+  public static long hashRows(Connection connection, String sql, String... parameters)
+      throws SQLException {
     long hash = 0xcbf29ce484222325L;
-    try (Statement statement = connection.createStatement();
-        ResultSet results = statement.executeQuery(sql)) {
-      while (results.next()) {
-        String text = String.valueOf(results.getString(1));
-        for (int index = 0; index < text.length(); index++) {
-          hash = (hash ^ text.charAt(index)) * 0x100000001b3L;
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      setParameters(statement, parameters);
+      try (ResultSet results = statement.executeQuery()) {
+        while (results.next()) {
+          String text = String.valueOf(results.getString(1));
+          for (int index = 0; index < text.length(); index++) {
+            hash = (hash ^ text.charAt(index)) * 0x100000001b3L;
+          }
         }
       }
     }

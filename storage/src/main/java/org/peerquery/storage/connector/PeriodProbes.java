@@ -96,12 +96,12 @@ final class PeriodProbes {
       }
       case INTEGER, DECIMAL -> probes.add(numbers);
       case DATE, TIMESTAMP ->
-          // MariaDB sorts 1793-00-00 before 1793-01-01.
+          // MariaDB sorts 1793-00-00 before 1793-01-01. The bounds are in the session's time zone.
           probes.add(
               createProbe(
                   Probe.Kind.RANGE,
                   firstYear > 1 ? LocalDate.of(firstYear - 1, 12, 31) : null,
-                  lastYear < DatePeriod.MAX_YEAR ? LocalDate.of(lastYear + 1, 1, 1) : null));
+                  lastYear < DatePeriod.MAX_YEAR ? LocalDate.of(lastYear + 1, 1, 2) : null));
       case TEXT_WITHOUT_LIKE, FLOAT, UUID, BINARY_KEY, UNSIGNED_KEY, OTHER ->
           probes.add(Probe.SCAN);
     }

@@ -305,11 +305,13 @@ public final class ProbePlanner {
       // The tilde sorts after the time of day that can follow the date.
       return Arrays.<@Nullable Object>asList(first.toString(), last.toString().concat("~"));
     }
+    if (column.probeMethod() == ProbeMethod.DATE) {
+      return Arrays.<@Nullable Object>asList(first, last);
+    }
+    // A zoned timestamp is read in UTC, and compared with midnight in the session's time zone.
     return Arrays.<@Nullable Object>asList(
-        first,
-        column.probeMethod() == ProbeMethod.DATE
-            ? last
-            : last.isBefore(MAX_DATE) ? last.plusDays(1) : null);
+        first.isAfter(MIN_DATE) ? first.minusDays(1) : null,
+        last.plusDays(2).isAfter(MAX_DATE) ? null : last.plusDays(2));
   }
 
   private static String getText(@Nullable Object bound) {

@@ -45,6 +45,11 @@ public interface Session extends AutoCloseable {
    */
   default void prepareTables(List<PublishedTable> tables) throws SQLException {}
 
+  /** Like {@link #prepareTables}, for a caller that only scans all columns of {@code tables}. */
+  default void prepareScans(List<PublishedTable> tables) throws SQLException {
+    prepareTables(tables);
+  }
+
   /**
    * Releases the open snapshot's locks at a database server, and returns the tables that were
    * prepared. Their next read has another snapshot. Requires that no cursor is open.

@@ -14,7 +14,6 @@ import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.config.PeerConfig;
 import org.peerquery.storage.connector.Session;
 import org.peerquery.storage.connector.StateWatch;
-import org.peerquery.storage.connector.server.ServerSession;
 import org.peerquery.storage.connector.server.ServerWatch;
 import org.peerquery.storage.connector.sqlite.SqliteFileWatch;
 import org.peerquery.storage.operator.WordDictionaries;
@@ -100,10 +99,7 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
     ServerWatch tokens = isImmutable || Catalog.isEmbedded(config) ? null : new ServerWatch(config);
     this.serverWatch = tokens;
     Supplier<Session> sessions =
-        immutableSessions != null
-            ? immutableSessions
-            : () ->
-                tokens == null ? Catalog.createSession(config) : new ServerSession(config, tokens);
+        immutableSessions != null ? immutableSessions : () -> Catalog.createSession(config, tokens);
     WordDictionaries dictionaries = new WordDictionaries();
     Supplier<Worker> workerFactory =
         () -> new Worker(catalog, counters, memoryLimit, sessions.get(), dictionaries);

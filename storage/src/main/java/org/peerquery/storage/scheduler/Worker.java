@@ -466,10 +466,7 @@ public final class Worker implements AutoCloseable {
     Set<Integer> tableIndexes = new HashSet<>();
     session.prepareTables(
         tables.stream().filter(table -> tableIndexes.add(table.index())).toList());
-    if (session.getStateId() != stateId
-        && !schema.codeTables().isEmpty()
-        && !Objects.requireNonNull(cache)
-            .belongsTo(catalog.resolveSchema(session, schema.digest()))) {
+    if (session.getStateId() != stateId && !catalog.matchesCodeRows(schema, session)) {
       throw new SQLException("the rows of a code table changed");
     }
   }

@@ -104,9 +104,9 @@ final class SnapshotExporter {
     long digest = session.beginSnapshot(Thread.currentThread()::isInterrupted);
     Schema schema = catalog.resolveSchema(session, digest);
     // This can replace the transaction, so the code rows are compared again.
-    session.prepareTables(schema.tables());
+    session.prepareScans(schema.tables());
     long stateId = session.getStateId();
-    if (catalog.resolveSchema(session, digest).fingerprint() != schema.fingerprint()) {
+    if (!catalog.matchesCodeRows(schema, session)) {
       throw new Session.RewrittenException();
     }
     Layout layout = Snapshot.toSnapshotLayout(schema.layout());

@@ -13,6 +13,7 @@ import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.Schema;
 import org.peerquery.storage.connector.DistinctValues;
 import org.peerquery.storage.connector.Session;
+import org.peerquery.storage.connector.StateWatch;
 import org.peerquery.storage.connector.StateWatch.Version;
 import org.peerquery.storage.scheduler.Threads;
 import org.peerquery.storage.scheduler.WorkBudget;
@@ -44,8 +45,10 @@ final class FilterBuilder {
   private static final long BUILD_LOCK_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   interface FilterListener {
-    /** {@code filter} was read from a snapshot that began after {@code version} was current. */
-    void handleFilter(Version version, long key, BloomFilter filter);
+    /**
+     * {@code filter} has the values of {@code version} in the column {@code key} of {@code schema}.
+     */
+    void handleFilter(Version version, Schema schema, long key, BloomFilter filter);
   }
 
   /** The demand for a filter of one column. */
@@ -55,12 +58,14 @@ final class FilterBuilder {
   }
 
   private final Catalog catalog;
+  private final StateWatch watch;
   private final FilterListener listener;
   private final Map<Long, Candidate> candidates = new HashMap<>();
   private @Nullable Thread thread;
   private boolean closed;
 
-  FilterBuilder(Catalog catalog, FilterListener listener) {
+  FilterBuilder(Catalog catalog, StateWatch watch, FilterListener listener) {
+    this.watch = watch;
     this.catalog = catalog;
     this.listener = listener;
   }
@@ -101,7 +106,7 @@ final class FilterBuilder {
   }
 
   private void runBuild(Version version, long key, Candidate candidate) {
-    Session session = Catalog.createSession(catalog.getConfig());
+    Session session = Catalog.createSession(catalog.getConfig(), watch);
     WorkBudget budget =
         new WorkBudget(
             Deadline.afterMillis(BUILD_TIMEOUT_MILLIS),
@@ -111,11 +116,13 @@ final class FilterBuilder {
     BloomFilter filter = null;
     long startNanos = System.nanoTime();
     try {
+      Schema schema;
       try (session) {
-        filter = buildFilter(session, key, budget);
+        schema = catalog.resolveSchema(session, session.beginSnapshot(budget::pollFromEngine));
+        filter = buildFilter(session, version, schema, key, budget);
       }
       if (filter != null) {
-        listener.handleFilter(version, key, filter);
+        listener.handleFilter(version, schema, key, filter);
       }
     } catch (SQLException | WorkBudget.StoppedException e) {
       LoggerFactory.getLogger(FilterBuilder.class)
@@ -129,10 +136,13 @@ final class FilterBuilder {
     }
   }
 
-  /** Returns null if the column gets no filter, or has too many values. */
-  private @Nullable BloomFilter buildFilter(Session session, long key, WorkBudget budget)
+  /**
+   * Returns null if the column gets no filter or has too many values, or if {@code session} has
+   * read another state than {@code version}, as a new connection to a standby does.
+   */
+  private @Nullable BloomFilter buildFilter(
+      Session session, Version version, Schema schema, long key, WorkBudget budget)
       throws SQLException {
-    Schema schema = catalog.resolveSchema(session, session.beginSnapshot(budget::pollFromEngine));
     PublishedColumn column = findFilteredColumn(schema, key);
     if (column == null) {
       return null;
@@ -140,6 +150,8 @@ final class FilterBuilder {
     BloomFilter.Entries entries = new BloomFilter.Entries();
     PublishedTable table = schema.tables().get((int) (key >>> Integer.SIZE));
     return DistinctValues.visitValues(session, table, (int) key, budget, entries::addValue)
+            && session.validateSnapshot()
+            && session.getStateId() == version.stateId()
         ? entries.createFilter()
         : null;
   }

@@ -43,7 +43,7 @@ public final class VersionedCache {
     this.catalog = catalog;
     this.counters = counters;
     this.watch = watch;
-    this.builder = new FilterBuilder(catalog, this::addFilter);
+    this.builder = new FilterBuilder(catalog, watch, this::addFilter);
   }
 
   /** {@code schema} is that of an open snapshot of {@code stableVersion}, code rows included. */
@@ -109,11 +109,13 @@ public final class VersionedCache {
     }
   }
 
-  /** A filter of later data does no harm, because {@code version} is then never confirmed. */
-  private void addFilter(Version version, long key, BloomFilter filter) {
+  /** The layout, and with it the meaning of {@code key}, can change without a new version. */
+  private void addFilter(Version version, Schema schema, long key, BloomFilter filter) {
     Contents contents;
     synchronized (this) {
-      if (current == null || !current.version.equals(version)) {
+      if (current == null
+          || !current.version.equals(version)
+          || current.schema.fingerprint() != schema.fingerprint()) {
         return;
       }
       contents = new Contents(version, current.schema, current.summary.withFilter(key, filter));

@@ -81,4 +81,14 @@ class CodeRowsTest {
           .containsExactly("[Forster, 1]");
     }
   }
+
+  @Test
+  void publishesACodeTableAgainOnceItFits() throws Exception {
+    Catalog catalog = createCatalog(directory, SCHEMA, PEER_YAML);
+    Layout layout = catalog.getLayout();
+    executeSql(directory, "INSERT INTO kind VALUES (2, hex(zeroblob(50000)))");
+    assertThat(catalog.refreshLayout().tables()).hasSize(1);
+    executeSql(directory, "DELETE FROM kind WHERE id = 2");
+    waitUntil("the code table is published", () -> catalog.refreshLayout().equals(layout));
+  }
 }

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.peerquery.model.Column;
 import org.peerquery.storage.DatabaseServer;
 import org.peerquery.storage.DatabaseServer.Engine;
 import org.peerquery.storage.config.PeerConfig;
@@ -74,6 +75,14 @@ class ServerSchemaTest {
           "[b, p, " + fields[4] + "]");
     }
 
+    /** The only table holds {@code expectedText}, invalid text, NULL and empty text. */
+    void assertInvalidTextIsNull(String settings, String expectedText) throws IOException {
+      Catalog catalog = openCatalog(directory, settings + "tables: all");
+      assertThat(scanRows(catalog, 0))
+          .containsExactly("[" + expectedText + "]", "[null]", "[null]", "[]");
+      assertThat(catalog.countInvalidValues(0, Long.MAX_VALUE)).containsExactly(1);
+    }
+
     @Test
     void readsKeysInTheOrderOfTheirColumns() throws Exception {
       Catalog catalog =
@@ -125,6 +134,35 @@ class ServerSchemaTest {
       super(Engine.MARIADB);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+      "cp1250, 3fe4, ?ä, 81",
+      "greek, e1, α, ff",
+      "ascii, 3f, ?, e4",
+      "cp932, 8790, ≒, 8540",
+      "tis620, a1, ก, db",
+      "utf8mb4, efbfbd, \uFFFD, eda080"
+    })
+    void readsTextThatTheServerCannotConvertAsNull(
+        String characterSet, String validBytes, String expectedText, String invalidBytes)
+        throws Exception {
+      String sql =
+          "SET sql_mode = ''; CREATE TABLE t (a VARCHAR(9) CHARACTER SET %s); INSERT INTO t VALUES (x'%s'), (x'4a%s'), (NULL), ('')"
+              .formatted(characterSet, validBytes, invalidBytes);
+      assertInvalidTextIsNull(createDatabase(sql), expectedText);
+    }
+
+    @Test
+    void readsSpatialValuesAsNull() throws Exception {
+      String sql =
+          """
+          CREATE TABLE t (a POINT, b LINESTRING, c POLYGON, d MULTIPOINT, e MULTILINESTRING, f MULTIPOLYGON, g GEOMETRYCOLLECTION);
+          INSERT INTO t (a) VALUES (point(11.33, 50.98))
+          """;
+      assertThat(scanRows(openCatalog(directory, createDatabase(sql) + "tables: all"), 0))
+          .containsExactly("[null, null, null, null, null, null, null]");
+    }
+
     @Test
     void draftsTypesThatKeepEveryValue() throws Exception {
       writeDraft(
@@ -153,6 +191,7 @@ class ServerSchemaTest {
         VARCHAR(9) | 'STA' | 'StA' | StA
         VARCHAR(9) CHARSET utf8mb4 COLLATE utf8mb4_unicode_ci | 'strasse' | 'Straße' | Straße
         VARCHAR(9) CHARSET utf8mb4 COLLATE utf8mb4_bin | 'StA ' | 'StA' | StA
+        TINYINT(1) | 2 | 2 | 2
         ENUM('x', 'y') | 'y' | 'y' | y
         UUID | '123e4567-e89b-12d3-a456-426614174000' | '123e4567-e89b-12d3-a456-426614174000' | 123e4567-e89b-12d3-a456-426614174000
         """)
@@ -180,12 +219,14 @@ class ServerSchemaTest {
         TEXT | TEXT COLLATE caseless | 'STA' | 'StA' | StA
         VARCHAR(9) | CHAR(5) | 'StA ' | 'StA' | StA
         CHAR(9) | CHAR(5) | 'StA' | 'StA' | StA
+        siglum | siglum | 'STA' | 'StA' | StA
+        VARCHAR(9) | padded | 'StA ' | 'StA' | StA
         """)
     void joinsRowsThatAForeignKeyLinks(
         String childType, String parentType, String childKey, String parentKey, String expectedKey)
         throws Exception {
       assertKeysJoin(
-          "CREATE EXTENSION citext; CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false);",
+          "CREATE EXTENSION citext; CREATE DOMAIN siglum AS CITEXT; CREATE DOMAIN padded AS CHAR(5); CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false);",
           childType,
           parentType,
           childKey,
@@ -216,10 +257,36 @@ class ServerSchemaTest {
           database,
           "CREATE TABLE t (a TEXT); INSERT INTO t VALUES (convert_from('\\x%2$s', '%1$s')), (convert_from('\\x4a%3$s', '%1$s')), (NULL), ('')"
               .formatted(encoding, validBytes, invalidBytes));
-      Catalog catalog = openCatalog(directory, server.formatSettings(database) + "tables: all");
-      assertThat(scanRows(catalog, 0))
-          .containsExactly("[" + expectedText + "]", "[null]", "[null]", "[]");
-      assertThat(catalog.countInvalidValues(0, Long.MAX_VALUE)).containsExactly(1);
+      assertInvalidTextIsNull(server.formatSettings(database), expectedText);
+    }
+
+    @Test
+    void joinsCitextKeysWhoseExtensionIsNotOnTheSearchPath() throws Exception {
+      assertKeysJoin(
+          "CREATE SCHEMA extensions; CREATE EXTENSION citext SCHEMA extensions;",
+          "extensions.citext",
+          "extensions.citext",
+          "'STA'",
+          "'StA'",
+          "StA");
+    }
+
+    @Test
+    void primaryKeyDoesNotCoverInheritingTables() throws Exception {
+      String settings =
+          createDatabase(
+                  "CREATE TABLE letter (nr INTEGER PRIMARY KEY); CREATE TABLE postcard () INHERITS (letter)")
+              + "tables: [letter]\n";
+      Catalog catalog = openCatalog(directory, settings);
+      assertThat(catalog.getLayout().tables().getFirst().primaryKey()).isEmpty();
+      assertThat(listColumns(catalog, Column::local)).containsExactly("letter.nr");
+      assertThat(
+              openCatalog(directory, settings + "primary_keys: {letter: nr}")
+                  .getLayout()
+                  .tables()
+                  .getFirst()
+                  .primaryKey())
+          .containsExactly(0);
     }
 
     @Test

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SqliteKeysTest {
   @TempDir Path directory;
@@ -77,5 +78,68 @@ class SqliteKeysTest {
             """,
             "tables: all\nreferences: {unit.parent: unit.code}");
     assertThat(scanRows(catalog, 0)).containsExactly("[Box, null, null]", "[Leaf, Box, null]");
+  }
+
+  @Test
+  void joinsBinaryKeysInIntegerColumnsThatArePublishedAsText() throws Exception {
+    String sql =
+        formatTables("INT", "INT")
+            + "INSERT INTO parent VALUES ('p', x'f1e2'), ('q', 7); INSERT INTO child VALUES ('a', x'f1e2'), ('b', 7);";
+    assertJoinedRows(
+        createCatalog(directory, sql, "tables: all\ntypes: {parent.code: text, child.code: text}"),
+        "[a, p, f1e2]",
+        "[b, q, 7]");
+  }
+
+  private void assertJoinsRepeatedParent(String secondSpelling) throws Exception {
+    String sql =
+        """
+        CREATE TABLE child (name TEXT, code TEXT); CREATE TABLE parent (name TEXT, code TEXT COLLATE NOCASE);
+        CREATE INDEX parent_code ON parent (code);
+        INSERT INTO child VALUES ('a', 'STA'); INSERT INTO parent VALUES ('p', 'StA'), ('q', '%s');
+        """
+            .formatted(secondSpelling);
+    assertJoinedRows(
+        createCatalog(directory, sql, "tables: all\nreferences: {child.code: parent.code}"),
+        "[a, p, StA]",
+        "[a, q, StA]");
+  }
+
+  @Test
+  void joinsAParentValueThatIsInSeveralRows() throws Exception {
+    assertJoinsRepeatedParent("StA");
+  }
+
+  @Test
+  @ExpectedToFail("a foreign key has one value, which cannot equal two spellings of its parent")
+  void joinsAParentValueThatHasSeveralSpellings() throws Exception {
+    assertJoinsRepeatedParent("sta");
+  }
+
+  @Test
+  void followsTheForeignKeyWhoseParentIsPublished() throws Exception {
+    String sql =
+        """
+        CREATE TABLE a (code TEXT PRIMARY KEY); CREATE TABLE b (id INTEGER, code TEXT COLLATE NOCASE, PRIMARY KEY (id, code));
+        CREATE TABLE c (id INTEGER, code TEXT REFERENCES a, FOREIGN KEY (id, code) REFERENCES b);
+        INSERT INTO b VALUES (1, 'StA'); INSERT INTO c VALUES (1, 'STA');
+        """;
+    assertThat(scanRows(createCatalog(directory, sql, "tables: [b, c]"), 1))
+        .containsExactly("[1, StA]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', STA", "references: {parent.code: grandparent.code}, StA"})
+  void joinsAViewThatReplacesTheParent(String references, String expectedKey) throws Exception {
+    String sql =
+        "CREATE TABLE grandparent (code TEXT COLLATE NOCASE PRIMARY KEY);"
+            + formatTables("TEXT", "TEXT COLLATE NOCASE REFERENCES grandparent")
+            + "INSERT INTO grandparent VALUES ('StA'); INSERT INTO parent VALUES ('p', 'STA'); INSERT INTO child VALUES ('a', 'sta');";
+    assertJoinedRows(
+        createCatalog(
+            directory,
+            sql,
+            "tables: [child, grandparent]\nviews: {parent: SELECT * FROM parent}\n" + references),
+        "[a, p, " + expectedKey + "]");
   }
 }

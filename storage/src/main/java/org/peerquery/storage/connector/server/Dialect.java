@@ -5,6 +5,8 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Properties;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.SchemaReader;
@@ -24,11 +26,27 @@ sealed interface Dialect permits PostgresDialect, MariaDbDialect {
   /** Matches the hosts for which TLS is not required by default. */
   String LOOPBACK_HOST = "(localhost|127\\.0\\.0\\.1|\\[::1])";
 
+  /** Opens a further connection with the same account, which the caller closes. */
+  interface ConnectionFactory {
+    Connection openConnection() throws SQLException;
+  }
+
+  /** The server's side of one connection. Each method opens a further one. */
+  interface Backend {
+    /** Returns false if the server has no such connection, or is waiting for its client. */
+    boolean isStatementRunning() throws SQLException;
+
+    /** Called from another thread. */
+    void cancelStatement() throws SQLException;
+  }
+
+  boolean acceptsUrl(String url);
+
   /** Returns null if the driver does not accept {@code url}. */
   @Nullable Connection openConnection(String url, Properties properties) throws SQLException;
 
   /** Prepares a new connection. */
-  void configureSession(Connection connection) throws SQLException;
+  Backend configureSession(Connection connection, ConnectionFactory factory) throws SQLException;
 
   /**
    * Makes the next transaction a read-only snapshot, with the settings that its values need.
@@ -61,9 +79,6 @@ sealed interface Dialect permits PostgresDialect, MariaDbDialect {
     return true;
   }
 
-  /** Stops the SQL that runs on {@code connection}. Called from another thread. */
-  void cancelStatement(Connection connection) throws SQLException;
-
   /** Returns the most rows that the driver may hold at a time. */
   int getMaxFetchSize();
 
@@ -72,9 +87,7 @@ sealed interface Dialect permits PostgresDialect, MariaDbDialect {
    * null if none are known.
    */
   default @Nullable String formatGroupKeys(StoredColumn column) {
-    return column.storage() == Storage.INTEGER || column.storage() == Storage.DATE
-        ? quoteIdentifier(column.name())
-        : null;
+    return column.storage() == Storage.INTEGER ? quoteIdentifier(column.name()) : null;
   }
 
   /** Returns whether a result can stay half read while another statement runs. */
@@ -93,8 +106,22 @@ sealed interface Dialect permits PostgresDialect, MariaDbDialect {
 
   String quoteIdentifier(String name);
 
+  /** See {@link SchemaReader#formatExactText}. */
+  String formatExactText(String textSql);
+
+  /** Reverses {@link #quoteIdentifier}. */
+  static String unquoteIdentifier(String quoted) {
+    String quote = quoted.substring(0, 1);
+    return quoted.substring(1, quoted.length() - 1).replace(quote + quote, quote);
+  }
+
   /** Returns a hash that changes with any column, key, index or view. */
   long readSchemaDigest(Connection connection) throws SQLException;
+
+  /**
+   * Returns a hash that changes with the columns, keys, indexes or kind of the table {@code name}.
+   */
+  long readTableDigest(Connection connection, String name) throws SQLException;
 
   /** Keeps the schema from changing while the transaction reads it, if that is no snapshot. */
   default void lockSchema(Connection connection) throws SQLException {}
@@ -137,8 +164,21 @@ sealed interface Dialect permits PostgresDialect, MariaDbDialect {
     return false;
   }
 
+  /** See {@link SchemaReader#hasInheritingTables}. */
+  default boolean hasInheritingTables(Connection connection, String name) throws SQLException {
+    return false;
+  }
+
   StoredColumn describeColumn(Connection connection, String fromSql, String name, String typeName)
       throws SQLException;
+
+  /**
+   * Returns the {@code columns} of a view with comparisons that select among the rows of its scan.
+   * A server moves a condition below {@code GROUP BY} or {@code DISTINCT}, where one that tells
+   * equal spellings apart would split a group.
+   */
+  List<StoredColumn> describeViewColumns(
+      Connection connection, String fromSql, List<StoredColumn> columns) throws SQLException;
 
   /**
    * Returns a condition that holds at least for the text that starts with {@code prefix}, and adds
@@ -159,5 +199,14 @@ sealed interface Dialect permits PostgresDialect, MariaDbDialect {
   /** Returns the clauses after {@code FROM} for a scan or for keys. */
   default String formatClauses(PublishedTable table, Probe probe) {
     return probe.formatClauses(table, probe.parameters().size());
+  }
+
+  /** Matches each of {@code names} as a word. A quote in a name may be doubled. */
+  static Pattern compileNamePattern(List<String> names) {
+    return Pattern.compile(
+        names.stream()
+            .map(name -> "|" + Pattern.quote(name).replaceAll("[`\"]", "\\\\E$0+\\\\Q"))
+            .collect(Collectors.joining("", "(?<!\\w)(?:(?!)", ")(?!\\w)")),
+        Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE);
   }
 }

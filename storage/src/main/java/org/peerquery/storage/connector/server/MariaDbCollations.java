@@ -3,6 +3,7 @@ package org.peerquery.storage.connector.server;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.storage.catalog.Storage;
 
 /**
@@ -31,13 +32,19 @@ final class MariaDbCollations {
           "[\\x{20}-\\x{7E}\\x{A0}-\\x{52F}\\x{1E00}-\\x{206F}\\x{3000}-\\x{30FF}\\x{4E00}-\\x{9FFF}]*"
               + "(?<![\\p{M}Ии])");
 
+  /** Under these, the index of a padded {@code CHAR(n)} misses text with ignorable characters. */
+  private static final Pattern UNSAFE_CHAR_COLLATION =
+      Pattern.compile("(ucs2|utf32)_.*|.*_(unicode|uca1400)_.*nopad.*");
+
   /** INET6 and other types that the driver reports as text have that of numbers. */
   private static final String NUMERIC_COERCIBILITY = "5";
 
   private MariaDbCollations() {}
 
-  static Storage findStorage(String characterSet, String collation, String coercibility) {
-    if (!PROBED_CHARACTER_SETS.contains(characterSet)
+  static Storage findStorage(
+      String typeName, String characterSet, String collation, String coercibility) {
+    if ((typeName.equals("CHAR") && UNSAFE_CHAR_COLLATION.matcher(collation).matches())
+        || !PROBED_CHARACTER_SETS.contains(characterSet)
         || coercibility.equals(NUMERIC_COERCIBILITY)) {
       return Storage.OTHER;
     }
@@ -55,5 +62,16 @@ final class MariaDbCollations {
   static String shortenPrefix(String prefix) {
     Matcher matcher = SORTABLE_PREFIX.matcher(prefix);
     return matcher.lookingAt() ? matcher.group() : "";
+  }
+
+  /**
+   * Returns a condition for text with a code that has no Unicode equivalent, or null if {@code
+   * characterSet} is Unicode. The conversion turns such a code into a question mark or U+FFFD.
+   */
+  static @Nullable String formatUnconvertibleCondition(String valueSql, String characterSet) {
+    return characterSet.matches("utf.*|ucs2|gb18030")
+        ? null
+        : "char_length(replace(%1$s, '?', '')) > char_length(replace(replace(CONVERT(%1$s USING utf8mb4), '?', ''), _utf8mb4 x'EFBFBD', ''))"
+            .formatted(valueSql);
   }
 }

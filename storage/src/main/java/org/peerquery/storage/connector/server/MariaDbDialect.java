@@ -1,7 +1,9 @@
 package org.peerquery.storage.connector.server;
 
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -13,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.mariadb.jdbc.Configuration;
 import org.mariadb.jdbc.Driver;
 import org.peerquery.model.IndexUse;
 import org.peerquery.model.ValueType;
@@ -24,6 +27,7 @@ import org.peerquery.storage.catalog.StoredColumn.TextOrder;
 import org.peerquery.storage.catalog.TableColumn;
 import org.peerquery.storage.connector.Jdbc;
 import org.peerquery.storage.connector.Probe;
+import org.peerquery.storage.connector.Session;
 import org.peerquery.storage.connector.ValueLimit;
 
 /** MariaDB and MySQL. */
@@ -37,7 +41,12 @@ final class MariaDbDialect implements Dialect {
 
   /** These change values. The other modes stay, since the SQL of a view may need their syntax. */
   private static final Set<String> REMOVED_SQL_MODES =
-      Set.of("PAD_CHAR_TO_FULL_LENGTH", "EMPTY_STRING_IS_NULL", "ORACLE");
+      Set.of(
+          "PAD_CHAR_TO_FULL_LENGTH",
+          "EMPTY_STRING_IS_NULL",
+          "ORACLE",
+          "NO_ZERO_IN_DATE",
+          "TRADITIONAL");
 
   /** The name of each table, and whether it has transactions. */
   private static final String ENGINES_SQL =
@@ -67,6 +76,10 @@ final class MariaDbDialect implements Dialect {
           "(10\\.11\\.(1[2-9]|[2-9]\\d)|11\\.4\\.([6-9]|\\d\\d)|11\\.8\\.([2-9]|\\d\\d)|1[2-9]\\.\\d+\\.\\d+)-.*MariaDB.*");
 
   private final SchemaDigests digests;
+
+  /** The hash of the account's privileges when the connection was opened. */
+  private long initialGrantsHash;
+
   private boolean hasToken;
 
   /** Tests whether the optimizer ignores an index, which the servers spell differently. */
@@ -83,6 +96,19 @@ final class MariaDbDialect implements Dialect {
   }
 
   @Override
+  public boolean acceptsUrl(String url) {
+    try {
+      return Configuration.parse(formatDriverUrl(url)) != null;
+    } catch (SQLException | RuntimeException malformed) {
+      return false;
+    }
+  }
+
+  private static String formatDriverUrl(String url) {
+    return url.replaceFirst("^jdbc:mysql:", "jdbc:mariadb:");
+  }
+
+  @Override
   public @Nullable Connection openConnection(String url, Properties properties)
       throws SQLException {
     properties.setProperty("allowLocalInfile", "false");
@@ -96,12 +122,14 @@ final class MariaDbDialect implements Dialect {
       // key.
       properties.setProperty("allowPublicKeyRetrieval", "true");
     }
-    return new Driver().connect(url.replaceFirst("^jdbc:mysql:", "jdbc:mariadb:"), properties);
+    return new Driver().connect(formatDriverUrl(url), properties);
   }
 
   /** A server's default {@code sql_select_limit} would cut results short without an error. */
   @Override
-  public void configureSession(Connection connection) throws SQLException {
+  public Backend configureSession(Connection connection, ConnectionFactory factory)
+      throws SQLException {
+    initialGrantsHash = hashGrants(connection);
     String sqlMode =
         Arrays.stream(Jdbc.queryColumn(connection, "SELECT @@sql_mode").getFirst().split(","))
             .filter(mode -> !REMOVED_SQL_MODES.contains(mode))
@@ -110,10 +138,16 @@ final class MariaDbDialect implements Dialect {
         connection, "SET sql_mode = " + (sqlMode.isEmpty() ? "0" : "'" + sqlMode + "'"));
     Jdbc.executeSql(
         connection,
-        "SET time_zone = '+00:00', sql_auto_is_null = 0, sql_select_limit = 18446744073709551615, lock_wait_timeout = "
+        "SET time_zone = DEFAULT, sql_auto_is_null = 0, sql_select_limit = 18446744073709551615, lock_wait_timeout = "
             + LOCK_TIMEOUT_SECONDS);
     Jdbc.executeSql(
         connection, "SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY");
+    // This optimization tests an expression of a grouping column before the rows are grouped.
+    if (Jdbc.queryColumn(connection, "SELECT @@optimizer_switch")
+        .getFirst()
+        .contains("condition_pushdown_from_having=on")) {
+      Jdbc.executeSql(connection, "SET optimizer_switch = 'condition_pushdown_from_having=off'");
+    }
     List<String> indexFields =
         ServerSchemaReader.readSignature(connection, "information_schema.statistics");
     ignoredIndexSql =
@@ -127,17 +161,29 @@ final class MariaDbDialect implements Dialect {
                     connection,
                     "SHOW GLOBAL VARIABLES WHERE Variable_name = 'wsrep_on' AND Value = 'ON'")
                 .isEmpty();
+    return new MariaDbBackend(connection, factory);
   }
 
-  /** The proxies for these servers restore a session's settings with each transaction. */
+  private static long hashGrants(Connection connection) throws SQLException {
+    return Jdbc.hashRows(connection, "SHOW GRANTS");
+  }
+
+  /**
+   * The proxies for these servers restore a session's settings with each transaction. A connection
+   * keeps a revoked privilege on a whole database or server, and so must be replaced.
+   */
   @Override
-  public @Nullable ChangeToken beginTransaction(Connection connection) {
+  public @Nullable ChangeToken beginTransaction(Connection connection) throws SQLException {
+    if (hashGrants(connection) != initialGrantsHash) {
+      throw new Session.RewrittenException();
+    }
     return null;
   }
 
   /**
    * Each change of an InnoDB table advances the log sequence number. The binary log's position
-   * would miss the commits of a session that sets {@code sql_log_bin = 0}.
+   * would miss the commits of a session that sets {@code sql_log_bin = 0}. Privileges are in no
+   * InnoDB table.
    */
   @Override
   public @Nullable ChangeToken readChangeToken(Connection connection) throws SQLException {
@@ -156,7 +202,8 @@ final class MariaDbDialect implements Dialect {
     return position == null
         ? null
         : new ChangeToken(
-            position, isIdle ? ChangeToken.Precision.IDLE_LOG : ChangeToken.Precision.BUSY_LOG);
+            position + " " + hashGrants(connection),
+            isIdle ? ChangeToken.Precision.IDLE_LOG : ChangeToken.Precision.BUSY_LOG);
   }
 
   /** The expression of a virtual column may read the clock. */
@@ -182,11 +229,16 @@ final class MariaDbDialect implements Dialect {
   /** A statement locks all its tables, and those of its views, before it reads any. */
   @Override
   public void lockTables(Connection connection, List<PublishedTable> tables) throws SQLException {
-    if (tables.size() > 1) {
+    List<String> sourceSqls =
+        tables.stream()
+            .flatMap(table -> table.digestsBySourceSql().keySet().stream())
+            .distinct()
+            .toList();
+    if (sourceSqls.size() > 1) {
       Jdbc.executeSql(
           connection,
-          tables.stream()
-              .map(table -> "(SELECT 1 FROM " + table.fromSql() + " LIMIT 0)")
+          sourceSqls.stream()
+              .map(sql -> "(SELECT 1 FROM " + sql + " LIMIT 0)")
               .collect(Collectors.joining(" UNION ALL ")));
     }
   }
@@ -197,20 +249,18 @@ final class MariaDbDialect implements Dialect {
    */
   @Override
   public boolean hasSnapshots(PublishedTable table) {
-    return table.fromSql().startsWith("(")
-        ? !nontransactionalName.matcher(table.fromSql()).find()
-        : transactionalTables.contains(table.fromSql());
+    return table.digestsBySourceSql().keySet().stream()
+        .allMatch(
+            sql ->
+                sql.startsWith("(")
+                    ? !nontransactionalName.matcher(sql).find()
+                    : transactionalTables.contains(sql));
   }
 
   @Override
   public boolean isCausedByWriter(SQLException failure) {
     return failure.getErrorCode() == DEADLOCK_ERROR
         || failure.getErrorCode() == DEFINITION_CHANGED_ERROR;
-  }
-
-  @Override
-  public void cancelStatement(Connection connection) throws SQLException {
-    connection.unwrap(org.mariadb.jdbc.Connection.class).cancelCurrentQuery();
   }
 
   /** The server streams a result without round trips. */
@@ -240,8 +290,13 @@ final class MariaDbDialect implements Dialect {
   }
 
   @Override
+  public String formatExactText(String textSql) {
+    return "CAST(" + textSql + " AS BINARY)";
+  }
+
+  @Override
   public long readSchemaDigest(Connection connection) throws SQLException {
-    long digest = digests.readDigest(connection, this, getSchemaDigestSql());
+    long digest = digests.readDigest(connection, this, getSchemaDigestSql(""));
     List<String[]> engines = Jdbc.queryRows(connection, ENGINES_SQL);
     transactionalTables =
         engines.stream()
@@ -250,17 +305,8 @@ final class MariaDbDialect implements Dialect {
             .collect(Collectors.toSet());
     List<String> names = new ArrayList<>(Jdbc.queryColumn(connection, INDIRECT_NAMES_SQL));
     engines.stream().filter(row -> !row[1].equals("YES")).forEach(row -> names.add(row[0]));
-    nontransactionalName = compileNamePattern(names);
+    nontransactionalName = Dialect.compileNamePattern(names);
     return digest;
-  }
-
-  /** Matches each of {@code names} as a word. A quote in a name may be doubled. */
-  private static Pattern compileNamePattern(List<String> names) {
-    return Pattern.compile(
-        names.stream()
-            .map(name -> "|" + Pattern.quote(name).replaceAll("[`\"]", "\\\\E$0+\\\\Q"))
-            .collect(Collectors.joining("", "(?<!\\w)(?:(?!)", ")(?!\\w)")),
-        Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE);
   }
 
   @Override
@@ -268,15 +314,21 @@ final class MariaDbDialect implements Dialect {
     digests.lockTables(connection, this);
   }
 
-  private String getSchemaDigestSql() {
+  @Override
+  public long readTableDigest(Connection connection, String name) throws SQLException {
+    return Jdbc.hashRows(
+        connection, getSchemaDigestSql(" AND table_name = ?"), name, name, name, name);
+  }
+
+  private String getSchemaDigestSql(String tableConditionSql) {
     return """
-        SELECT hex(concat_ws(',', table_name, ordinal_position, column_name, column_type, collation_name, extra)) FROM information_schema.columns WHERE table_schema = database()
-        UNION ALL SELECT hex(concat_ws(',', table_name, index_name, seq_in_index, column_name, non_unique, %s)) FROM information_schema.statistics WHERE table_schema = database()
-        UNION ALL SELECT hex(concat_ws(',', table_name, column_name, referenced_table_name, referenced_column_name)) FROM information_schema.key_column_usage WHERE table_schema = database()
-        UNION ALL SELECT hex(concat_ws(',', table_name, engine)) FROM information_schema.tables WHERE table_schema = database()
+        SELECT hex(concat_ws(',', table_name, ordinal_position, column_name, column_type, collation_name, extra)) FROM information_schema.columns WHERE %1$s
+        UNION ALL SELECT hex(concat_ws(',', table_name, index_name, seq_in_index, column_name, non_unique, %2$s)) FROM information_schema.statistics WHERE %1$s
+        UNION ALL SELECT hex(concat_ws(',', table_name, column_name, referenced_table_name, referenced_column_name)) FROM information_schema.key_column_usage WHERE %1$s
+        UNION ALL SELECT hex(concat_ws(',', table_name, engine)) FROM information_schema.tables WHERE %1$s
         ORDER BY 1
         """
-        .formatted(ignoredIndexSql);
+        .formatted("table_schema = database()" + tableConditionSql, ignoredIndexSql);
   }
 
   @Override
@@ -306,7 +358,42 @@ final class MariaDbDialect implements Dialect {
   @Override
   public String formatPatternCondition(StoredColumn column, boolean ignoresCase) {
     return "CONVERT(%s USING utf8mb4) COLLATE %s LIKE ?"
-        .formatted(column.probeSql(), ignoresCase ? "utf8mb4_general_ci" : "utf8mb4_bin");
+        .formatted(
+            formatBarrier(column.probeSql()), ignoresCase ? "utf8mb4_general_ci" : "utf8mb4_bin");
+  }
+
+  /**
+   * Returns {@code valueSql} in a form that keeps a condition outside a view that groups. MariaDB
+   * moves no condition with {@code rand()}, and MySQL none with a subquery.
+   */
+  private static String formatBarrier(String valueSql) {
+    return "IF(rand() <= (SELECT count(*) FROM (SELECT 1) AS one_row), " + valueSql + ", NULL)";
+  }
+
+  private static TextOrder createCodePointOrder(String valueSql) {
+    return new TextOrder("CAST(CONVERT(" + valueSql + " USING utf8mb4) AS BINARY)", "?", false);
+  }
+
+  /** A computed decimal has more digits in a comparison than in its text. */
+  @Override
+  public List<StoredColumn> describeViewColumns(
+      Connection connection, String fromSql, List<StoredColumn> columns) throws SQLException {
+    List<StoredColumn> described = new ArrayList<>();
+    try (Statement statement = connection.createStatement();
+        ResultSet results = statement.executeQuery("SELECT * FROM " + fromSql + " LIMIT 0")) {
+      for (StoredColumn column : columns) {
+        int scale = results.getMetaData().getScale(described.size() + 1);
+        String operandSql = column.probeSql();
+        TextOrder order = column.textOrder();
+        if (column.storage() == Storage.DECIMAL && scale > 0) {
+          operandSql = "CAST(%s AS DECIMAL(65, %s))".formatted(column.readSql(), scale);
+        } else if (order != null && !order.operandSql().equals(operandSql)) {
+          order = createCodePointOrder(formatBarrier(operandSql));
+        }
+        described.add(column.withComparison(operandSql, column.indexLimit(), order));
+      }
+    }
+    return described;
   }
 
   @Override
@@ -361,7 +448,7 @@ final class MariaDbDialect implements Dialect {
   }
 
   private static boolean isBinary(String typeName) {
-    return typeName.matches("(?i).*(BLOB|BINARY)|GEOMETRY");
+    return typeName.matches("(?i).*(BLOB|BINARY)|GEOM.*|(MULTI)?(POINT|LINESTRING|POLYGON)|VECTOR");
   }
 
   /** Returns the names of a column's character set and collation, and its coercibility. */
@@ -405,11 +492,15 @@ final class MariaDbDialect implements Dialect {
           case "FLOAT" -> " + 0e0";
           default -> "";
         };
+    String textSql =
+        baseName.equals("TIMESTAMP")
+            ? "IF(unix_timestamp(%1$s) = 0, CAST(%1$s AS CHAR), CAST(TIMESTAMP '1970-01-01 00:00:00' + INTERVAL unix_timestamp(%1$s) SECOND AS CHAR))"
+                .formatted(quoted)
+            : "CAST(" + quoted + conversion + " AS CHAR)";
     String readSql =
         isBinary(baseName)
             ? ValueLimit.formatBinarySql(quoted)
-            : ValueLimit.formatReadSql(
-                storage, quoted, "CAST(" + quoted + conversion + " AS CHAR)");
+            : ValueLimit.formatReadSql(storage, quoted, textSql);
     String parameterSql = "?";
     TextOrder order = null;
     IndexUse indexLimit = IndexUse.ORDER;
@@ -417,14 +508,16 @@ final class MariaDbDialect implements Dialect {
       // A parameter outside the column's character set is an error unless it is converted, and the
       // index needs its collation.
       String[] names = readCollation(connection, fromSql, name);
-      storage = MariaDbCollations.findStorage(names[0], names[1], names[2]);
+      storage = MariaDbCollations.findStorage(baseName, names[0], names[1], names[2]);
+      String invalidSql = MariaDbCollations.formatUnconvertibleCondition(quoted, names[0]);
+      readSql = invalidSql == null ? readSql : ValueLimit.formatInvalidSql(invalidSql, readSql);
       parameterSql =
           "CONVERT(? USING %s) COLLATE %s"
               .formatted(quoteIdentifier(names[0]), quoteIdentifier(names[1]));
       if (baseName.equals("VARCHAR") && MariaDbCollations.sortsByCodePoint(names[1])) {
         order = new TextOrder(quoted, parameterSql, false);
       } else if (storage != Storage.OTHER) {
-        order = new TextOrder("CAST(CONVERT(" + quoted + " USING utf8mb4) AS BINARY)", "?", false);
+        order = createCodePointOrder(quoted);
         indexLimit = IndexUse.PREFIX;
       }
     }
@@ -455,10 +548,18 @@ final class MariaDbDialect implements Dialect {
     return condition.toString();
   }
 
-  /** The error value of an ENUM reads as empty text, but its index does not find it as such. */
+  /**
+   * MariaDB reduces a list of keys that are equal under the collation to its first, and truncates
+   * that to the length of the index. With a NULL in the list, it looks up each spelling.
+   *
+   * <p>The error value of an ENUM reads as empty text, but its index does not find it as such.
+   */
   @Override
   public String formatClauses(PublishedTable table, Probe probe) {
     String clauses = Dialect.super.formatClauses(table, probe);
+    if (probe.parameters().size() > 1 && probe.parameters().getFirst() instanceof String) {
+      clauses = clauses.replaceFirst("\\)$", ", NULL)");
+    }
     return probe.kind() == Probe.Kind.KEYS && probe.parameters().stream().anyMatch(""::equals)
         ? clauses
             + " OR char_length("

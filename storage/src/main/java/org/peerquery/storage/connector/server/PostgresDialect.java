@@ -12,6 +12,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.Set;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.IndexUse;
 import org.peerquery.model.ValueType;
@@ -46,14 +49,14 @@ final class PostgresDialect implements Dialect {
       "SELECT CASE WHEN NOT pg_is_in_recovery() THEN concat_ws(' ', txid_current_snapshot(),"
           + " extract(epoch FROM pg_postmaster_start_time()),"
           + " extract(epoch FROM pg_stat_get_bgwriter_stat_reset_time()),"
-          + " current_database(), current_user, current_setting('search_path')) END";
+          + " current_database(), current_user, current_setting('search_path')) END, pg_backend_pid()";
 
   private static final String BEGIN_SQL =
       "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY; ";
 
   /** Behind a pooler, the next transaction may have another session, so none is configured. */
   private static final String SETTINGS_SQL =
-      ", set_config('TimeZone', 'UTC', true), set_config('extra_float_digits', '3', true),"
+      ", set_config('TimeZone', ?, true), set_config('extra_float_digits', '3', true),"
           + " set_config('lock_timeout', '"
           + LOCK_TIMEOUT_MILLIS
           + "', true)";
@@ -78,13 +81,17 @@ final class PostgresDialect implements Dialect {
   /**
    * Names are resolved, and rewritten tables read, as of now instead of the snapshot. This finds
    * the relations that the transaction has locked, the tables of views included, whose catalog
-   * entries are missing in the snapshot or were deleted by a later commit.
+   * entries are missing in the snapshot or were deleted by a later commit. Renaming a schema or an
+   * enum value locks no table, and a table that begins to inherit changes only in its columns.
    */
   private static final String REPLACED_RELATIONS_SQL =
       """
       SELECT 1 FROM pg_locks l LEFT JOIN pg_class c ON c.oid = l.relation, txid_snapshot_xmin(txid_current_snapshot()) AS s (oldest)
       WHERE %s AND (c.oid IS NULL OR EXISTS (
-        SELECT FROM (SELECT c.xmax UNION ALL SELECT xmax FROM pg_rewrite WHERE ev_class = c.oid UNION ALL SELECT xmax FROM pg_inherits WHERE inhparent = c.oid) AS entry (deleter),
+        SELECT FROM (SELECT c.xmax UNION ALL SELECT xmax FROM pg_rewrite WHERE ev_class = c.oid UNION ALL SELECT xmax FROM pg_inherits WHERE inhparent = c.oid
+            UNION ALL SELECT xmax FROM pg_namespace WHERE oid = c.relnamespace UNION ALL SELECT xmax FROM pg_attribute WHERE attrelid = c.oid
+            UNION ALL SELECT xmax FROM pg_policy WHERE polrelid = c.oid
+            UNION ALL SELECT e.xmax FROM pg_attribute a JOIN pg_enum e ON e.enumtypid = a.atttypid WHERE a.attrelid = c.oid) AS entry (deleter),
           LATERAL (SELECT (deleter::text::int8 - s.oldest) & 4294967295) AS wrapped (distance)
         WHERE CASE WHEN deleter::text <> '0' AND distance < 2147483648 THEN txid_status(s.oldest + distance) = 'committed' END))
       """
@@ -116,13 +123,59 @@ final class PostgresDialect implements Dialect {
   private static final Set<String> WRITER_ERROR_STATES = Set.of("40001", "40P01");
   private static final int DIRECT_PREPARE_THRESHOLD = 5;
 
+  /**
+   * The time zone that the database gives its sessions. The driver replaces the server's own
+   * setting with the JVM's, but {@code initdb} gives the log the same one.
+   */
+  private static final String TIME_ZONE_SQL =
+      """
+      SELECT coalesce((SELECT substr(setting, 10) FROM pg_db_role_setting, unnest(setconfig) AS setting
+        WHERE setting LIKE 'TimeZone=%' AND setrole IN (0, quote_ident(session_user)::regrole::oid)
+          AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+        ORDER BY setrole DESC, setdatabase DESC LIMIT 1), current_setting('log_timezone'))
+      """;
+
+  /** The names of the types, collations and columns under which different text can be equal. */
+  private static final String INEXACT_NAMES_SQL =
+      """
+      WITH RECURSIVE inexact_collation AS (SELECT oid, collname FROM pg_collation WHERE NOT collisdeterministic),
+        inexact_type AS (SELECT oid, typname FROM pg_type WHERE typname = 'citext'
+          UNION SELECT t.oid, t.typname FROM pg_type t JOIN inexact_type b ON t.typbasetype = b.oid)
+      SELECT collname FROM inexact_collation UNION SELECT typname FROM inexact_type UNION SELECT attname FROM pg_attribute
+      WHERE atttypid IN (SELECT oid FROM inexact_type) OR attcollation IN (SELECT oid FROM inexact_collation)
+      """;
+
+  private static final Pattern GROUPING_STEP =
+      Pattern.compile("(Group|Hash) Key:|Unique|WindowAgg|SetOp|Recursive Union");
+
+  /** A plan step that does not list its keys, or that renames columns. */
+  private static final Pattern OPAQUE_STEP =
+      Pattern.compile("Unique|WindowAgg|SetOp|Subquery Scan|CTE Scan");
+
+  /** The driver logs a URL that it cannot parse. The reference keeps the logger's level. */
+  private static final Logger DRIVER_LOGGER = Logger.getLogger("org.postgresql");
+
+  static {
+    DRIVER_LOGGER.setLevel(Level.SEVERE);
+  }
+
   /** The tables that the next transaction locks before its snapshot, since one was replaced. */
   private List<String> contendedTables = List.of();
 
   private boolean hasPrepareThreshold;
+  private String timeZone = "UTC";
+
+  /** The server process of the latest transaction. Behind a pooler, each can have another. */
+  private String processId = "0";
+
   private boolean isUtf8;
   private @Nullable Charset serverCharset;
   private Storage textStorage = Storage.OTHER;
+
+  @Override
+  public boolean acceptsUrl(String url) {
+    return Driver.parseURL(url, null) != null;
+  }
 
   @Override
   public @Nullable Connection openConnection(String url, Properties properties)
@@ -167,7 +220,8 @@ final class PostgresDialect implements Dialect {
   }
 
   @Override
-  public void configureSession(Connection connection) throws SQLException {
+  public Backend configureSession(Connection connection, ConnectionFactory factory)
+      throws SQLException {
     String[] settings =
         Jdbc.queryRows(
                 connection,
@@ -187,6 +241,25 @@ final class PostgresDialect implements Dialect {
         serverCharset == null
             ? Storage.OTHER
             : settings[1].equals("1") ? Storage.TEXT_WITHOUT_LIKE : Storage.TEXT;
+    timeZone = Jdbc.queryColumn(connection, TIME_ZONE_SQL).getFirst();
+    processId = settings[2];
+    return new Backend() {
+      @Override
+      public boolean isStatementRunning() throws SQLException {
+        try (Connection other = factory.openConnection()) {
+          return !Jdbc.queryRows(
+                  other,
+                  "SELECT 1 FROM pg_stat_activity WHERE pid = ?::int AND usename = session_user AND wait_event_type IS DISTINCT FROM 'Client' AND pid <> pg_backend_pid()",
+                  processId)
+              .isEmpty();
+        }
+      }
+
+      @Override
+      public void cancelStatement() throws SQLException {
+        driverConnection.cancelQuery();
+      }
+    };
   }
 
   /** Locks only after a replacement, so that reloads in a row cannot fail every snapshot. */
@@ -198,7 +271,7 @@ final class PostgresDialect implements Dialect {
             : "SET LOCAL lock_timeout = %d; LOCK TABLE %s IN ACCESS SHARE MODE; "
                 .formatted(LOCK_TIMEOUT_MILLIS, String.join(", ", contendedTables));
     contendedTables = List.of();
-    return queryToken(connection, BEGIN_SQL + lockSql + TOKEN_SQL + SETTINGS_SQL);
+    return queryToken(connection, BEGIN_SQL + lockSql + TOKEN_SQL + SETTINGS_SQL, timeZone);
   }
 
   @Override
@@ -207,15 +280,18 @@ final class PostgresDialect implements Dialect {
   }
 
   /** Only the last statement of {@code sql} returns a row. */
-  private static @Nullable ChangeToken queryToken(Connection connection, String sql)
+  private @Nullable ChangeToken queryToken(Connection connection, String sql, String... parameters)
       throws SQLException {
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      Jdbc.setParameters(statement, parameters);
       boolean hasRows = statement.execute();
       while (!hasRows && statement.getUpdateCount() >= 0) {
         hasRows = statement.getMoreResults();
       }
       try (ResultSet results = statement.getResultSet()) {
-        String text = results.next() ? results.getString(1) : null;
+        results.next();
+        String text = results.getString(1);
+        processId = results.getString(2);
         return text == null ? null : new ChangeToken(text, ChangeToken.Precision.SNAPSHOT);
       }
     }
@@ -247,11 +323,6 @@ final class PostgresDialect implements Dialect {
   }
 
   @Override
-  public void cancelStatement(Connection connection) throws SQLException {
-    connection.unwrap(PGConnection.class).cancelQuery();
-  }
-
-  @Override
   public int getMaxFetchSize() {
     return 512;
   }
@@ -278,22 +349,33 @@ final class PostgresDialect implements Dialect {
   }
 
   @Override
-  public long readSchemaDigest(Connection connection) throws SQLException {
-    return Jdbc.hashRows(connection, getSchemaDigestSql());
+  public String formatExactText(String textSql) {
+    return textSql + " COLLATE \"C\"";
   }
 
-  private static String getSchemaDigestSql() {
+  @Override
+  public long readSchemaDigest(Connection connection) throws SQLException {
+    return Jdbc.hashRows(connection, getSchemaDigestSql(USER_RELATION));
+  }
+
+  @Override
+  public long readTableDigest(Connection connection, String name) throws SQLException {
+    return Jdbc.hashRows(
+        connection, getSchemaDigestSql("c.oid = to_regclass(quote_ident(?))"), name);
+  }
+
+  private static String getSchemaDigestSql(String relationConditionSql) {
     return """
         WITH relation AS (SELECT c.* FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE %s)
-        SELECT concat_ws(',', c.relnamespace, c.relname, c.relkind, c.relpersistence, c.relrowsecurity, c.relam, c.relhassubclass, has_table_privilege(c.oid, 'SELECT'), a.attnum, a.attname, a.atttypid, a.attcollation)
+        SELECT concat_ws(',', c.relnamespace, pg_table_is_visible(c.oid), c.relname, c.relkind, c.relispopulated, c.relpersistence, c.relrowsecurity, c.relam, c.relhassubclass, has_table_privilege(c.oid, 'SELECT'), a.attnum, a.attname, a.atttypid, a.attcollation)
         FROM relation c JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum > 0
         UNION ALL SELECT concat_ws(',', c.relname, i.indexrelid, i.indisvalid) FROM relation c JOIN pg_index i ON i.indrelid = c.oid
         UNION ALL SELECT concat_ws(',', c.relname, k.oid) FROM relation c JOIN pg_constraint k ON k.conrelid = c.oid
-        UNION ALL SELECT concat_ws(',', inhparent, inhrelid) FROM pg_inherits JOIN relation c ON c.oid = inhrelid
+        UNION ALL SELECT concat_ws(',', inhparent, inhrelid) FROM pg_inherits JOIN relation c ON c.oid = inhparent
         UNION ALL SELECT extname FROM pg_extension
         ORDER BY 1
         """
-        .formatted(USER_RELATION);
+        .formatted(relationConditionSql);
   }
 
   @Override
@@ -363,6 +445,9 @@ final class PostgresDialect implements Dialect {
 
   @Override
   public @Nullable String formatGroupKeys(StoredColumn column) {
+    if (column.storage() == Storage.DATE) {
+      return quoteIdentifier(column.name());
+    }
     TextOrder order = column.textOrder();
     return order == null
         ? Dialect.super.formatGroupKeys(column)
@@ -418,17 +503,22 @@ final class PostgresDialect implements Dialect {
                 + "::"
                 + parentKind[0]
                 + (parentKind[1].isEmpty() ? "" : " COLLATE " + parentKind[1]),
-            isSameKind);
+            isSameKind,
+            parentKind[0].endsWith("citext") ? "OPERATOR(" + parentKind[2] + ".=)" : "=");
   }
 
-  /** Returns a column's type, and its collation if that is nondeterministic or else empty. */
+  /**
+   * Returns a column's type, its collation if that is nondeterministic or else empty, and the
+   * schema of the type. {@code coalesce} resolves a domain to its base type.
+   */
   private String[] readCollation(Connection connection, TableColumn column) throws SQLException {
     return Jdbc.queryRows(
             connection,
             """
             SELECT format_type(pg_typeof(v), -1), (SELECT k.oid::regcollation FROM pg_collation k
-              WHERE NOT k.collisdeterministic AND k.oid = to_regcollation(pg_collation_for(v::text)))
-            FROM (SELECT (SELECT %s FROM %s LIMIT 0) AS v) AS no_row
+              WHERE NOT k.collisdeterministic AND k.oid = to_regcollation(pg_collation_for(v::text))),
+              (SELECT typnamespace::regnamespace FROM pg_type WHERE oid = pg_typeof(v))
+            FROM (SELECT coalesce((SELECT %s FROM %s LIMIT 0), NULL) AS v) AS no_row
             """
                 .formatted(quoteIdentifier(column.column().name()), column.table().fromSql()))
         .getFirst();
@@ -449,6 +539,40 @@ final class PostgresDialect implements Dialect {
   public boolean hasRowSecurity(Connection connection, String name) throws SQLException {
     return Jdbc.queryColumn(connection, "SELECT row_security_active(quote_ident(?))::int", name)
         .contains("1");
+  }
+
+  @Override
+  public boolean hasInheritingTables(Connection connection, String name) throws SQLException {
+    return !Jdbc.queryRows(
+            connection,
+            "SELECT 1 FROM pg_inherits JOIN pg_class c ON c.oid = inhparent WHERE c.oid = quote_ident(?)::regclass AND c.relkind = 'r'",
+            name)
+        .isEmpty();
+  }
+
+  /** No text is probed if the view's plan may group by text that has several equal spellings. */
+  @Override
+  public List<StoredColumn> describeViewColumns(
+      Connection connection, String fromSql, List<StoredColumn> columns) throws SQLException {
+    List<String> plan =
+        Jdbc.queryColumn(connection, "EXPLAIN (VERBOSE, COSTS OFF) SELECT * FROM " + fromSql);
+    List<String> groupingSteps = plan.stream().filter(GROUPING_STEP.asPredicate()).toList();
+    List<String> keySteps =
+        plan.stream().anyMatch(OPAQUE_STEP.asPredicate()) ? plan : groupingSteps;
+    if (groupingSteps.isEmpty()
+        || keySteps.stream()
+            .noneMatch(
+                Dialect.compileNamePattern(Jdbc.queryColumn(connection, INEXACT_NAMES_SQL))
+                    .asPredicate())) {
+      return columns;
+    }
+    return columns.stream()
+        .map(
+            column ->
+                ValueLimit.isTagged(column.storage())
+                    ? column.withReadSql(Storage.OTHER, column.readSql(), false)
+                    : column)
+        .toList();
   }
 
   @Override

@@ -6,10 +6,13 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.storage.catalog.PublishedTable;
+import org.peerquery.storage.catalog.TableScan;
 
 /**
  * The statements of a snapshot that reads tables without transactions, such as MyISAM's, with a
@@ -18,6 +21,9 @@ import org.peerquery.storage.catalog.PublishedTable;
  * <p>MariaDB and MySQL lock all such tables of a statement until it ends, so one statement sees one
  * state. If one that repeats all reads finds the same checksums, they all fit that state. Unlike
  * {@code LOCK TABLES}, this needs no privilege but {@code SELECT}.
+ *
+ * <p>Scans that are known in advance get their checksums from the statement that takes the
+ * transaction's snapshot. No later commit to a table with transactions then invalidates them.
  */
 final class ReadSet {
   /** One statement. {@code checksum} is the sum of the hashes of the rows that it has returned. */
@@ -43,6 +49,9 @@ final class ReadSet {
 
   private final List<Read> reads = new ArrayList<>();
 
+  /** The checksum of each scan by its SQL, as of the transaction's snapshot, or null. */
+  private @Nullable Map<String, BigInteger> initialChecksums;
+
   /** Returns the expression for a 60-bit hash of a row's {@code columns}. */
   static String formatRowHash(PublishedTable table, BitSet columns) {
     StringJoiner values = new StringJoiner(", ").add("'row'");
@@ -63,9 +72,41 @@ final class ReadSet {
     return reads.size();
   }
 
+  /** Must be the first statement of the transaction that reads a row. */
+  void readInitialChecksums(List<PublishedTable> tables, Dialect dialect, StatementFactory factory)
+      throws SQLException {
+    for (PublishedTable table : tables) {
+      String from = " FROM " + table.fromSql();
+      if (dialect.hasSnapshots(table)) {
+        addRead("0", from + " LIMIT 1", List.of());
+      } else {
+        addRead(formatRowHash(table, TableScan.selectAllColumns(table)), from, List.of());
+      }
+    }
+    List<BigInteger> checksums = readChecksums(factory);
+    Map<String, BigInteger> checksumsBySql = new HashMap<>();
+    for (int index = 0; index < reads.size(); index++) {
+      checksumsBySql.put(reads.get(index).hashSql, checksums.get(index));
+    }
+    initialChecksums = checksumsBySql;
+    reads.clear();
+  }
+
+  boolean hasInitialChecksums() {
+    return initialChecksums != null;
+  }
+
   /** Returns whether all reads have their checksums in one state of the tables. */
   boolean verifyReads(StatementFactory factory) throws SQLException {
-    StringJoiner sql = new StringJoiner(" UNION ALL ");
+    Map<String, BigInteger> initial = initialChecksums;
+    return initial != null
+        ? reads.stream().allMatch(read -> read.checksum.equals(initial.get(read.hashSql)))
+        : readChecksums(factory).equals(reads.stream().map(read -> read.checksum).toList());
+  }
+
+  /** Repeats all reads in one statement. */
+  private List<BigInteger> readChecksums(StatementFactory factory) throws SQLException {
+    StringJoiner sql = new StringJoiner(" UNION ALL ", "", " ORDER BY 1");
     List<@Nullable Object> parameters = new ArrayList<>();
     for (int index = 0; index < reads.size(); index++) {
       sql.add(
@@ -73,14 +114,13 @@ final class ReadSet {
               .formatted(index, reads.get(index).hashSql));
       parameters.addAll(reads.get(index).parameters);
     }
-    boolean isUnchanged = true;
+    List<BigInteger> checksums = new ArrayList<>();
     try (PreparedStatement statement = factory.prepareStatement(sql.toString(), parameters);
         ResultSet results = statement.executeQuery()) {
       while (results.next()) {
-        isUnchanged &=
-            reads.get(results.getInt(1)).checksum.equals(results.getBigDecimal(2).toBigInteger());
+        checksums.add(results.getBigDecimal(2).toBigInteger());
       }
     }
-    return isUnchanged;
+    return checksums;
   }
 }

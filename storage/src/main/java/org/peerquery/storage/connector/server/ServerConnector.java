@@ -1,10 +1,16 @@
 package org.peerquery.storage.connector.server;
 
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.Objects;
 import java.util.Properties;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
@@ -16,6 +22,10 @@ final class ServerConnector {
   static final int CONTROL_TIMEOUT_MILLIS = 30_000;
 
   private static final String AUTHORIZATION_ERROR_CLASS = "28";
+
+  /** Finds user information, or a password that the driver takes as a part of another value. */
+  private static final Pattern MISPLACED_PASSWORD =
+      Pattern.compile("(?i)^[^/]*//[^/?]*@|^[^?]*password=|=[^&]*password=");
 
   private final PeerConfig config;
   private final Dialect dialect;
@@ -37,18 +47,53 @@ final class ServerConnector {
     return dialect;
   }
 
-  Connection openConnection() throws SQLException {
+  ServerConnection openConnection() throws SQLException {
+    String password = readPassword();
+    AtomicReference<Dialect.@Nullable Backend> backend = new AtomicReference<>();
+    List<Socket> sockets = new CopyOnWriteArrayList<>();
+    DriverSocketFactory.SUPPLIER.set(
+        () -> {
+          Socket socket =
+              new MonitoredSocket(() -> Objects.requireNonNull(backend.get()).isStatementRunning());
+          sockets.add(socket);
+          return socket;
+        });
+    Connection opened;
+    try {
+      opened = connectToServer(password);
+    } finally {
+      DriverSocketFactory.SUPPLIER.remove();
+    }
+    try {
+      Dialect.Backend configured =
+          dialect.configureSession(opened, () -> connectToServer(password));
+      backend.set(configured);
+      opened.setNetworkTimeout(Runnable::run, MonitoredSocket.MONITORED_TIMEOUT_MILLIS);
+      return new ServerConnection(opened, configured, sockets);
+    } catch (SQLException e) {
+      Jdbc.closeConnection(opened);
+      throw e;
+    }
+  }
+
+  private Connection connectToServer(@Nullable String password) throws SQLException {
+    // The drivers' and the servers' messages would repeat the URL, or the misplaced password.
+    String url = config.database().location();
+    if (MISPLACED_PASSWORD.matcher(url).find() || !dialect.acceptsUrl(url)) {
+      throw new SQLException(
+          "the URL is not valid. Its form is jdbc:ENGINE://HOST:PORT/DATABASE?NAME=VALUE&NAME=VALUE, and a password belongs in `database_password_file` or `database_password_env`");
+    }
     Properties properties = new Properties();
+    properties.setProperty("socketFactory", DriverSocketFactory.class.getName());
     if (config.database().user() != null) {
       properties.setProperty("user", config.database().user());
     }
-    String password = readPassword();
     if (password != null) {
       properties.setProperty("password", password);
     }
     Connection opened;
     try {
-      opened = dialect.openConnection(config.database().location(), properties);
+      opened = dialect.openConnection(url, properties);
     } catch (SQLException e) {
       boolean isLoginRefused =
           String.valueOf(e.getSQLState()).startsWith(AUTHORIZATION_ERROR_CLASS);
@@ -66,7 +111,6 @@ final class ServerConnector {
     }
     try {
       opened.setNetworkTimeout(Runnable::run, CONTROL_TIMEOUT_MILLIS);
-      dialect.configureSession(opened);
     } catch (SQLException e) {
       Jdbc.closeConnection(opened);
       throw e;

@@ -13,6 +13,7 @@ import java.nio.file.StandardOpenOption;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ import org.peerquery.storage.connector.ValueLimit;
 
 /** A streamed result of text values. */
 final class ServerCursor implements Cursor {
+  private static final char REPLACEMENT_CHARACTER = 0xFFFD;
   private static final int NULL_LENGTH = -1;
   private static final int INVALID_LENGTH = -2;
 
@@ -152,6 +154,12 @@ final class ServerCursor implements Cursor {
   private @Nullable Object readText(int index) throws SQLException {
     StoredColumn column = resultColumns.get(index);
     String text = results.getString(index + 1);
+    // MariaDB stores and sends surrogates, which are not valid UTF-8.
+    if (text != null
+        && text.indexOf(REPLACEMENT_CHARACTER) >= 0
+        && !Arrays.equals(results.getBytes(index + 1), text.getBytes(StandardCharsets.UTF_8))) {
+      return StoredValues.INVALID;
+    }
     return ValueLimit.isTagged(column.storage()) ? ValueLimit.decodeValue(column, text) : text;
   }
 

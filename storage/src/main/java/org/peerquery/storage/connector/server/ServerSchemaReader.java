@@ -4,6 +4,7 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
+import java.sql.Savepoint;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,8 +12,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.ValueType;
 import org.peerquery.storage.catalog.SchemaReader;
 import org.peerquery.storage.catalog.StoredColumn;
 import org.peerquery.storage.catalog.StoredTable;
@@ -22,18 +25,28 @@ import org.peerquery.storage.connector.ValueLimit;
 
 /** Describes the tables of a database server. */
 final class ServerSchemaReader implements SchemaReader {
-  private static final int MARIADB_INVALID_VIEW_ERROR = 1356;
+  private static final int MARIADB_ACCESS_DENIED_ERROR = 1045;
+
+  /** A view has invalid references, a missing definer, or an illegal mix of collations. */
+  private static final Set<Integer> MARIADB_INVALID_VIEW_ERRORS =
+      Set.of(1356, MARIADB_ACCESS_DENIED_ERROR, 1449, 1267);
+
+  private static final String POSTGRES_UNPOPULATED_VIEW_STATE = "55000";
 
   private record TableEntry(String schema, boolean view) {}
 
   private final Connection connection;
   private final Dialect dialect;
+  private final long digest;
   private final Map<String, TableEntry> tables = new HashMap<>();
+  private final Map<String, Long> digestsByFromSql = new HashMap<>();
 
-  ServerSchemaReader(Connection connection, Dialect dialect) throws SQLException {
+  ServerSchemaReader(
+      Connection connection, Dialect dialect, long digest, List<String[]> tableRows) {
+    this.digest = digest;
     this.connection = connection;
     this.dialect = dialect;
-    for (String[] row : Jdbc.queryRows(connection, dialect.getTablesSql())) {
+    for (String[] row : tableRows) {
       tables.put(row[0], new TableEntry(row[1], row[2].equals("1")));
     }
   }
@@ -56,6 +69,11 @@ final class ServerSchemaReader implements SchemaReader {
   }
 
   @Override
+  public long getDigest(long snapshotDigest) {
+    return digest;
+  }
+
+  @Override
   public List<String> listTables() {
     return List.copyOf(tables.keySet());
   }
@@ -63,11 +81,14 @@ final class ServerSchemaReader implements SchemaReader {
   @Override
   public StoredTable describeTable(String name) throws SQLException {
     TableEntry entry = Objects.requireNonNull(tables.get(name));
+    long tableDigest = dialect.readTableDigest(connection, name);
     StoredTable table =
         describeRelation(
             name,
             dialect.quoteIdentifier(name),
+            entry.view(),
             Jdbc.queryRows(connection, dialect.getIndexesSql(), name));
+    digestsByFromSql.put(table.fromSql(), tableDigest);
     if (entry.view()) {
       return table;
     }
@@ -82,13 +103,23 @@ final class ServerSchemaReader implements SchemaReader {
   }
 
   @Override
+  public long getTableDigest(StoredTable table) {
+    return digestsByFromSql.getOrDefault(table.fromSql(), 0L);
+  }
+
+  @Override
+  public String formatExactText(String textSql) {
+    return dialect.formatExactText(textSql);
+  }
+
+  @Override
   public boolean isVolatile(StoredTable table) throws SQLException {
     return !table.fromSql().equals(dialect.quoteIdentifier(table.name()))
         || !dialect.isCoveredByToken(connection, table.name());
   }
 
   @Override
-  public StoredColumn describeKey(TableColumn column) {
+  public StoredColumn describeKey(TableColumn column, ValueType publishedType) {
     int columnIndex = column.table().columns().indexOf(column.column());
     return dialect.describeKey(
         column.column(), column.table().signature().get(2 * columnIndex + 1));
@@ -114,36 +145,60 @@ final class ServerSchemaReader implements SchemaReader {
   }
 
   @Override
+  public boolean hasInheritingTables(StoredTable table) throws SQLException {
+    return !table.primaryKey().isEmpty() && dialect.hasInheritingTables(connection, table.name());
+  }
+
+  @Override
   public boolean hasRowSecurity(String name) throws SQLException {
     return dialect.hasRowSecurity(connection, name);
   }
 
   @Override
   public StoredTable describeView(String name, String sql) throws SQLException {
-    return describeRelation(name, StoredTable.wrapView(sql), List.of());
+    return describeRelation(name, StoredTable.wrapView(sql), /* isView= */ true, List.of());
   }
 
   @Override
   public boolean isInvalidSql(SQLException failure) {
+    return isDefinitionError(failure);
+  }
+
+  static boolean isDefinitionError(SQLException failure) {
     String state = Objects.requireNonNullElse(failure.getSQLState(), "");
     return state.startsWith("42")
         || state.startsWith("0A")
-        || failure.getErrorCode() == MARIADB_INVALID_VIEW_ERROR;
+        || state.equals(POSTGRES_UNPOPULATED_VIEW_STATE)
+        || MARIADB_INVALID_VIEW_ERRORS.contains(failure.getErrorCode());
   }
 
   /** {@code indexes} are the rows of {@link Dialect#getIndexesSql}. */
-  private StoredTable describeRelation(String name, String fromSql, List<String[]> indexes)
-      throws SQLException {
-    List<String> signature;
+  private StoredTable describeRelation(
+      String name, String fromSql, boolean isView, List<String[]> indexes) throws SQLException {
+    // PostgreSQL refuses every further statement of a transaction that had an error.
+    Savepoint savepoint = connection.setSavepoint();
     try {
-      signature = readSignature(connection, fromSql);
+      StoredTable table = readRelation(name, fromSql, isView, indexes);
+      connection.releaseSavepoint(savepoint);
+      return table;
     } catch (SQLException e) {
-      // PostgreSQL refuses every further statement of a transaction that had an error.
-      connection.rollback();
-      dialect.beginTransaction(connection);
-      dialect.lockSchema(connection);
-      throw e;
+      if (!dialect.isCausedByWriter(e) && !connection.isClosed()) {
+        connection.rollback(savepoint);
+      }
+      // The connection's id would make each repetition a new problem.
+      throw new SQLException(
+          e.getErrorCode() == MARIADB_ACCESS_DENIED_ERROR
+              ? "the view's definer does not exist or cannot log in"
+              : String.valueOf(e.getMessage()).replaceFirst("^\\(conn=\\d+\\) ", ""),
+          e.getSQLState(),
+          e.getErrorCode(),
+          e);
     }
+  }
+
+  private StoredTable readRelation(
+      String name, String fromSql, boolean isView, List<String[]> indexes) throws SQLException {
+    List<String> signature = readSignature(connection, fromSql);
     Map<String, StoredColumn> columns = new LinkedHashMap<>();
     for (int index = 0; index < signature.size(); index += 2) {
       String columnName = signature.get(index);
@@ -162,7 +217,14 @@ final class ServerSchemaReader implements SchemaReader {
         throw new SQLException("two columns are named " + columnName, "42701");
       }
     }
+    List<StoredColumn> described = List.copyOf(columns.values());
     return new StoredTable(
-        name, true, fromSql, List.copyOf(columns.values()), List.of(), List.of(), signature);
+        name,
+        true,
+        fromSql,
+        isView ? dialect.describeViewColumns(connection, fromSql, described) : described,
+        List.of(),
+        List.of(),
+        signature);
   }
 }

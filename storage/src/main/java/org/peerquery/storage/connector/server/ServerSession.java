@@ -4,11 +4,16 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
@@ -28,7 +33,7 @@ import org.peerquery.storage.scheduler.WorkBudget;
  *
  * <p>Hashing a server's whole schema takes milliseconds, so it happens at intervals. Each snapshot
  * checks the columns of the tables that it reads, and fails if they changed. The next connection
- * then hashes the schema anew.
+ * then reports a new hash, even if the change is one that the dialect's hash does not cover.
  *
  * <p>The server's snapshot covers neither replaced tables nor those without transactions. The
  * {@link Dialect} prevents or detects the first, and a {@link ReadSet} checks the second.
@@ -44,20 +49,29 @@ public final class ServerSession implements Session {
   /** Hashing the schema takes at most one part in this many of the time. */
   private static final int DIGEST_INTERVAL_FACTOR = 100;
 
+  /** By URL, how often a table differed from its description. It is a part of the schema's hash. */
+  private static final Map<String, AtomicLong> MISMATCH_COUNTS = new ConcurrentHashMap<>();
+
+  private final AtomicLong mismatchCount;
   private final ServerConnector connector;
   private final Dialect dialect;
   private final @Nullable ServerWatch watch;
   private final DelayTracker delays = new DelayTracker();
-  private final BitSet checkedTables = new BitSet();
+  private final Set<PublishedTable> checkedTables =
+      Collections.newSetFromMap(new IdentityHashMap<>());
+
+  /** The {@link PublishedTable#digestsBySourceSql} that the transaction has yet to compare. */
+  private final Map<String, Long> unconfirmedDigests = new HashMap<>();
+
   private final Map<Integer, PublishedTable> preparedTablesByIndex = new HashMap<>();
-  private @Nullable Connection connection;
+  private @Nullable ServerConnection connection;
   private @Nullable StatementWatchdog watchdog;
   private @Nullable ServerCursor lastCursor;
   private ProbeBatch probeBatch = new ProbeBatch();
   private Deadline digestExpiry = Deadline.afterMillis(0);
   private long schemaDigest;
   private long digestNanos;
-  private long digestIntervalNanos;
+  private long digestIntervalNanos = MIN_DIGEST_INTERVAL_NANOS;
 
   /** Whether the current connection has hashed the schema. */
   private boolean hasDigest;
@@ -94,6 +108,8 @@ public final class ServerSession implements Session {
     this.connector = new ServerConnector(config);
     this.dialect = connector.getDialect();
     this.watch = watch;
+    this.mismatchCount =
+        MISMATCH_COUNTS.computeIfAbsent(config.database().location(), _ -> new AtomicLong());
   }
 
   /**
@@ -118,19 +134,21 @@ public final class ServerSession implements Session {
 
   @Override
   public long beginSnapshot(BooleanSupplier interruption) throws SQLException {
-    Connection current = connection != null ? connection : openConnection();
+    if (!stopWatchdog()) {
+      close();
+    }
+    ServerConnection current = connection != null ? connection : openConnection();
     isReadingRows = false;
     preparedTablesByIndex.clear();
     refreshStaleDigest();
     hasUnvalidatedRows = false;
     readSet = null;
-    current.setNetworkTimeout(Runnable::run, 0);
-    watchdog = new StatementWatchdog(current, dialect, interruption);
+    watchdog = new StatementWatchdog(current, interruption);
     return schemaDigest;
   }
 
   /**
-   * A change of the schema is a commit, but in MariaDB a change of privileges is none. The periodic
+   * A change of the schema is a commit, but in MariaDB one outside InnoDB is none. The periodic
    * hash for that does not postpone the one after the next commit, for which the summary waits.
    */
   private void refreshStaleDigest() throws SQLException {
@@ -153,14 +171,42 @@ public final class ServerSession implements Session {
 
   private void refreshDigest() throws SQLException {
     long startNanos = System.nanoTime();
+    long previousDigest = schemaDigest;
     restartTransaction();
-    schemaDigest = dialect.readSchemaDigest(getConnection());
+    readDigest();
     digestNanos = startNanos;
     hasDigest = true;
+    // The hash of a changed schema can wait for a lock, and any one hash can meet a pause.
+    long maxIntervalNanos =
+        schemaDigest == previousDigest ? 2 * digestIntervalNanos : digestIntervalNanos;
     digestIntervalNanos =
-        Math.max(
-            MIN_DIGEST_INTERVAL_NANOS, (System.nanoTime() - startNanos) * DIGEST_INTERVAL_FACTOR);
+        Math.clamp(
+            (System.nanoTime() - startNanos) * DIGEST_INTERVAL_FACTOR,
+            MIN_DIGEST_INTERVAL_NANOS,
+            maxIntervalNanos);
     isReadingRows = !dialect.locksBeforeSnapshot();
+  }
+
+  /**
+   * Returns the rows of {@link Dialect#getTablesSql}, which the hash covers. During a restore,
+   * another statement could list fewer tables than were hashed.
+   */
+  private List<String[]> readDigest() throws SQLException {
+    long digest = mismatchCount.get() + dialect.readSchemaDigest(getConnection());
+    List<String[]> tableRows = Jdbc.queryRows(getConnection(), dialect.getTablesSql());
+    schemaDigest = digest + tableRows.stream().mapToLong(row -> row[0].hashCode()).sum();
+    return tableRows;
+  }
+
+  /** Gives the next snapshot another hash, for which the catalog describes the tables again. */
+  private void reportMismatch() {
+    mismatchCount.incrementAndGet();
+    expireDigest();
+  }
+
+  private void expireDigest() {
+    digestExpiry = Deadline.afterMillis(0);
+    hasDigest = false;
   }
 
   @Override
@@ -169,7 +215,6 @@ public final class ServerSession implements Session {
     if (!stopWatchdog()) {
       throw new SQLException("a cancel request is unanswered");
     }
-    getConnection().setNetworkTimeout(Runnable::run, ServerConnector.CONTROL_TIMEOUT_MILLIS);
     getConnection().rollback();
   }
 
@@ -197,9 +242,10 @@ public final class ServerSession implements Session {
   public SchemaReader createSchemaReader() throws SQLException {
     restartTransaction();
     dialect.lockSchema(getConnection());
+    List<String[]> tableRows = readDigest();
     isReadingRows = true;
     hasUnvalidatedRows = true;
-    return new ServerSchemaReader(getConnection(), dialect);
+    return new ServerSchemaReader(getConnection(), dialect, schemaDigest, tableRows);
   }
 
   @Override
@@ -207,6 +253,16 @@ public final class ServerSession implements Session {
     readsVolatileTable = false;
     addTables(tables);
     tables.forEach(table -> preparedTablesByIndex.put(table.index(), table));
+  }
+
+  @Override
+  public void prepareScans(List<PublishedTable> tables) throws SQLException {
+    boolean needsChecksums = tables.size() > 1 && !tables.stream().allMatch(dialect::hasSnapshots);
+    isReadingRows &= !needsChecksums;
+    prepareTables(tables);
+    if (needsChecksums) {
+      Objects.requireNonNull(readSet).readInitialChecksums(tables, dialect, this::prepareStatement);
+    }
   }
 
   @Override
@@ -218,10 +274,10 @@ public final class ServerSession implements Session {
 
   private void addTables(List<PublishedTable> tables) throws SQLException {
     readsVolatileTable |= tables.stream().anyMatch(PublishedTable::isVolatile);
-    boolean hasNewTable = tables.stream().anyMatch(table -> !checkedTables.get(table.index()));
+    boolean hasNewTable = !checkedTables.containsAll(tables);
     if (!isReadingRows || (hasNewTable && dialect.locksBeforeSnapshot())) {
       restartTransaction();
-      delays.lockTables(tables, () -> dialect.lockTables(getConnection(), tables));
+      lockTables(tables, () -> dialect.lockTables(getConnection(), tables));
       isReadingRows = true;
       readSet = tables.stream().allMatch(dialect::hasSnapshots) ? null : new ReadSet();
     }
@@ -262,14 +318,41 @@ public final class ServerSession implements Session {
       return true;
     }
     hasUnvalidatedRows = false;
-    if (readSet == null || readSet.getReadCount() < 2) {
+    ReadSet reads =
+        readSet != null && (readSet.hasInitialChecksums() || readSet.getReadCount() > 1)
+            ? readSet
+            : null;
+    if (reads == null) {
       confirmVersion();
-      return !dialect.hasReplacedTable(getConnection());
+      return !dialect.hasReplacedTable(getConnection()) && !hasChangedDefinition();
     }
     tokenStateId = 0;
+    if (hasChangedDefinition()) {
+      return false;
+    }
     // The tables that have transactions must be read at the same moment as the others.
     getConnection().rollback();
-    return readSet.verifyReads(this::prepareStatement);
+    return reads.verifyReads(this::prepareStatement);
+  }
+
+  /** A commit since the schema was hashed can have changed a key, or made a table volatile. */
+  private boolean hasChangedDefinition() throws SQLException {
+    ServerWatch.ServerVersion hashed = findHashedVersion();
+    if (hashed != null && hashed.stateId() == getStateId()) {
+      return false;
+    }
+    for (Map.Entry<String, Long> source : unconfirmedDigests.entrySet()) {
+      long expectedDigest = source.getValue();
+      if (expectedDigest != 0
+          && expectedDigest
+              != dialect.readTableDigest(
+                  getConnection(), Dialect.unquoteIdentifier(source.getKey()))) {
+        reportMismatch();
+        return true;
+      }
+    }
+    unconfirmedDigests.clear();
+    return false;
   }
 
   /** The snapshot began between two reads of the same token, and so has that token's state. */
@@ -327,7 +410,7 @@ public final class ServerSession implements Session {
     if (lastCursor != null && !dialect.interleavesResults()) {
       lastCursor.spoolRows();
     }
-    if (!isReadingRows || !checkedTables.get(table.index())) {
+    if (!isReadingRows || !checkedTables.contains(table)) {
       addTables(List.of(table));
       checkColumns(table);
     }
@@ -338,7 +421,7 @@ public final class ServerSession implements Session {
     String select = table.formatSelect(columns);
     select = select.substring(0, select.length() - from.length());
     ReadSet.Read read = null;
-    if (readSet != null) {
+    if (readSet != null && !(readSet.hasInitialChecksums() && dialect.hasSnapshots(table))) {
       String rowHash = ReadSet.formatRowHash(table, columns);
       select += ", " + rowHash;
       read = readSet.addRead(rowHash, source, parameters);
@@ -362,6 +445,7 @@ public final class ServerSession implements Session {
     tokenStateId = usesToken && token != null ? token.computeStateId() : 0;
     expectedVersion = usesToken && token == null ? version : null;
     checkedTables.clear();
+    unconfirmedDigests.clear();
     preparedTablesByIndex.clear();
     probeBatch = new ProbeBatch();
     isReadingRows = false;
@@ -372,20 +456,35 @@ public final class ServerSession implements Session {
 
   /** Also locks the definition of {@code table} until the transaction ends. */
   private void checkColumns(PublishedTable table) throws SQLException {
-    if (checkedTables.get(table.index())) {
+    if (checkedTables.contains(table)) {
       return;
     }
-    delays.lockTables(
+    lockTables(
         List.of(table),
         () -> {
           long startNanos = System.nanoTime();
           if (!ServerSchemaReader.readSignature(getConnection(), table.fromSql())
               .equals(table.signature())) {
-            throw new SQLException("the columns of a published table changed");
+            reportMismatch();
+            throw new RewrittenException();
           }
           delays.recordRoundTrip(System.nanoTime() - startNanos);
         });
-    checkedTables.set(table.index());
+    checkedTables.add(table);
+    unconfirmedDigests.putAll(table.digestsBySourceSql());
+  }
+
+  private void lockTables(List<PublishedTable> tables, DelayTracker.LockingStatement statement)
+      throws SQLException {
+    try {
+      delays.lockTables(tables, statement);
+    } catch (SQLException e) {
+      if (!ServerSchemaReader.isDefinitionError(e)) {
+        throw e;
+      }
+      reportMismatch();
+      throw (SQLException) new RewrittenException().initCause(e);
+    }
   }
 
   private PreparedStatement prepareStatement(String sql, List<@Nullable Object> parameters)
@@ -421,16 +520,15 @@ public final class ServerSession implements Session {
   @Override
   public void close() {
     var _ = stopWatchdog();
-    Jdbc.closeConnection(connection);
+    Jdbc.closeConnection(connection == null ? null : connection.connection());
     connection = null;
   }
 
-  private Connection openConnection() throws SQLException {
-    Connection opened = connector.openConnection();
+  private ServerConnection openConnection() throws SQLException {
+    ServerConnection opened = connector.openConnection();
     connection = opened;
-    opened.setAutoCommit(false);
-    digestExpiry = Deadline.afterMillis(0);
-    hasDigest = false;
+    opened.connection().setAutoCommit(false);
+    expireDigest();
     return opened;
   }
 
@@ -444,7 +542,7 @@ public final class ServerSession implements Session {
   }
 
   private Connection getConnection() {
-    return Objects.requireNonNull(connection);
+    return Objects.requireNonNull(connection).connection();
   }
 
   @Override

@@ -11,7 +11,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.peerquery.model.PeerQueryException;
 import org.peerquery.storage.config.PeerConfig;
 import org.peerquery.storage.connector.Jdbc;
 import org.peerquery.storage.connector.Session;
@@ -156,13 +155,13 @@ public final class ServerWatch implements StateWatch, AutoCloseable {
 
   private @Nullable ChangeToken readToken() {
     try {
-      connection = connection != null ? connection : connector.openConnection();
+      connection = connection != null ? connection : connector.openConnection().connection();
       ChangeToken token = connector.getDialect().readChangeToken(connection);
       if (token != null) {
         return token;
       }
       refreshNanos = System.nanoTime() + NO_TOKEN_RETRY_NANOS;
-    } catch (SQLException | PeerQueryException e) {
+    } catch (SQLException | RuntimeException e) {
       LoggerFactory.getLogger(ServerWatch.class).debug("Reading the change token failed", e);
     }
     Jdbc.closeConnection(connection);

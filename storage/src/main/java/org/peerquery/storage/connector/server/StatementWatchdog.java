@@ -1,6 +1,6 @@
 package org.peerquery.storage.connector.server;
 
-import java.sql.Connection;
+import java.io.IOException;
 import java.sql.SQLException;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -26,8 +26,7 @@ final class StatementWatchdog {
   private static final long CANCEL_TIMEOUT_MILLIS = 1000;
   private static final ScheduledThreadPoolExecutor TIMER = createTimer();
 
-  private final Connection connection;
-  private final Dialect dialect;
+  private final ServerConnection connection;
   private final BooleanSupplier interruption;
   private final Future<?> pollTask;
 
@@ -36,9 +35,8 @@ final class StatementWatchdog {
   private @Nullable Thread cancelThread;
   private boolean isStopped;
 
-  StatementWatchdog(Connection connection, Dialect dialect, BooleanSupplier interruption) {
+  StatementWatchdog(ServerConnection connection, BooleanSupplier interruption) {
     this.connection = connection;
-    this.dialect = dialect;
     this.interruption = interruption;
     pollTask =
         TIMER.scheduleWithFixedDelay(
@@ -73,16 +71,16 @@ final class StatementWatchdog {
       return;
     }
     if (interruptedPeriodCount == PERIODS_BEFORE_ABORT) {
-      startRequest(() -> connection.abort(Runnable::run));
+      startRequest(connection::closeSockets);
     } else if (interruptedPeriodCount % PERIODS_PER_CANCEL == PERIODS_BEFORE_CANCEL
         && (cancelThread == null || !cancelThread.isAlive())) {
-      cancelThread = startRequest(() -> dialect.cancelStatement(connection));
+      cancelThread = startRequest(connection.backend()::cancelStatement);
     }
     interruptedPeriodCount++;
   }
 
   private interface Request {
-    void sendRequest() throws SQLException;
+    void sendRequest() throws IOException, SQLException;
   }
 
   /** A request opens a connection, which must not delay the timer that all sessions share. */
@@ -94,7 +92,7 @@ final class StatementWatchdog {
             () -> {
               try {
                 request.sendRequest();
-              } catch (SQLException e) {
+              } catch (IOException | SQLException e) {
                 LoggerFactory.getLogger(StatementWatchdog.class).debug("Cancelling SQL failed", e);
               }
             });

@@ -12,13 +12,17 @@ final class KeptLog {
   /** A log in a read-only directory is never deleted. */
   private static final int MAX_FAILURE_COUNT = 8;
 
-  /** The log must not be applied to a file that has replaced {@code database}. */
-  record Entry(FileStatus database, int failureCount) {}
+  /**
+   * The log must not be applied to a file that has replaced {@code database}.
+   *
+   * @param checkpointPosition see {@link SqliteFileWatch#readCheckpointPosition}
+   */
+  record Entry(FileStatus database, @Nullable String checkpointPosition, int failureCount) {}
 
   private final AtomicReference<@Nullable Entry> entry = new AtomicReference<>();
 
-  void recordDatabase(FileStatus database) {
-    entry.set(new Entry(database, 0));
+  void recordDatabase(FileStatus database, @Nullable String checkpointPosition) {
+    entry.set(new Entry(database, checkpointPosition, 0));
   }
 
   @Nullable Entry findEntry() {
@@ -34,7 +38,10 @@ final class KeptLog {
   boolean recordFailure(Entry failed) {
     boolean isLast = failed.failureCount + 1 == MAX_FAILURE_COUNT;
     entry.compareAndSet(
-        failed, isLast ? null : new Entry(failed.database, failed.failureCount + 1));
+        failed,
+        isLast
+            ? null
+            : new Entry(failed.database, failed.checkpointPosition, failed.failureCount + 1));
     return isLast;
   }
 }

@@ -25,6 +25,7 @@ final class LockedAccess {
   private final SqliteFileWatch watch;
   private @Nullable SharedLock lock;
   private @Nullable Observation observation;
+  private @Nullable String checkpointPosition;
 
   LockedAccess(SqliteFileWatch watch) {
     this.watch = watch;
@@ -35,7 +36,7 @@ final class LockedAccess {
     boolean hasOtherConnection = watch.hasLockHolder();
     Observation locked = lockFile();
     if (locked.isWal() && (hasOtherConnection || !locked.hasLog() || !watch.isWatchable())) {
-      watch.getKeptLog().recordDatabase(locked.database());
+      watch.getKeptLog().recordDatabase(locked.database(), checkpointPosition);
     }
     return locked;
   }
@@ -49,7 +50,12 @@ final class LockedAccess {
     }
     Observation locked = watch.observeFiles();
     observation = locked;
+    checkpointPosition = watch.readCheckpointPosition();
     return locked;
+  }
+
+  boolean holdsLock() {
+    return lock != null;
   }
 
   /** Throws if a connection would create a file that the database's owner cannot write. */
@@ -75,7 +81,7 @@ final class LockedAccess {
         && before.isWal()
         && (before.version() == null
             || watch.checkVersion(before.version()) == SqliteFileWatch.Status.CHANGED)) {
-      watch.getKeptLog().recordDatabase(before.database());
+      watch.getKeptLog().recordDatabase(before.database(), checkpointPosition);
     }
     unlockFile();
     removeKeptLog();
@@ -105,8 +111,8 @@ final class LockedAccess {
       }
       FileStatus database = watch.observeFiles().database();
       Path log = database.resolveCompanion("-wal");
-      if (database.equals(entry.database())
-          && Files.exists(log)
+      if (Files.exists(log)
+          && (database.equals(entry.database()) || isChangedByCheckpoint(database, entry))
           && Files.isWritable(database.path())) {
         checkpointLog();
         if (Files.exists(log)) {
@@ -119,6 +125,20 @@ final class LockedAccess {
     }
     keptLog.removeEntry(entry);
     return true;
+  }
+
+  /**
+   * Tells a checkpoint from a copy over the file. A checkpoint advances the position in the index,
+   * which only a later commit resets, and that commit writes the log after the file.
+   */
+  private boolean isChangedByCheckpoint(FileStatus database, KeptLog.Entry entry)
+      throws IOException {
+    String position = watch.readCheckpointPosition();
+    return database.fileKey().equals(entry.database().fileKey())
+        && ((position != null && !position.equals(entry.checkpointPosition()))
+            || Files.getLastModifiedTime(database.resolveCompanion("-wal"))
+                .toInstant()
+                .isAfter(database.changeTime()));
   }
 
   private void checkpointLog() throws IOException, SQLException {

@@ -6,6 +6,7 @@ import java.sql.SQLException;
 import java.util.BitSet;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Deadline;
 import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.SchemaReader;
 import org.peerquery.storage.connector.Cursor;
@@ -29,6 +30,11 @@ public final class OptimisticSession implements Session {
   /** After this many invalid snapshots in a row, the next takes a lock. */
   private static final int MAX_INVALID_COUNT = 2;
 
+  /** A statement that has blocked a writer for this long fails, whatever its caller allows. */
+  private static final long MAX_WRITER_WAIT_MILLIS = 2000;
+
+  private static final long WRITER_CHECK_MILLIS = 50;
+
   private final SqliteFileWatch watch;
   private final LockedAccess access;
   private final SqliteSession locking;
@@ -42,6 +48,8 @@ public final class OptimisticSession implements Session {
 
   private BooleanSupplier interruption = () -> false;
   private @Nullable SlowAccess firstScan;
+  private Deadline writerCheckDeadline = Deadline.afterMillis(0);
+  private @Nullable Deadline yieldDeadline;
   private boolean requiresLock;
   private boolean isInvalid;
   private int invalidCount;
@@ -72,6 +80,7 @@ public final class OptimisticSession implements Session {
   @Override
   public long beginSnapshot(BooleanSupplier interruption) throws SQLException {
     this.interruption = interruption;
+    yieldDeadline = null;
     endSnapshot();
     access.removeKeptLog();
     if (isInvalid && ++invalidCount >= MAX_INVALID_COUNT) {
@@ -162,11 +171,16 @@ public final class OptimisticSession implements Session {
     return true;
   }
 
-  /** A writer in a rollback journal mode fills the journal before it waits for the readers. */
+  /**
+   * A writer waits for the readers with the PENDING lock. Where locks cannot be tested, its filled
+   * rollback journal is the only sign.
+   */
   @Override
   public boolean isBlockingWriter() {
     try {
-      return reader != immutable && SqliteFileWatch.hasJournal(watch.getPath().toRealPath());
+      return reader == immutable
+          ? access.holdsLock() && watch.hasPendingWriter()
+          : watch.hasPendingWriter() || SqliteFileWatch.hasJournal(watch.getPath().toRealPath());
     } catch (IOException missing) {
       return false;
     }
@@ -176,6 +190,21 @@ public final class OptimisticSession implements Session {
   public void close() {
     adoptVersion(null);
     endSnapshot();
+  }
+
+  private boolean shouldInterrupt() {
+    if (access.holdsLock() && writerCheckDeadline.isExpired()) {
+      writerCheckDeadline = Deadline.afterMillis(WRITER_CHECK_MILLIS);
+      if (!isBlockingWriter()) {
+        yieldDeadline = null;
+      } else if (yieldDeadline == null) {
+        yieldDeadline = Deadline.afterMillis(MAX_WRITER_WAIT_MILLIS);
+      } else if (yieldDeadline.isExpired()) {
+        isInvalid = true;
+        return true;
+      }
+    }
+    return interruption.getAsBoolean();
   }
 
   private Observation observeUnlockedFile() throws IOException, SQLException {
@@ -194,7 +223,7 @@ public final class OptimisticSession implements Session {
     if (!immutable.isOpen()) {
       try {
         // This snapshot holds no lock, and stays open for as long as the version is current.
-        schemaDigest = immutable.beginSnapshot(() -> interruption.getAsBoolean());
+        schemaDigest = immutable.beginSnapshot(this::shouldInterrupt);
       } catch (SQLException e) {
         boolean isCausedByWriter = !isFileUnchanged();
         adoptVersion(null);
@@ -219,7 +248,7 @@ public final class OptimisticSession implements Session {
       return;
     }
     LockedAccess.checkConnectable(observation);
-    schemaDigest = locking.beginSnapshot(interruption);
+    schemaDigest = locking.beginSnapshot(this::shouldInterrupt);
     reader = locking;
     Version before = observation.version();
     adoptVersion(before != null && before.equals(watch.readVersion()) ? before : null);

@@ -45,6 +45,8 @@ public final class SqliteFileWatch implements StateWatch {
   private static final int READ_VERSION_OFFSET = 19;
   private static final int WAL_READ_VERSION = 2;
   private static final int INDEX_HEADER_BYTES = 48;
+  private static final int SALT_OFFSET = 32;
+  private static final int BACKFILL_COUNT_OFFSET = 2 * INDEX_HEADER_BYTES;
   private static final int JOURNAL_HEADER_BYTES = 28;
 
   /** A short-lived writer ends within this time, and then never meets a lock of ours. */
@@ -259,6 +261,25 @@ public final class SqliteFileWatch implements StateWatch {
   /** Returns false if the file that was observed last cannot be watched. */
   synchronized boolean hasLockHolder() throws IOException {
     return file != null && file.locks != null && file.locks.hasLockHolder();
+  }
+
+  /** Returns whether a writer waits for the readers of the file, or has excluded them. */
+  synchronized boolean hasPendingWriter() throws IOException {
+    return file != null && file.locks != null && file.locks.excludesReaders();
+  }
+
+  /**
+   * Returns the salt of the log and the count of its frames that checkpoints have copied into the
+   * database, or null if they have copied none. It reads the index that was observed last.
+   */
+  synchronized @Nullable String readCheckpointPosition() throws IOException {
+    if (index == null || index.length() < BACKFILL_COUNT_OFFSET + Integer.BYTES) {
+      return null;
+    }
+    index.seek(BACKFILL_COUNT_OFFSET);
+    int backfillCount = index.readInt();
+    index.seek(SALT_OFFSET);
+    return backfillCount == 0 ? null : index.readLong() + " " + backfillCount;
   }
 
   /**

@@ -40,6 +40,12 @@ final class SqliteSchemaReader implements SchemaReader {
       Pattern.compile(
           "SEARCH .* USING (?:(?:COVERING )?INDEX (.*)|.*PRIMARY KEY) \\([^=<>]*[<>]\\?\\).*");
 
+  /** A quoted token or a comment. Group 1 is the content of a token in double quotes. */
+  private static final Pattern QUOTED_TOKEN =
+      Pattern.compile(
+          "\"((?:[^\"]++|\"\")*+)\"|'[^']*+'|`[^`]*+`|\\[[^]]*+]|--[^\n]*+|/\\*.*?\\*/",
+          Pattern.DOTALL);
+
   private final Connection connection;
   private final boolean utf8;
 
@@ -68,10 +74,25 @@ final class SqliteSchemaReader implements SchemaReader {
   @Override
   public StoredTable describeView(String name, String sql) throws SQLException {
     String fromSql = StoredTable.wrapView(sql);
-    connection.prepareStatement("SELECT * FROM " + fromSql).close();
+    connection.prepareStatement("SELECT * FROM " + replaceDoubleQuotes(fromSql)).close();
     String viewName = "peerquery_view_" + Long.toHexString(System.nanoTime());
     Jdbc.executeSql(connection, "CREATE TEMP VIEW " + viewName + " AS SELECT * FROM " + fromSql);
     return describeRelation(name, viewName, fromSql, true);
+  }
+
+  /**
+   * SQLite reads an unknown name in double quotes as a string, which would make {@code NOT
+   * "restricted"} true once that column is gone. In backticks it is an error.
+   */
+  private static String replaceDoubleQuotes(String sql) {
+    return QUOTED_TOKEN
+        .matcher(sql)
+        .replaceAll(
+            token ->
+                Matcher.quoteReplacement(
+                    token.group(1) == null
+                        ? token.group()
+                        : "`" + token.group(1).replace("\"\"", "\"").replace("`", "``") + "`"));
   }
 
   private StoredTable describeRelation(String name, String storedName, String fromSql, boolean view)
@@ -117,7 +138,7 @@ final class SqliteSchemaReader implements SchemaReader {
       // application defines.
 
       String probeSql =
-          isSlow
+          isSlow || (view && !indexed && mayMixAffinities(fromSql, quoted))
               ? StoredColumn.NO_PROBE
               : quoted + " COLLATE " + (collation == null ? BINARY : collation);
       columns.add(
@@ -142,10 +163,12 @@ final class SqliteSchemaReader implements SchemaReader {
 
   /** A column with text affinity is probed by ranges of text, which hold no blob. */
   @Override
-  public StoredColumn describeKey(TableColumn key) {
+  public StoredColumn describeKey(TableColumn key, ValueType publishedType) {
     StoredColumn column = key.column();
     boolean mayBeBinary =
-        (column.type() == null || column.type() == ValueType.TEXT)
+        (column.type() == null
+                || column.type() == ValueType.TEXT
+                || publishedType == ValueType.TEXT)
             && (column.storage() == Storage.SQLITE_ANY
                 || column.storage() == Storage.SQLITE_NUMBER);
     return mayBeBinary
@@ -222,6 +245,13 @@ final class SqliteSchemaReader implements SchemaReader {
       }
     }
     return false;
+  }
+
+  /** A compound scalar subquery has the affinity of one branch, and the values of all. */
+  private boolean mayMixAffinities(String fromSql, String column) throws SQLException {
+    String plan = String.join(" ", explainLookup(fromSql, column, BINARY));
+    return plan.contains("SCALAR SUBQUERY")
+        && (plan.contains("COMPOUND QUERY") || plan.contains("MERGE ("));
   }
 
   private List<String> explainLookup(String fromSql, String column, String collation)

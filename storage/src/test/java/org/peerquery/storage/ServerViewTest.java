@@ -1,0 +1,181 @@
+package org.peerquery.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.peerquery.Polling.waitUntil;
+import static org.peerquery.storage.Subqueries.createAtom;
+import static org.peerquery.storage.Subqueries.createGoal;
+import static org.peerquery.storage.Subqueries.createTask;
+import static org.peerquery.storage.Subqueries.formatRows;
+import static org.peerquery.storage.Subqueries.runTask;
+import static org.peerquery.storage.Subqueries.selectAll;
+
+import java.sql.Connection;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.peerquery.logic.Domain;
+import org.peerquery.logic.Goal;
+import org.peerquery.logic.Interval;
+import org.peerquery.logic.LikePattern;
+import org.peerquery.model.Layout;
+import org.peerquery.model.Row;
+import org.peerquery.model.Table;
+import org.peerquery.model.UnreachedReason;
+import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.catalog.PublishedTable;
+import org.peerquery.storage.connector.Jdbc;
+import org.peerquery.storage.scheduler.DatabaseEvaluator;
+import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
+
+/** A view has the rows that its definition gives on the server, under any condition. */
+class ServerViewTest extends ServerEngineFixture {
+  private static final String ZONE_OFFSET_VIEW =
+      "tables: []\nviews:\n  v: SELECT extract(timezone_hour FROM now()) AS offset_hours";
+
+  @Test
+  void conditionSplitsNoGroup() throws Exception {
+    String castSql = isPostgres() ? "sender::text" : "sender COLLATE utf8mb4_bin";
+    Catalog catalog =
+        createCatalog(
+            "grouped",
+            (isPostgres()
+                    ? "CREATE EXTENSION citext; CREATE TABLE letter (sender CITEXT);"
+                    : "CREATE TABLE letter (sender VARCHAR(20));")
+                + """
+                INSERT INTO letter VALUES ('Goethe'), ('GOETHE'), ('GOETHE');
+                CREATE VIEW stored_view AS SELECT sender, count(*) AS n FROM letter GROUP BY sender
+                """,
+            """
+            tables: [stored_view]
+            views:
+              own_view: SELECT sender, count(*) AS n FROM letter GROUP BY sender
+              cast_view: SELECT %s AS name, count(*) AS n FROM letter GROUP BY sender
+              window_view: SELECT sender, count(*) OVER (PARTITION BY sender) AS n FROM letter
+              distinct_view: SELECT DISTINCT sender, 3 AS n FROM letter
+              union_view: SELECT sender, 3 AS n FROM letter UNION SELECT sender, 3 FROM letter
+            """
+                .formatted(castSql));
+    List<Domain> domains = new ArrayList<>();
+    for (String pattern : List.of("%oethe%", "%OETHE%", "Goe%", "GOE%", "Goethe", "GOETHE")) {
+      domains.add(Domain.ofPattern(new LikePattern(pattern, false, false)));
+    }
+    domains.add(Domain.ofIntervals(List.of(new Interval("Ga", true, "H", true))));
+    domains.add(Domain.ofIntervals(List.of(new Interval("G", true, "GZ", true))));
+    try (DatabaseEvaluator evaluator = new DatabaseEvaluator(catalog)) {
+      for (PublishedTable table : catalog.getSchema().tables()) {
+        Goal goal = createGoal(List.of(createAtom(table.index(), 0, 1)), 0, 1);
+        List<Row> scanned =
+            runTask(evaluator, createTask(catalog.getLayout(), selectAll(), goal)).rows();
+        assertThat(scanned).isNotEmpty();
+        for (Domain domain : domains) {
+          Task task = createTask(catalog.getLayout(), Subqueries.selectDomain(0, domain), goal);
+          assertThat(formatRows(runTask(evaluator, task)))
+              .as("%s %s", table.fromSql(), domain)
+              .containsExactlyInAnyOrderElementsOf(
+                  scanned.stream()
+                      .filter(row -> domain.contains(row.get(0)))
+                      .map(Row::toString)
+                      .toList());
+        }
+      }
+    }
+  }
+
+  @Test
+  void viewReadsTheClockInTheTimeZoneOfItsDatabase() throws Exception {
+    Catalog catalog =
+        isPostgres()
+            ? createCatalog(
+                "zoned", "ALTER DATABASE zoned SET timezone = 'Asia/Seoul'", ZONE_OFFSET_VIEW)
+            : createCatalog(
+                "zoned",
+                "DO 0",
+                "tables: []\nviews:\n  v: SELECT timestampdiff(HOUR, utc_timestamp(), now()) AS offset_hours");
+    assertThat(SqliteFixture.scanRows(catalog, 0)).containsExactly("[9]");
+  }
+
+  @Test
+  void unreadableViewIsWithheldAloneUntilItIsRepaired() throws Exception {
+    Catalog catalog =
+        createCatalog("unreadable", "CREATE TABLE letter (title TEXT)", "tables: all");
+    String definer = "former_user@localhost";
+    server.executeSql(
+        "unreadable",
+        isPostgres()
+            ? "CREATE MATERIALIZED VIEW report AS SELECT 1 AS n"
+            : "CREATE USER %1$s; GRANT SELECT ON *.* TO %1$s; CREATE DEFINER = %1$s VIEW report AS SELECT count(*) AS n FROM letter"
+                .formatted(definer));
+    Layout layout = catalog.refreshLayout();
+    assertThat(layout.tables()).hasSize(2);
+    catalog.restrictLayout(new Catalog.Acceptance(null, _ -> {}));
+    server.executeSql(
+        "unreadable",
+        isPostgres() ? "REFRESH MATERIALIZED VIEW report WITH NO DATA" : "DROP USER " + definer);
+    try (DatabaseEvaluator evaluator = new DatabaseEvaluator(catalog)) {
+      Task task = createTask(layout, selectAll(), createGoal(List.of(createAtom(1, 0)), 0));
+      assertThat(runTask(evaluator, task).failure()).isEqualTo(UnreachedReason.LAYOUT_CHANGED);
+      assertThat(catalog.getLayout().tables()).extracting(Table::name).containsExactly("letter");
+      assertThat(catalog.getSchema().omissions().problems())
+          .singleElement()
+          .asString()
+          .contains("`report`", isPostgres() ? "populated" : "definer");
+      server.executeSql(
+          "unreadable",
+          isPostgres()
+              ? "REFRESH MATERIALIZED VIEW report"
+              : "CREATE USER %1$s; GRANT SELECT ON *.* TO %1$s".formatted(definer));
+      waitUntil("the view is published again", () -> catalog.getLayout().equals(layout));
+    }
+  }
+
+  @Test
+  void lockedTableThatIsNotAcceptedFailsNoOther() throws Exception {
+    assumeTrue(isPostgres());
+    Catalog catalog =
+        createCatalog("unaccepted", "CREATE TABLE letter (title TEXT)", "tables: all");
+    catalog.restrictLayout(new Catalog.Acceptance(null, _ -> {}));
+    try (Connection member = server.openConnection("unaccepted")) {
+      Jdbc.executeSql(member, "CREATE TABLE staging (title TEXT)");
+      Jdbc.executeSql(member, "BEGIN; LOCK TABLE staging");
+      assertThat(catalog.refreshLayout().tables())
+          .extracting(Table::name)
+          .containsExactly("letter");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newTableThatDiffersInCaseReplacesNoListedOne(boolean dropsListedTable) throws Exception {
+    String database = "cased_" + dropsListedTable;
+    String listedSql = isPostgres() ? "\"Letter\"" : "Letter";
+    Catalog catalog =
+        createCatalog(database, "CREATE TABLE " + listedSql + " (title TEXT)", "tables: [letter]");
+    catalog.restrictLayout(new Catalog.Acceptance(null, _ -> {}));
+    server.executeSql(
+        database,
+        "CREATE TABLE letter (private_note TEXT)"
+            + (dropsListedTable ? "; DROP TABLE " + listedSql : ""));
+    assertThat(catalog.refreshLayout().tables()).isEmpty();
+    assertThat(catalog.getSchema().omissions().problems())
+        .singleElement()
+        .asString()
+        .contains("`Letter`", "`letter`");
+  }
+
+  @Test
+  @ExpectedToFail(
+      "the driver replaces the server's timezone setting, which the peer then cannot read")
+  void viewReadsTheClockInAServerTimeZoneThatDiffersFromThatOfTheLog() throws Exception {
+    assumeTrue(isPostgres());
+    server.executeSql("postgres", "ALTER SYSTEM SET log_timezone = 'UTC'");
+    server.stopProcess();
+    server.startProcess();
+    assertThat(
+            SqliteFixture.scanRows(createCatalog("server_zone", "SELECT 1", ZONE_OFFSET_VIEW), 0))
+        .containsExactly("[9]");
+  }
+}
