@@ -13,6 +13,7 @@ import org.peerquery.dispatch.DispatchMode;
 import org.peerquery.reference.NetworkDirectory;
 import org.peerquery.registry.node.RegistryNetwork;
 import org.peerquery.server.Peer;
+import org.peerquery.server.PeerSettings;
 import org.peerquery.server.StateDirectory;
 
 /** Takes a network from its first member through a join and a change of voter to a recovery. */
@@ -57,7 +58,7 @@ class MembershipCommandTest {
       assertThat(callPeer("bonn", "query.token", "invite jena").err()).contains("forbidden");
       assertThat(callPeer("bonn", "admin.token", "invite Jena").err())
           .contains("peer name 'Jena' is invalid");
-      callPeer("bonn", "admin.token", "invite ulm");
+      String revokedInvitation = callPeer("bonn", "admin.token", "invite ulm").out();
       String id =
           callPeer("bonn", "admin.token", "invitation list")
               .out()
@@ -69,6 +70,22 @@ class MembershipCommandTest {
       Path invitationFile = Files.writeString(directory.resolve("invitation"), invitation);
       assertThat(createState("join", invitationFile.toString(), "jena").out())
           .startsWith("joined as jena");
+      StateDirectory joined = new StateDirectory(directory.resolve("jena"));
+      PeerSettings original = joined.readSettings();
+      PeerSettings edited =
+          original
+              .withListenPort(RegistryNetwork.findFreePort())
+              .withPostgresPort(RegistryNetwork.findFreePort());
+      joined.writeSettings(edited);
+      assertThat(
+              runCommand(
+                      "peer", "join", invitation, "--state", joined.path(), "--host", "127.0.0.1")
+                  .out())
+          .startsWith("joined as jena");
+      assertThat(joined.readSettings()).isEqualTo(edited);
+      assertThat(createState("join", revokedInvitation, "jena").exitStatus()).isNotZero();
+      assertThat(joined.readSettings()).isEqualTo(edited);
+      joined.writeSettings(original);
       assertThat(createState("join", invitation, "copy").err()).contains("the invitation is used");
 
       assertThat(callPeer("bonn", "../jena/admin.token", "list").err())

@@ -205,6 +205,12 @@ class ClusterLifecycleTest {
     checker.checkCall(
         "POST", "/v1/query", "", "{\"sql\": \"SELECT SUM(year) FROM document\"}", 400);
     checker.checkCall("POST", "/v1/explain", "", query, 200);
+    checker.checkCall(
+        "POST",
+        "/v1/explain",
+        "",
+        "{\"sql\": \"SELECT RECORD_ID(d) FROM document d LIMIT 10\"}",
+        200);
     checker.checkCall("GET", "/v1/peers/{name}", "leipzig", "", 200);
     checker.checkCall("GET", "/v1/peers/{name}", "nobody", "", 404);
     checker.checkCall("GET", "/v1/mappings/{name}/history", "weimar_to_bonn", "", 200);

@@ -222,8 +222,10 @@ final class IndexAdvisor {
         .anyMatch(column -> columns.get(column).indexUse().includes(getRequiredUse(atom, column)));
   }
 
-  private static List<Integer> listBoundColumns(Atom atom, BitSet bound) {
-    return IntStream.range(0, atom.getWidth())
+  /** Omits the record column, which no index can serve. */
+  private List<Integer> listBoundColumns(Atom atom, BitSet bound) {
+    int columnCount = layout.tables().get(atom.getTableIndex()).columns().size();
+    return IntStream.range(0, Math.min(columnCount, atom.getWidth()))
         .filter(
             column ->
                 atom.getVariable(column) != Atom.UNUSED && bound.get(atom.getVariable(column)))

@@ -1,7 +1,9 @@
 package org.peerquery.cli.peer;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
@@ -13,6 +15,9 @@ import picocli.CommandLine.Option;
 
 /** The mixin of the commands that create a peer's state directory. */
 final class PeerAddressOptions {
+  private static final int DEFAULT_PORT = 7401;
+  private static final int DEFAULT_HTTP_PORT = 7400;
+
   @Option(
       names = "--state",
       required = true,
@@ -30,28 +35,30 @@ final class PeerAddressOptions {
   @Option(
       names = "--port",
       paramLabel = "PORT",
-      description = "The port for other members. Default: ${DEFAULT-VALUE}.")
-  int port = 7401;
+      description = "The port for other members. Default: " + DEFAULT_PORT + ".")
+  @Nullable Integer port;
 
   @Option(
       names = "--http-host",
       paramLabel = "HOST",
       description =
-          "The name under which clients reach the HTTP API. Any but a loopback address is served with TLS on all interfaces. Default: ${DEFAULT-VALUE}.")
-  String httpHost = PeerSettings.LOOPBACK_HOST;
+          "The name under which clients reach the HTTP API. Any but a loopback address is served with TLS on all interfaces. Default: "
+              + PeerSettings.LOOPBACK_HOST
+              + ".")
+  @Nullable String httpHost;
 
   @Option(
       names = "--http-port",
       paramLabel = "PORT",
-      description = "The port of the HTTP API. Default: ${DEFAULT-VALUE}.")
-  int httpPort = 7400;
+      description = "The port of the HTTP API. Default: " + DEFAULT_HTTP_PORT + ".")
+  @Nullable Integer httpPort;
 
   @Option(
       names = "--postgres-port",
       paramLabel = "PORT",
       description =
           "Also answers psql and other PostgreSQL clients, on this port of --http-host. Default: off.")
-  int postgresPort;
+  @Nullable Integer postgresPort;
 
   @Option(
       names = "--proxy",
@@ -65,20 +72,39 @@ final class PeerAddressOptions {
     return new StateDirectory(stateDirectory);
   }
 
-  PeerSettings createSettings(String name, List<String> gateways) {
+  /** An option that is absent keeps the value that the state directory has. */
+  PeerSettings createSettings(String name, List<String> gateways) throws IOException {
     if ((host == null) == gateways.isEmpty()) {
       throw new PeerQueryException(
           ErrorCode.INVALID_CONFIGURATION,
           "pass either --host, or --gateway to join without an inbound port");
     }
-    Address address = host == null ? Address.ofGateways(gateways) : new Address(host, port);
+    PeerSettings saved =
+        getState().isInitialized()
+            ? getState().readSettings()
+            : new PeerSettings(
+                name,
+                PeerSettings.LOOPBACK_HOST,
+                DEFAULT_PORT,
+                PeerSettings.LOOPBACK_HOST,
+                DEFAULT_HTTP_PORT);
+    int savedPort = saved.address().usesGateways() ? DEFAULT_PORT : saved.address().port();
+    Address address =
+        host == null
+            ? Address.ofGateways(gateways)
+            : new Address(host, Objects.requireNonNullElse(port, savedPort));
+    boolean keepsListenPort = host != null && saved.listenPort() != saved.address().port();
+    HttpProxy proxy = saved.proxy();
+    if (proxyUrl != null) {
+      proxy = proxyUrl.isEmpty() ? null : HttpProxy.parseUrl(proxyUrl);
+    }
     return new PeerSettings(
         name,
         address,
-        address.port(),
-        httpHost,
-        httpPort,
-        postgresPort,
-        proxyUrl == null || proxyUrl.isEmpty() ? null : HttpProxy.parseUrl(proxyUrl));
+        keepsListenPort ? saved.listenPort() : address.port(),
+        Objects.requireNonNullElse(httpHost, saved.httpHost()),
+        Objects.requireNonNullElse(httpPort, saved.httpPort()),
+        Objects.requireNonNullElse(postgresPort, saved.postgresPort()),
+        proxy);
   }
 }

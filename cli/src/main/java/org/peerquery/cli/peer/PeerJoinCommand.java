@@ -30,7 +30,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "join",
     description =
-        "Creates this peer's key and joins a network with an invitation. Repeating it is harmless.")
+        "Creates this peer's key and joins a network with an invitation. Repeating it is harmless, and keeps the settings for which it has no option.")
 final class PeerJoinCommand extends ReportingCommand {
   private static final int MAX_INVITATION_BYTES = 1 << 16;
 
@@ -59,10 +59,11 @@ final class PeerJoinCommand extends ReportingCommand {
     NetworkJoiner.checkSameNetwork(text, state.path());
     checkNotRunningElsewhere(state, settings);
     new StateLocation(state).checkNotCopied();
-    state.initializeFiles(settings);
+    state.createCredentials(name);
     long version =
         NetworkJoiner.joinWithKeyFile(
             text, state.getIdentityFile(), settings.address(), settings.proxy(), state.path());
+    state.writeSettings(settings);
     getOut()
         .println(
             "joined as "
