@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Members that others cannot reach, and copies of a member's state directory. */
 class AddressCommandTest {
@@ -227,6 +228,18 @@ class AddressCommandTest {
         Statement statement = database.createStatement()) {
       statement.execute("ALTER TABLE item RENAME COLUMN year TO made");
     }
+  }
+
+  @Test
+  @ExpectedToFail("without a location that differs, nothing tells a copy from a move")
+  void copyWithoutLocationDoesNotAnswerForAStoppedMember() throws Exception {
+    checkSuccess(network.createState("gotha", joinCommand + "--host 127.0.0.1"));
+    copyState();
+    Process copy = network.startPeer("copy");
+    waitUntil(
+        "the copy has exited or is ready",
+        () -> !copy.isAlive() || network.readLog("copy").contains("is ready"));
+    assertThat(copy.isAlive()).isFalse();
   }
 
   private void startAndLink(String peer) throws IOException {

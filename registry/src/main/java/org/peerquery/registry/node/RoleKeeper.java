@@ -48,6 +48,9 @@ final class RoleKeeper {
    */
   private final Map<Assignment, Integer> attemptCounts = new HashMap<>();
 
+  /** The lost holders for which a replacement was chosen. */
+  private final Map<Role, Set<String>> replacedHoldersByRole = new HashMap<>();
+
   private String lastFailure = "";
 
   private record Assignment(String member, Role role) {}
@@ -93,10 +96,13 @@ final class RoleKeeper {
     Set<String> pendingHolders = new HashSet<>(role == Role.VOTER ? holders : List.of());
     pendingHolders.removeAll(local.configuration().voters());
     Set<String> lostHolders = findLostHolders(role, holders, pendingHolders);
+    Set<String> replacedHolders = replacedHoldersByRole.computeIfAbsent(role, _ -> new HashSet<>());
+    replacedHolders.retainAll(lostHolders);
     List<String> candidates = listCandidates(directory, role);
     // Hundreds of members may volunteer, so they are probed only if their answers could matter.
     if (lostHolders.isEmpty()
-        && new RolePolicy(directory, role, lostHolders, pendingHolders, candidates).chooseChange()
+        && new RolePolicy(directory, role, lostHolders, replacedHolders, pendingHolders, candidates)
+                .chooseChange()
             == null) {
       return null;
     }
@@ -108,13 +114,22 @@ final class RoleKeeper {
             status ->
                 status.directoryVersion() < directory.version()
                     || (role == Role.VOTER && status.term() > 0));
-    return new RolePolicy(
-            directory,
-            role,
-            lostHolders,
-            pendingHolders,
-            candidates.stream().filter(running::containsKey).toList())
-        .chooseChange();
+    ChangeCommand.SetRole change =
+        new RolePolicy(
+                directory,
+                role,
+                lostHolders,
+                replacedHolders,
+                pendingHolders,
+                candidates.stream().filter(running::containsKey).toList())
+            .chooseChange();
+    if (change != null && change.granted()) {
+      lostHolders.stream()
+          .filter(holder -> !replacedHolders.contains(holder))
+          .findFirst()
+          .ifPresent(replacedHolders::add);
+    }
+    return change;
   }
 
   private Set<String> findLostHolders(Role role, List<String> holders, Set<String> pendingHolders) {

@@ -16,9 +16,13 @@ import org.peerquery.transport.Role;
  *
  * <p>A holder is <i>outgoing</i> if it is lost or has withdrawn its offer. A volunteer gets the
  * role before an outgoing holder loses it, so the number of voters that vote never falls below the
- * target. Each step follows from the directory, so any leader continues what another began.
+ * target. Each step for voters follows from the directory, so any leader continues what another
+ * began.
  *
  * @param lostHolders the holders that have not served for the replacement delay
+ * @param replacedHolders the lost holders for which this leader has chosen a replacement. Other
+ *     lost relays and coordinators keep their roles, since an administrator may want more than the
+ *     target.
  * @param pendingHolders the holders of the voter role that are not voting members of the Raft group
  * @param candidates the eligible members without the role that answer, the preferred one first
  */
@@ -26,6 +30,7 @@ record RolePolicy(
     Directory directory,
     Role role,
     Set<String> lostHolders,
+    Set<String> replacedHolders,
     Set<String> pendingHolders,
     List<String> candidates) {
   /** Returns null if nothing should change. */
@@ -34,7 +39,11 @@ record RolePolicy(
         directory.members().stream().filter(member -> member.hasRole(role)).toList();
     List<Member> outgoing =
         holders.stream()
-            .filter(this::isOutgoing)
+            .filter(
+                holder ->
+                    role == Role.VOTER
+                        ? isOutgoing(holder)
+                        : replacedHolders.contains(holder.name()) || hasWithdrawn(holder))
             .sorted(Comparator.comparing(member -> !lostHolders.contains(member.name())))
             .toList();
     for (Member holder : holders) {
@@ -62,8 +71,11 @@ record RolePolicy(
   }
 
   private boolean isOutgoing(Member holder) {
-    return lostHolders.contains(holder.name())
-        || (holder.approvedRoles().contains(role) && !holder.isEligible(role));
+    return lostHolders.contains(holder.name()) || hasWithdrawn(holder);
+  }
+
+  private boolean hasWithdrawn(Member holder) {
+    return holder.approvedRoles().contains(role) && !holder.isEligible(role);
   }
 
   private ChangeCommand.SetRole createChange(String name, boolean granted) {

@@ -41,6 +41,10 @@ public record Delta(
     return new Versions(version, manifests.dataVersion());
   }
 
+  public long estimateByteCount() {
+    return revisions.stream().mapToLong(Revision::estimateByteCount).sum();
+  }
+
   public Delta replaceRevisions(List<Revision> otherRevisions) {
     return new Delta(
         baseVersion, version, oldestVersion, directoryVersion, otherRevisions, manifests);

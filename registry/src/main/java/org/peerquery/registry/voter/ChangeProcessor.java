@@ -3,8 +3,10 @@ package org.peerquery.registry.voter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -49,6 +51,7 @@ final class ChangeProcessor {
   private final DiskSpaceCheck diskSpaceCheck;
   private final BlockingQueue<PendingChange> queue = new LinkedBlockingQueue<>(MAX_QUEUED_COUNT);
   private final AtomicLong queuedByteCount = new AtomicLong();
+  private final Queue<PendingChange> unansweredChanges = new ConcurrentLinkedQueue<>();
   private final FencingTokens tokens = new FencingTokens();
   private @Nullable ChangeValidator validator;
 
@@ -88,7 +91,15 @@ final class ChangeProcessor {
     PendingChange change =
         new PendingChange(message, request.replaceToken(token), new CompletableFuture<>());
     int byteCount = message.payload().length;
-    var _ = change.reply().whenComplete((reply, failure) -> queuedByteCount.addAndGet(-byteCount));
+    unansweredChanges.add(change);
+    var _ =
+        change
+            .reply()
+            .whenComplete(
+                (reply, failure) -> {
+                  queuedByteCount.addAndGet(-byteCount);
+                  unansweredChanges.remove(change);
+                });
     if (queuedByteCount.addAndGet(byteCount) > MAX_QUEUED_BYTES
         || (!change.isFromMemberOf(applied.getState())
             && queue.size() >= MAX_QUEUED_COUNT_FOR_NON_MEMBER)
@@ -98,6 +109,12 @@ final class ChangeProcessor {
           .complete(new ChangeReply.Retry(null, false, "the leader's queue of changes is full"));
     }
     return change.reply();
+  }
+
+  /** Sends the senders of all unanswered requests to another voter. */
+  void redirectPendingChanges() {
+    queue.clear();
+    unansweredChanges.forEach(change -> change.reply().complete(redirects.apply(true)));
   }
 
   /** Processes requests until the thread is interrupted. */

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -100,16 +101,6 @@ public final class InitialLog {
       throws IOException {
     LogImage image = loadImage(stateDirectory);
     RegistryState state = image.computeState(Long.MAX_VALUE);
-    List<Revision> revisions = new ArrayList<>();
-    for (Revision revision : state.listRevisionsInForce(state.getVersion())) {
-      if (revision.change() instanceof Change.MemberChange change && change.member() != null) {
-        Member member =
-            RoleValidator.replaceRole(change.member(), Role.VOTER, change.name().equals(voter));
-        revisions.add(revision.replaceChange(new Change.MemberChange(change.name(), member)));
-      } else if (revision.author().equals(voter) || !MemberValidator.isKeyInvitation(revision)) {
-        revisions.add(revision);
-      }
-    }
     long lostCount =
         Math.max(
             seen.version() - state.getVersion(),
@@ -117,11 +108,31 @@ public final class InitialLog {
     int gap =
         Math.toIntExact(
             RESTART_GAP * (1 + Math.max(0, Math.round((double) lostCount / RESTART_GAP))));
+    long version = state.getVersion() + gap;
+    List<Revision> revisions = new ArrayList<>();
+    for (Revision revision : state.listRevisionsInForce(state.getVersion())) {
+      if (revision.change() instanceof Change.MemberChange change && change.member() != null) {
+        Member member =
+            RoleValidator.replaceRole(change.member(), Role.VOTER, change.name().equals(voter));
+        // The new version makes a running member publish its layout again, which may have been
+        // lost.
+        revisions.add(
+            new Revision(
+                version,
+                revision.author(),
+                revision.savedAtMillis(),
+                revision.requestId(),
+                new Change.MemberChange(change.name(), member),
+                state.findVersionHash(state.getVersion()).orElse(1)));
+      } else if (revision.author().equals(voter) || !MemberValidator.isKeyInvitation(revision)) {
+        revisions.add(revision);
+      }
+    }
+    revisions.sort(Comparator.comparingLong(Revision::version));
     // A multiple of the snapshot interval keeps MicroRaft's next compaction within its log.
     long index = (image.getLastPosition().index() / RESTART_GAP + 1) * RESTART_GAP + gap;
     return new InitialLog(
-        RegistryState.createInitial(state.getVersion() + gap, revisions)
-            .suspendManifests(state.getManifests(), gap),
+        RegistryState.createInitial(version, revisions).suspendManifests(state.getManifests(), gap),
         index,
         image.vote().term() + gap,
         index);

@@ -30,6 +30,9 @@ record LogImage(
     LogRecord.Vote vote,
     long commitIndex,
     LogPosition highestPosition) {
+  /** A snapshot replaces committed entries of more than this size, however few they are. */
+  static final long MAX_COMMITTED_BYTES = 8L << 20;
+
   LogImage {
     entries = List.copyOf(entries);
     highestPosition = highestPosition.selectHigher(getLastPosition(snapshot, entries));
@@ -54,6 +57,9 @@ record LogImage(
       LogRecord record = LogRecord.decodeRecord(payload);
       if (image != null) {
         image = image.applyRecord(record);
+        if (record instanceof LogRecord.Commit) {
+          image = image.compactLargeEntries();
+        }
       } else if (record instanceof LogRecord.Snapshot first) {
         image = createFromSnapshot(first.chunk());
       } else {
@@ -116,8 +122,13 @@ record LogImage(
 
   /** Returns the last configuration in the log, committed or not. */
   RaftGroupMembersView getLastMembers() {
+    return getMembers(Long.MAX_VALUE);
+  }
+
+  private RaftGroupMembersView getMembers(long lastIndex) {
     for (LogEntry entry : entries.reversed()) {
-      if (entry.getOperation() instanceof UpdateRaftGroupMembersOp update) {
+      if (entry.getIndex() <= lastIndex
+          && entry.getOperation() instanceof UpdateRaftGroupMembersOp update) {
         return LogCodec.createMembers(
             entry.getIndex(), update.getMembers(), update.getVotingMembers());
       }
@@ -160,6 +171,23 @@ record LogImage(
             .setGroupMembersView(members)
             .build(),
         entries);
+  }
+
+  /** Release 0.2.0 compacted by count alone, and its decoded entries may not fit the heap. */
+  private LogImage compactLargeEntries() {
+    long byteCount =
+        entries.stream()
+            .filter(entry -> entry.getIndex() <= commitIndex)
+            .mapToLong(
+                entry ->
+                    entry.getOperation() instanceof Delta delta ? delta.estimateByteCount() : 0)
+            .sum();
+    int term = findTerm(commitIndex);
+    return byteCount <= MAX_COMMITTED_BYTES || term == 0
+        ? this
+        : replaceSnapshot(
+            LogCodec.createSnapshot(
+                commitIndex, term, getMembers(commitIndex), computeState(commitIndex)));
   }
 
   private LogImage appendEntry(LogEntry entry) {

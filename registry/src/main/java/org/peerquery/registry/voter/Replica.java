@@ -49,6 +49,7 @@ final class Replica implements StateMachine {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
   private static final long ELECTION_TIMEOUT_MILLIS = 3_000;
+  private static final long STALL_CHECK_MILLIS = 500;
   private static final Delta NEW_TERM_OPERATION = new Delta(0, 0, 0, 0, List.of());
 
   // Queries do not wait for elections, so the heartbeat timeout can outlast a stall of a loaded
@@ -85,6 +86,7 @@ final class Replica implements StateMachine {
   private volatile Deadline electionInProgress = Deadline.afterMillis(0);
 
   private long appliedIndex;
+  private long byteCountSinceSnapshot;
 
   // This trails the shared state while the node replays entries that were applied before.
   private RegistryState state = RegistryState.EMPTY;
@@ -116,11 +118,22 @@ final class Replica implements StateMachine {
             node::handle);
   }
 
-  /** Runs the node until it is stopped, is removed from the group, or fails to write its log. */
-  void runUntilTerminated() {
+  /**
+   * Runs the node until it is stopped, is removed from the group, or fails to write its log.
+   *
+   * @param stallListener runs repeatedly while the node's thread is blocked, as by a stalled disk
+   */
+  void runUntilTerminated(Runnable stallListener) {
     try {
       var _ = node.start();
-      Tasks.awaitResult(termination);
+      while (!Tasks.awaitCompletion(termination, STALL_CHECK_MILLIS)) {
+        if (Thread.currentThread().isInterrupted()) {
+          throw Tasks.createStoppedError();
+        }
+        if (executor.isStalled()) {
+          stallListener.run();
+        }
+      }
     } finally {
       // Joining ignores the interrupt that stops the voter, so the log is closed after the node.
       node.terminate().exceptionally(failure -> null).join();
@@ -146,7 +159,7 @@ final class Replica implements StateMachine {
   }
 
   @Nullable String findLeader() {
-    return !termination.isDone() && node.getTerm().getLeaderEndpoint() instanceof Endpoint leader
+    return isResponsive() && node.getTerm().getLeaderEndpoint() instanceof Endpoint leader
         ? leader.name()
         : null;
   }
@@ -154,7 +167,7 @@ final class Replica implements StateMachine {
   /** Returns the term if this node leads it and has applied all earlier entries, or else 0. */
   int findLeadingTerm() {
     RaftTerm term = node.getTerm();
-    return !termination.isDone()
+    return isResponsive()
             && endpoint.equals(term.getLeaderEndpoint())
             && appliedTerm == term.getTerm()
         ? term.getTerm()
@@ -162,6 +175,9 @@ final class Replica implements StateMachine {
   }
 
   void handleMessage(Message message) {
+    if (executor.isStalled()) {
+      return;
+    }
     submitTask(
         () -> {
           try {
@@ -200,11 +216,18 @@ final class Replica implements StateMachine {
     Delta delta = (Delta) operation;
     boolean applies = delta.getBaseVersions().equals(state.getVersions());
     advanceState(index, applies ? state.applyDelta(delta) : state);
+    byteCountSinceSnapshot += delta.estimateByteCount();
+    if (byteCountSinceSnapshot > LogImage.MAX_COMMITTED_BYTES) {
+      byteCountSinceSnapshot = 0;
+      // A failure closes the log, so the next write ends the node.
+      var _ = node.takeSnapshot();
+    }
     return applies;
   }
 
   @Override
   public void takeSnapshot(long index, Consumer<Object> chunkConsumer) {
+    byteCountSinceSnapshot = 0;
     chunkConsumer.accept(state);
   }
 
@@ -216,6 +239,11 @@ final class Replica implements StateMachine {
   @Override
   public Object getNewTermOperation() {
     return NEW_TERM_OPERATION;
+  }
+
+  /** A node whose thread is blocked can neither notice an election nor step down. */
+  private boolean isResponsive() {
+    return !termination.isDone() && !executor.isStalled();
   }
 
   private void advanceState(long index, RegistryState nextState) {

@@ -242,7 +242,7 @@ public final class Voter implements AutoCloseable {
         offerCommittedState();
         replica = started;
         problem = "";
-        started.runUntilTerminated();
+        started.runUntilTerminated(processor::redirectPendingChanges);
         if (started.lacksEntries()) {
           recovery.markLogIncomplete();
         }

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -357,5 +358,20 @@ class MappingChangeTest {
     jena.deleteMapping("large_0", NO_VERSION, createDeadline()).join();
     assertThat(jena.putMappings(Map.of("excess", largeSql), createDeadline()).join().version())
         .isEqualTo(version + 2);
+  }
+
+  @Test
+  void logOfLargeEntriesIsCompactedBySize() throws IOException {
+    String comment = ("\n-- " + "x".repeat(1_000)).repeat(200);
+    for (int editIndex = 0; editIndex < 30; editIndex++) {
+      Map<String, String> sqlByName = new HashMap<>();
+      for (int index = 0; index < 8; index++) {
+        sqlByName.put("large_" + index, COPY_SQL + comment + editIndex);
+      }
+      jena.putMappings(sqlByName, createDeadline()).join();
+      assertThat(Files.size(network.resolveLog("voter"))).isLessThan(32 << 20);
+    }
+    network.stopNodes("voter");
+    assertThat(network.startNodes("voter").awaitConfirmation("jena")).isEqualTo(31);
   }
 }

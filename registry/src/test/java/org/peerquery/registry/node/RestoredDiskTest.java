@@ -2,12 +2,14 @@ package org.peerquery.registry.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.peerquery.Polling.waitUntil;
 import static org.peerquery.registry.node.RegistryNetwork.LAYOUT;
 import static org.peerquery.registry.node.RegistryNetwork.createDeadline;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -123,5 +125,37 @@ class RestoredDiskTest {
             LAYOUT,
             createDeadline())
         .join();
+  }
+
+  @Test
+  void membersFollowFormerVoterOnceTheyHaveItsDirectory() throws IOException {
+    network.getNode("voter").setRole("jena", Role.VOTER, true, createDeadline()).join();
+    network.startNodes("bonn").listVoters("bonn");
+    network.stopNodes("voter jena");
+    network.recoverNetwork("voter", true);
+    network.startNodes("voter").awaitConfirmation("bonn");
+    network.stopNodes("voter");
+    long recoveredVersion = network.recoverNetwork("jena", false);
+    network.stopNodes("bonn");
+    MemberDirectory.copyDirectory(network.resolveState("jena"), network.resolveState("bonn"));
+    assertThat(network.startNodes("jena bonn").awaitConfirmation("bonn"))
+        .isEqualTo(recoveredVersion);
+  }
+
+  @Test
+  void recoveryMakesRunningMemberPublishAgain() throws IOException {
+    AtomicInteger noticeCount = new AtomicInteger();
+    RegistryNode jena = network.getNode("jena");
+    jena.addOwnVersionListener(noticeCount::incrementAndGet);
+    // The first poll only tells the member its version.
+    for (int capacity = 1; noticeCount.get() == 0; capacity++) {
+      jena.offerMirrorCapacity(capacity, createDeadline()).join();
+    }
+    network.stopNodes("voter");
+    network.restoreState("voter");
+    network.recoverNetwork("voter", true);
+    noticeCount.set(0);
+    network.startNodes("voter");
+    waitUntil("jena is told to publish again", () -> noticeCount.get() > 0);
   }
 }

@@ -16,9 +16,9 @@ import org.peerquery.transport.Role;
 
 class RolePolicyTest {
   /**
-   * One letter describes each member. H holds the role by a grant, V as a volunteer, L is lost, W
-   * has withdrawn its offer, P does not vote yet, Q is lost before it voted. c is a candidate, and
-   * a dot any other member.
+   * One letter describes each member. H holds the role by a grant, V as a volunteer, L is lost, R
+   * is lost and replaced, W has withdrawn its offer, P does not vote yet, Q is lost before it
+   * voted. c is a candidate, and a dot any other member.
    */
   @ParameterizedTest
   @CsvSource({
@@ -43,7 +43,10 @@ class RolePolicyTest {
     "COORDINATOR, ccc, none",
     "COORDINATOR, Vcc., grant 1",
     "COORDINATOR, LV.., none",
-    "COORDINATOR, LVV., revoke 0",
+    "COORDINATOR, LVc., grant 2",
+    "COORDINATOR, RVV., revoke 0",
+    "COORDINATOR, LVV., none",
+    "COORDINATOR, WVV., revoke 0",
     "RELAY, cccc, none",
     "RELAY, VVVVc..................., grant 4",
     "RELAY, VVVVVc.................., none"
@@ -57,7 +60,8 @@ class RolePolicyTest {
         new RolePolicy(
                 new Directory(7, members),
                 role,
-                Set.copyOf(listNames(states, "LQ")),
+                Set.copyOf(listNames(states, "LQR")),
+                Set.copyOf(listNames(states, "R")),
                 Set.copyOf(listNames(states, "PQ")),
                 listNames(states, "c"))
             .chooseChange();
@@ -69,7 +73,7 @@ class RolePolicyTest {
     Function<String, Set<Role>> selectRole =
         states -> states.indexOf(state) >= 0 ? Set.of(role) : Set.of();
     return new Member(String.valueOf(index), "localhost", 1, Set.of(), "key")
-        .replaceRoles(selectRole.apply("HVLWPQ"), selectRole.apply("VWPQc"))
+        .replaceRoles(selectRole.apply("HVLWPQR"), selectRole.apply("VWPQc"))
         .replaceOffer(new Offer(selectRole.apply("VPQc"), "", ""));
   }
 

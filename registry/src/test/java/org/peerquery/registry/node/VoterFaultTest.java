@@ -8,8 +8,10 @@ import static org.peerquery.registry.node.RegistryNetwork.createDeadline;
 import static org.peerquery.wire.Messages.parseMessage;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -264,6 +266,29 @@ class VoterFaultTest {
 
       network.putEdit("voter", "jena", 1);
       assertThat(readTerm.get()).isEqualTo(term);
+    }
+  }
+
+  @Test
+  void changesGoOnWhileTheDiskOfTheFormerLeaderStalls() throws IOException, InterruptedException {
+    try (RegistryNetwork network =
+        new RegistryNetwork(directory, "a b c", "jena").startNodes("a b c jena")) {
+      String leader = network.awaitLeader();
+      // Opening a FIFO at the temporary file's path blocks the next snapshot.
+      Path fifo = network.resolveLog(leader).resolveSibling("raft.log.tmp");
+      assertThat(new ProcessBuilder("mkfifo", fifo.toString()).start().waitFor()).isZero();
+      try {
+        for (int editIndex = 0; editIndex < 135; editIndex++) {
+          network.putEdit("a", "jena", editIndex);
+        }
+        waitUntil(
+            leader + " sends its pollers to other voters",
+            () -> !network.readStatus("jena", leader).join().hasLeader());
+      } finally {
+        try (var _ = FileChannel.open(fifo, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+          Files.deleteIfExists(fifo);
+        }
+      }
     }
   }
 }

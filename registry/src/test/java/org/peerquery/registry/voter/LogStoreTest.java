@@ -282,4 +282,32 @@ class LogStoreTest {
     }
     assertThat(refusalCount).isBetween(1, 10_000 * decoders.size() - 1);
   }
+
+  @Test
+  void foldsLargeCommittedEntriesIntoTheSnapshotWhileReading() throws IOException {
+    LogImage image =
+        LogImage.createFromSnapshot(reopenWith(createFileContent()).getImage().snapshot());
+    RegistryState state = image.computeState(Long.MAX_VALUE);
+    for (int index = 0; index < 12; index++) {
+      RegistryState next =
+          state.appendVersion(
+              "a",
+              0,
+              index,
+              List.of(
+                  new Change.MappingChange(
+                      "large", "a", "b", "x".repeat(1 << 20), OptionalLong.empty())));
+      long committedIndex = image.getLastPosition().index();
+      image =
+          UncommittedEntries.appendEntry(image, state, next)
+              .applyRecord(new LogRecord.Commit(committedIndex));
+      state = next;
+    }
+    LogImage read = reopenWith(image.encodeFile()).getImage();
+    assertThat(read.entries().size()).isEqualTo(1);
+    assertThat(read.getLastPosition()).isEqualTo(image.getLastPosition());
+    assertThat(
+            read.computeState(Long.MAX_VALUE).createWholeDelta().equals(state.createWholeDelta()))
+        .isTrue();
+  }
 }

@@ -68,7 +68,7 @@ class ReplicaElectionTest {
       store.replaceImage(store.getImage());
       replica = new Replica(CANDIDATE, store, new AppliedState(_ -> {}), createTransport());
       try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
-        Future<?> run = thread.submit(replica::runUntilTerminated);
+        Future<?> run = thread.submit(() -> replica.runUntilTerminated(() -> {}));
         try {
           check.call();
         } finally {

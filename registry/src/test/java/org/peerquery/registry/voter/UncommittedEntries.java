@@ -19,18 +19,21 @@ public final class UncommittedEntries {
         RegistryState state = image.computeState(Long.MAX_VALUE);
         RegistryState next =
             state.appendVersion("a", 0, index, List.of(new Change.RequestRecord(null, "")));
-        LogPosition last = image.getLastPosition();
-        image =
-            image.applyRecord(
-                new LogRecord.Entry(
-                    LogCodec.MODELS
-                        .createLogEntryBuilder()
-                        .setTerm(last.term())
-                        .setIndex(last.index() + 1)
-                        .setOperation(ChangeValidator.createEntry(state, next))
-                        .build()));
+        image = appendEntry(image, state, next);
       }
       store.replaceImage(image);
     }
+  }
+
+  static LogImage appendEntry(LogImage image, RegistryState state, RegistryState next) {
+    LogPosition last = image.getLastPosition();
+    return image.applyRecord(
+        new LogRecord.Entry(
+            LogCodec.MODELS
+                .createLogEntryBuilder()
+                .setTerm(last.term())
+                .setIndex(last.index() + 1)
+                .setOperation(ChangeValidator.createEntry(state, next))
+                .build()));
   }
 }
