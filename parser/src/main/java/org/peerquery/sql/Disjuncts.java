@@ -7,21 +7,33 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Condition;
 import org.peerquery.model.Expression;
+import org.peerquery.model.Mapping;
 import org.peerquery.model.Select;
 
 /**
  * Bounds the disjunctive normal form of a rule without building it. The planner enforces the same
  * limit, but a mapping has to be refused when it is saved, not when a query reaches it.
  */
-final class Disjuncts {
+public final class Disjuncts {
   private static final int OVERFLOW = SqlLimits.MAX_DISJUNCTS + 1;
 
   private Disjuncts() {}
 
-  static void checkLimit(Select select, int line) {
+  /**
+   * Returns the number of rules without {@code OR} into which the planner compiles {@code mapping}.
+   */
+  public static int countAlternatives(Mapping mapping) {
+    return mapping.rules().stream().mapToInt(rule -> countSelect(rule.select())).sum();
+  }
+
+  private static int countSelect(Select select) {
     List<Condition> conditions = new ArrayList<>(List.of(select.where()));
     select.from().forEach(from -> conditions.add(from.on()));
-    if (countDisjuncts(new Condition.And(conditions), false) > SqlLimits.MAX_DISJUNCTS) {
+    return countDisjuncts(new Condition.And(conditions), false);
+  }
+
+  static void checkLimit(Select select, int line) {
+    if (countSelect(select) > SqlLimits.MAX_DISJUNCTS) {
       throw SqlErrors.createLimitExceeded(
           line,
           "the number of alternatives that the OR conditions and joins on peer_scoped keys multiply to",

@@ -80,9 +80,11 @@ final class GoalSplitter {
             .mapToObj(column -> new Output(column, Variables.getVariable(column)))
             .toList();
     CompiledRule[] rules =
-        query.branches().stream()
-            .map(branch -> KeyCompiler.compileQuery(branch, peer.getKeyedLayout()))
-            .flatMap(branch -> RuleCompiler.compileSelect(branch, peer.getLayout()).stream())
+        RuleCompiler.compileBranches(
+                query.branches().stream()
+                    .map(branch -> KeyCompiler.compileQuery(branch, peer.getKeyedLayout()))
+                    .toList(),
+                peer.getLayout())
             .toArray(CompiledRule[]::new);
     return workspace.unfoldGoal(
         new Goal(

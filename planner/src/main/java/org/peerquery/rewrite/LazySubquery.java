@@ -1,5 +1,6 @@
 package org.peerquery.rewrite;
 
+import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -34,6 +35,9 @@ final class LazySubquery implements PeerSubquery.Body {
   private final BitSet strictColumns;
   private volatile @Nullable EncodedSubquery encoding;
 
+  /** Replaces {@link #encoding} if that is larger than the plan cache assumes. */
+  private volatile @Nullable SoftReference<EncodedSubquery> largeEncoding;
+
   LazySubquery(long layoutFingerprint, GoalList goals, BitSet strictColumns) {
     this.layoutFingerprint = layoutFingerprint;
     this.goals = goals;
@@ -42,17 +46,27 @@ final class LazySubquery implements PeerSubquery.Body {
 
   @Override
   public EncodedSubquery getEncoding() {
-    EncodedSubquery known = encoding;
+    EncodedSubquery known = findEncoding();
     if (known == null) {
-      known = GoalCodec.encodeSubquery(new Subquery(layoutFingerprint, assembleGoals()));
-      encoding = known;
+      List<Goal> assembled = assembleGoals();
+      known = GoalCodec.encodeSubquery(new Subquery(layoutFingerprint, assembled));
+      if (known.getBytes().length > PlanCache.BYTES_PER_GOAL * assembled.size()) {
+        largeEncoding = new SoftReference<>(known);
+      } else {
+        encoding = known;
+      }
     }
     return known;
   }
 
+  private @Nullable EncodedSubquery findEncoding() {
+    SoftReference<EncodedSubquery> large = largeEncoding;
+    return large == null ? encoding : large.get();
+  }
+
   @Override
   public boolean isAssembled() {
-    return encoding != null;
+    return findEncoding() != null;
   }
 
   /**

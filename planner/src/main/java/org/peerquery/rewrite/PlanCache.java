@@ -11,6 +11,7 @@ import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.rewrite.graph.CompiledGraph;
+import org.peerquery.rewrite.term.TermSizes;
 
 /**
  * Keeps the plans of root goals within a memory budget. The first query that needs a plan under
@@ -20,7 +21,7 @@ final class PlanCache {
   /**
    * The estimated heap use of one goal of a subquery, with its path and its share of the encoding.
    */
-  private static final int BYTES_PER_GOAL = 450;
+  static final int BYTES_PER_GOAL = 450;
 
   /** An outdated plan retains the edges of its version. */
   private static final int MAX_VERSION_LAG = 128;
@@ -64,12 +65,17 @@ final class PlanCache {
             .maximumWeight(maxBytes)
             .executor(Runnable::run)
             .expireAfterAccess(IDLE_LIFETIME)
-            .weigher(
-                (RootGoal _, Entry entry) -> {
-                  VersionedPlan plan = entry.plan;
-                  return BYTES_PER_GOAL * (plan == null ? 1 : 1 + countGoals(plan.result().plan()));
-                })
+            .weigher(PlanCache::estimateBytes)
             .build();
+  }
+
+  private static int estimateBytes(RootGoal root, Entry entry) {
+    VersionedPlan plan = entry.plan;
+    long goalCount = plan == null ? 1 : 1L + countGoals(plan.result().plan());
+    return (int)
+        Math.min(
+            Integer.MAX_VALUE,
+            BYTES_PER_GOAL * goalCount + TermSizes.estimateConstants(root.goal()));
   }
 
   private static int countGoals(GoalPlan plan) {

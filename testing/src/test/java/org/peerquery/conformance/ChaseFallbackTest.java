@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.execute.Answer;
 import org.peerquery.execute.ExecutionLimits;
 import org.peerquery.model.UnreachedReason;
@@ -128,6 +129,23 @@ final class ChaseFallbackTest {
 
       assertThat(listCells(answer)).containsExactly("Greetings-postcard");
       assertThat(answer.unreached()).containsOnlyKeys("b");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("rewriting does not close on the cycle, and the chase stops at 16 peers")
+  void cycleWithManyPeersBehindItGivesACompleteAnswer() {
+    Map<String, CaseFile.Peer> peers = new TreeMap<>();
+    Map<String, String> mappings = new TreeMap<>(MAPPINGS);
+    List.of("a", "b", "c").forEach(name -> peers.put(name, createChain(name, 1)));
+    for (int index = 0; index < 14; index++) {
+      String name = "p" + index;
+      peers.put(name, createChain(name, 1));
+      mappings.put(name + "_to_b", "INSERT INTO b.edge SELECT x, y FROM " + name + ".edge");
+    }
+    try (LocalNetwork network = createNetwork(peers, mappings)) {
+      assertThat(executeQuery(network, ALL_EDGES, Map.of(), ExecutionLimits.DEFAULT).unreached())
+          .isEmpty();
     }
   }
 

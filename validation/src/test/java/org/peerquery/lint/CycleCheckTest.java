@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.model.PeerQueryException;
 
 class CycleCheckTest {
@@ -154,5 +156,18 @@ class CycleCheckTest {
         .collect(
             Collectors.joining(
                 ", ", "x = FORMAT_TEXT('" + String.join(newDelimiter, placeholders) + "', ", ")"));
+  }
+
+  @Test
+  @ExpectedToFail("the proof takes a text that a template uses twice for two independent texts")
+  void acceptsAFiniteCycleWhoseTemplateTakesOneTextTwice() {
+    graph.loadMapping(formatRules("a", "b", "x, y = x, PARSE_TEXT('{},{}', y, 2)"));
+    graph.loadMapping(
+        formatRules(
+            "b",
+            "a",
+            "x, y = FORMAT_TEXT('{};{}', x, x), PARSE_TEXT('a{}', FORMAT_TEXT('{},{}', y, y), 1)"));
+    assertThat(MappingChecker.findUnboundedCycles(graph.getGraph(), Set.of("a_to_b", "b_to_a")))
+        .isEmpty();
   }
 }

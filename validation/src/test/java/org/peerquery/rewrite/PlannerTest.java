@@ -1,6 +1,7 @@
 package org.peerquery.rewrite;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import java.util.Collection;
@@ -10,8 +11,10 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -184,6 +187,49 @@ final class PlannerTest {
             subquery ->
                 assertThat(GoalCodec.decodeSubquery(subquery.subquery()).toString().length())
                     .isLessThan(500_000));
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void composedFunctionsStopAtASizeLimit() {
+    String record =
+        IntStream.range(0, 50)
+            .mapToObj("SUBSTR(x, %d, 4)"::formatted)
+            .collect(Collectors.joining(" || "));
+    List<String> peers = List.of("a", "b", "c", "d", "e", "f", "g");
+    for (int index = 1; index < peers.size(); index++) {
+      String source = peers.get(index);
+      layouts.put(source, LAYOUT);
+      addMapping(
+          source,
+          peers.get(index - 1),
+          "(x, y) SELECT " + record + ", y FROM " + source + ".t WHERE x <> ''");
+    }
+    GoalPlan plan = planGoal("SELECT x, y FROM t");
+    assertThat(plan.unplanned())
+        .extracting(GoalPlan.UnplannedPeer::peer)
+        .contains("g")
+        .doesNotContain("a", "b", "c");
+    assertThat(printGoals(plan, "c")).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT NULLIF(x, ?) FROM t", "SELECT CASE x WHEN 'a' THEN ? END FROM t"})
+  void longConstantCountsTowardTheMemos(String sql) {
+    addMapping("b", "a", "(x) SELECT x FROM b.t");
+    MappingGraph graph = buildGraph();
+    Query query = new QueryParser().parseQuery(sql, List.of("x".repeat(1_000_000)), "a", LAYOUT);
+    planner.planQuery(graph, "a", query, Deadline.afterMillis(120_000));
+    assertThat(planner.measureMemoBytes(graph)).isGreaterThan(1_000_000);
+  }
+
+  @Test
+  void refusesALongListInEachOfManyAlternatives() {
+    String values =
+        IntStream.range(0, 10_000).mapToObj(String::valueOf).collect(Collectors.joining(", "));
+    String sql =
+        "SELECT x FROM t WHERE n IN (" + values + ")" + " AND (x <> 'a' OR y <> 'b')".repeat(8);
+    assertThatThrownBy(() -> planGoal(sql)).hasMessageContaining("listed values");
   }
 
   private void addMapping(String source, String target, String rule) {

@@ -1,9 +1,12 @@
 package org.peerquery.rewrite.factor;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -13,6 +16,7 @@ import org.peerquery.logic.Constraint;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Output;
 import org.peerquery.logic.Terms;
+import org.peerquery.rewrite.term.TermSizes;
 import org.peerquery.rewrite.term.Variables;
 
 /** Interns {@link Conversion}s, which do not depend on any layout. Thread-safe. */
@@ -20,10 +24,15 @@ public final class ConversionTable {
   private static final int CONVERSION_BYTES = 600;
   private static final int SLOT_MAP_BYTES = 300;
 
+  /** The fixed sizes of conversions and factors cover a smaller constant. */
+  private static final int MIN_COUNTED_CONSTANT_BYTES = 512;
+
   private final Map<Output, Conversion> conversions = new ConcurrentHashMap<>();
   private final Map<SlotMap.Key, SlotMap> slotMaps = new ConcurrentHashMap<>();
   private final AtomicInteger nextId = new AtomicInteger();
   private final AtomicLong byteCount = new AtomicLong();
+  private final Set<Object> countedConstants =
+      Collections.synchronizedSet(Collections.newSetFromMap(new IdentityHashMap<>()));
   private final Conversion identity = internCanonical(new Output(0, Variables.getVariable(0)), 1);
 
   Conversion getIdentity() {
@@ -82,11 +91,19 @@ public final class ConversionTable {
     byteCount.addAndGet(count);
   }
 
+  /** Counts {@code constant} once, since the factors of all peers can share it. */
+  void addConstant(Object constant, long constantBytes) {
+    if (constantBytes >= MIN_COUNTED_CONSTANT_BYTES && countedConstants.add(constant)) {
+      byteCount.addAndGet(constantBytes);
+    }
+  }
+
   private Conversion internCanonical(Output output, int arity) {
     return conversions.computeIfAbsent(
         output,
         _ -> {
           addBytes(CONVERSION_BYTES);
+          TermSizes.visitConstants(output, this::addConstant);
           return new Conversion(this, nextId.getAndIncrement(), output, arity);
         });
   }

@@ -12,6 +12,7 @@ import org.peerquery.logic.Conjunction;
 import org.peerquery.logic.Goal;
 import org.peerquery.model.Layout;
 import org.peerquery.rewrite.term.Goals;
+import org.peerquery.rewrite.term.TermSizes;
 import org.peerquery.rewrite.unfold.RuleSet;
 import org.peerquery.rewrite.unfold.Unfolder;
 import org.peerquery.rewrite.unfold.Workspace;
@@ -69,6 +70,7 @@ public final class FactorTable {
         new Key(goal, strictSlots),
         _ -> {
           byteCount.addAndGet(FACTOR_BYTES + (long) PART_BYTES * Goals.countParts(goal));
+          TermSizes.visitConstants(goal, conversions::addConstant);
           return new Factor(this, lastFactorId.incrementAndGet(), goal, strictSlots);
         });
   }

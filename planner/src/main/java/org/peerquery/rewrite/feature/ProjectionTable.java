@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.peerquery.logic.GoalCodec;
+import org.peerquery.model.PeerQueryException;
 import org.peerquery.rewrite.factor.ColumnMap;
 import org.peerquery.rewrite.factor.Conversion;
 import org.peerquery.rewrite.factor.MemoTable;
@@ -68,7 +69,13 @@ public final class ProjectionTable {
     BitSet readFactors = new BitSet();
     boolean isComplete = true;
     for (Projection.Cell cell : projection.getCells()) {
-      Conversion.Application composed = CellComposer.composeCell(cell, unfolding.getColumns());
+      Conversion.Application composed;
+      try {
+        composed = CellComposer.composeCell(cell, unfolding.getColumns());
+      } catch (PeerQueryException sizeLimit) {
+        composed = Conversion.ALWAYS_NULL;
+        isComplete = false;
+      }
       Conversion conversion = composed.conversion();
       if (conversion == null || conversion.getDepth() > MAX_DEPTH) {
         isComplete &= conversion == null;

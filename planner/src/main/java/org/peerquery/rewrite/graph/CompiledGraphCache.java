@@ -50,8 +50,11 @@ public final class CompiledGraphCache {
    * their memos refer to each other, so none can go alone.
    */
   public void limitMemos(CompiledGraph searched) {
-    if (searchCount.incrementAndGet() % SEARCHES_PER_MEASUREMENT == 0
-        && searched.measureMemoBytes() > maxMemoBytes) {
+    long memoBytes =
+        searchCount.incrementAndGet() % SEARCHES_PER_MEASUREMENT == 0
+            ? searched.measureMemoBytes()
+            : searched.getConversionBytes();
+    if (memoBytes > maxMemoBytes) {
       synchronized (this) {
         if (searched.equals(newestGraph)) {
           newestGraph = null;

@@ -15,7 +15,10 @@ import org.peerquery.rewrite.graph.EdgeDiff;
  * a goal on demand, by unfolding along its path. Used by one thread at a time.
  */
 public final class TraceReplay {
-  /** A path no longer yields its goal, because a limit on work has given a memo another value. */
+  /**
+   * A path no longer yields its goal, because a limit on work has given a memo another value, or it
+   * yields two goals with that hash.
+   */
   public static final class MismatchException extends RuntimeException {
     private static final long serialVersionUID = 1;
   }
@@ -49,7 +52,7 @@ public final class TraceReplay {
     for (int entry = 0; entry < trace.getSize(); entry++) {
       if (trace.getParent(entry) != SearchTrace.NONE) {
         indexEntry(entry, graph);
-      } else if (findRoot(entry, null) == null) {
+      } else if (findRoots(entry, null).isEmpty()) {
         lostEntries.set(entry);
         peersWithLosses.set(askerIndex);
       }
@@ -120,9 +123,10 @@ public final class TraceReplay {
       return rewriting;
     }
     if (trace.getParent(entry) == SearchTrace.NONE) {
-      Rewriting root = Objects.requireNonNull(findRoot(entry, node));
-      synchronized (root.getTable()) {
-        rewriting = new Rewriting(root.getTable(), root.getGoal(), node, null, null);
+      int[] goal = requireOneGoal(findRoots(entry, node).stream().map(Rewriting::getGoal).toList());
+      FeatureTable table = context.getSpace().getTable(node);
+      synchronized (table) {
+        rewriting = new Rewriting(table, goal, node, null, null);
       }
     } else {
       CompiledGraph.Edge edge =
@@ -143,22 +147,31 @@ public final class TraceReplay {
     context.unfoldGoal(parent.getGoal(), edge, results);
     FeatureTable table = context.getSpace().getTable(edge.source());
     synchronized (table) {
+      List<int[]> matches = new ArrayList<>(1);
       for (int[] raw : results) {
         int[] goal = context.getContainment().minimizeGoal(table, raw);
         if (goal != null && table.computeHash(goal) == trace.getGoalHash(entry)) {
-          return new Rewriting(table, goal, edge.source(), parent, edge);
+          matches.add(goal);
         }
       }
+      return new Rewriting(table, requireOneGoal(matches), edge.source(), parent, edge);
     }
-    throw new MismatchException();
+  }
+
+  /** A hash that two different goals share identifies neither. */
+  private static int[] requireOneGoal(List<int[]> matches) {
+    if (matches.isEmpty()
+        || !matches.stream().allMatch(goal -> Arrays.equals(goal, matches.getFirst()))) {
+      throw new MismatchException();
+    }
+    return matches.getFirst();
   }
 
   /** A null {@code node} stands for any. */
-  private @Nullable Rewriting findRoot(int entry, CompiledGraph.@Nullable Node node) {
+  private List<Rewriting> findRoots(int entry, CompiledGraph.@Nullable Node node) {
     return roots.stream()
         .filter(root -> node == null || root.getNode().equals(node))
         .filter(root -> root.getTable().computeHash(root.getGoal()) == trace.getGoalHash(entry))
-        .findFirst()
-        .orElse(null);
+        .toList();
   }
 }

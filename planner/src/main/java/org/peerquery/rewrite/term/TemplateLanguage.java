@@ -61,8 +61,19 @@ final class TemplateLanguage {
 
   /** Returns true only if {@code call} is NULL for all values of its variables. */
   static boolean isEmpty(Term.Call call) {
-    return TermSimplifier.measureDepth(call) >= MIN_DEPTH
-        && VERDICTS.get(createShape(call), TemplateLanguage::proveEmpty);
+    if (TermSimplifier.measureDepth(call) < MIN_DEPTH) {
+      return false;
+    }
+    Shape shape = createShape(call);
+    List<Shape> calls = new ArrayList<>();
+    shape.collectCalls(calls);
+    if (calls.size() > MAX_CALL_COUNT) {
+      return false;
+    }
+    String literals =
+        String.join("", calls.stream().flatMap(each -> each.segments().stream()).toList());
+    return literals.length() <= MAX_LITERAL_LENGTH
+        && VERDICTS.get(shape, _ -> proveEmpty(shape, literals));
   }
 
   private static Shape createShape(Term term) {
@@ -81,15 +92,9 @@ final class TemplateLanguage {
     return call.arguments().stream().map(TemplateLanguage::createShape).toList();
   }
 
-  private static boolean proveEmpty(Shape shape) {
-    List<Shape> calls = new ArrayList<>();
-    shape.collectCalls(calls);
-    String literals =
-        String.join("", calls.stream().flatMap(call -> call.segments().stream()).toList());
+  private static boolean proveEmpty(Shape shape, String literals) {
     try {
-      return calls.size() <= MAX_CALL_COUNT
-          && literals.length() <= MAX_LITERAL_LENGTH
-          && new TemplateLanguage(literals).computeValues(shape).isEmpty();
+      return new TemplateLanguage(literals).computeValues(shape).isEmpty();
     } catch (Automaton.SizeException e) {
       return false;
     }

@@ -14,6 +14,8 @@ import org.peerquery.logic.Output;
 import org.peerquery.logic.Templates;
 import org.peerquery.logic.Term;
 import org.peerquery.logic.Terms;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.ValueFunction;
 import org.peerquery.model.ValueFunction.Arithmetic;
 import org.peerquery.model.ValueFunction.Cast;
@@ -36,7 +38,12 @@ import org.peerquery.model.ValueType;
 public final class TermSimplifier {
   private TermSimplifier() {}
 
-  /** Replaces each variable, where null is NULL, and simplifies each call that results. */
+  /**
+   * Replaces each variable, where null is NULL, and simplifies each call that results.
+   *
+   * @throws PeerQueryException {@code TOO_LARGE} past a size limit, since each mapping on a path
+   *     can multiply the size
+   */
   public static @Nullable Term substituteVariables(
       Term term, List<Constraint.Member> guards, IntFunction<@Nullable Term> replacements) {
     if (term instanceof Term.Variable variable) {
@@ -46,11 +53,18 @@ public final class TermSimplifier {
       return term;
     }
     List<Term> arguments = new ArrayList<>(call.arguments().size());
+    long size = 0;
     for (int index = 0; index < call.getArgumentCount(); index++) {
       Term argument = call.getArgument(index);
       Term substituted = substituteVariables(argument, guards, replacements);
       if (substituted == null) {
         return null;
+      }
+      size += TermSizes.measureTree(substituted);
+      if (size > TermSizes.MAX_TREE_SIZE) {
+        throw new PeerQueryException(
+            ErrorCode.TOO_LARGE,
+            "the functions of the query and its mappings compose into too large an expression; select or compare fewer computed columns");
       }
       arguments.add(substituted);
     }

@@ -31,6 +31,10 @@ import org.peerquery.rewrite.term.Variables;
 /** Turns a {@link Select} into a union of {@link CompiledRule}s by disjunctive normal form. */
 public final class RuleCompiler {
   private static final int MAX_DISJUNCT_COUNT = 256;
+  private static final int MAX_LISTED_VALUE_COUNT = 1 << 21;
+
+  /** The line of a select that is no rule of a mapping. */
+  private static final int QUERY_LINE = 0;
 
   private static final List<Constraint> UNSATISFIABLE =
       List.of(new Constraint.Member(new Term.Constant(false), Domain.KEYS));
@@ -47,6 +51,7 @@ public final class RuleCompiler {
   private final List<KeyedRule.Choice> choices;
   private final int line;
   private final int[] firstVariables;
+  private long listedValueCount;
 
   private RuleCompiler(Select select, List<KeyedRule.Choice> choices, int line, Layout layout) {
     if (select.from().size() >= Long.SIZE) {
@@ -65,7 +70,22 @@ public final class RuleCompiler {
   }
 
   public static List<CompiledRule> compileSelect(Select select, Layout layout) {
-    return new RuleCompiler(select, List.of(), 0, layout).compileRules();
+    return new RuleCompiler(select, List.of(), QUERY_LINE, layout).compileRules();
+  }
+
+  /**
+   * Compiles the branches of a query. Each alternative will get its own copy of an {@code IN} list.
+   */
+  public static List<CompiledRule> compileBranches(List<Select> branches, Layout layout) {
+    List<CompiledRule> rules = new ArrayList<>();
+    long listedValueCount = 0;
+    for (Select branch : branches) {
+      RuleCompiler compiler = new RuleCompiler(branch, List.of(), QUERY_LINE, layout);
+      compiler.listedValueCount = listedValueCount;
+      rules.addAll(compiler.compileRules());
+      listedValueCount = compiler.listedValueCount;
+    }
+    return rules;
   }
 
   /** {@code layout} is the extended layout of the rule's source. */
@@ -93,7 +113,24 @@ public final class RuleCompiler {
         .toList();
   }
 
+  private void countListedValues(List<Constraint> constraints) {
+    for (Constraint constraint : constraints) {
+      listedValueCount +=
+          constraint instanceof Constraint.Member member ? member.domain().intervals().size() : 0;
+    }
+    if (listedValueCount > MAX_LISTED_VALUE_COUNT) {
+      throw new PeerQueryException(
+          ErrorCode.TOO_LARGE,
+          "the alternatives of the OR conditions together have more than "
+              + MAX_LISTED_VALUE_COUNT
+              + " listed values; use fewer OR conditions, or split the IN list among several queries");
+    }
+  }
+
   private CompiledRule compileVariant(List<List<Constraint>> variant) {
+    if (line == QUERY_LINE) {
+      variant.forEach(this::countListedValues);
+    }
     long[] dependencies = new long[select.from().size()];
     List<CompiledRule.SourceTable> tables = new ArrayList<>();
     long requiredTables = 0;

@@ -8,6 +8,7 @@ import org.peerquery.logic.Atom;
 import org.peerquery.logic.Goal;
 import org.peerquery.logic.Output;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.PeerQueryException;
 import org.peerquery.rewrite.containment.CanonicalForm;
 import org.peerquery.rewrite.containment.Containment;
 import org.peerquery.rewrite.containment.Minimizer;
@@ -21,7 +22,7 @@ public final class Workspace {
 
   private final CanonicalForm canonicalForm = new CanonicalForm();
   private final WorkMeter meter = new WorkMeter();
-  private final Unfolder unfolder = new Unfolder(meter);
+  private Unfolder unfolder = new Unfolder(meter);
   private final Containment containment = new Containment(meter);
   private final Minimizer minimizer = new Minimizer(meter);
 
@@ -31,7 +32,13 @@ public final class Workspace {
   }
 
   public Unfolder.Unfolding unfoldGoal(Goal goal, RuleSet rules) {
-    return unfolder.unfoldGoal(goal, rules);
+    try {
+      return unfolder.unfoldGoal(goal, rules);
+    } catch (PeerQueryException sizeLimit) {
+      // The enumeration has not undone its bindings.
+      unfolder = new Unfolder(meter);
+      return new Unfolder.Unfolding(List.of(), /* complete= */ false);
+    }
   }
 
   /**

@@ -25,6 +25,7 @@ import org.peerquery.registry.state.Change;
 import org.peerquery.registry.state.GraphCompiler;
 import org.peerquery.registry.state.RegistryState;
 import org.peerquery.registry.state.Revision;
+import org.peerquery.sql.Disjuncts;
 
 /**
  * Checks changes of mappings and layouts against the graph that they would produce. Not
@@ -33,6 +34,7 @@ import org.peerquery.registry.state.Revision;
 final class MappingValidator {
   private static final int MAX_REASON_LENGTH = 1_000;
   private static final int MAX_ADVISORY_LENGTH = 2_000;
+  private static final int MAX_ALTERNATIVES_PER_TARGET = 131_072;
 
   private final GraphValidator graphValidator;
   private CompletableFuture<GraphCompiler> compiler =
@@ -95,16 +97,37 @@ final class MappingValidator {
               .changes());
     }
     MappingGraph graph = compileWithChanges(state, changes);
+    MappingGraph previous = awaitCompiler().compileGraph(state, state.getVersion());
+    checkAlternatives(graph, previous, author);
     if (!put.reportsWarnings() && isFirstLoad(state, author, changes)) {
       graphValidator.checkMappings(graph, put.sqlByName().keySet());
       return Proposal.createWithoutWarnings(changes);
     }
     return new Proposal(
-        changes,
-        graphValidator.checkEdit(
-            graph,
-            put.sqlByName().keySet(),
-            awaitCompiler().compileGraph(state, state.getVersion())));
+        changes, graphValidator.checkEdit(graph, put.sqlByName().keySet(), previous));
+  }
+
+  /** Each coordinator keeps about 1.5 KB for each alternative, far more than its text takes. */
+  private static void checkAlternatives(MappingGraph graph, MappingGraph previous, String target) {
+    long count = countAlternatives(graph, target);
+    if (count > MAX_ALTERNATIVES_PER_TARGET && count > countAlternatives(previous, target)) {
+      throw new PeerQueryException(
+          ErrorCode.TOO_LARGE,
+          "the OR conditions of all mappings into peer '"
+              + target
+              + "' multiply to "
+              + count
+              + " alternatives, and the limit is "
+              + MAX_ALTERNATIVES_PER_TARGET
+              + "; use IN, or filter in a view in peer.yaml");
+    }
+  }
+
+  private static long countAlternatives(MappingGraph graph, String target) {
+    return graph.mappings().values().stream()
+        .filter(mapping -> mapping.target().equals(target))
+        .mapToLong(Disjuncts::countAlternatives)
+        .sum();
   }
 
   /** Returns whether {@code changes} give {@code author} its first mappings, or repeat that. */

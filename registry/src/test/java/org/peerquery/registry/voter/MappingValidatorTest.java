@@ -220,4 +220,19 @@ final class MappingValidatorTest {
     assertThatThrownBy(() -> changeLayout("a", createLayout(column, ValueType.BOOLEAN, false)))
         .hasMessageContainingAll("'defaults'", "round_trip");
   }
+
+  @Test
+  void limitsTheAlternativesOfAllMappingsIntoOneMember() {
+    String rule =
+        formatCopy("b", "a", PARTIES)
+            + " WHERE title <> ''"
+            + " AND (sender = 'x' OR mark = 'y')".repeat(8)
+            + ";";
+    String sql = rule.repeat(256);
+    var load =
+        new ChangeCommand.PutMappings(
+            Map.of("first", sql, "second", sql, "third", rule), OptionalLong.empty(), false);
+    assertThatThrownBy(() -> validator.validatePut(state, "a", load))
+        .hasMessageContainingAll("alternatives", "131072");
+  }
 }
