@@ -5,5 +5,5 @@
 - **Cause:** `NameMatcher` guessed keys from names, and ignored the declared primary key and the referenced column.
 - **Fix:** A key is made from a column only if that is declared unique, and otherwise from the whole row. Foreign keys are followed to the column that they reference, at the source and at the target. A part of a composite primary key is left to fill in.
 - **Test:** `MappingDrafterTest.makesNoKeyFromALocalColumnThatRowsShare` and `followsAForeignKeyToTheColumnThatItReferences`.
-- **Script:** `mappings/draft_uses_wrong_key_column.py` now exits with 0, also with `--control`.
+- **Script:** `mappings/draft_uses_wrong_key_column.py` now exits with 0, also with `--control`. So does `tools/draft_joins_wrong_parent_column.py`, from a model testing the tools.
 - **Cost:** None. Mappings saved from earlier drafts stay as they are.

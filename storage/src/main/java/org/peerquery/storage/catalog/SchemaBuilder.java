@@ -298,18 +298,34 @@ final class SchemaBuilder {
     }
   }
 
-  private void checkPeerScoped(Settings settings, Layout layout) {
-    settings.peerScoped.forEach(
-        (column, name) -> {
-          ColumnId id = layout.findColumn(column.table().name(), column.column().name());
-          if (id != null && isPublished(column) && !layout.isNaturalKey(id)) {
-            reportError(
-                name,
-                column.table(),
-                "`peer_scoped` lists `%s`, which is no natural key. List the column that it references, or name it alone in `primary_keys` or `records`."
-                    .formatted(column));
-          }
-        });
+  private void checkPeerScoped(Settings settings, Layout layout) throws SQLException {
+    for (Map.Entry<TableColumn, Name> entry : settings.peerScoped.entrySet()) {
+      TableColumn column = entry.getKey();
+      ColumnId id = layout.findColumn(column.table().name(), column.column().name());
+      if (id != null
+          && isPublished(column)
+          && !layout.isNaturalKey(id)
+          && !(canLinkNaturalKey(settings, column) && isReferenced(settings, column))) {
+        reportError(
+            entry.getValue(),
+            column.table(),
+            "`peer_scoped` lists `%s`, which is no natural key. List the column that it references, or name it alone in `primary_keys` or `records`."
+                .formatted(column));
+      }
+    }
+  }
+
+  /** A foreign key of an unpublished table makes no natural key, but justifies the setting. */
+  private boolean isReferenced(Settings settings, TableColumn key) throws SQLException {
+    for (String name : storedTables.getNames()) {
+      StoredTable table = storedTables.findStoredTable(name);
+      for (TableColumn column : table == null ? List.<TableColumn>of() : table.listColumns()) {
+        if (key.equals(settings.findReference(column))) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Withholds each table that would lose a natural key or its records with a failed table. */

@@ -23,7 +23,7 @@ final class KeyAdvisor {
   private static final int MAX_ROWS_PER_RECORD = 30;
   private static final int MIN_DENSE_ROWS = 20;
   private static final Pattern OPAQUE_KEY = Pattern.compile("[\\p{XDigit}-]{16,}|\\d+");
-  private static final Pattern URI = Pattern.compile("(https?://|urn:).*");
+  private static final Pattern URI = Pattern.compile("(https?://(?!localhost\\b|127\\.)|urn:).*");
 
   /** A foreign key, and the table whose rows it makes the records of its own. */
   private record Owner(ColumnProfile key, TableProfile table) {}

@@ -14,7 +14,7 @@ final class Names {
       Pattern.compile(
           ".*(shelf_?mark|signature?|call_?(no|num(ber)?)|ref(erence)?_?code|(accession|inventory)_?(no|num(ber)?))");
   private static final Pattern AUTHORITY =
-      compileWords("gnd|viaf|isil|isni|orcid|wikidata|geonames|isbn|issn|doi|ur[iln]|iso\\d*");
+      compileWords("gnd|viaf|isil|isni|orcid|wikidata|geonames|isbn|issn|doi|iso\\d*");
   private static final Pattern CODE_LIST =
       compileWords(
           "types?|roles?|kinds?|terms?|enum\\w*|codes?|status|propert(y|ies)|vocabular(y|ies)|class|genres?|languages?|levels?|formats?|categor(y|ies)|relators?");

@@ -206,4 +206,31 @@ class ConfigDraftTest {
     assertThat(listColumns(openCatalog(directory, draft), Column::peerScoped))
         .containsExactly("letter.fonds", "letter.number", "photo.number", "photo.digits");
   }
+
+  @Test
+  void scopesAKeyNamedUriThatHoldsRelativePaths() throws Exception {
+    writeDraft(
+        """
+        CREATE TABLE letter (uri TEXT PRIMARY KEY); INSERT INTO letter VALUES ('/objects/1');
+        CREATE TABLE scan (uri TEXT PRIMARY KEY); INSERT INTO scan VALUES ('http://localhost/item/1');
+        CREATE TABLE person (uri TEXT PRIMARY KEY); INSERT INTO person VALUES ('https://example.org/1');
+        """);
+    assertThat(listColumns(openCatalog(directory, draft), Column::peerScoped))
+        .containsExactly("letter.uri", "scan.uri");
+  }
+
+  @Test
+  void publishesATableWhoseScopedKeyOnlyAnUnlistedTableReferences() throws Exception {
+    writeDraft(
+        """
+        CREATE TABLE letter (id INTEGER PRIMARY KEY, shelfmark TEXT UNIQUE);
+        CREATE TABLE loan (shelfmark TEXT REFERENCES letter (shelfmark), borrower TEXT);
+        """);
+    assertThat(
+            openCatalog(directory, draft.replace("tables: all", "tables: [letter]"))
+                .getLayout()
+                .tables())
+        .extracting(Table::name)
+        .containsExactly("letter");
+  }
 }
