@@ -87,24 +87,29 @@ final class BodyCompiler {
     if (links.linksColumns(getColumnId(left), getColumnId(right))) {
       return new Condition.And(List.of(equality, equateHiddenColumns(Kind.KEY, left, right)));
     }
-    if (readsUnion
-        && (findLink(left) != null || findLink(right) != null)
-        && hasPathValue(left)
-        && hasPathValue(right)) {
-      // The keys are equal if the last mapping links the columns, and the path values if it does
-      // not.
-      Condition pathEquality =
-          new Condition.Or(
-              List.of(
-                  equateHiddenColumns(Kind.KEY, left, right),
-                  equateHiddenColumns(Kind.PATH_VALUE, left, right)));
-      return new Condition.And(List.of(equality, pathEquality));
+    ColumnId scopedKey = findLink(left) != null ? findLink(left) : findLink(right);
+    if (readsUnion && scopedKey != null) {
+      ColumnRef leftValue = findPathValue(left, scopedKey);
+      ColumnRef rightValue = findPathValue(right, scopedKey);
+      if (leftValue != null && rightValue != null) {
+        // The keys are equal if the last mapping links the columns, and else the path values.
+        Condition pathEquality =
+            new Condition.Or(
+                List.of(
+                    equateHiddenColumns(Kind.KEY, left, right),
+                    new Condition.Equal(leftValue, rightValue)));
+        return new Condition.And(List.of(equality, pathEquality));
+      }
     }
     return equality;
   }
 
-  private boolean hasPathValue(ColumnRef column) {
-    return !getHiddenColumn(Kind.PATH_VALUE, column).equals(column);
+  private @Nullable ColumnRef findPathValue(ColumnRef column, ColumnId scopedKey) {
+    int index =
+        layout.findHiddenColumn(
+            getColumnId(column).tableIndex(),
+            new KeyedLayout.HiddenColumn(Kind.PATH_VALUE, column.columnIndex(), scopedKey));
+    return index < 0 ? null : new ColumnRef(column.fromIndex(), index);
   }
 
   private Condition equateHiddenColumns(Kind kind, ColumnRef left, ColumnRef right) {

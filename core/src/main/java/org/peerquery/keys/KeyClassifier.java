@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.peerquery.model.ColumnId;
 import org.peerquery.model.Expression;
@@ -22,11 +23,18 @@ public final class KeyClassifier {
   private static final int MAX_LOOKUP_ATTRIBUTES = 2;
 
   private final KeyMode keyMode;
+  private final boolean writesSeveralTables;
   private final Layout sourceLayout;
   private final Layout targetLayout;
+  private final Set<ColumnId> linkedColumns;
+  private final Set<ColumnId> scopedColumns;
 
-  private KeyClassifier(KeyMode keyMode, Layout sourceLayout, Layout targetLayout) {
-    this.keyMode = keyMode;
+  private KeyClassifier(Mapping mapping, Layout sourceLayout, Layout targetLayout, KeyLinks links) {
+    linkedColumns = links.getColumns();
+    scopedColumns = links.retainPeerScoped(targetLayout).getColumns();
+    keyMode = mapping.keyMode();
+    writesSeveralTables =
+        mapping.rules().stream().map(Rule::targetTableIndex).distinct().count() > 1;
     this.sourceLayout = sourceLayout;
     this.targetLayout = targetLayout;
   }
@@ -36,37 +44,27 @@ public final class KeyClassifier {
       Mapping mapping, Layout sourceLayout, Layout targetLayout) {
     KeyLinks links = KeyLinks.of(mapping, targetLayout);
     Map<String, List<KeyUse>> usesByLabel = new LinkedHashMap<>();
-    for (int ruleIndex = 0; ruleIndex < mapping.rules().size(); ruleIndex++) {
-      Rule rule = mapping.rules().get(ruleIndex);
-      for (int column = 0; column < rule.select().outputs().size(); column++) {
-        KeyUse use = new KeyUse(ruleIndex, rule, column);
-        ColumnId linked = links.findRepresentative(new ColumnId(rule.targetTableIndex(), column));
-        String label =
-            use.getOutput() instanceof Expression.MakeKey key
-                ? key.label().replace("#", "##")
-                : linked == null || use.getOutput().equals(Expression.NULL)
-                    ? null
-                    : "#key" + linked.tableIndex() + "." + linked.columnIndex();
-        if (label != null) {
-          usesByLabel.computeIfAbsent(label, _ -> new ArrayList<>()).add(use);
-        }
+    for (KeyUse use : KeyUse.listOutputs(mapping)) {
+      ColumnId linked = links.findRepresentative(use.getTargetColumn());
+      String label =
+          use.getOutput() instanceof Expression.MakeKey key
+              ? key.label().replace("#", "##")
+              : linked == null ? null : "#key" + linked.tableIndex() + "." + linked.columnIndex();
+      if (label != null) {
+        usesByLabel.computeIfAbsent(label, _ -> new ArrayList<>()).add(use);
       }
     }
-    KeyClassifier classifier = new KeyClassifier(mapping.keyMode(), sourceLayout, targetLayout);
+    KeyClassifier classifier = new KeyClassifier(mapping, sourceLayout, targetLayout, links);
     return usesByLabel.entrySet().stream()
         .map(entry -> classifier.classifyKey(entry.getKey(), entry.getValue()))
         .toList();
   }
 
   private MappingKey classifyKey(String label, List<KeyUse> uses) {
-    Map<List<Expression>, List<KeyUse>> usesBySignature = new LinkedHashMap<>();
-    for (KeyUse use : uses) {
-      usesBySignature.computeIfAbsent(use.computeSignature(), _ -> new ArrayList<>()).add(use);
-    }
-    List<List<KeyUse>> groups = List.copyOf(usesBySignature.values());
+    List<List<KeyUse>> groups = KeyUse.groupBySignature(uses);
     KeyClause clause = selectClause(uses, groups);
     boolean ambiguous =
-        keyMode == KeyMode.DEFAULT
+        keyMode != KeyMode.BY_VALUE
             && clause == KeyClause.VALUE
             && groups.stream().anyMatch(this::isAmbiguous);
     return new MappingKey(label, describeKey(uses), clause, ambiguous, groups);
@@ -89,13 +87,30 @@ public final class KeyClassifier {
       return KeyClause.VALUE;
     }
     if (uses.stream().allMatch(this::identifiesRow)) {
-      return KeyClause.PRIMARY_KEY;
+      return copiesNaturalKey(uses) ? KeyClause.VALUE : KeyClause.PRIMARY_KEY;
     }
-    if (!groups.stream().allMatch(this::splitsRow)
-        || (keyMode != KeyMode.BY_ROW && groups.stream().anyMatch(this::spreadsRecord))) {
+    Predicate<List<KeyUse>> qualifies =
+        keyMode == KeyMode.BY_ROW
+            ? group -> splitsRow(group) || splitsColumns(group)
+            : group -> splitsRow(group) && !spreadsRecord(group);
+    if (!groups.stream().allMatch(qualifies)) {
       return KeyClause.VALUE;
     }
     return groups.stream().allMatch(this::isLookup) ? KeyClause.LOOKUP : KeyClause.ROW;
+  }
+
+  /**
+   * Returns whether {@code uses} fill one column from a natural key of the source. The mapping's
+   * other tables can then refer to it only through {@link InheritedLinks}, which need its value.
+   */
+  private boolean copiesNaturalKey(List<KeyUse> uses) {
+    return writesSeveralTables
+        && uses.stream().map(KeyUse::getTargetColumn).distinct().count() == 1
+        && uses.stream()
+            .allMatch(
+                use ->
+                    !use.isMakeKey()
+                        && use.listSourceColumns().stream().allMatch(sourceLayout::isNaturalKey));
   }
 
   private boolean identifiesRow(KeyUse use) {
@@ -117,6 +132,36 @@ public final class KeyClassifier {
         && group.stream().anyMatch(this::isParent);
   }
 
+  /**
+   * Returns whether two rules make the key from the same shared columns of one source row, and each
+   * writes a column of that row that the other lacks. Only the key then links those columns.
+   */
+  private boolean splitsColumns(List<KeyUse> group) {
+    record Projection(Set<Integer> columns, Map<Integer, Object> requiredValues) {
+      boolean complements(Projection other) {
+        return !columns.containsAll(other.columns)
+            && !other.columns.containsAll(columns)
+            && requiredValues.entrySet().stream()
+                .allMatch(
+                    entry ->
+                        entry
+                            .getValue()
+                            .equals(
+                                other.requiredValues.getOrDefault(
+                                    entry.getKey(), entry.getValue())));
+      }
+    }
+    if (!hasSeveralRules(group) || !group.getFirst().readsSharedColumns(sourceLayout)) {
+      return false;
+    }
+    List<Projection> projections =
+        group.stream()
+            .map(use -> new Projection(use.collectWrittenColumns(), use.collectRequiredValues()))
+            .distinct()
+            .toList();
+    return projections.stream().anyMatch(each -> projections.stream().anyMatch(each::complements));
+  }
+
   /** Returns whether the exception for attribute-value sources applies. */
   private boolean spreadsRecord(List<KeyUse> group) {
     Predicate<KeyUse> coversGroup =
@@ -127,6 +172,9 @@ public final class KeyClassifier {
 
   private boolean isLookup(List<KeyUse> group) {
     List<KeyUse> parents = group.stream().filter(this::isParent).toList();
+    if (parents.isEmpty()) {
+      return false;
+    }
     KeyUse parent = parents.getFirst();
     List<Expression> attributes = parent.listAttributes();
     long keyCount =
@@ -139,8 +187,33 @@ public final class KeyClassifier {
     }
     List<KeyUse> others =
         group.stream().filter(use -> use.ruleIndex() != parent.ruleIndex()).toList();
+    // Neither setting suggests a lookup. Shared keys would merge these rows once a mapping splits
+    // them.
+    if ((keyMode == KeyMode.BY_ROW || scopedColumns.contains(parent.getTargetColumn()))
+        && others.stream().anyMatch(this::writesDetailRow)) {
+      return false;
+    }
     return (!hasSeveralRules(others) && others.getFirst().getSelect().from().size() == 1)
         || writeOneRow(others);
+  }
+
+  /** Returns whether the row of {@code use} has several source values, and no other key. */
+  private boolean writesDetailRow(KeyUse use) {
+    int tableIndex = use.rule().targetTableIndex();
+    List<Integer> primaryKey = targetLayout.tables().get(tableIndex).primaryKey();
+    int valueCount = 0;
+    for (int column = 0; column < use.getSelect().outputs().size(); column++) {
+      Expression output = use.getSelect().outputs().get(column);
+      if (!output.equals(use.getOutput()) && !(output instanceof Expression.Literal)) {
+        if (output instanceof Expression.MakeKey
+            || linkedColumns.contains(new ColumnId(tableIndex, column))
+            || (primaryKey.contains(column) && !primaryKey.contains(use.column()))) {
+          return false;
+        }
+        valueCount++;
+      }
+    }
+    return valueCount > 1;
   }
 
   /**
@@ -163,11 +236,17 @@ public final class KeyClassifier {
 
   private boolean isAmbiguous(List<KeyUse> group) {
     KeyUse use = group.getFirst();
-    return splitsRow(group)
-        && !identifiesRow(use)
-        && use.listSourceColumns().stream()
-            .noneMatch(
-                id -> sourceLayout.isNaturalKey(id) || sourceLayout.findReference(id) != null);
+    List<ColumnId> columns = use.listSourceColumns();
+    if (identifiesRow(use) || !(splitsRow(group) || splitsColumns(group))) {
+      return false;
+    }
+    boolean splitsParent =
+        group.stream().anyMatch(each -> each.writesRowKey(targetLayout)) && splitsColumns(group);
+    if (columns.stream().anyMatch(sourceLayout::isNaturalKey)) {
+      return splitsParent && keyMode == KeyMode.BY_ROW;
+    }
+    // A foreign key names a row of another table, unless the rows that hold it get it as their key.
+    return splitsParent || columns.stream().allMatch(id -> sourceLayout.findReference(id) == null);
   }
 
   /**

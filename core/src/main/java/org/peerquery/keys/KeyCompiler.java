@@ -36,14 +36,10 @@ public final class KeyCompiler {
       Layout targetLayout,
       boolean tracksRecords) {
     KeyedLayout source = KeyedLayout.of(sourceLayout);
-    KeyLinks targetLinks = KeyLinks.of(mapping, targetLayout);
+    InheritedLinks inherited = InheritedLinks.of(mapping, sourceLayout, sourceLinks, targetLayout);
     RuleCompiler.Context context =
         new RuleCompiler.Context(
-            sourceLayout,
-            KeyedLayout.of(targetLayout),
-            targetLinks,
-            targetLinks.retainPeerScoped(targetLayout),
-            tracksRecords);
+            sourceLayout, KeyedLayout.of(targetLayout), inherited.targetLinks(), tracksRecords);
     List<RuleCompiler> compilers =
         mapping.rules().stream()
             .map(
@@ -54,7 +50,7 @@ public final class KeyCompiler {
                         new BodyCompiler(
                             rule.select(), source, sourceLinks, mapping.networkScope())))
             .toList();
-    for (MappingKey key : KeyClassifier.classifyKeys(mapping, sourceLayout, targetLayout)) {
+    for (MappingKey key : inherited.keys()) {
       KeyVariants variants =
           new KeyVariants(
               key, targetLayout, use -> compilers.get(use.ruleIndex()).getBody(), tracksRecords);
@@ -66,6 +62,15 @@ public final class KeyCompiler {
       }
     }
     return compilers.stream().flatMap(compiler -> compiler.compileRule().stream()).toList();
+  }
+
+  /** Returns the links in the rows of the rules that {@link #compileMapping} gives. */
+  public static KeyLinks computeTargetLinks(
+      Mapping mapping, Layout sourceLayout, KeyLinks sourceLinks, Layout targetLayout) {
+    KeyLinks links = KeyLinks.of(mapping, targetLayout);
+    return links.equals(KeyLinks.NONE) || sourceLinks.equals(KeyLinks.NONE)
+        ? links
+        : InheritedLinks.of(mapping, sourceLayout, sourceLinks, targetLayout).targetLinks();
   }
 
   /**

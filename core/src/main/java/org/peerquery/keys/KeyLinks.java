@@ -24,7 +24,7 @@ public final class KeyLinks {
   /** The links of stored rows, and of a union of paths. */
   public static final KeyLinks NONE = new KeyLinks(Map.of());
 
-  private static final Comparator<ColumnId> COLUMN_ORDER =
+  static final Comparator<ColumnId> COLUMN_ORDER =
       Comparator.comparingInt(ColumnId::tableIndex).thenComparingInt(ColumnId::columnIndex);
 
   /** Maps each linked column to the first column of its set. */
@@ -37,7 +37,10 @@ public final class KeyLinks {
     this.hash = this.representatives.hashCode();
   }
 
-  /** Returns the links in the rows that {@code mapping} writes to {@code targetLayout}. */
+  /**
+   * Returns the links in all rows that {@code mapping} writes to {@code targetLayout}. {@link
+   * KeyCompiler#computeTargetLinks} adds those of one path.
+   */
   public static KeyLinks of(Mapping mapping, Layout targetLayout) {
     KeyLinks declared = collectDeclaredLinks(targetLayout);
     if (declared.equals(NONE)) {
@@ -93,7 +96,14 @@ public final class KeyLinks {
     }
   }
 
-  private static boolean isLinkable(Layout layout, ColumnId id) {
+  /** Returns these links with the sets of {@code columns} united. */
+  KeyLinks linkColumns(List<ColumnId> columns) {
+    Map<ColumnId, ColumnId> merged = new HashMap<>(representatives);
+    mergeSets(merged, columns);
+    return new KeyLinks(merged);
+  }
+
+  static boolean isLinkable(Layout layout, ColumnId id) {
     return !layout.tables().get(id.tableIndex()).isCodeTable() && !layout.getColumn(id).local();
   }
 

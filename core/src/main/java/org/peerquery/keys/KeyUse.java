@@ -1,14 +1,20 @@
 package org.peerquery.keys;
 
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
 import org.peerquery.model.ColumnId;
 import org.peerquery.model.Condition;
 import org.peerquery.model.Conditions;
 import org.peerquery.model.Expression;
 import org.peerquery.model.Expressions;
 import org.peerquery.model.Layout;
+import org.peerquery.model.Mapping;
 import org.peerquery.model.Rule;
 import org.peerquery.model.Select;
 
@@ -20,6 +26,30 @@ import org.peerquery.model.Select;
  * @param column the index of the target column
  */
 public record KeyUse(int ruleIndex, Rule rule, int column) {
+  /** Lists the outputs of {@code mapping} that could be uses, which are all but NULL. */
+  static List<KeyUse> listOutputs(Mapping mapping) {
+    List<KeyUse> uses = new ArrayList<>();
+    for (int ruleIndex = 0; ruleIndex < mapping.rules().size(); ruleIndex++) {
+      Rule rule = mapping.rules().get(ruleIndex);
+      for (int column = 0; column < rule.select().outputs().size(); column++) {
+        if (!rule.select().outputs().get(column).equals(Expression.NULL)) {
+          uses.add(new KeyUse(ruleIndex, rule, column));
+        }
+      }
+    }
+    return uses;
+  }
+
+  /** Groups {@code uses} by the source expressions that they make their key from. */
+  static List<List<KeyUse>> groupBySignature(List<KeyUse> uses) {
+    return List.copyOf(
+        uses.stream()
+            .collect(
+                Collectors.groupingBy(
+                    use -> use.computeSignature(), LinkedHashMap::new, Collectors.toList()))
+            .values());
+  }
+
   Select getSelect() {
     return rule.select();
   }
@@ -116,10 +146,37 @@ public record KeyUse(int ruleIndex, Rule rule, int column) {
 
   /** Returns whether the rule writes this key as its row's key, and another source column. */
   public boolean isParent(Layout targetLayout) {
-    int tableIndex = rule.targetTableIndex();
-    return (targetLayout.tables().get(tableIndex).primaryKey().equals(List.of(column))
-            || targetLayout.isNaturalKey(getTargetColumn()))
-        && !listAttributes().isEmpty();
+    return writesRowKey(targetLayout) && !listAttributes().isEmpty();
+  }
+
+  /** Returns whether the rule writes this key as its row's primary or natural key. */
+  boolean writesRowKey(Layout targetLayout) {
+    return targetLayout.tables().get(rule.targetTableIndex()).primaryKey().equals(List.of(column))
+        || targetLayout.isNaturalKey(getTargetColumn());
+  }
+
+  /** Returns the other columns of the key's source row that the rule writes. */
+  Set<Integer> collectWrittenColumns() {
+    int fromIndex = findFromIndex();
+    return Expressions.listColumns(listAttributes()).stream()
+        .filter(attribute -> attribute.fromIndex() == fromIndex)
+        .map(Expression.ColumnRef::columnIndex)
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns, by column, the literals that the rule requires in the key's source row. */
+  Map<Integer, Object> collectRequiredValues() {
+    int fromIndex = findFromIndex();
+    Map<Integer, Object> values = new HashMap<>();
+    for (Condition conjunct : Conditions.listConjuncts(getSelect())) {
+      if (conjunct
+              instanceof Condition.Compare(Expression.ColumnRef operand, var operator, var value)
+          && operator == Condition.ComparisonOperator.EQUAL
+          && operand.fromIndex() == fromIndex) {
+        values.put(operand.columnIndex(), value);
+      }
+    }
+    return values;
   }
 
   /** Returns whether the rule joins the key's table to itself on a column of the key. */

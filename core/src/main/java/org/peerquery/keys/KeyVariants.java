@@ -103,7 +103,7 @@ final class KeyVariants {
         .toList();
   }
 
-  private static boolean isReversible(Expression expression) {
+  static boolean isReversible(Expression expression) {
     return Expressions.streamNodes(expression)
         .noneMatch(
             node ->

@@ -1,11 +1,16 @@
 package org.peerquery.keys;
 
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Column;
+import org.peerquery.model.ColumnId;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Table;
 import org.peerquery.model.ValueType;
@@ -24,7 +29,8 @@ public final class KeyedLayout {
     KEY,
     /**
      * A key made from the published value alone, so that an equality holds by value within one
-     * path. Only layouts with a {@code peer_scoped} column have these. Local.
+     * path. A column has one for each {@code peer_scoped} key of its type, which is NULL if only
+     * the last mapping links it to that key. Local.
      */
     PATH_VALUE,
     /** What comparisons with literals read: the listed value, or the default if it is unlisted. */
@@ -38,8 +44,14 @@ public final class KeyedLayout {
    *
    * @param publishedColumn the index of the column whose value it holds in a stored row, or -1 for
    *     {@link Kind#RECORD}, which holds the stored row's record
+   * @param scopedKey for {@link Kind#PATH_VALUE}, the first column of the {@code peer_scoped} key's
+   *     set
    */
-  public record HiddenColumn(Kind kind, int publishedColumn) {}
+  public record HiddenColumn(Kind kind, int publishedColumn, @Nullable ColumnId scopedKey) {
+    HiddenColumn(Kind kind, int publishedColumn) {
+      this(kind, publishedColumn, null);
+    }
+  }
 
   private static final HiddenColumn RECORD_COLUMN = new HiddenColumn(Kind.RECORD, -1);
 
@@ -52,10 +64,13 @@ public final class KeyedLayout {
     publishedLayout = layout;
     KeyLinks declaredLinks = KeyLinks.collectDeclaredLinks(layout);
     scopedLinks = declaredLinks.retainPeerScoped(layout);
-    Set<ValueType> scopedTypes = new HashSet<>();
-    scopedLinks
-        .getColumns()
-        .forEach(id -> scopedTypes.add(getComparisonType(layout.getColumn(id))));
+    Map<ValueType, Set<ColumnId>> scopedKeys = new EnumMap<>(ValueType.class);
+    for (ColumnId id : scopedLinks.getColumns()) {
+      scopedKeys
+          .computeIfAbsent(
+              getComparisonType(layout.getColumn(id)), _ -> new TreeSet<>(KeyLinks.COLUMN_ORDER))
+          .add(Objects.requireNonNull(scopedLinks.findRepresentative(id)));
+    }
     List<Table> tables = new ArrayList<>();
     for (Table table : layout.tables()) {
       List<HiddenColumn> hidden = new ArrayList<>(List.of(RECORD_COLUMN));
@@ -63,8 +78,8 @@ public final class KeyedLayout {
         Column column = table.columns().get(index);
         if (!column.local() && !table.isCodeTable() && !declaredLinks.equals(KeyLinks.NONE)) {
           hidden.add(new HiddenColumn(Kind.KEY, index));
-          if (scopedTypes.contains(getComparisonType(column))) {
-            hidden.add(new HiddenColumn(Kind.PATH_VALUE, index));
+          for (ColumnId key : scopedKeys.getOrDefault(getComparisonType(column), Set.of())) {
+            hidden.add(new HiddenColumn(Kind.PATH_VALUE, index, key));
           }
         }
         if (column.defaultValue() != null) {
@@ -131,7 +146,11 @@ public final class KeyedLayout {
 
   /** Returns the index of the hidden column of {@code kind} for {@code columnIndex}, or -1. */
   public int findHiddenColumn(Kind kind, int tableIndex, int columnIndex) {
-    int offset = hiddenColumns.get(tableIndex).indexOf(new HiddenColumn(kind, columnIndex));
+    return findHiddenColumn(tableIndex, new HiddenColumn(kind, columnIndex));
+  }
+
+  int findHiddenColumn(int tableIndex, HiddenColumn column) {
+    int offset = hiddenColumns.get(tableIndex).indexOf(column);
     return offset < 0 ? -1 : countPublishedColumns(tableIndex) + offset;
   }
 

@@ -1,6 +1,7 @@
 package org.peerquery.keys;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /** One label or natural key of a mapping, with the clause that applies to it. */
 public final class MappingKey {
@@ -38,8 +39,8 @@ public final class MappingKey {
   }
 
   /**
-   * Returns whether it groups rows by value without {@code SET KEYS}, although a parent rule and
-   * another rule make it from the same shared columns that are no key of the source.
+   * Returns whether it groups rows by value without {@code SET KEYS BY VALUE}, although several
+   * rules make it from the same shared columns, which do not identify their source row.
    */
   public boolean isAmbiguous() {
     return ambiguous;
@@ -57,5 +58,15 @@ public final class MappingKey {
   /** Returns its uses, grouped by the source expressions that they make it from. */
   List<List<KeyUse>> getGroups() {
     return groups;
+  }
+
+  /** Returns this key, with its clause, as also made by {@code uses}. */
+  MappingKey addUses(List<KeyUse> uses) {
+    return new MappingKey(
+        label,
+        description,
+        clause,
+        ambiguous,
+        KeyUse.groupBySignature(Stream.concat(getUses().stream(), uses.stream()).toList()));
   }
 }

@@ -23,17 +23,9 @@ import org.peerquery.model.Table;
 
 /** Builds the outputs of one rule for all extended target columns. */
 final class RuleCompiler {
-  /**
-   * What the rules of one mapping share.
-   *
-   * @param scopedTargetLinks the sets of {@code targetLinks} that contain a {@code peer_scoped} key
-   */
+  /** What the rules of one mapping share. */
   record Context(
-      Layout sourceLayout,
-      KeyedLayout target,
-      KeyLinks targetLinks,
-      KeyLinks scopedTargetLinks,
-      boolean tracksRecords) {}
+      Layout sourceLayout, KeyedLayout target, KeyLinks targetLinks, boolean tracksRecords) {}
 
   private final Context context;
   private final Rule rule;
@@ -158,8 +150,9 @@ final class RuleCompiler {
       return context.targetLinks().findRepresentative(id) == null ? Expression.NULL : null;
     }
     // A column that only this mapping links to a peer_scoped key joins it by the hidden key alone.
-    if (context.scopedTargetLinks().findRepresentative(id) != null
-        && context.target().getScopedLinks().findRepresentative(id) == null) {
+    ColumnId scopedKey = Objects.requireNonNull(hidden.scopedKey());
+    if (context.targetLinks().linksColumns(id, scopedKey)
+        && !context.target().getScopedLinks().linksColumns(id, scopedKey)) {
       return Expression.NULL;
     }
     return output instanceof MakeKey ? null : new MakeKey("#value", List.of(output));

@@ -43,7 +43,11 @@ final class CompiledGraph {
                     sourceLinks,
                     graph.getLayout(mapping.target()),
                     tracksRecords),
-                KeyLinks.of(mapping, graph.getLayout(mapping.target()))));
+                KeyCompiler.computeTargetLinks(
+                    mapping,
+                    graph.getLayout(mapping.source()),
+                    sourceLinks,
+                    graph.getLayout(mapping.target()))));
   }
 
   boolean readsRecords(String peer, Query query) {

@@ -34,6 +34,7 @@ public record Finding(Kind kind, String mapping, String message, List<String> su
     RECURSIVE_CYCLE,
     AMBIGUOUS_KEY,
     RECORD_KEYS,
+    SHARED_RECORD,
     UNBOUNDED_CYCLE,
     BROKEN_MAPPING;
 

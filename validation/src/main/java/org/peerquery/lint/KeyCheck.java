@@ -30,7 +30,10 @@ final class KeyCheck {
   static List<Finding> findNewAmbiguousKeys(
       Mapping mapping, MappingGraph graph, @Nullable Mapping previous) {
     List<MappingKey> keys = new ArrayList<>(listAmbiguousKeys(mapping, graph));
-    if (!keys.isEmpty() && previous != null && previous.source().equals(mapping.source())) {
+    if (!keys.isEmpty()
+        && previous != null
+        && previous.source().equals(mapping.source())
+        && previous.keyMode() == mapping.keyMode()) {
       for (MappingKey accepted : listAmbiguousKeys(previous, graph)) {
         keys.removeIf(key -> key.getDescription().equals(accepted.getDescription()));
       }
@@ -43,7 +46,7 @@ final class KeyCheck {
    * its rows.
    */
   static List<Finding> checkKeys(Mapping mapping, MappingGraph graph, GraphIndex index) {
-    if (mapping.keyMode() != KeyMode.DEFAULT) {
+    if (mapping.keyMode() == KeyMode.BY_VALUE) {
       return List.of();
     }
     List<Finding> findings = new ArrayList<>();
@@ -51,7 +54,8 @@ final class KeyCheck {
     for (MappingKey key : classifyKeys(mapping, graph)) {
       if (key.isAmbiguous()) {
         findings.add(describeAmbiguousKey(mapping, key));
-      } else if (graph.preUpgradeMappings().contains(mapping.name())
+      } else if (mapping.keyMode() == KeyMode.DEFAULT
+          && graph.preUpgradeMappings().contains(mapping.name())
           && separatesEqualValues(key, mapping, graph, index)) {
         rowKeys.add(key);
       }
@@ -89,7 +93,10 @@ final class KeyCheck {
             + key.getDescription()
             + " from shared columns that are no key of "
             + mapping.source()
-            + ", and it would merge all source rows that agree on them, such as two letters with one shelfmark; begin the mapping with SET KEYS BY VALUE; if those rows are one record, or with SET KEYS BY ROW; if each row is its own and all uses of the key read one table");
+            + ", and it would merge all source rows that agree on them, such as two letters with one shelfmark; "
+            + (mapping.keyMode() == KeyMode.BY_ROW
+                ? "SET KEYS BY ROW cannot apply, because the key is also made from other columns; there, join the row that is meant and make the key from the same columns of it, or use another label; if those rows are one record, write SET KEYS BY VALUE; instead"
+                : "begin the mapping with SET KEYS BY VALUE; if those rows are one record, or with SET KEYS BY ROW; if each row is its own and all uses of the key read the same columns"));
   }
 
   private static boolean separatesEqualValues(

@@ -68,6 +68,7 @@ final class RuleChecks {
       }
     }
     findings.addAll(RelayCheck.findBlockedRules(mapping, source, incoming, excludingLines));
+    findings.addAll(RecordCheck.findSharedRecords(mapping, graph));
     return findings;
   }
 

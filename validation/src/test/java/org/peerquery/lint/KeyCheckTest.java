@@ -63,4 +63,33 @@ final class KeyCheckTest {
     graph.saveMapping(titles + titles.replace("title", "sender"));
     assertThat(graph.checkUpgradedNetwork()).extracting(Finding::mapping).containsExactly("a_to_n");
   }
+
+  @Test
+  void refusesAnIneffectiveByRowAlthoughThePreviousVersionWasAmbiguous() {
+    String rules =
+        SPLIT_BY_SHELFMARK.formatted("")
+            + "; INSERT INTO n.writer (item_id) SELECT MAKE_KEY('item', place) FROM a.letter";
+    graph.loadMapping(rules);
+    assertThatThrownBy(() -> graph.saveMapping("SET KEYS BY ROW;" + rules))
+        .hasMessageContaining("SET KEYS BY ROW cannot apply");
+    assertThat(graph.checkNetwork())
+        .extracting(Finding::kind)
+        .containsExactly(Finding.Kind.AMBIGUOUS_KEY);
+  }
+
+  @Test
+  void warnsOfARuleThatGivesLettersTheRecordOfTheirSender() {
+    graph.addPeers("p", "person: id, name", "letter: id, title, sender_id person");
+    String rule =
+        "INSERT INTO a.letter (title, sender) SELECT l.title, s.name FROM %s ON l.sender_id = s.id";
+    assertThat(graph.saveMapping(rule.formatted("p.person s JOIN p.letter l")))
+        .singleElement()
+        .asString()
+        .contains("shared_record", "p.person", "p.letter");
+    assertThat(graph.saveMapping(rule.formatted("p.letter l JOIN p.person s"))).isEmpty();
+    assertThat(
+            graph.saveMapping(
+                "INSERT INTO a.letter (title, sender) SELECT i.title, w.name FROM n.item i JOIN n.writer w ON w.item_id = i.id"))
+        .isEmpty();
+  }
 }

@@ -163,6 +163,7 @@ public final class CompiledGraph {
         relayNodes.get(peerIndex).put(KeyLinks.NONE, createNode(peerIndex));
       }
     }
+    addInheritedNodes();
     streamMappings(mappings.values(), isFirstLoad).forEach(this::compileTransitions);
     mappings.values().forEach(this::addEdges);
     for (BrokenMapping mapping : graph.brokenMappings().values()) {
@@ -234,6 +235,27 @@ public final class CompiledGraph {
         .computeIfAbsent(compiled.getTargetLinks(), _ -> createNode(targetIndex));
   }
 
+  /** Adds a node for the links that a mapping passes on from each node of its source. */
+  private void addInheritedNodes() {
+    for (int previousCount = 0; previousCount < nodeCount; ) {
+      previousCount = nodeCount;
+      for (CompiledMapping compiled : mappings.values()) {
+        Mapping mapping = compiled.getMapping();
+        if (!compiled.getTargetLinks().equals(KeyLinks.NONE)) {
+          int targetIndex = getPeerIndex(mapping.target());
+          for (KeyLinks links :
+              List.copyOf(relayNodes.get(getPeerIndex(mapping.source())).keySet())) {
+            relayNodes
+                .get(targetIndex)
+                .computeIfAbsent(
+                    attributeFailure(mapping, () -> compiled.getRelayedLinks(links)),
+                    _ -> createNode(targetIndex));
+          }
+        }
+      }
+    }
+  }
+
   private void compileTransitions(CompiledMapping compiled) {
     Mapping mapping = compiled.getMapping();
     if (!mapping.networkScope()) {
@@ -253,9 +275,8 @@ public final class CompiledGraph {
   private void addEdges(CompiledMapping compiled) {
     Mapping mapping = compiled.getMapping();
     int sourceIndex = getPeerIndex(mapping.source());
-    Node target =
-        Objects.requireNonNull(
-            relayNodes.get(getPeerIndex(mapping.target())).get(compiled.getTargetLinks()));
+    Map<KeyLinks, Node> targets = relayNodes.get(getPeerIndex(mapping.target()));
+    Node target = Objects.requireNonNull(targets.get(compiled.getTargetLinks()));
     List<Node> sourceNodes = getNodes(sourceIndex);
     Set<Integer> constants = getConstantTables(sourceIndex);
     if (mapping.networkScope()) {
@@ -277,7 +298,7 @@ public final class CompiledGraph {
                     new Edge(
                         edges.size(),
                         mapping.name(),
-                        target,
+                        Objects.requireNonNull(targets.get(compiled.getRelayedLinks(links))),
                         node,
                         Kind.RELAY,
                         compiled.getRelayTransition(links, constants))));

@@ -43,6 +43,7 @@ final class CompiledMapping {
   private record Context(@Nullable KeyLinks sourceLinks, Set<Integer> constantTables) {}
 
   private final Map<Context, Transition> transitions = new ConcurrentHashMap<>(2);
+  private final Map<KeyLinks, KeyLinks> relayedLinks = new ConcurrentHashMap<>(2);
 
   CompiledMapping(Mapping mapping, CompiledPeer source, CompiledPeer target) {
     this.mapping = mapping;
@@ -74,8 +75,18 @@ final class CompiledMapping {
     return target;
   }
 
+  /** Returns the links in the rows that it makes from stored rows, or under network scope. */
   KeyLinks getTargetLinks() {
     return targetLinks;
+  }
+
+  /** Returns the links in the rows of {@link #getRelayTransition}. */
+  KeyLinks getRelayedLinks(KeyLinks sourceLinks) {
+    return relayedLinks.computeIfAbsent(
+        sourceLinks,
+        _ ->
+            KeyCompiler.computeTargetLinks(
+                mapping, source.getPublishedLayout(), sourceLinks, target.getPublishedLayout()));
   }
 
   /** Returns whether stored rows can yield more than the relay transitions so far give them. */
@@ -96,7 +107,11 @@ final class CompiledMapping {
               compileKeys(sourceLinks).stream()
                   .filter(rule -> !rule.select().storedOnly())
                   .toList();
-          if (!sourceLinks.equals(KeyLinks.NONE) && mixesFunctionsInKey(rules)) {
+          // Stored rows inherit no links, under which the next mapping could mix functions in a
+          // key.
+          if (!sourceLinks.equals(KeyLinks.NONE)
+              && (mixesFunctionsInKey(rules)
+                  || !getRelayedLinks(sourceLinks).equals(targetLinks))) {
             hasMixedKeys = true;
           }
           return createTransition(constantTables, rules);

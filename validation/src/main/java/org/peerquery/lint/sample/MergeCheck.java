@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.KeyMode;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Mapping;
 import org.peerquery.reference.Key;
@@ -27,8 +28,8 @@ final class MergeCheck {
   private static final int MAX_BRANCH_COUNT = 3;
   private static final long STEP_COUNT = 1_500_000;
 
-  /** The first mapping of {@code path} after which the pair yields {@code fact}, is its last. */
-  private record Merge(PeerSample.RecordPair pair, List<Mapping> path, Fact fact) {}
+  /** The first mapping of {@code path} after which the pair yields {@code facts}, is its last. */
+  private record Merge(PeerSample.RecordPair pair, List<Mapping> path, List<Fact> facts) {}
 
   private final RelayGraph graph;
   private final @Nullable RelayGraph previous;
@@ -143,14 +144,26 @@ final class MergeCheck {
                 FactMatcher.Tolerance.NONE,
                 budget)
             && !pairsOneColumn(fact, pair)) {
-          return new Merge(pair, both.path(), fact);
+          return new Merge(pair, both.path(), List.of(fact));
+        }
+      }
+      // SET KEYS BY VALUE says that the stored rows with one key are one record.
+      if (pair.sharedCell() != null && path.getFirst().keyMode() != KeyMode.BY_VALUE) {
+        List<Fact> crossed =
+            new SharedKeyFinder(graph.getLayout(next.target()))
+                .findCrossedFacts(first.facts(), second.facts());
+        if (crossed != null) {
+          return new Merge(pair, both.path(), crossed);
         }
       }
     }
     return null;
   }
 
-  /** Records that share no value must not be linked by a key either. */
+  /**
+   * Records that share no value must not be linked by a key either. Others may share a person, so
+   * {@link SharedKeyFinder} checks their keys.
+   */
   private static List<Fact> listComparedFacts(
       Fact fact, List<Fact> facts, PeerSample.RecordPair pair) {
     return pair.sharedCell() == null ? FactMatcher.listComponent(fact, facts) : List.of(fact);
@@ -207,9 +220,12 @@ final class MergeCheck {
                     + layout.getColumn(shared.column()).name()
                     + ",")
             + " yield "
-            + merge.fact().formatRow(target, graph.getGraph().getLayout(target))
+            + merge.facts().stream()
+                .map(fact -> fact.formatRow(target, graph.getGraph().getLayout(target)))
+                .collect(Collectors.joining(" linked to "))
             + ", which neither yields alone with these values and links. Add the missing join condition, or link each record's rows by a"
-            + " MAKE_KEY of its primary key or whole row. If such rows are right, add the line -- accept: "
+            + " MAKE_KEY of its primary key or whole row. For a natural key, say SET KEYS BY ROW; in the first mapping,"
+            + " or list the columns that refer to it under 'records'. If such rows are right, add the line -- accept: "
             + ACCEPTANCE);
   }
 }

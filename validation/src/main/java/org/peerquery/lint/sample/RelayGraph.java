@@ -213,7 +213,7 @@ final class RelayGraph {
             .filter(rule -> !rule.select().storedOnly())
             .map(rule -> new RuleRunner(rule, sourceCodeRows))
             .toList(),
-        KeyLinks.of(mapping, target));
+        KeyCompiler.computeTargetLinks(mapping, source, sourceLinks, target));
   }
 
   private List<List<Row>> extendCodeRows(String peer) {

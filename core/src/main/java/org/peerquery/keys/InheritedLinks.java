@@ -1,0 +1,97 @@
+package org.peerquery.keys;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.model.ColumnId;
+import org.peerquery.model.Expression;
+import org.peerquery.model.Expression.ColumnRef;
+import org.peerquery.model.Expressions;
+import org.peerquery.model.Layout;
+import org.peerquery.model.Mapping;
+
+/**
+ * The keys and links of a mapping on one path. If it copies a natural key and, by the same
+ * reversible function, a column that is linked to that key at the source, then the copies are
+ * linked too. A table-by-table copy so keeps rows apart without foreign keys.
+ */
+record InheritedLinks(List<MappingKey> keys, KeyLinks targetLinks) {
+  /** {@code sourceLinks} are those of the previous mapping on the path. */
+  static InheritedLinks of(
+      Mapping mapping, Layout sourceLayout, KeyLinks sourceLinks, Layout targetLayout) {
+    List<MappingKey> keys = new ArrayList<>();
+    Map<Expression, MappingKey> copiedKeys = new LinkedHashMap<>();
+    for (MappingKey key : KeyClassifier.classifyKeys(mapping, sourceLayout, targetLayout)) {
+      Expression signature =
+          key.getClause() != KeyClause.VALUE || mapping.networkScope()
+              ? null
+              : findSignature(key.getUses(), sourceLinks);
+      if (signature == null) {
+        keys.add(key);
+      } else {
+        copiedKeys.merge(signature, key, (first, _) -> first.addUses(key.getUses()));
+      }
+    }
+    KeyLinks links = KeyLinks.of(mapping, targetLayout);
+    if (!copiedKeys.isEmpty()) {
+      for (List<KeyUse> uses : groupUnlinkedOutputs(mapping, links, targetLayout)) {
+        copiedKeys.computeIfPresent(
+            findSignature(uses, sourceLinks), (_, key) -> key.addUses(uses));
+      }
+    }
+    for (MappingKey key : copiedKeys.values()) {
+      links = links.linkColumns(key.getUses().stream().map(KeyUse::getTargetColumn).toList());
+      keys.add(key);
+    }
+    return new InheritedLinks(keys, links);
+  }
+
+  /** Groups by column the outputs other than NULL for the shared columns outside {@code links}. */
+  private static List<List<KeyUse>> groupUnlinkedOutputs(
+      Mapping mapping, KeyLinks links, Layout targetLayout) {
+    Map<ColumnId, List<KeyUse>> usesByColumn = new LinkedHashMap<>();
+    for (KeyUse use : KeyUse.listOutputs(mapping)) {
+      ColumnId column = use.getTargetColumn();
+      if (links.findRepresentative(column) == null && KeyLinks.isLinkable(targetLayout, column)) {
+        usesByColumn.computeIfAbsent(column, _ -> new ArrayList<>()).add(use);
+      }
+    }
+    return List.copyOf(usesByColumn.values());
+  }
+
+  /**
+   * Returns the reversible value that all {@code uses} write, with each column replaced by the
+   * first of its set in {@code sourceLinks}. Returns null if they differ, or read an unlinked
+   * column.
+   */
+  private static @Nullable Expression findSignature(List<KeyUse> uses, KeyLinks sourceLinks) {
+    Set<Expression> signatures = new HashSet<>();
+    for (KeyUse use : uses) {
+      List<ColumnId> columns = use.listSourceColumns();
+      if (use.isMakeKey()
+          || columns.isEmpty()
+          || !sourceLinks.getColumns().containsAll(columns)
+          || !KeyVariants.isReversible(use.getOutput())) {
+        return null;
+      }
+      signatures.add(
+          Expressions.mapLeaves(
+              use.computeSignature().getFirst(),
+              leaf -> {
+                if (!(leaf instanceof ColumnRef(int tableIndex, int columnIndex))) {
+                  return leaf;
+                }
+                ColumnId first =
+                    Objects.requireNonNull(
+                        sourceLinks.findRepresentative(new ColumnId(tableIndex, columnIndex)));
+                return new ColumnRef(first.tableIndex(), first.columnIndex());
+              }));
+    }
+    return signatures.size() == 1 ? signatures.iterator().next() : null;
+  }
+}

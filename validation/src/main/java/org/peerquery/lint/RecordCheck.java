@@ -1,0 +1,95 @@
+package org.peerquery.lint;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.keys.KeyLinks;
+import org.peerquery.model.Condition;
+import org.peerquery.model.Conditions;
+import org.peerquery.model.Expression;
+import org.peerquery.model.Expression.ColumnRef;
+import org.peerquery.model.Expressions;
+import org.peerquery.model.Layout;
+import org.peerquery.model.Mapping;
+import org.peerquery.model.MappingGraph;
+import org.peerquery.model.Rule;
+import org.peerquery.model.Select;
+import org.peerquery.model.Table;
+
+/** Finds the rules whose rows probably get the record of the wrong table. */
+final class RecordCheck {
+  private RecordCheck() {}
+
+  /**
+   * Returns the rules that fill no record key, and start from a table that their main table refers
+   * to. All letters of one sender then have that sender's record.
+   */
+  static List<Finding> findSharedRecords(Mapping mapping, MappingGraph graph) {
+    Layout source = graph.getLayout(mapping.source());
+    KeyLinks links = KeyLinks.of(mapping, graph.getLayout(mapping.target()));
+    List<Finding> findings = new ArrayList<>();
+    for (Rule rule : mapping.rules()) {
+      Select select = rule.select();
+      Table target = graph.getLayout(mapping.target()).tables().get(rule.targetTableIndex());
+      Table main = findReferringMainTable(select, source, target);
+      if (main != null
+          && !writesKey(rule, links)
+          && target.getRecordKey().stream()
+              .map(select.outputs()::get)
+              .allMatch(Expression.NULL::equals)) {
+        findings.add(
+            Finding.createAtLine(
+                Finding.Kind.SHARED_RECORD,
+                mapping.name(),
+                rule.line(),
+                "shared_record: the rule's rows get the record of its first table, %1$s.%2$s, so all rows of %1$s.%3$s that refer to one row there count as one; name %1$s.%3$s first, or make the target's primary key from it"
+                    .formatted(
+                        mapping.source(),
+                        Selects.getTable(select, source, 0).name(),
+                        main.name())));
+      }
+    }
+    return findings;
+  }
+
+  /**
+   * Returns a table that refers to the first one of {@code select}, has records of its own, and has
+   * the name of {@code target} or gives it more values. Returns null if there is none.
+   */
+  private static @Nullable Table findReferringMainTable(
+      Select select, Layout source, Table target) {
+    Table first = Selects.getTable(select, source, 0);
+    if (first.isCodeTable() || NameMatcher.matchesName(first.name(), target.name())) {
+      return null;
+    }
+    List<Integer> origins =
+        Expressions.listColumns(select.outputs()).stream().map(ColumnRef::fromIndex).toList();
+    for (Condition conjunct : Conditions.listConjuncts(select)) {
+      if (conjunct instanceof Condition.Equal(ColumnRef left, ColumnRef right)
+          && (left.fromIndex() == 0) != (right.fromIndex() == 0)) {
+        ColumnRef key = left.fromIndex() == 0 ? left : right;
+        ColumnRef reference = left.fromIndex() == 0 ? right : left;
+        Table table = Selects.getTable(select, source, reference.fromIndex());
+        if (Selects.isLookupSide(select, source, key, reference)
+            && !table.recordColumns().contains(reference.columnIndex())
+            && (NameMatcher.matchesName(table.name(), target.name())
+                || Collections.frequency(origins, reference.fromIndex())
+                    > Collections.frequency(origins, 0))) {
+          return table;
+        }
+      }
+    }
+    return null;
+  }
+
+  /** A row with a key is linked to others, and is usually a part of their record. */
+  private static boolean writesKey(Rule rule, KeyLinks links) {
+    return rule.select().outputs().stream().anyMatch(Expression.MakeKey.class::isInstance)
+        || links.getColumns().stream()
+            .anyMatch(
+                id ->
+                    id.tableIndex() == rule.targetTableIndex()
+                        && rule.listsColumn(id.columnIndex()));
+  }
+}
