@@ -224,7 +224,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xlog:os+thread=off</argLine>
           <workingDirectory>${maven.multiModuleProjectDirectory}</workingDirectory>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
         </configuration>

@@ -79,9 +79,17 @@ final class Connector {
     }
     connection.setDestination(member);
     long startNanos = System.nanoTime();
+    String lastGateway = link.getLastGateway();
+    if (lastGateway != null && link.getOutages().isSilent()) {
+      var _ =
+          dialer
+              .pingGateway(lastGateway)
+              .thenApply(TimeUnit.NANOSECONDS::toMillis)
+              .thenAcceptAsync(connection.getWatch()::recordGatewayReply, context.eventLoop());
+    }
     var _ =
         dialer
-            .openChannel(member, link.getLastGateway())
+            .openChannel(member, lastGateway)
             .whenComplete(
                 (channel, failure) -> {
                   if (failure != null) {

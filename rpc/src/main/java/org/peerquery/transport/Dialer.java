@@ -58,6 +58,17 @@ final class Dialer {
     return tryGateways(member, gateways.stream().sorted(preference).iterator(), new ArrayList<>());
   }
 
+  /** Returns the round trip to {@code gateway} in nanoseconds, once its process has answered. */
+  CompletableFuture<Long> pingGateway(String gateway) {
+    return transport
+        .sendRequest(
+            gateway,
+            TransportProtocol.IDENTIFY,
+            Frame.NO_PAYLOAD,
+            Deadline.afterMillis(TUNNEL_TIMEOUT_MILLIS))
+        .thenCombine(transport.measureRoundTripNanos(gateway), (_, nanos) -> nanos);
+  }
+
   /** Connects to {@code gateway}, and presents the encoded {@code ticket} that it has issued. */
   CompletableFuture<Channel> redeemTicket(String gateway, byte[] ticket) {
     var parsed = parseMessage(TransportProto.Ticket.parser(), ticket);

@@ -18,7 +18,9 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
 import java.net.InetSocketAddress;
+import org.peerquery.model.DaemonThreads;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 
@@ -26,12 +28,26 @@ import org.peerquery.model.PeerQueryException;
 public final class EventLoops {
   private EventLoops() {}
 
-  /** Creates a group of daemon threads. */
+  /**
+   * Creates a group of daemon threads. Netty does not replace one that dies, and only logs that.
+   */
   public static EventLoopGroup createGroup(int threadCount) {
-    return new MultiThreadIoEventLoopGroup(
-        threadCount,
-        new DefaultThreadFactory("event-loop", true),
-        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    EventLoopGroup group =
+        new MultiThreadIoEventLoopGroup(
+            threadCount,
+            new DefaultThreadFactory("event-loop", true),
+            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    for (EventExecutor loop : group) {
+      var _ =
+          loop.terminationFuture()
+              .addListener(
+                  termination -> {
+                    if (!termination.isSuccess()) {
+                      DaemonThreads.reportFatalFailure(termination.cause());
+                    }
+                  });
+    }
+    return group;
   }
 
   /** Returns a server's {@code RECVBUF_ALLOCATOR}. The default accepts one connection a poll. */

@@ -27,6 +27,9 @@ final class FailureDetector {
 
   private static final long COLD_PERIOD_MILLIS = 2_000;
 
+  /** A connection to a gateway, a tunnel through it and a handshake take about this many. */
+  private static final int TUNNEL_ROUND_TRIP_COUNT = 12;
+
   /**
    * Later, TCP retransmits too rarely to notice a healed partition, and a new attempt takes over.
    */
@@ -115,6 +118,7 @@ final class FailureDetector {
     private long startNanos = System.nanoTime();
     private long silentMillis;
     private long roundTripMillis;
+    private long handshakeLimitMillis = Long.MAX_VALUE;
     private boolean isCold = true;
     private boolean isEstablished;
     private boolean isActive;
@@ -152,6 +156,15 @@ final class FailureDetector {
      */
     void recordRoundTrip(long millis) {
       roundTripMillis = millis;
+    }
+
+    /**
+     * Records that the gateway of the previous, silent connection answers. The member itself is
+     * then probably paused, so callers wait only briefly for this attempt through another gateway.
+     */
+    void recordGatewayReply(long gatewayRoundTripMillis) {
+      handshakeLimitMillis =
+          FLAPPING_LIMIT_MILLIS + TUNNEL_ROUND_TRIP_COUNT * gatewayRoundTripMillis;
     }
 
     void recordEstablishment() {
@@ -199,7 +212,9 @@ final class FailureDetector {
               + (isCold && !(isEstablished && outages.hasRecentOutage())
                   ? COLD_ALLOWANCE_MILLIS + 3 * roundTripMillis
                   : roundTripMillis);
-      if (silentMillis >= limitMillis) {
+      if (silentMillis >= limitMillis
+          || (!isEstablished
+              && silentMillis - sharedAllowance.getMillis() >= handshakeLimitMillis)) {
         isSuspected = true;
         suspectedMillis = 0;
         connection.handleSilence(describeSilence());

@@ -1,6 +1,7 @@
 package org.peerquery.transport;
 
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.epoll.EpollSocketChannel;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ final class InboundConnection extends Connection {
   private static final Logger LOGGER = LoggerFactory.getLogger(InboundConnection.class);
   private static final int MAX_MEMBER_REQUEST_COUNT = 4_096;
   private static final int MAX_NON_MEMBER_REQUEST_COUNT = 8;
+  private static final long MAX_KERNEL_TICK_MILLIS = 10;
 
   private static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -225,7 +227,19 @@ final class InboundConnection extends Connection {
 
   private Message createMessage(Frame frame) {
     return new Message(
-        sender, senderFingerprint, frame.payload(), Deadline.afterMillis(frame.timeoutMillis()));
+        sender,
+        senderFingerprint,
+        frame.payload(),
+        Deadline.afterMillis(
+            frame.timeoutMillis()
+                - (frame.kind() == Frame.Kind.REQUEST ? measureSocketWaitMillis() : 0)));
+  }
+
+  /** Returns a lower bound of the time since the kernel received the frame that is being read. */
+  private long measureSocketWaitMillis() {
+    return getChannel() instanceof EpollSocketChannel socket && socket.isOpen()
+        ? Math.max(0, socket.tcpInfo().lastDataRecv() - MAX_KERNEL_TICK_MILLIS)
+        : 0;
   }
 
   private void startRequest(Frame frame, Acceptor.@Nullable Handler handler) {

@@ -37,6 +37,10 @@ final class OutageHistory {
     }
   }
 
+  boolean isSilent() {
+    return isSilent;
+  }
+
   boolean hasRecentOutage() {
     return System.nanoTime() - lastOutageNanos < MEMORY_NANOS;
   }

@@ -22,7 +22,11 @@ final class OutboundConnection extends Connection {
   private static final int MESSAGE_TIMEOUT_MILLIS = 60_000;
 
   private record PendingRequest(
-      Frame frame, MessageType type, CompletableFuture<byte[]> response, Future<?> timeout) {}
+      Frame frame,
+      MessageType type,
+      Deadline deadline,
+      CompletableFuture<byte[]> response,
+      Future<?> timeout) {}
 
   private final PeerLink link;
   private final FailureDetector.Watch watch;
@@ -76,14 +80,18 @@ final class OutboundConnection extends Connection {
 
   void sendRequest(
       MessageType type, byte[] payload, Deadline deadline, CompletableFuture<byte[]> response) {
-    int requestId = ++lastRequestId;
-    int timeoutMillis = Math.clamp(deadline.getRemainingMillis(), 0, Integer.MAX_VALUE);
-    Frame frame = new Frame(Frame.Kind.REQUEST, type.code(), requestId, timeoutMillis, payload);
+    lastRequestId = computeNextRequestId(lastRequestId);
+    int requestId = lastRequestId;
+    Frame frame = createRequestFrame(type, requestId, deadline, payload);
     Runnable expiry = () -> expireRequest(requestId);
     pendingRequests.put(
         requestId,
         new PendingRequest(
-            frame, type, response, context.scheduleTask(expiry, timeoutMillis + 1L)));
+            frame,
+            type,
+            deadline,
+            response,
+            context.scheduleTask(expiry, frame.timeoutMillis() + 1L)));
     deadline.addCancelListener(
         () -> {
           if (!response.isDone()) {
@@ -94,6 +102,17 @@ final class OutboundConnection extends Connection {
       watch.startWatching();
     }
     sendFrame(frame);
+  }
+
+  /** Request ids wrap around, and skip the one that marks an error of the connection. */
+  static int computeNextRequestId(int lastId) {
+    return lastId + 1 == Frame.CONNECTION_ERROR_ID ? lastId + 2 : lastId + 1;
+  }
+
+  private static Frame createRequestFrame(
+      MessageType type, int requestId, Deadline deadline, byte[] payload) {
+    int timeoutMillis = Math.clamp(deadline.getRemainingMillis(), 0, Integer.MAX_VALUE);
+    return new Frame(Frame.Kind.REQUEST, type.code(), requestId, timeoutMillis, payload);
   }
 
   void sendMessage(MessageType type, byte[] payload) {
@@ -253,7 +272,16 @@ final class OutboundConnection extends Connection {
       isEstablished = true;
       watch.recordEstablishment();
       link.handleEstablishment(this);
-      queuedFrames.forEach(this::writeFrame);
+      for (Frame frame : queuedFrames) {
+        // The handshake has used a part of each request's timeout.
+        PendingRequest request =
+            frame.kind() == Frame.Kind.REQUEST ? pendingRequests.get(frame.requestId()) : null;
+        writeFrame(
+            request == null
+                ? frame
+                : createRequestFrame(
+                    request.type(), frame.requestId(), request.deadline(), frame.payload()));
+      }
       queuedFrames.clear();
     }
   }

@@ -19,6 +19,7 @@ import java.net.UnknownHostException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.DaemonThreads;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 
@@ -78,9 +79,7 @@ final class SocketOpener {
       return CompletableFuture.completedFuture(new InetSocketAddress(host, port));
     }
     // A DNS lookup blocks, and a blocked event loop would look silent to other peers.
-    return CompletableFuture.supplyAsync(
-            () -> new InetSocketAddress(host, port),
-            task -> Thread.ofPlatform().daemon().name("resolve-" + host).start(task))
+    return DaemonThreads.startTask("resolve-" + host, () -> new InetSocketAddress(host, port))
         .thenComposeAsync(
             address ->
                 address.isUnresolved()

@@ -47,6 +47,17 @@ class GatewayTest {
   }
 
   @Test
+  void attemptThroughTheSecondGatewayToAPausedMemberEndsEarly() {
+    TestPeer gotha = startPrivateMember("gotha", null, "bonn", "jena");
+    sendRequest(voter, "gotha", ECHO, PAYLOAD).join();
+    gotha.pauseEventLoop();
+    sendRequest(voter, "gotha", WATCHED_ECHO, PAYLOAD).exceptionally(_ -> PAYLOAD).join();
+    // The message counts the failure detector's checks, so a slow machine does not raise it.
+    assertThatThrownBy(sendRequest(voter, "gotha", WATCHED_ECHO, PAYLOAD)::join)
+        .hasMessageMatching(".*silent( for \\d{3} ms)?");
+  }
+
+  @Test
   void everyPairExchangesPayloadsWhileTheProxyAllowsOnlyOneGateway() throws IOException {
     try (TestProxy proxy = new TestProxy(Set.of(bonn.getPort()))) {
       startPrivateMember("gotha", HttpProxy.parseUrl(proxy.getUrl()), "bonn");

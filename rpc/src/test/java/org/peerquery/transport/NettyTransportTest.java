@@ -2,6 +2,7 @@ package org.peerquery.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.peerquery.Polling.waitUntil;
 
 import io.netty.bootstrap.Bootstrap;
@@ -26,6 +27,9 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
@@ -195,6 +199,41 @@ class NettyTransportTest {
     deadline.cancel();
     assertThat(getErrorCode(response)).isEqualTo(ErrorCode.DEADLINE_EXCEEDED);
     waitUntil("the handler is cancelled", request.deadline()::isCancelled);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitInTheSocketOrForTheHandshakeCountsTowardsTheTimeout(boolean isConnected)
+      throws Exception {
+    if (isConnected) {
+      sendRequest(bonn, "jena", JOIN).join();
+    }
+    checkTimeoutAfterPause(() -> {});
+  }
+
+  @Test
+  @ExpectedToFail("the kernel reports only when the latest data of a connection arrived")
+  void waitInTheSocketCountsAlthoughALaterFrameHasArrived() throws Exception {
+    sendRequest(bonn, "jena", JOIN).join();
+    checkTimeoutAfterPause(() -> bonn.getTransport().sendMessage("jena", NOTICE, PAYLOAD));
+  }
+
+  /** Pauses jena while a request arrives, and runs {@code lastAction} before it resumes. */
+  private void checkTimeoutAfterPause(Runnable lastAction) throws Exception {
+    assumeTrue(Epoll.isAvailable());
+    jena.pauseEventLoop();
+    var _ = sendRequest(bonn, "jena", new MessageType(HOLD.code(), "unwatched hold", false));
+    bonn.getTransport().getEventLoop().submit(() -> {}).sync();
+    Thread.sleep(3_000);
+    lastAction.run();
+    bonn.getTransport().getEventLoop().submit(jena::resumeEventLoop).sync();
+    assertThat(received.take().deadline().getRemainingMillis()).isLessThan(27_200);
+  }
+
+  @Test
+  void requestIdSkipsThatOfAConnectionErrorWhenItWraps() {
+    assertThat(OutboundConnection.computeNextRequestId(Frame.CONNECTION_ERROR_ID - 1))
+        .isEqualTo(Frame.CONNECTION_ERROR_ID + 1);
   }
 
   @Test

@@ -155,13 +155,13 @@ final class QueryForwarder implements AutoCloseable {
       long startNanos = System.nanoTime();
       CompletableFuture<QueryReply> reply =
           target.equals(transport.getLocalName())
-              ? enforceDeadline(host.coordinateQuery(query, deadline))
+              ? host.coordinateQuery(query, deadline)
               : transport
                   .sendRequest(target, ForwardedQuery.TYPE, query.encodePayload(), deadline)
                   .thenApply(payload -> Messages.parseMessage(QueryReply.parser(), payload));
       ranking.addActiveCount(target, 1);
       var _ =
-          reply
+          enforceDeadline(reply)
               .thenCompose(
                   received -> {
                     recordDelay(target, received, System.nanoTime() - startNanos);
@@ -234,8 +234,8 @@ final class QueryForwarder implements AutoCloseable {
     }
 
     /**
-     * Does for local work what the transport does for a request. A worker checks the deadline only
-     * between steps, and a step on a busy or cold JVM can overrun it.
+     * Uses a timer that is on no event loop. A worker checks the deadline only between steps, and
+     * the transport's timer stops while its event loop is blocked.
      */
     private <T> CompletableFuture<T> enforceDeadline(CompletableFuture<T> work) {
       return work.isDone()

@@ -8,6 +8,7 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.peerquery.model.DaemonThreads;
 
 /**
  * A cached thread pool that does not block the event loop that calls it. {@link Thread#start} waits
@@ -23,8 +24,8 @@ final class WorkerPool implements Executor, AutoCloseable {
 
   WorkerPool() {
     this(
-        Thread.ofPlatform().name("query-", 1).daemon().stackSize(STACK_BYTES).factory(),
-        Thread.ofPlatform().name("query-starter").daemon().factory());
+        DaemonThreads.createReplaceableBuilder().name("query-", 1).stackSize(STACK_BYTES).factory(),
+        DaemonThreads.createReplaceableBuilder().name("query-starter").factory());
   }
 
   WorkerPool(ThreadFactory workerFactory, ThreadFactory starterFactory) {

@@ -18,6 +18,12 @@ public interface Dispatcher {
 
     /** Runs once if nearly all peers have answered, and the rest take much longer. */
     default void handleStragglers() {}
+
+    /**
+     * Receives, on the dispatching thread, a thread-safe action that completes the dispatch at
+     * once. The subqueries without a result then fail with {@code TIMEOUT}.
+     */
+    default void setExpiryAction(Runnable action) {}
   }
 
   /** Returns the totals for {@code /metrics}, by name. */

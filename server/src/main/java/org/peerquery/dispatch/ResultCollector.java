@@ -2,6 +2,7 @@ package org.peerquery.dispatch;
 
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +38,7 @@ final class ResultCollector {
   private int pendingCount;
   private boolean isWatchingStragglers;
   private long reservedBytes;
+  private @Nullable List<SubqueryResult> finalResults;
 
   /** Differs from the state of {@code future}, which a caller that times out completes itself. */
   private volatile boolean isFinished;
@@ -153,7 +155,9 @@ final class ResultCollector {
     if (!isPending(index)) {
       return;
     }
-    results[index] = result;
+    synchronized (this) {
+      results[index] = result;
+    }
     if (result.failure() == UnreachedReason.ROW_LIMIT) {
       overflowListener.accept(index);
     }
@@ -170,17 +174,30 @@ final class ResultCollector {
       return;
     }
     isFinished = true;
-    SubqueryResult failure = SubqueryResult.ofFailure(reason);
-    List<SubqueryResult> finalResults = new ArrayList<>(results.length);
-    for (int index = 0; index < results.length; index++) {
-      finalResults.add(Objects.requireNonNullElse(results[index], failure));
-      results[index] = SubqueryResult.EMPTY;
-    }
+    List<SubqueryResult> delivered = freezeResults(reason);
+    Arrays.fill(results, SubqueryResult.EMPTY);
     pendingCount = 0;
     cancellations.forEach(Runnable::run);
     cancellations.clear();
     budget.releaseBytes(reservedBytes);
     reservedBytes = 0;
-    future.complete(finalResults);
+    future.complete(delivered);
+  }
+
+  /** Completes the future with the results so far, however busy the event loop is. Thread-safe. */
+  void deliverArrivedResults() {
+    future.complete(freezeResults(UnreachedReason.TIMEOUT));
+  }
+
+  /** Every call returns the list of the first. */
+  private synchronized List<SubqueryResult> freezeResults(UnreachedReason reason) {
+    if (finalResults == null) {
+      SubqueryResult failure = SubqueryResult.ofFailure(reason);
+      finalResults = new ArrayList<>(results.length);
+      for (SubqueryResult result : results) {
+        finalResults.add(Objects.requireNonNullElse(result, failure));
+      }
+    }
+    return finalResults;
   }
 }

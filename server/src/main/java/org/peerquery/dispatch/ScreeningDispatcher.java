@@ -68,6 +68,7 @@ record ScreeningDispatcher(
     ResultCollector collector = new ResultCollector(subqueries.size(), MemoryPool.SHARED);
     collector.setOverflowListener(index -> listener.handleOverflow(subqueries.get(index)));
     collector.setStragglerListener(listener::handleStragglers);
+    listener.setExpiryAction(collector::deliverArrivedResults);
     Dispatch dispatch =
         new Dispatch(
             router,

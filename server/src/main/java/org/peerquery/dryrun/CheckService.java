@@ -20,6 +20,7 @@ import org.peerquery.lint.Finding;
 import org.peerquery.lint.MappingChecker;
 import org.peerquery.lint.sample.RowSource;
 import org.peerquery.model.Connectivity;
+import org.peerquery.model.DaemonThreads;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Json;
@@ -152,9 +153,7 @@ public final class CheckService {
       throw new PeerQueryException(
           ErrorCode.OVERLOADED, MAX_CONCURRENT_TASKS + " checks are already running; retry later");
     }
-    return CompletableFuture.supplyAsync(
-            task, runnable -> Thread.ofPlatform().name("mapping-check").daemon().start(runnable))
-        .whenComplete((_, _) -> permits.release());
+    return DaemonThreads.startTask("mapping-check", task).whenComplete((_, _) -> permits.release());
   }
 
   private byte[] handleMappingCheck(Message request) {

@@ -41,8 +41,11 @@ import org.peerquery.rewrite.RootGoal;
  */
 @SuppressWarnings("UndefinedEquals") // Futures are compared by identity.
 final class Execution {
-  /** How long past the deadline a dispatcher may take before its peers count as timed out. */
+  /** How long past the deadline a dispatcher may take before its pending peers time out. */
   private static final long GRACE_MILLIS = 20;
+
+  /** A database that fails after this long has probably waited for a lock, and would wait again. */
+  private static final long MIN_SLOW_FAILURE_MILLIS = 50;
 
   /** A query that holds or requests more rows than this is large. */
   private static final int MAX_SMALL_ROW_COUNT = 20_000;
@@ -76,6 +79,7 @@ final class Execution {
       Collections.newSetFromMap(new IdentityHashMap<>());
   private final SortedMap<String, UnreachedReason> unreached = new TreeMap<>();
   private final Set<String> timedOutPeers = new HashSet<>();
+  private final Map<String, UnreachedReason> skippedPeers = new HashMap<>();
   private final Set<List<PeerSubquery>> dispatchedLists =
       Collections.newSetFromMap(new IdentityHashMap<>());
   private final Map<RootGoal, Set<Row>> codeRows = new HashMap<>(0);
@@ -208,13 +212,13 @@ final class Execution {
     dispatchedLists.add(subqueries);
     ReadLog.Sender sender =
         (sent, sentSelection) -> sendSubqueries(sent, sentSelection, overflowListener);
-    if (timedOutPeers.isEmpty()) {
+    if (skippedPeers.isEmpty()) {
       return readLog.readResults(subqueries, selection, sender);
     }
     // A peer that used up one round is unreached already, and would use up this round too.
-    Set<String> skipped = Set.copyOf(timedOutPeers);
+    Map<String, UnreachedReason> skipped = Map.copyOf(skippedPeers);
     List<PeerSubquery> sent =
-        subqueries.stream().filter(subquery -> !skipped.contains(subquery.peer())).toList();
+        subqueries.stream().filter(subquery -> !skipped.containsKey(subquery.peer())).toList();
     return readLog
         .readResults(sent, selection, sender)
         .thenApply(
@@ -222,10 +226,8 @@ final class Execution {
               Iterator<SubqueryResult> remaining = results.iterator();
               List<SubqueryResult> all = new ArrayList<>(subqueries.size());
               for (PeerSubquery subquery : subqueries) {
-                all.add(
-                    skipped.contains(subquery.peer())
-                        ? SubqueryResult.ofFailure(UnreachedReason.TIMEOUT)
-                        : remaining.next());
+                UnreachedReason reason = skipped.get(subquery.peer());
+                all.add(reason == null ? remaining.next() : SubqueryResult.ofFailure(reason));
               }
               return all;
             });
@@ -278,6 +280,7 @@ final class Execution {
     unreached.putIfAbsent(peer, reason);
     if (reason == UnreachedReason.TIMEOUT) {
       timedOutPeers.add(peer);
+      skippedPeers.putIfAbsent(peer, reason);
     }
   }
 
@@ -341,6 +344,14 @@ final class Execution {
         : null;
   }
 
+  private void recordSlowFailures(List<PeerSubquery> subqueries, List<SubqueryResult> results) {
+    for (int index = 0; index < results.size(); index++) {
+      if (results.get(index).failure() == UnreachedReason.DATABASE_ERROR) {
+        skippedPeers.putIfAbsent(subqueries.get(index).peer(), UnreachedReason.DATABASE_ERROR);
+      }
+    }
+  }
+
   /** Bypasses the {@link ReadLog}. */
   CompletableFuture<List<SubqueryResult>> sendSubqueries(
       List<PeerSubquery> subqueries, Selection selection, Consumer<PeerSubquery> overflowListener) {
@@ -350,6 +361,8 @@ final class Execution {
       return CompletableFuture.completedFuture(timeouts);
     }
     CompletableFuture<List<SubqueryResult>> delivered = new CompletableFuture<>();
+    Deadline slowThreshold = Deadline.afterMillis(MIN_SLOW_FAILURE_MILLIS);
+    List<Runnable> expiryActions = new ArrayList<>(1);
     CompletableFuture<List<SubqueryResult>> reply =
         dispatcher.dispatchSubqueries(
             asker,
@@ -357,6 +370,11 @@ final class Execution {
             selection,
             hasSeveralRounds ? QueryBudget.createRoundDeadline(deadline) : deadline,
             new Dispatcher.ProgressListener() {
+              @Override
+              public void setExpiryAction(Runnable action) {
+                expiryActions.add(action);
+              }
+
               @Override
               public void handleOverflow(PeerSubquery subquery) {
                 enqueueTask(() -> overflowListener.accept(subquery));
@@ -373,7 +391,11 @@ final class Execution {
               }
             });
 
-    Runnable timeoutAction = () -> reply.complete(timeouts);
+    Runnable timeoutAction =
+        () -> {
+          expiryActions.forEach(Runnable::run);
+          reply.complete(timeouts);
+        };
     timeoutActions.add(timeoutAction);
     fullDispatchCount += selection.isProbe() ? 0 : 1;
     var _ =
@@ -384,6 +406,9 @@ final class Execution {
               stragglingDispatches.remove(delivered);
               permit.setSuspended(false);
               if (failure == null) {
+                if (slowThreshold.isExpired()) {
+                  recordSlowFailures(subqueries, results);
+                }
                 delivered.complete(results);
               } else {
                 delivered.completeExceptionally(failure);

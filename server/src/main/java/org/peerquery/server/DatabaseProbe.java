@@ -4,6 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.DaemonThreads;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.Layout;
 import org.peerquery.registry.protocol.Tasks;
@@ -37,9 +38,7 @@ final class DatabaseProbe {
     Deadline expiry = resultExpiry;
     if (!catalog.getConfig().publishesSnapshots() && expiry != null && expiry.isExpired()) {
       CompletableFuture<Layout> read =
-          CompletableFuture.supplyAsync(
-              catalog::refreshLayout,
-              task -> Thread.ofPlatform().daemon().name("database-probe").start(task));
+          DaemonThreads.startTask("database-probe", catalog::refreshLayout);
       resultExpiry = null;
       var _ =
           read.whenComplete((_, _) -> resultExpiry = Deadline.afterMillis(RESULT_LIFETIME_MILLIS));

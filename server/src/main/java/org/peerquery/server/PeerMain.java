@@ -23,6 +23,7 @@ public final class PeerMain {
 
   /** Takes the state directory and the path of peer.yaml, and runs until a signal ends the JVM. */
   public static void main(String[] arguments) throws InterruptedException {
+    ProcessSupervisor supervisor = ProcessSupervisor.installHandlers();
     try {
       Peer peer =
           new Peer(
@@ -33,7 +34,7 @@ public final class PeerMain {
                   Publishing.Mode.valueOf(
                       System.getProperty(PUBLISH_PROPERTY, Publishing.Mode.LIVE.name())),
                   Integer.getInteger(MIRRORS_PROPERTY, 0)));
-      Runtime.getRuntime().addShutdownHook(new Thread(peer::close, "shutdown"));
+      supervisor.setShutdownAction(peer::close);
     } catch (PeerQueryException exception) {
       exitWithError(exception.getMessage());
     } catch (IOException exception) {

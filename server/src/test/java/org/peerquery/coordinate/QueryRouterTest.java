@@ -53,6 +53,15 @@ final class QueryRouterTest {
   }
 
   @Test
+  void forwardedQueryEndsByItsDeadlineWhileTheEventLoopIsBlocked() {
+    startCoordinators();
+    asker.peer.pauseEventLoop();
+    CompletableFuture<QueryResponse> response = submitBody(BODY.replace("60000", "200"));
+    waitUntil("the query has ended", response::isDone);
+    assertFailure(response, ErrorCode.DEADLINE_EXCEEDED);
+  }
+
+  @Test
   void peerWithoutCoordinatorsAnswersByItself() throws Exception {
     asker.graphs.latestGraph = null;
     JsonNode answer = requestAnswer(BODY);

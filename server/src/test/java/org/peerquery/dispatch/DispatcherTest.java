@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.Selection.SharedSnapshot;
@@ -323,6 +324,19 @@ class DispatcherTest {
       waitForRunningTasks(network, 1);
       network.getPeer(0).close();
       waitForRunningTasks(network, 0);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("the silence limit does not grow with the time that the query has left")
+  void peerThatGetsNoCpuForAMomentIsCoveredWithinALongDeadline() {
+    try (TestNetwork network = new TestNetwork(DispatchMode.DIRECT, 0)) {
+      network.getPeer(5).pauseEventLoop();
+      var query = network.dispatchCommands(peer -> "echo", 1, createDeadline());
+      Deadline pause = Deadline.afterMillis(10_000);
+      waitUntil("the query or the pause has ended", () -> query.isDone() || pause.isExpired());
+      network.getPeer(5).resumeEventLoop();
+      assertThat(listFailures(query.join())).isEmpty();
     }
   }
 

@@ -16,7 +16,7 @@ import org.peerquery.storage.summary.DataSummary;
 
 /**
  * An evaluator whose subqueries are commands in text: {@code empty}, {@code hold}, {@code fail},
- * {@code large}, or anything else, which yields one row that echoes the request.
+ * {@code overflow}, {@code large}, or anything else, which yields one row that echoes the request.
  */
 final class ScriptedEvaluator implements SubqueryEvaluator {
   static final int LARGE_ROW_COUNT = 20_000;
@@ -49,6 +49,9 @@ final class ScriptedEvaluator implements SubqueryEvaluator {
             completions.add(
                 new Completion(
                     task.id(), SubqueryResult.ofFailure(UnreachedReason.DATABASE_ERROR)));
+        case "overflow" ->
+            completions.add(
+                new Completion(task.id(), SubqueryResult.ofFailure(UnreachedReason.ROW_LIMIT)));
         case "large" ->
             completions.add(
                 new Completion(

@@ -24,7 +24,7 @@ import org.peerquery.transport.StaticAddressBook;
 import org.peerquery.transport.TestPeer;
 
 /** Peers p0, p1, ... on a chain of mappings. p0 dispatches, and the peers after it are relays. */
-final class TestNetwork implements AutoCloseable {
+public final class TestNetwork implements AutoCloseable {
   static final int PEER_COUNT = 8;
   static final String ASKER = "asker";
 
@@ -36,7 +36,7 @@ final class TestNetwork implements AutoCloseable {
   private final Dispatcher[] dispatchers = new Dispatcher[PEER_COUNT];
   private final Map<List<Object>, SubqueryEvaluator> snapshots = new ConcurrentHashMap<>();
 
-  TestNetwork(DispatchMode mode, int relayCount) {
+  public TestNetwork(DispatchMode mode, int relayCount) {
     this.mode = mode;
     this.relayCount = relayCount;
     for (int index = 0; index < PEER_COUNT; index++) {
@@ -44,7 +44,7 @@ final class TestNetwork implements AutoCloseable {
     }
   }
 
-  TestPeer getPeer(int index) {
+  public TestPeer getPeer(int index) {
     return peers[index];
   }
 
@@ -108,7 +108,7 @@ final class TestNetwork implements AutoCloseable {
         counters);
   }
 
-  Dispatcher getDispatcher() {
+  public Dispatcher getDispatcher() {
     return dispatchers[0];
   }
 

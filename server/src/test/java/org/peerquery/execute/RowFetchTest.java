@@ -6,6 +6,7 @@ import static org.peerquery.execute.FakeNetwork.createComponent;
 import static org.peerquery.execute.FakeNetwork.createJoin;
 import static org.peerquery.execute.FakeNetwork.createRow;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -18,8 +19,12 @@ import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.peerquery.dispatch.DispatchMode;
 import org.peerquery.dispatch.Dispatcher;
 import org.peerquery.dispatch.MemoryPool;
+import org.peerquery.dispatch.TestNetwork;
+import org.peerquery.logic.EncodedSubquery;
+import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.Row;
@@ -68,8 +73,6 @@ final class RowFetchTest {
   @Test
   void waitForAStalledPeerEndsInTimeToMergeTheAcceptedRows() {
     RootGoal root = network.addRoot(1, Map.of("bonn", List.of()));
-    QueryPlan plan =
-        network.createPlan(List.of(createJoin(List.of(createComponent(root, 0)), List.of(), 0)));
     Dispatcher repliesOnCancel =
         (_, _, _, deadline, _) -> {
           CompletableFuture<List<SubqueryResult>> reply = new CompletableFuture<>();
@@ -77,30 +80,18 @@ final class RowFetchTest {
           return reply;
         };
     addPeers(1, (int) (1_000 * Execution.MERGED_ROWS_PER_MILLI));
-    try (MemoryAccount memory = new MemoryAccount(new MemoryPool(Long.MAX_VALUE), 1)) {
-      Execution execution =
-          new Execution(
-              repliesOnCancel,
-              new ReadLog(repliesOnCancel, "asker"),
-              "asker",
-              Coverage.collectCoverage(plan),
-              ExecutionLimits.DEFAULT,
-              memory,
-              () -> {},
-              Deadline.afterMillis(3_000),
-              false);
-      assertThat(
-              execution.acceptResult(
-                  "bonn",
-                  new SubqueryResult(rowsByPeer.get("peer0"), false, null),
-                  new SourcedRows()))
-          .isNull();
-      assertThat(
-              execution.awaitFuture(
-                  execution.dispatchSubqueries(
-                      network.getGoalPlan(root).subqueries(), Filters.NONE.createProbe(1))))
-          .containsExactly(SubqueryResult.EMPTY);
-    }
+    Execution execution = createExecution(repliesOnCancel, root, Deadline.afterMillis(3_000));
+    assertThat(
+            execution.acceptResult(
+                "bonn",
+                new SubqueryResult(rowsByPeer.get("peer0"), false, null),
+                new SourcedRows()))
+        .isNull();
+    assertThat(
+            execution.awaitFuture(
+                execution.dispatchSubqueries(
+                    network.getGoalPlan(root).subqueries(), Filters.NONE.createProbe(1))))
+        .containsExactly(SubqueryResult.EMPTY);
   }
 
   @Test
@@ -110,6 +101,74 @@ final class RowFetchTest {
     addPeers(1, (int) (2_000 * Execution.MERGED_ROWS_PER_MILLI));
     assertThat(executeWithStraggler(1, 15_000, _ -> {}).unreached()).containsOnlyKeys("peer0");
     assertThat(suspensionCount).isPositive();
+  }
+
+  @Test
+  void slowDatabaseErrorIsWaitedForOnlyOnce() {
+    addPeers(1, 10);
+    network.failures.put("peer0", UnreachedReason.DATABASE_ERROR);
+    RootGoal root = network.addRoot(1, rowsByPeer);
+    Execution execution =
+        createExecution(
+            (asker, subqueries, selection, deadline, listener) ->
+                network
+                    .dispatchSubqueries(asker, subqueries, selection, deadline, listener)
+                    .thenApplyAsync(
+                        results -> results,
+                        CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS)),
+            root,
+            Deadline.afterMillis(60_000));
+    for (int round = 1; round <= 3; round++) {
+      assertThat(
+              execution.awaitFuture(
+                  execution.dispatchSubqueries(
+                      network.getGoalPlan(root).subqueries(), Filters.NONE.createProbe(round))))
+          .extracting(SubqueryResult::failure)
+          .containsExactly(UnreachedReason.DATABASE_ERROR);
+    }
+    assertThat(network.selections).hasSize(1);
+  }
+
+  @Test
+  void eventLoopThatIsBusyAtTheDeadlineCostsNoResultThatHasArrived() {
+    RootGoal root = network.addRoot(1, Map.of("p0", List.of()));
+    Deadline deadline = Deadline.afterMillis(120_000);
+    try (TestNetwork peers = new TestNetwork(DispatchMode.DIRECT, 0)) {
+      Execution execution = createExecution(peers.getDispatcher(), root, deadline);
+      List<PeerSubquery> subqueries =
+          List.of(createCommand("p0", "overflow"), createCommand("p1", "hold"));
+      var results =
+          execution.dispatchSubqueries(
+              subqueries,
+              Filters.NONE.createProbe(1),
+              _ -> {
+                peers.getPeer(0).pauseEventLoop();
+                deadline.cancel();
+              });
+      assertThat(execution.awaitFuture(results))
+          .extracting(SubqueryResult::failure)
+          .containsExactly(UnreachedReason.ROW_LIMIT, UnreachedReason.TIMEOUT);
+    }
+  }
+
+  private static PeerSubquery createCommand(String peer, String command) {
+    return new PeerSubquery(
+        peer, new EncodedSubquery(command.getBytes(StandardCharsets.UTF_8)), List.of());
+  }
+
+  private Execution createExecution(Dispatcher dispatcher, RootGoal root, Deadline deadline) {
+    QueryPlan plan =
+        network.createPlan(List.of(createJoin(List.of(createComponent(root, 0)), List.of(), 0)));
+    return new Execution(
+        dispatcher,
+        new ReadLog(dispatcher, "asker"),
+        "asker",
+        Coverage.collectCoverage(plan),
+        ExecutionLimits.DEFAULT,
+        new MemoryAccount(new MemoryPool(Long.MAX_VALUE), 1),
+        () -> {},
+        deadline,
+        false);
   }
 
   @Test

@@ -299,7 +299,7 @@ class ServerEnginesTest extends ServerEngineFixture {
             "CREATE TABLE letter (id INTEGER PRIMARY KEY, reply_id INTEGER, box INTEGER); INSERT INTO letter SELECT seq, seq + 1, MOD(seq, 1000) FROM "
                 + selectSeries(20_000),
             "tables: all");
-    try (DatabaseEvaluator evaluator = new DatabaseEvaluator(catalog, null, 1 << 20, false)) {
+    try (DatabaseEvaluator evaluator = new DatabaseEvaluator(catalog, null, 1 << 20)) {
       Goal goal =
           createGoal(List.of(createAtom(0, UNUSED, 0, 1), createAtom(0, 0, UNUSED, 2)), 1, 2);
       assertThat(formatRows(runTask(evaluator, createTask(catalog.getLayout(), selectAll(), goal))))

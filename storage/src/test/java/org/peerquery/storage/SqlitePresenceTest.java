@@ -143,7 +143,7 @@ class SqlitePresenceTest {
         assertThat(directory).isDirectoryNotContaining("glob:**.db-*");
         reader.join();
       }
-      evaluator = new DatabaseEvaluator(catalog, null, 1 << 20, /* inline= */ false);
+      evaluator = new DatabaseEvaluator(catalog, null, 1 << 20);
     }
   }
 

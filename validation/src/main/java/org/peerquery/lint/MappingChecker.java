@@ -17,6 +17,7 @@ import org.peerquery.lint.sample.Conflict;
 import org.peerquery.lint.sample.RowSource;
 import org.peerquery.lint.sample.SampleCheck;
 import org.peerquery.model.BrokenMapping;
+import org.peerquery.model.DaemonThreads;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Layout;
@@ -97,9 +98,11 @@ public final class MappingChecker {
           KeyCheck.findNewAmbiguousKeys(mapping, graph, earlier.mappings().get(mapping.name())));
     }
     CompletableFuture<Verdict> cycles =
-        CompletableFuture.supplyAsync(
-            () -> findCycleErrors(mappings, graph, earlier),
-            task -> Thread.ofPlatform().name("cycle-check").daemon().start(task));
+        DaemonThreads.startTask("cycle-check", () -> findCycleErrors(mappings, graph, earlier));
+    if (cycles.isCompletedExceptionally()
+        && cycles.exceptionNow() instanceof PeerQueryException refusal) {
+      throw refusal;
+    }
     Verdict samples = checkSamples(graph, earlier, mappings, rows);
     Set<String> warnings = new LinkedHashSet<>(cycles.join().warnings());
     warnings.addAll(samples.warnings());

@@ -22,14 +22,17 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.client.PeerClient;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.Json;
+import org.peerquery.registry.protocol.Tasks;
 import org.peerquery.transport.EventLoops;
 
 @Timeout(60)
@@ -87,6 +90,14 @@ class HttpServerTest {
         "/parameter",
         Access.PUBLIC,
         call -> ApiResponse.ofText("=" + call.getQueryParameter("value")));
+    routes.addRoute(
+        "GET",
+        "/slow",
+        Access.PUBLIC,
+        call -> {
+          Tasks.sleepMillis(30);
+          return CompletableFuture.completedFuture(ApiResponse.ofText("slow"));
+        });
     routes.addBlockingRoute("GET", "/blocking", Access.QUERY, call -> blockedResponse.join());
     server =
         new HttpServer(
@@ -207,6 +218,58 @@ class HttpServerTest {
                 + "Expect: 100-continue\r\nContent-Length: 99999999999\r\n\r\n")) {
       assertThat(readAll(socket)).startsWith("HTTP/1.1 413");
     }
+  }
+
+  @Test
+  void waitForContinueCountsAsAgeAndNotAsUpload() throws Exception {
+    assumeTrue(Epoll.isAvailable());
+    Semaphore resumption = pauseEventLoop();
+    Socket socket =
+        sendBytes("GET /held" + HEADERS + "Expect: 100-continue\r\nContent-Length: 1\r\n\r\n");
+    Thread.sleep(600);
+    resumption.release();
+    assertThat(readStatus(socket)).isEqualTo("100");
+    socket.getOutputStream().write('x');
+    assertThat(takeCallAgeMillis()).isGreaterThan(500);
+  }
+
+  @Test
+  @ExpectedToFail("the kernel reports only when the latest data of a connection arrived")
+  void pipelinedRequestDoesNotRestartTheTimeoutOfAnUnreadOne() throws Exception {
+    assumeTrue(Epoll.isAvailable());
+    requestHeldResponse(HEADERS, ApiResponse.ofText("warm"));
+    Semaphore resumption = pauseEventLoop();
+    Socket socket = sendBytes("GET /held" + HEADERS + "\r\n");
+    Thread.sleep(3_000);
+    socket.getOutputStream().write('G');
+    resumption.release();
+    assertThat(takeCallAgeMillis()).isGreaterThan(2_800);
+  }
+
+  @Test
+  void backlogOfConnectionsAtASlowEventLoopGets429() throws Exception {
+    assumeTrue(Epoll.isAvailable());
+    Semaphore resumption = pauseEventLoop();
+    for (int index = 0; index < MAX_CONNECTIONS; index++) {
+      sendBytes("GET /slow HTTP/1.1\r\nConnection: close\r\n\r\n");
+    }
+    TimeUnit.NANOSECONDS.sleep(2 * HandshakeLimit.MAX_WAIT_NANOS);
+    resumption.release();
+    assertThat(readAll(sockets.getFirst())).startsWith("HTTP/1.1 200");
+    assertThat(readAll(sockets.getLast())).startsWith("HTTP/1.1 429").contains("\"overloaded\"");
+  }
+
+  private long takeCallAgeMillis() throws InterruptedException {
+    ApiCall call = heldCalls.take().call();
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - call.arrivalNanos());
+  }
+
+  /** Blocks the event loop until the returned semaphore is released. */
+  private Semaphore pauseEventLoop() {
+    Semaphore resumption = new Semaphore(0);
+    eventLoops.execute(resumption::acquireUninterruptibly);
+    waitUntil("the event loop is blocked", resumption::hasQueuedThreads);
+    return resumption;
   }
 
   @Test

@@ -1,10 +1,11 @@
 package org.peerquery.registry.node;
 
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.DaemonThreads;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,9 +27,11 @@ final class VoterDuties implements AutoCloseable {
   synchronized void setEnabled(boolean enabled) {
     if (enabled && executor == null && !closed) {
       Runnable task = taskFactory.get();
-      executor =
-          Executors.newSingleThreadScheduledExecutor(
-              Thread.ofPlatform().daemon().name("registry-duties").factory());
+      var pool =
+          new ScheduledThreadPoolExecutor(
+              1, Thread.ofPlatform().daemon().name("registry-duties").factory());
+      DaemonThreads.startEssentialThreads(pool::prestartCoreThread);
+      executor = pool;
       var _ =
           executor.scheduleWithFixedDelay(
               () -> runTask(task), INTERVAL_MILLIS, INTERVAL_MILLIS, TimeUnit.MILLISECONDS);

@@ -53,6 +53,13 @@ public final class Tasks {
               ? createStoppedError()
               : new PeerQueryException(
                   ErrorCode.OVERLOADED, "too many registry requests are waiting; retry later", e));
+    } catch (OutOfMemoryError e) {
+      // A pool that cannot start a thread may have queued the task already.
+      return CompletableFuture.failedFuture(
+          new PeerQueryException(
+              ErrorCode.OUTCOME_UNKNOWN,
+              "the operating system refused a new thread; retry later",
+              e));
     }
   }
 

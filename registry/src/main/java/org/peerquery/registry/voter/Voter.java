@@ -11,6 +11,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.DaemonThreads;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.GraphValidator;
 import org.peerquery.model.PeerQueryException;
@@ -118,7 +119,7 @@ public final class Voter implements AutoCloseable {
   }
 
   public void startThreads() {
-    threads.forEach(Thread::start);
+    DaemonThreads.startEssentialThreads(() -> threads.forEach(Thread::start));
   }
 
   public RegistryState getState() {

@@ -45,6 +45,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     final long arrivalNanos;
     final long handshakeNanos;
     final CompletableFuture<Boolean> disconnection = new CompletableFuture<>();
+
+    /** The wait for "100 Continue" is this peer's delay, and no part of the upload. */
+    long uploadStartNanos;
+
     boolean keepsAlive;
     int bodyByteCount;
     int responseByteCount;
@@ -54,6 +58,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     Exchange(long arrivalNanos, long handshakeNanos) {
       this.arrivalNanos = arrivalNanos;
+      this.uploadStartNanos = arrivalNanos;
       this.handshakeNanos = handshakeNanos;
     }
   }
@@ -155,6 +160,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       checkDecoding(exchange, request);
       upload = authorizeRequest(context, exchange, request);
       if (expectsContinue && exchanges.size() == 1) {
+        exchange.uploadStartNanos = System.nanoTime();
         var _ =
             context.writeAndFlush(
                 new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
@@ -211,7 +217,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     long uploadNanos =
         exchange.bodyByteCount == 0
             ? 0
-            : Math.max(0, TcpState.getArrivalNanos(context.channel()) - exchange.arrivalNanos);
+            : Math.max(0, TcpState.getArrivalNanos(context.channel()) - exchange.uploadStartNanos);
     var _ =
         finished
             .request()

@@ -1,11 +1,12 @@
 package org.peerquery.server.http;
 
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -13,6 +14,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +28,8 @@ import org.peerquery.transport.EventLoops;
 public final class HttpServer implements AutoCloseable {
   /**
    * The scheduler shares a saturated core equally among threads. One thread's share is too small
-   * for the handshakes of a cold JVM, even on one core; see journal/deadlines.md.
+   * for the handshakes of a cold JVM, and with one or two cores for plain HTTP too; see
+   * journal/deadlines.md.
    */
   public static final int HTTPS_THREAD_COUNT = 4;
 
@@ -59,7 +62,7 @@ public final class HttpServer implements AutoCloseable {
             .group(eventLoops)
             .option(
                 ChannelOption.RECVBUF_ALLOCATOR, EventLoops.createAcceptLimit(MAX_ACCEPTS_PER_POLL))
-            .handler(tlsContext == null ? new ChannelInboundHandlerAdapter() : new HandshakeLimit())
+            .handler(new HandshakeLimit(/* usesTls= */ tlsContext != null))
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
@@ -83,7 +86,21 @@ public final class HttpServer implements AutoCloseable {
                                 routes, authenticator, counters, handshakeTimer, () -> isDraining));
                   }
                 });
+    loadClasses(routes, authenticator);
     listener = EventLoops.bindListener(bootstrap, address, "HTTP");
+  }
+
+  /** Refuses one request in memory. On a saturated core, that takes most of a second when cold. */
+  private static void loadClasses(Routes routes, Authenticator authenticator) {
+    EmbeddedChannel channel =
+        new EmbeddedChannel(
+            new HttpServerCodec(),
+            new HttpConnection(
+                routes, authenticator, new HttpCounters(), new HandshakeTimer(), () -> false));
+    channel.writeInbound(
+        Unpooled.copiedBuffer(
+            "POST /v1/query HTTP/1.1\r\nContent-Length: 2\r\n\r\n{}", StandardCharsets.US_ASCII));
+    channel.finishAndReleaseAll();
   }
 
   int getPort() {

@@ -17,11 +17,15 @@ import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLSessionContext;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.registry.protocol.Tasks;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,10 +37,15 @@ public final class RenewableTlsContext extends SslContext {
   private static final Logger LOGGER = LoggerFactory.getLogger(RenewableTlsContext.class);
   public static final long CHECK_INTERVAL_MILLIS = 1_000;
 
+  /** The caller is an event loop, which must not wait for a stalled disk. */
+  private static final long MAX_CHECK_WAIT_MILLIS = 50;
+
   private final Path chainFile;
   private final Path keyFile;
+  private final ExecutorService checkPool = Tasks.createPool("certificate-check", 1, 1);
   private List<Map<String, Object>> loadedAttributes;
-  private SslContext current;
+  private volatile SslContext current;
+  private CompletableFuture<?> lastCheck = CompletableFuture.completedFuture(true);
   private Deadline nextCheck = Deadline.afterMillis(0);
 
   /** Creates the context of the generated certificate. */
@@ -88,18 +97,32 @@ public final class RenewableTlsContext extends SslContext {
     return startTls ? super.newHandler(allocator, true) : getCurrent().newHandler(allocator);
   }
 
-  private synchronized SslContext getCurrent() {
-    if (nextCheck.isExpired()) {
-      nextCheck = Deadline.afterMillis(CHECK_INTERVAL_MILLIS);
-      var attributes = List.of(readAttributes(chainFile), readAttributes(keyFile));
-      if (!attributes.equals(loadedAttributes)) {
-        loadedAttributes = attributes;
-        try {
-          current = loadFiles(chainFile, keyFile);
-          LOGGER.info("New connections use the certificate in {}", chainFile);
-        } catch (PeerQueryException exception) {
-          LOGGER.warn("The earlier certificate stays in use: {}", exception.getMessage());
-        }
+  private SslContext getCurrent() {
+    CompletableFuture<?> check = startDueCheck();
+    if (check != null) {
+      var _ = Tasks.awaitCompletion(check, MAX_CHECK_WAIT_MILLIS);
+    }
+    return current;
+  }
+
+  private synchronized @Nullable CompletableFuture<?> startDueCheck() {
+    if (!nextCheck.isExpired() || !lastCheck.isDone()) {
+      return null;
+    }
+    nextCheck = Deadline.afterMillis(CHECK_INTERVAL_MILLIS);
+    lastCheck = Tasks.submitTask(checkPool, this::reloadChangedFiles);
+    return lastCheck;
+  }
+
+  private SslContext reloadChangedFiles() {
+    var attributes = List.of(readAttributes(chainFile), readAttributes(keyFile));
+    if (!attributes.equals(loadedAttributes)) {
+      loadedAttributes = attributes;
+      try {
+        current = loadFiles(chainFile, keyFile);
+        LOGGER.info("New connections use the certificate in {}", chainFile);
+      } catch (PeerQueryException exception) {
+        LOGGER.warn("The earlier certificate stays in use: {}", exception.getMessage());
       }
     }
     return current;

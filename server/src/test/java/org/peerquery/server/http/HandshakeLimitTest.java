@@ -24,11 +24,21 @@ import org.peerquery.transport.EventLoops;
 final class HandshakeLimitTest {
   private static final long RESUME_NANOS = 10 * MAX_WAIT_NANOS;
 
-  private final HandshakeLimit limit = new HandshakeLimit();
+  private final HandshakeLimit limit = new HandshakeLimit(/* usesTls= */ true);
+
+  @Test
+  void connectionsOfSeparatePausesAreNoBacklog() {
+    for (int index = 1; index <= 2 * HandshakeLimit.MIN_BACKLOG_COUNT; index++) {
+      assertThat(limit.admitArrival(2L * index * RESUME_NANOS, (2L * index + 1) * RESUME_NANOS))
+          .isTrue();
+    }
+  }
 
   @Test
   void oldConnectionsAreRefusedOnlyOnceTheBacklogPersists() {
-    assertThat(limit.admitArrival(0, RESUME_NANOS)).isTrue();
+    for (int count = 0; count < HandshakeLimit.MIN_BACKLOG_COUNT; count++) {
+      assertThat(limit.admitArrival(0, RESUME_NANOS)).isTrue();
+    }
     assertThat(limit.admitArrival(0, RESUME_NANOS + MAX_WAIT_NANOS - 1)).isTrue();
     assertThat(limit.admitArrival(0, RESUME_NANOS + MAX_WAIT_NANOS)).isFalse();
   }

@@ -32,12 +32,6 @@ record Batch(
     }
   }
 
-  /** Returns the batch of all but the first {@code taskCount} tasks, with no completions. */
-  Batch skipTasks(int taskCount) {
-    return new Batch(
-        tasks.subList(taskCount, tasks.size()), listener, new ArrayList<>(), arrivalNanos);
-  }
-
   void failTasks(UnreachedReason reason) {
     List<Completion> completions = new ArrayList<>(earlyCompletions);
     tasks.forEach(

@@ -18,13 +18,13 @@ import org.peerquery.storage.summary.VersionedCache;
 /**
  * Runs each batch on one snapshot, and passes a task that uses up its time slice to the next queue.
  * While idle, it polls the schema and the version of the database. Thread-safe.
+ *
+ * <p>No task runs in the caller's thread. That is an event loop, whose pongs and timers must not
+ * wait for a disk, a long value or class loading.
  */
 public final class BatchQueue {
   private static final int MAX_QUEUED_TASKS = 8192;
   private static final int MAX_SHARING_TASKS = 64;
-
-  /** Decoding and compiling a subquery cannot be interrupted, and take time by its size. */
-  static final int MAX_INLINE_SUBQUERY_BYTES = 16 << 10;
 
   private static final long MAX_QUEUE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -47,16 +47,16 @@ public final class BatchQueue {
   private final EvaluatorCounters counters;
   private final FairQueue slicedQueue;
   private final @Nullable VersionedCache cache;
-  private final boolean inline;
+
   private final ConcurrentLinkedQueue<Batch> queue = new ConcurrentLinkedQueue<>();
   private final AtomicInteger queuedTaskCount = new AtomicInteger();
   private final Thread thread;
 
-  /** Guards {@code worker}, {@code inlineBudget} and {@code overrunNanos}. */
+  /** Guards {@code worker} and {@code overrunNanos}. */
   private final ReentrantLock workerLock = new ReentrantLock();
 
   private final Worker worker;
-  private final InlineBudget inlineBudget = new InlineBudget(System.nanoTime());
+
   private long overrunNanos = System.nanoTime() - SLICE_REDUCTION_NANOS;
   private volatile long pollIntervalNanos = POLL_NANOS;
   private volatile boolean closed;
@@ -66,19 +66,17 @@ public final class BatchQueue {
 
   /**
    * @param cache gets the stable versions of the database
-   * @param inline whether an idle queue runs in the caller's thread
    */
   BatchQueue(
       Worker worker,
       EvaluatorCounters counters,
       FairQueue slicedQueue,
-      @Nullable VersionedCache cache,
-      boolean inline) {
+      @Nullable VersionedCache cache) {
     this.worker = worker;
     this.counters = counters;
     this.slicedQueue = slicedQueue;
     this.cache = cache;
-    this.inline = inline;
+
     this.thread = Thread.ofPlatform().name("subquery").daemon().unstarted(this::runBatches);
     thread.start();
   }
@@ -98,9 +96,7 @@ public final class BatchQueue {
   void submitBatch(Batch batch) {
     List<Task> tasks = batch.tasks();
     Batch oldest = queue.peek();
-    if (oldest == null && inline && !closed && runInline(batch)) {
-      return;
-    }
+
     if (oldest != null
         && (queuedTaskCount.get() + tasks.size() > MAX_QUEUED_TASKS
             || batch.arrivalNanos() - oldest.arrivalNanos() > MAX_QUEUE_DELAY_NANOS)) {
@@ -108,10 +104,7 @@ public final class BatchQueue {
       batch.failTasks(UnreachedReason.OVERLOADED);
       return;
     }
-    enqueueBatch(batch);
-  }
 
-  private void enqueueBatch(Batch batch) {
     queuedTaskCount.addAndGet(batch.tasks().size());
     queue.add(batch);
     if (closed) {
@@ -128,24 +121,6 @@ public final class BatchQueue {
     slicedQueue.closeQueue();
     failQueuedBatches();
     Threads.joinThreads(List.of(thread));
-  }
-
-  private boolean runInline(Batch batch) {
-    if (workerLock.isHeldByCurrentThread() || !workerLock.tryLock()) {
-      return false;
-    }
-    long startNanos = System.nanoTime();
-    inlineBudget.beginEvaluation(startNanos);
-    try {
-      if (closed || !inlineBudget.hasCredit(startNanos) || !worker.tryBeginBatch()) {
-        return false;
-      }
-      runBatch(batch, /* isInline= */ true, /* endsSnapshot= */ true);
-      return true;
-    } finally {
-      inlineBudget.endEvaluation(System.nanoTime());
-      workerLock.unlock();
-    }
   }
 
   private void runBatches() {
@@ -206,12 +181,6 @@ public final class BatchQueue {
     return version != null;
   }
 
-  private boolean mayRunInline(Task task) {
-    return worker.hasSnapshot()
-        && task.subquery().getBytes().length <= MAX_INLINE_SUBQUERY_BYTES
-        && inlineBudget.hasCredit(System.nanoTime());
-  }
-
   /** On a server, the waiting batches share the transaction and the statements of {@code first}. */
   private void runQueuedBatches(Batch first) {
     List<Batch> batches = new ArrayList<>(List.of(first));
@@ -224,28 +193,19 @@ public final class BatchQueue {
       worker.prefetchRows(tasks);
     }
     for (int index = 0; index < batches.size(); index++) {
-      runBatch(
-          batches.get(index),
-          /* isInline= */ false,
-          /* endsSnapshot= */ index == batches.size() - 1);
+      runBatch(batches.get(index), /* endsSnapshot= */ index == batches.size() - 1);
     }
   }
 
-  /** If {@code isInline}, queues the tasks that could block the caller for long. */
-  private void runBatch(Batch batch, boolean isInline, boolean endsSnapshot) {
-    List<Task> tasks = batch.tasks();
+  private void runBatch(Batch batch, boolean endsSnapshot) {
     List<Completion> completions = batch.earlyCompletions();
-    for (int index = 0; index < tasks.size(); index++) {
-      Task task = tasks.get(index);
-      if (isInline && !mayRunInline(task)) {
-        enqueueBatch(batch.skipTasks(index));
-        break;
-      }
+    for (Task task : batch.tasks()) {
+
       boolean reduced = batch.arrivalNanos() - overrunNanos < SLICE_REDUCTION_NANOS;
       List<Completion> completed =
           worker.runTasks(
               List.of(task),
-              /* mayWait= */ !isInline,
+              /* mayWait= */ true,
               !worker.isEmbedded()
                   ? SERVER_SLICE_NANOS
                   : reduced ? QUICK_SLICE_NANOS / SLICE_REDUCTION : QUICK_SLICE_NANOS);

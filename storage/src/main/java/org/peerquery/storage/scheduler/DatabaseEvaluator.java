@@ -31,7 +31,7 @@ import org.peerquery.storage.summary.VersionedCache;
  * task delays only other heavy tasks.
  */
 public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable {
-  private static final long MAX_INLINE_FILE_BYTES = 256 << 20;
+
   private static final long MEDIUM_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   // A process can have many snapshots open, whose large results must fit its heap together.
@@ -53,29 +53,20 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
   /** {@code summaryFile} keeps the filters of an SQLite database across restarts. */
   public DatabaseEvaluator(
       Catalog catalog, @Nullable Path summaryFile, EvaluatorCounters counters) {
-    this(
-        catalog,
-        summaryFile,
-        computeMemoryLimit(catalog),
-        fitsPageCache(catalog.getConfig()),
-        counters,
-        null);
+    this(catalog, summaryFile, computeMemoryLimit(catalog), counters, null);
   }
 
   /**
    * @param memoryLimit the most bytes of one result
-   * @param inline whether an idle batch queue runs in the caller's thread, which saves two wake-ups
    */
-  public DatabaseEvaluator(
-      Catalog catalog, @Nullable Path summaryFile, long memoryLimit, boolean inline) {
-    this(catalog, summaryFile, memoryLimit, inline, new EvaluatorCounters(), null);
+  public DatabaseEvaluator(Catalog catalog, @Nullable Path summaryFile, long memoryLimit) {
+    this(catalog, summaryFile, memoryLimit, new EvaluatorCounters(), null);
   }
 
   /** Returns an evaluator of data that never changes, which {@code sessions} read. */
   public static DatabaseEvaluator forImmutableData(
       Catalog catalog, Supplier<Session> sessions, EvaluatorCounters counters, boolean inline) {
-    return new DatabaseEvaluator(
-        catalog, null, computeMemoryLimit(catalog), inline, counters, sessions);
+    return new DatabaseEvaluator(catalog, null, computeMemoryLimit(catalog), counters, sessions);
   }
 
   private static long computeMemoryLimit(Catalog catalog) {
@@ -88,7 +79,6 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
       Catalog catalog,
       @Nullable Path summaryFile,
       long memoryLimit,
-      boolean inline,
       EvaluatorCounters counters,
       @Nullable Supplier<Session> immutableSessions) {
     this.catalog = catalog;
@@ -121,25 +111,19 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
     this.sharedSnapshots = new SharedSnapshots(slicedQueue, heavyQueue);
     if (isImmutable) {
       this.cache = null;
-      this.batchQueue = new BatchQueue(workerFactory.get(), counters, slicedQueue, null, inline);
+      this.batchQueue = new BatchQueue(workerFactory.get(), counters, slicedQueue, null);
       return;
     }
     StateWatch watch =
         tokens != null ? tokens : SqliteFileWatch.forPath(Catalog.resolveFile(config));
-    // Neither filter builds nor inline batches are throttled.
+    // Filter builds are not throttled.
     boolean unthrottled = limit.busyPercent() == 100;
     this.cache =
         unthrottled
             ? new VersionedCache(
                 catalog, counters, watch, summaryFile == null ? null : new SummaryFile(summaryFile))
             : null;
-    this.batchQueue =
-        new BatchQueue(
-            workerFactory.get(),
-            counters,
-            slicedQueue,
-            cache,
-            inline && unthrottled && tokens == null);
+    this.batchQueue = new BatchQueue(workerFactory.get(), counters, slicedQueue, cache);
   }
 
   public EvaluatorCounters getCounters() {
@@ -258,13 +242,5 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
     } else if (!isImmutable) {
       SqliteFileWatch.forPath(Catalog.resolveFile(catalog.getConfig())).removeKeptLog();
     }
-  }
-
-  /**
-   * A small SQLite file stays in the page cache, so reading it does not block the caller on a disk.
-   */
-  private static boolean fitsPageCache(PeerConfig config) {
-    return Catalog.isEmbedded(config)
-        && Catalog.resolveFile(config).toFile().length() <= MAX_INLINE_FILE_BYTES;
   }
 }

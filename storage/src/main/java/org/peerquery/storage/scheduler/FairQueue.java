@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Askers;
+import org.peerquery.model.DaemonThreads;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.storage.scheduler.SubqueryEvaluator.Completion;
@@ -59,6 +60,9 @@ final class FairQueue {
       batch.failTasks(reason);
     }
   }
+
+  final Thread.Builder.OfPlatform threadBuilder =
+      Thread.ofPlatform().name("subquery-slow").daemon();
 
   private final Supplier<Worker> workerFactory;
   private final EvaluatorCounters counters;
@@ -143,6 +147,14 @@ final class FairQueue {
       saturationEnd = Deadline.afterMillis(SATURATION_MILLIS);
       return group;
     }
+    if (threads.size() < maxThreadCount && queuedCount >= idleThreadCount) {
+      Thread thread = threadBuilder.unstarted(this::runTasks);
+      if (DaemonThreads.tryStartThread(thread)) {
+        threads.add(thread);
+      } else if (threads.isEmpty()) {
+        return group;
+      }
+    }
     String asker = group.getFirstTask().asker();
     queuesByAsker
         .computeIfAbsent(Askers.getPeer(asker), _ -> new ClientQueue<>())
@@ -156,9 +168,6 @@ final class FairQueue {
       queuedCount--;
     }
     queuesByAsker.values().removeIf(ClientQueue::isEmpty);
-    if (threads.size() < maxThreadCount && queuedCount > idleThreadCount) {
-      threads.add(Thread.ofPlatform().name("subquery-slow").daemon().start(this::runTasks));
-    }
     notifyAll();
     return refused;
   }

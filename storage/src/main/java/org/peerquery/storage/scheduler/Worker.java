@@ -131,7 +131,7 @@ public final class Worker implements AutoCloseable {
         invalidCount++;
       } catch (WorkBudget.StoppedException e) {
         endSnapshot();
-      } catch (SQLException | RuntimeException | OutOfMemoryError e) {
+      } catch (SQLException | RuntimeException | VirtualMachineError e) {
         boolean hadSnapshot = inSnapshot;
         boolean isCausedByWriter =
             session.isCausedByWriter(e) || (hadSnapshot && isBriefLockConflict(e, startNanos));
@@ -215,7 +215,7 @@ public final class Worker implements AutoCloseable {
           || session.isValidatedByRereading()) {
         endSnapshot();
       }
-    } catch (SQLException | RuntimeException | OutOfMemoryError e) {
+    } catch (SQLException | RuntimeException | VirtualMachineError e) {
       LoggerFactory.getLogger(Worker.class).debug("Each subquery runs its own statements", e);
       inSnapshot = false;
       session.abandonSnapshot(e);

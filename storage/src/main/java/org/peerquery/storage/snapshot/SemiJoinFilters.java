@@ -14,6 +14,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Column;
+import org.peerquery.model.DaemonThreads;
 import org.peerquery.model.Layout;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.ValueType;
@@ -45,7 +46,7 @@ final class SemiJoinFilters {
           10,
           TimeUnit.SECONDS,
           new LinkedBlockingQueue<>(),
-          Thread.ofPlatform().name("semi-join-filter").daemon().factory());
+          DaemonThreads.createReplaceableBuilder().name("semi-join-filter").factory());
 
   private final Path file;
   private final Layout layout;
@@ -78,7 +79,12 @@ final class SemiJoinFilters {
     if (semiJoin.encoding().size() <= MAX_ENCODING_BYTES
         && requested.size() < SemiJoin.MAX_COUNT
         && requested.add(semiJoin)) {
-      executor.execute(() -> buildFilter(semiJoin));
+      try {
+        executor.execute(() -> buildFilter(semiJoin));
+      } catch (OutOfMemoryError _) {
+        // No thread could start, so the next request repeats this one.
+        requested.remove(semiJoin);
+      }
     }
   }
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.DaemonThreads;
 import org.peerquery.model.Deadline;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.catalog.PublishedColumn;
@@ -81,11 +82,11 @@ final class FilterBuilder {
     } else if (++candidate.lookupCount >= candidate.requiredLookupCount
         && thread == null
         && !closed) {
-      thread =
-          Thread.ofPlatform()
+      Thread builder =
+          DaemonThreads.createReplaceableBuilder()
               .name("subquery-filter")
-              .daemon()
-              .start(() -> runBuild(version, key, candidate));
+              .unstarted(() -> runBuild(version, key, candidate));
+      thread = DaemonThreads.tryStartThread(builder) ? builder : null;
     }
   }
 

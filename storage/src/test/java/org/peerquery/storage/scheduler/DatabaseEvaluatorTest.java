@@ -18,7 +18,6 @@ import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -216,41 +215,33 @@ class DatabaseEvaluatorTest {
   }
 
   @Test
-  void largeSubqueryIsNotCompiledInTheCallersThread() {
-    Goal[] goals = createDistinctGoals(BatchQueue.MAX_INLINE_SUBQUERY_BYTES / 8);
-    assertThat(countInlineCompletions(List.of(createTask(selectValue(0, "Kant"), goals)))).isZero();
+  void noSubqueryIsEvaluatedInTheCallersThread() {
+    CompletableFuture<Thread> evaluatingThread = new CompletableFuture<>();
+    evaluator.submitBatch(
+        List.of(createTask(selectValue(0, "Kant"), BY_PERSON)),
+        _ -> evaluatingThread.complete(Thread.currentThread()));
+    assertThat(evaluatingThread.join()).isNotSameAs(Thread.currentThread());
   }
 
   @Test
-  void longBatchOfQuickTasksLeavesTheCallersThread() {
-    Goal[] goals = createDistinctGoals(50);
-    List<Task> tasks = Collections.nCopies(3_000, createTask(selectValue(0, "Kant"), goals));
-    assertThat(countInlineCompletions(tasks)).isLessThan(tasks.size());
-  }
-
-  /** Waits until all {@code tasks} have rows, and returns how many completed in this thread. */
-  private int countInlineCompletions(List<Task> tasks) {
-    Thread caller = Thread.currentThread();
-    AtomicInteger inlineCount = new AtomicInteger();
-    List<Completion> all = new CopyOnWriteArrayList<>();
-    evaluator.submitBatch(
-        tasks,
-        completions -> {
-          if (Thread.currentThread().equals(caller)) {
-            inlineCount.addAndGet(completions.size());
-          }
-          all.addAll(completions);
-        });
-    waitUntil("all tasks have completed", () -> all.size() == tasks.size());
-    assertThat(all).noneMatch(completion -> completion.result().rows().isEmpty());
-    return inlineCount.get();
+  void refusedThreadFailsOnlyTheTaskThatNeededIt() {
+    FairQueue queue = createSingleWorkerQueue();
+    List<Completion> completions = new CopyOnWriteArrayList<>();
+    // No operating system provides a stack of the first size.
+    for (long stackBytes : new long[] {1L << 60, 0}) {
+      queue.threadBuilder.stackSize(stackBytes);
+      queue.submitTask(createTask(selectValue(0, "Kant"), NAMES), completions::addAll);
+    }
+    waitUntil("both tasks have completed", () -> completions.size() == 2);
+    queue.closeQueue();
+    assertThat(completions)
+        .extracting(completion -> completion.result().failure())
+        .containsExactly(UnreachedReason.OVERLOADED, null);
   }
 
   @Test
   void goalsShareOneEmptyProbeAndABatchSharesOneReply() {
-    // An inline batch is split when it exceeds the InlineBudget, which depends on the machine.
-    evaluator.close();
-    evaluator = new DatabaseEvaluator(catalog, null, Long.MAX_VALUE, /* inline= */ false);
+
     CompletableFuture<List<Completion>> reply = new CompletableFuture<>();
     Goal otherGoal =
         createGoal(
@@ -402,7 +393,7 @@ class DatabaseEvaluatorTest {
     assertThat(runGoals(new Selection(List.of(), null, LETTER_COUNT), titles).failure()).isNull();
     assertThat(runGoals(new Selection(List.of(), null, LETTER_COUNT - 1), titles).failure())
         .isEqualTo(UnreachedReason.ROW_LIMIT);
-    try (DatabaseEvaluator small = new DatabaseEvaluator(catalog, null, 1 << 16, true)) {
+    try (DatabaseEvaluator small = new DatabaseEvaluator(catalog, null, 1 << 16)) {
       assertThat(Subqueries.runTask(small, createTask(selectAll(), titles)).failure())
           .isEqualTo(UnreachedReason.ROW_LIMIT);
       assertThat(

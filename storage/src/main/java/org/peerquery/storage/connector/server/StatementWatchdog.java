@@ -7,6 +7,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.DaemonThreads;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -85,17 +86,21 @@ final class StatementWatchdog {
 
   /** A request opens a connection, which must not delay the timer that all sessions share. */
   private static Thread startRequest(Request request) {
-    return Thread.ofPlatform()
-        .name("subquery-cancel")
-        .daemon()
-        .start(
-            () -> {
-              try {
-                request.sendRequest();
-              } catch (IOException | SQLException e) {
-                LoggerFactory.getLogger(StatementWatchdog.class).debug("Cancelling SQL failed", e);
-              }
-            });
+    Thread thread =
+        DaemonThreads.createReplaceableBuilder()
+            .name("subquery-cancel")
+            .unstarted(
+                () -> {
+                  try {
+                    request.sendRequest();
+                  } catch (IOException | SQLException e) {
+                    LoggerFactory.getLogger(StatementWatchdog.class)
+                        .debug("Cancelling SQL failed", e);
+                  }
+                });
+    // An exception would end the polls, which repeat a cancel request.
+    var _ = DaemonThreads.tryStartThread(thread);
+    return thread;
   }
 
   private static ScheduledThreadPoolExecutor createTimer() {

@@ -1,0 +1,69 @@
+package org.peerquery.model;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Starts the threads that a peer can outlive. An uncaught exception in any other platform thread
+ * ends the peer's process.
+ *
+ * <p>At a limit such as {@code RLIMIT_NPROC}, {@link Thread#start} throws an {@link
+ * OutOfMemoryError} that {@code -XX:+ExitOnOutOfMemoryError} does not cover.
+ */
+public final class DaemonThreads {
+  private DaemonThreads() {}
+
+  /** Returns a builder of threads that their owner replaces, whose failure is only logged. */
+  public static Thread.Builder.OfPlatform createReplaceableBuilder() {
+    return Thread.ofPlatform().daemon().uncaughtExceptionHandler(DaemonThreads::printFailure);
+  }
+
+  /** Prints {@code failure} to standard error in the JVM's format. */
+  public static void printFailure(Thread thread, Throwable failure) {
+    System.err.print("Exception in thread \"" + thread.getName() + "\" ");
+    failure.printStackTrace(System.err);
+  }
+
+  /** Returns false if the operating system refuses to start {@code thread}. */
+  public static boolean tryStartThread(Thread thread) {
+    try {
+      thread.start();
+      return true;
+    } catch (OutOfMemoryError _) {
+      return false;
+    }
+  }
+
+  /** Runs {@code starter}, and treats a thread that it cannot start like one that has died. */
+  public static void startEssentialThreads(Runnable starter) {
+    try {
+      starter.run();
+    } catch (OutOfMemoryError e) {
+      reportFatalFailure(e);
+      throw e;
+    }
+  }
+
+  /** Passes {@code failure} to the JVM's default handler, which ends a peer's process. */
+  public static void reportFatalFailure(Throwable failure) {
+    Thread current = Thread.currentThread();
+    current.getThreadGroup().uncaughtException(current, failure);
+  }
+
+  /** Runs {@code task} on a new thread. The future fails with {@code OVERLOADED} without one. */
+  public static <T> CompletableFuture<T> startTask(String threadName, Supplier<T> task) {
+    return startTask(Thread.ofPlatform().daemon().name(threadName), task);
+  }
+
+  static <T> CompletableFuture<T> startTask(Thread.Builder builder, Supplier<T> task) {
+    try {
+      return CompletableFuture.supplyAsync(task, builder::start);
+    } catch (OutOfMemoryError e) {
+      return CompletableFuture.failedFuture(
+          new PeerQueryException(
+              ErrorCode.OVERLOADED,
+              "the operating system refused a new thread; retry later, or raise the peer's limit of processes",
+              e));
+    }
+  }
+}
