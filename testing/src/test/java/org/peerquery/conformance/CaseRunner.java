@@ -57,7 +57,7 @@ final class CaseRunner {
     TOO_LARGE
   }
 
-  private static final ChaseLimits CHASE_LIMITS = new ChaseLimits(30, 5_000, 12, 500);
+  static final ChaseLimits CHASE_LIMITS = new ChaseLimits(30, 5_000, 12, 500);
 
   /**
    * Makes a few rows need several pages and several batches of a bind join, and too many to chase.

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.cluster.DemoNetwork;
 import org.peerquery.conformance.cycles.CycleEnumeration;
 import org.peerquery.conformance.cycles.CycleNetwork;
@@ -72,6 +74,8 @@ final class CycleEnumerationTest {
 
   private record Outcome(String networkName, Status status, String detail) {}
 
+  private static Status unclosedRingStatus;
+
   @TempDir Path scratchDirectory;
 
   @Test
@@ -81,7 +85,7 @@ final class CycleEnumerationTest {
     List<CycleNetwork> networks =
         namePattern != null
             ? CycleEnumeration.findNetworks(namePattern)
-            : LongStream.range(firstSeed, firstSeed + Integer.getInteger("networkCount", 16))
+            : LongStream.range(firstSeed, firstSeed + Integer.getInteger("networkCount", 40))
                 .mapToObj(CycleEnumeration::drawNetwork)
                 .toList();
 
@@ -100,6 +104,25 @@ final class CycleEnumerationTest {
           .as("networks that rewriting closes by itself")
           .isGreaterThan(networks.size() / 4);
     }
+  }
+
+  @Test
+  void ringWithoutAKnownRecursionHasNoWrongRow() {
+    assertThat(getUnclosedRingStatus()).isLessThanOrEqualTo(Status.LIMITED);
+  }
+
+  @Test
+  @ExpectedToFail("rewriting does not close, and neither the chase nor a refusal covers this ring")
+  void ringWithoutAKnownRecursionIsComplete() {
+    assertThat(getUnclosedRingStatus()).isLessThanOrEqualTo(Status.RECURSIVE);
+  }
+
+  private Status getUnclosedRingStatus() {
+    if (unclosedRingStatus == null) {
+      unclosedRingStatus =
+          runNetwork(CycleEnumeration.drawNetwork(7310261).generateCase()).status();
+    }
+    return unclosedRingStatus;
   }
 
   /** The first needs a large frozen goal, and the second a chain that breaks a natural key. */
@@ -166,6 +189,10 @@ final class CycleEnumerationTest {
       Query parsed = network.parseQuery(query.peer(), query.sql(), query.params());
       answers.add(network.executeQuery(query.peer(), parsed, Map.of(), ExecutionLimits.DEFAULT));
       if (!answers.getLast().isComplete()) {
+        String violation = findViolation(network, queries, answers);
+        if (violation != null) {
+          return new Outcome(name, Status.WRONG, violation);
+        }
         return MappingChecker.streamRecursiveCycles(
                 network.getGraph(), Deadline.afterMillis(RECURSION_TIMEOUT_MILLIS))
             .findFirst()
@@ -203,6 +230,27 @@ final class CycleEnumerationTest {
                       listFirstUncovered(answer.rows(), expected.rows()))));
     }
     return outcomes.stream().max(Comparator.comparing(Outcome::status)).orElseThrow();
+  }
+
+  /** Checks {@code answers}, of which the last is partial, against a chase that need not end. */
+  private static String findViolation(
+      LocalNetwork network, List<CaseQuery> queries, List<Answer> answers) {
+    ReferenceEvaluator reference =
+        ReferenceEvaluator.chaseNetwork(
+            network.getGraph(), network.getData().readStoredRows(), CaseRunner.CHASE_LIMITS);
+    for (int index = 0; index < answers.size(); index++) {
+      CaseQuery query = queries.get(index);
+      String violation =
+          new AnswerChecker(
+                  reference,
+                  query.peer(),
+                  network.parseQuery(query.peer(), query.sql(), query.params()))
+              .findViolation(answers.get(index), Set.of());
+      if (violation != null) {
+        return violation;
+      }
+    }
+    return null;
   }
 
   private static List<Row> listFirstUncovered(List<Row> rows, List<Row> coveringRows) {

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.peerquery.conformance.CaseRunner.Counter;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.reference.CaseFile;
@@ -44,6 +46,26 @@ final class RandomNetworkTest {
         List.of(Attribute.FAMILIES.getFirst(), Attribute.PERIOD_FAMILY),
         Integer.getInteger("networkCount", 500),
         0.03);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {223265, 333446, 333838})
+  void answersAgreeWithTheReferenceOnRegressionSeeds(long seed) {
+    assertThat(createRunner().runCase(RandomNetwork.generateCase(seed, Attribute.FAMILIES)))
+        .isNull();
+  }
+
+  /** Depending on the planner's timing, these can reach the row limit at a healthy peer. */
+  @ParameterizedTest
+  @ValueSource(longs = {7312275, 7700343})
+  void recursiveNetworkScopedCyclesHaveNoWrongRow(long seed) {
+    CaseRunner.Violation violation =
+        createRunner().runCase(RandomNetwork.generateCase(seed, Attribute.FAMILIES));
+    assertThat(
+            violation == null
+                || violation.message().matches("unreached without a failure: .*=ROW_LIMIT"))
+        .as("%s", violation)
+        .isTrue();
   }
 
   private void checkNetworks(
