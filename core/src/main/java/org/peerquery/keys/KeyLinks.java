@@ -71,9 +71,10 @@ public final class KeyLinks {
   public static KeyLinks collectDeclaredLinks(Layout layout) {
     Map<ColumnId, ColumnId> representatives = new HashMap<>();
     for (int tableIndex = 0; tableIndex < layout.tables().size(); tableIndex++) {
+      Set<ColumnId> naturalKeys = layout.collectNaturalKeys(tableIndex);
       for (int index = 0; index < layout.tables().get(tableIndex).columns().size(); index++) {
         ColumnId id = new ColumnId(tableIndex, index);
-        if (layout.isNaturalKey(id)) {
+        if (naturalKeys.contains(id)) {
           mergeSets(representatives, List.of(id));
         }
         ColumnId referenced = layout.findReference(id);

@@ -1,8 +1,10 @@
 package org.peerquery.model;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The tables that a peer publishes. Compiled forms address them by index. */
@@ -51,29 +53,41 @@ public record Layout(List<Table> tables) {
     return tableIndex >= 0 && tables.get(tableIndex).isCodeTable();
   }
 
-  /**
-   * Returns whether {@code id} is a shared column outside code tables that is its table's whole
-   * primary key or {@code records} entry, or that a foreign key references. Visits every column.
-   */
+  /** Returns whether {@code id} is among {@link #collectNaturalKeys}. Visits every column. */
   public boolean isNaturalKey(ColumnId id) {
-    Table table = tables.get(id.tableIndex());
-    if (table.isCodeTable() || getColumn(id).local()) {
-      return false;
-    }
-    List<Integer> key = List.of(id.columnIndex());
-    if (table.primaryKey().equals(key) || table.recordColumns().equals(key)) {
-      return true;
+    return canBeNaturalKey(id) && collectNaturalKeys(id.tableIndex()).contains(id);
+  }
+
+  /**
+   * Returns the shared columns of a table, unless it is a code table, that are its whole primary
+   * key or {@code records} entry, or that a foreign key references. Visits every column.
+   */
+  public Set<ColumnId> collectNaturalKeys(int keyTableIndex) {
+    Table table = tables.get(keyTableIndex);
+    Set<ColumnId> keys = new HashSet<>();
+    for (List<Integer> key : List.of(table.primaryKey(), table.recordColumns())) {
+      if (key.size() == 1) {
+        keys.add(new ColumnId(keyTableIndex, key.getFirst()));
+      }
     }
     for (int tableIndex = 0; tableIndex < tables.size(); tableIndex++) {
       List<Column> columns = tables.get(tableIndex).columns();
       for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
-        if (table.name().equals(columns.get(columnIndex).referencedTable())
-            && id.equals(findReference(new ColumnId(tableIndex, columnIndex)))) {
-          return true;
+        ColumnId referenced =
+            table.name().equals(columns.get(columnIndex).referencedTable())
+                ? findReference(new ColumnId(tableIndex, columnIndex))
+                : null;
+        if (referenced != null) {
+          keys.add(referenced);
         }
       }
     }
-    return false;
+    keys.removeIf(id -> !canBeNaturalKey(id));
+    return keys;
+  }
+
+  private boolean canBeNaturalKey(ColumnId id) {
+    return !tables.get(id.tableIndex()).isCodeTable() && !getColumn(id).local();
   }
 
   /**
