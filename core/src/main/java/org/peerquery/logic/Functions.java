@@ -3,6 +3,7 @@ package org.peerquery.logic;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.EvaluationMeter;
 import org.peerquery.model.Fraction;
 import org.peerquery.model.ValueFunction;
 import org.peerquery.model.ValueFunction.Arithmetic;
@@ -29,9 +30,11 @@ public final class Functions {
       case CodeList codeList -> lookUpCode(codeList, first);
       case NullIf nullIf -> first.equals(nullIf.value()) ? null : first;
       case FormatText format -> Templates.formatText(format.segments(), arguments);
-      case ParseText parse ->
-          Templates.parsePart(
-              parse.segments(), Values.formatValue(first), parse.placeholderIndex());
+      case ParseText parse -> {
+        String text = Values.formatValue(first);
+        EvaluationMeter.getCurrent().chargeText(text.length());
+        yield Templates.parsePart(parse.segments(), text, parse.placeholderIndex());
+      }
       case Cast cast ->
           first instanceof Fraction
               ? null

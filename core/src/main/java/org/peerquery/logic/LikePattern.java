@@ -2,6 +2,7 @@ package org.peerquery.logic;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.peerquery.model.EvaluationMeter;
 
 /**
  * A {@code LIKE} or {@code ILIKE} test, or its negation.
@@ -13,6 +14,9 @@ public record LikePattern(String pattern, boolean ignoreCase, boolean negated)
   /** Matches in O(pattern length x text length) by backtracking only to the last {@code %}. */
   @Override
   public boolean matches(String text) {
+    EvaluationMeter meter = EvaluationMeter.getCurrent();
+    meter.chargeSteps((long) text.length() + pattern.length());
+    int unchargedSteps = 0;
     int patternIndex = 0;
     int textIndex = 0;
     int retryPatternIndex = -1;
@@ -38,6 +42,11 @@ public record LikePattern(String pattern, boolean ignoreCase, boolean negated)
       }
       if (retryPatternIndex < 0) {
         return negated;
+      }
+      unchargedSteps += textIndex - retryTextIndex;
+      if (unchargedSteps >= EvaluationMeter.MIN_CHARGED_STEPS) {
+        meter.chargeSteps(unchargedSteps);
+        unchargedSteps = 0;
       }
       retryTextIndex = text.offsetByCodePoints(retryTextIndex, 1);
       textIndex = retryTextIndex;

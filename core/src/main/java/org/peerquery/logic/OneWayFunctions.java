@@ -3,24 +3,30 @@ package org.peerquery.logic;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.EvaluationMeter;
 import org.peerquery.model.ValueFunction.OneWay;
 import org.peerquery.model.Values;
 
 /** Evaluates the irreversible functions. */
 final class OneWayFunctions {
-  /** A longer result of {@code REPLACE} counts as an overflow, so nested calls cannot explode. */
-  private static final int MAX_REPLACED_LENGTH = 1 << 22;
+  private static final int CASE_CHUNK_LENGTH = 1024;
+
+  /** The lower case of a sigma depends on the letters around it. */
+  private static final int CASE_CONTEXT_LENGTH = 64;
 
   private OneWayFunctions() {}
 
   static @Nullable Object applyFunction(OneWay function, List<Object> arguments) {
     String text = Values.formatValue(arguments.getFirst());
+    EvaluationMeter meter = EvaluationMeter.getCurrent();
+    meter.chargeText(function == OneWay.CONCAT ? Values.sumLengths(arguments) : text.length());
     return switch (function) {
       case CONCAT -> arguments.stream().map(Values::formatValue).collect(Collectors.joining());
-      case LOWER -> text.toLowerCase(Locale.ROOT);
-      case UPPER -> text.toUpperCase(Locale.ROOT);
+      case LOWER -> convertCase(text, part -> part.toLowerCase(Locale.ROOT), meter);
+      case UPPER -> convertCase(text, part -> part.toUpperCase(Locale.ROOT), meter);
       case YEAR ->
           arguments.getFirst() instanceof LocalDate date ? Long.valueOf(date.getYear()) : null;
       case PERIOD_YEAR -> PeriodFunctions.findYear(text);
@@ -33,9 +39,34 @@ final class OneWayFunctions {
       case REPLACE ->
           arguments.get(1) instanceof String target
                   && arguments.get(2) instanceof String replacement
-              ? replaceAll(text, target, replacement)
+              ? replaceAll(text, target, replacement, meter)
               : null;
     };
+  }
+
+  /**
+   * Converts a long text in chunks, because the JDK copies its whole result for each letter that
+   * expands, such as ß.
+   */
+  private static String convertCase(
+      String text, UnaryOperator<String> converter, EvaluationMeter meter) {
+    if (text.length() <= CASE_CHUNK_LENGTH) {
+      return Values.normalizeText(converter.apply(text));
+    }
+    StringBuilder result = new StringBuilder(text.length());
+    for (int start = 0; start < text.length(); start += CASE_CHUNK_LENGTH) {
+      int end = Math.min(text.length(), start + CASE_CHUNK_LENGTH);
+      String before = text.substring(Math.max(0, start - CASE_CONTEXT_LENGTH), start);
+      String after = text.substring(end, Math.min(text.length(), end + CASE_CONTEXT_LENGTH));
+      String converted = converter.apply(before + text.substring(start, end) + after);
+      meter.chargeSteps(EvaluationMeter.STEPS_PER_CONVERSION * converted.length());
+      meter.reserveText((long) result.length() + converted.length());
+      result.append(
+          converted,
+          converter.apply(before).length(),
+          converted.length() - converter.apply(after).length());
+    }
+    return Values.normalizeText(result.toString());
   }
 
   private static String trimSpaces(String text) {
@@ -74,28 +105,39 @@ final class OneWayFunctions {
     }
     int start = 0;
     for (long skipped = 1; skipped < number; skipped++) {
-      int found = text.indexOf(delimiter, start);
+      int found = TextSearch.findFirstIndex(text, delimiter, start);
       if (found < 0) {
         return null;
       }
       start = found + delimiter.length();
     }
-    int end = text.indexOf(delimiter, start);
+    int end = TextSearch.findFirstIndex(text, delimiter, start);
     return text.substring(start, end < 0 ? text.length() : end);
   }
 
-  private static @Nullable String replaceAll(String text, String target, String replacement) {
+  private static @Nullable String replaceAll(
+      String text, String target, String replacement, EvaluationMeter meter) {
     if (target.isEmpty()) {
       return text;
     }
     long length = text.length();
-    for (int found = text.indexOf(target);
+    for (int found = TextSearch.findFirstIndex(text, target, 0);
         found >= 0;
-        found = text.indexOf(target, found + target.length())) {
+        found = TextSearch.findFirstIndex(text, target, found + target.length())) {
       length += replacement.length() - target.length();
     }
-    return length > Math.max(MAX_REPLACED_LENGTH, text.length())
-        ? null
-        : text.replace(target, replacement);
+    if (length > Math.max(Values.MAX_REPLACED_LENGTH, text.length())) {
+      return null;
+    }
+    meter.chargeText(length);
+    StringBuilder result = new StringBuilder((int) length);
+    int start = 0;
+    for (int found = TextSearch.findFirstIndex(text, target, 0);
+        found >= 0;
+        found = TextSearch.findFirstIndex(text, target, start)) {
+      result.append(text, start, found).append(replacement);
+      start = found + target.length();
+    }
+    return Values.normalizeText(result.append(text, start, text.length()).toString());
   }
 }

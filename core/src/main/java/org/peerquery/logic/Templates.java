@@ -3,6 +3,7 @@ package org.peerquery.logic;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.EvaluationMeter;
 import org.peerquery.model.Values;
 
 /** Text templates, given as the literal segments around their placeholders. */
@@ -24,11 +25,7 @@ public final class Templates {
 
   /** Returns whether {@code textCount} filled templates stay within {@link #computeGrowthLimit}. */
   static boolean fitsGrowthLimit(List<String> segments, int textCount) {
-    long length = 0;
-    for (String segment : segments) {
-      length += segment.length();
-    }
-    return length * (textCount - 1) <= computeGrowthLimit(textCount);
+    return Values.sumLengths(segments) * (textCount - 1) <= computeGrowthLimit(textCount);
   }
 
   /**
@@ -49,14 +46,16 @@ public final class Templates {
     rightmost[last] = end;
     for (int index = last - 1; index > 0; index--) {
       String segment = segments.get(index);
-      rightmost[index] = text.lastIndexOf(segment, rightmost[index + 1] - segment.length());
+      rightmost[index] =
+          TextSearch.findLastIndex(text, segment, rightmost[index + 1] - segment.length());
       if (rightmost[index] < start) {
         return null;
       }
     }
     List<String> parts = new ArrayList<>(last);
     for (int index = 1; index <= last; index++) {
-      if (index < last && text.indexOf(segments.get(index), start) != rightmost[index]) {
+      if (index < last
+          && TextSearch.findFirstIndex(text, segments.get(index), start) != rightmost[index]) {
         return null;
       }
       parts.add(text.substring(start, rightmost[index]));
@@ -87,15 +86,18 @@ public final class Templates {
 
   /** Returns the index of {@code separator} if it occurs once between the bounds, and else -1. */
   private static int findOnlySeparator(String text, int start, int end, String separator) {
-    int index = text.indexOf(separator, start);
-    return index == text.lastIndexOf(separator, end - separator.length()) && start <= end
+    int index = TextSearch.findFirstIndex(text, separator, start);
+    return index == TextSearch.findLastIndex(text, separator, end - separator.length())
+            && start <= end
         ? index
         : -1;
   }
 
   /** Returns the filled template, or null unless it can be parsed in exactly one way. */
   public static @Nullable String formatText(List<String> segments, List<?> parts) {
-    StringBuilder builder = new StringBuilder(64).append(segments.get(0));
+    long length = Values.sumLengths(segments) + Values.sumLengths(parts);
+    EvaluationMeter.getCurrent().chargeText(length);
+    StringBuilder builder = new StringBuilder((int) length).append(segments.get(0));
     for (int index = 0; index < parts.size(); index++) {
       builder.append(Values.formatValue(parts.get(index))).append(segments.get(index + 1));
     }

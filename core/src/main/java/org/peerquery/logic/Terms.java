@@ -3,11 +3,13 @@ package org.peerquery.logic;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.EvaluationMeter;
 
 /** Evaluates and traverses terms. {@code bindings} holds the value or NULL of each variable. */
 public final class Terms {
   private Terms() {}
 
+  /** The result stays charged to the thread's {@link EvaluationMeter}. */
   public static @Nullable Object evaluateTerm(Term term, @Nullable Object[] bindings) {
     // Code from the C1 compiler runs a pattern switch and a growing list several times slower.
     if (term instanceof Term.Variable variable) {
@@ -16,15 +18,24 @@ public final class Terms {
     if (!(term instanceof Term.Call call)) {
       return ((Term.Constant) term).value();
     }
+    EvaluationMeter meter = EvaluationMeter.getCurrent();
+    if (!meter.isBound()) {
+      return meter.<@Nullable Object, RuntimeException>callMetered(
+          () -> evaluateTerm(term, bindings));
+    }
+    long heldBytes = meter.getHeldBytes();
     Object[] arguments = new Object[call.getArgumentCount()];
     for (int index = 0; index < arguments.length; index++) {
       Object value = evaluateTerm(call.getArgument(index), bindings);
       if (value == null) {
+        meter.setHeldBytes(heldBytes);
         return null;
       }
       arguments[index] = value;
     }
-    return Functions.applyFunction(call.function(), Arrays.asList(arguments));
+    Object result = Functions.applyFunction(call.function(), Arrays.asList(arguments));
+    meter.holdResult(heldBytes, result);
+    return result;
   }
 
   public static @Nullable Object evaluateOutput(Output output, @Nullable Object[] bindings) {
@@ -38,14 +49,19 @@ public final class Terms {
   }
 
   public static boolean testConstraint(Constraint constraint, @Nullable Object[] bindings) {
-    return switch (constraint) {
-      case Constraint.Member member ->
-          member.domain().contains(evaluateTerm(member.term(), bindings));
-      case Constraint.Equal equal -> {
-        Object left = evaluateTerm(equal.left(), bindings);
-        yield left != null && left.equals(evaluateTerm(equal.right(), bindings));
-      }
-    };
+    EvaluationMeter meter = EvaluationMeter.getCurrent();
+    long heldBytes = meter.getHeldBytes();
+    boolean holds =
+        switch (constraint) {
+          case Constraint.Member member ->
+              member.domain().contains(evaluateTerm(member.term(), bindings));
+          case Constraint.Equal equal -> {
+            Object left = evaluateTerm(equal.left(), bindings);
+            yield left != null && left.equals(evaluateTerm(equal.right(), bindings));
+          }
+        };
+    meter.setHeldBytes(heldBytes);
+    return holds;
   }
 
   public static void visitVariables(Term term, IntConsumer visitor) {

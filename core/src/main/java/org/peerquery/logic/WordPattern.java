@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.peerquery.model.TextNormalizer;
 
 /** A {@code MATCH} test, or its negation. No text has the words of a pattern without any. */
 public record WordPattern(List<Word> words, boolean negated) implements TextPattern {
@@ -19,9 +20,9 @@ public record WordPattern(List<Word> words, boolean negated) implements TextPatt
     boolean occursIn(List<String> textSpellings) {
       for (String text : textSpellings) {
         for (String spelling : spellings) {
-          for (int start = text.indexOf(spelling);
+          for (int start = TextSearch.findFirstIndex(text, spelling, 0);
               start >= 0;
-              start = text.indexOf(spelling, start + 1)) {
+              start = findInLaterWord(text, spelling, start)) {
             if (Words.isBoundary(text, start - 1)
                 && (isPrefix || Words.isBoundary(text, start + spelling.length()))) {
               return true;
@@ -30,6 +31,13 @@ public record WordPattern(List<Word> words, boolean negated) implements TextPatt
         }
       }
       return false;
+    }
+
+    private static int findInLaterWord(String text, String spelling, int index) {
+      int separatorIndex = text.indexOf(Words.SEPARATOR, index);
+      return separatorIndex < 0
+          ? -1
+          : TextSearch.findFirstIndex(text, spelling, separatorIndex + 1);
     }
   }
 
@@ -40,7 +48,7 @@ public record WordPattern(List<Word> words, boolean negated) implements TextPatt
   /** Parses words, of which one before {@code *} is a prefix. */
   public static WordPattern parsePattern(String pattern, boolean negated) {
     Set<Word> words = new LinkedHashSet<>();
-    String[] parts = Normalizer.normalize(pattern, Normalizer.Form.NFKC).split("\\*", -1);
+    String[] parts = TextNormalizer.normalizeText(pattern, Normalizer.Form.NFKC).split("\\*", -1);
     for (int partIndex = 0; partIndex < parts.length; partIndex++) {
       List<String> spellings = Words.spellText(parts[partIndex]);
       List<String> first = Words.splitWords(spellings.getFirst());

@@ -4,6 +4,7 @@ import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.EvaluationMeter;
 
 /**
  * Spells the words of a text for {@code MATCH}, word indexes and summaries: NFKD in lower case,
@@ -26,6 +27,7 @@ public final class Words {
   /** Library data encloses in these the words that do not count for sorting. */
   private static final String NON_SORTING_MARKS = "\u0098\u009c";
 
+  private static final int CHARGE_INTERVAL = 1024;
   private static final int CACHE_SLOT_COUNT = 1 << 12;
 
   /** Entries are immutable, so a race only loses one. */
@@ -44,7 +46,14 @@ public final class Words {
   public static List<String> spellText(String text) {
     StringBuilder first = new StringBuilder(text.length());
     StringBuilder second = null;
+    int chargedIndex = 0;
     for (int index = 0; index < text.length(); ) {
+      if (index - chargedIndex >= CHARGE_INTERVAL) {
+        chargedIndex = index;
+        EvaluationMeter.chargeIfMetered(
+            EvaluationMeter.STEPS_PER_CONVERSION * CHARGE_INTERVAL,
+            first.capacity() + (second == null ? 0L : second.capacity()));
+      }
       CodePointSpelling spelling = findSpelling(text.codePointAt(index));
       index += Character.charCount(spelling.codePoint);
       if (second == null && spelling.second.length() > spelling.first.length()) {

@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.text.Normalizer;
 import java.time.DateTimeException;
 import java.time.LocalDate;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,9 @@ public final class Values {
   /** The most digits that a decimal can have on either side of its point. */
   public static final int MAX_DECIMAL_DIGITS = 1000;
 
+  /** A longer result of {@code REPLACE} counts as an overflow, so nested calls cannot explode. */
+  public static final int MAX_REPLACED_LENGTH = 1 << 22;
+
   public static final char FIRST_COMBINING_MARK = 0x0300;
 
   private static final BigDecimal MIN_LONG = BigDecimal.valueOf(Long.MIN_VALUE);
@@ -26,7 +30,9 @@ public final class Values {
   private Values() {}
 
   public static String normalizeText(String text) {
-    return isBelowCombiningMarks(text) ? text : Normalizer.normalize(text, Normalizer.Form.NFC);
+    return isBelowCombiningMarks(text)
+        ? text
+        : TextNormalizer.normalizeText(text, Normalizer.Form.NFC);
   }
 
   /** Such text is in NFC, and no character of it combines with its neighbor. */
@@ -61,6 +67,15 @@ public final class Values {
   /** Returns the canonical spelling of {@code value}. */
   public static String formatValue(Object value) {
     return value instanceof BigDecimal decimal ? decimal.toPlainString() : value.toString();
+  }
+
+  /** Returns the total length of the canonical spellings of {@code values}. */
+  public static long sumLengths(List<?> values) {
+    long length = 0;
+    for (int index = 0; index < values.size(); index++) {
+      length += formatValue(values.get(index)).length();
+    }
+    return length;
   }
 
   /** Returns the value of {@code type} whose canonical spelling is {@code text}, or null. */

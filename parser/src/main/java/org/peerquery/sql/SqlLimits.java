@@ -13,6 +13,9 @@ public final class SqlLimits {
   /** Functions and operators inside one another. A chain of AND, OR or || counts once. */
   public static final int MAX_EXPRESSION_DEPTH = 48;
 
+  /** JSqlParser takes quadratic time in the parts of one name. A valid name has at most three. */
+  public static final int MAX_NAME_PARTS = 16;
+
   public static final int MAX_TABLES = 32;
   public static final int MAX_BRANCHES = 32;
   public static final int MAX_OUTPUTS = 512;

@@ -39,6 +39,7 @@ final class TokenScreen {
   private int operatorCount;
   private int parenthesisDepth;
   private int caseDepth;
+  private int namePartCount;
   private boolean isInFromClause;
 
   TokenScreen(SqlStatement statement, List<Token> tokens) {
@@ -167,6 +168,17 @@ final class TokenScreen {
     }
   }
 
+  private void countNamePart(int line, int dotIndex) {
+    boolean continuesName =
+        statement.getImage(dotIndex - 1).equals(".")
+            || statement.getImage(dotIndex - 2).equals(".");
+    namePartCount = continuesName ? namePartCount + 1 : 2;
+    if (namePartCount > SqlLimits.MAX_NAME_PARTS) {
+      throw createLimitExceeded(
+          line, "the number of parts in a name", SqlLimits.MAX_NAME_PARTS, "write table.column");
+    }
+  }
+
   private void countToken(Token token, String image, int index) {
     int line = token.beginLine;
     switch (image) {
@@ -175,6 +187,7 @@ final class TokenScreen {
       case "CASE" -> caseDepth++;
       case "END" -> caseDepth = Math.max(0, caseDepth - 1);
       case "?" -> parameterCount++;
+      case "." -> countNamePart(line, index);
       case "FROM" -> isInFromClause = true;
       case "SELECT" -> {
         selectLines.add(line);

@@ -382,6 +382,8 @@ class QueryParserTest {
         List.of(
             select + " ".repeat(SqlLimits.MAX_TEXT_LENGTH),
             select + " WHERE " + "(".repeat(10_000),
+            "SELECT " + "a.".repeat(1000) + "a FROM letter",
+            "SELECT a" + " . ".repeat(1000) + "a FROM letter",
             select + " ORDER BY 1" + ", 1".repeat(SqlLimits.MAX_OUTPUTS),
             "SELECT "
                 + "REPLACE(".repeat(9)

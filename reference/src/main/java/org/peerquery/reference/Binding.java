@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Condition;
+import org.peerquery.model.EvaluationMeter;
 import org.peerquery.model.Expression;
 import org.peerquery.model.Row;
 
@@ -14,6 +15,7 @@ import org.peerquery.model.Row;
  * values.
  */
 public final class Binding {
+  private static final int MAX_UNCOUNTED_BYTES = 512;
 
   private enum Truth {
     FALSE,
@@ -47,7 +49,7 @@ public final class Binding {
 
   /** Returns one cell of {@link #evaluateOutputs}. */
   public @Nullable Object evaluateOutput(Expression output) {
-    Object cell = evaluateExpression(output);
+    Object cell = evaluateHeld(output);
     return cell instanceof Key || cell instanceof KeyTerm
         ? keys.computeIfAbsent(cell, _ -> new Key())
         : cell;
@@ -63,12 +65,7 @@ public final class Binding {
         Row row = rows[column.fromIndex()];
         yield row == null ? null : row.get(column.columnIndex());
       }
-      case Expression.Call call -> {
-        List<Object> arguments = evaluateAll(call.arguments());
-        yield arguments == null || arguments.stream().anyMatch(Key.class::isInstance)
-            ? null
-            : Scalars.applyFunction(call.function(), arguments);
-      }
+      case Expression.Call call -> evaluateCall(call);
       case Expression.MakeKey makeKey -> {
         List<Object> arguments = evaluateAll(makeKey.arguments());
         yield arguments == null ? null : new KeyTerm(makeKey.label(), arguments);
@@ -76,11 +73,37 @@ public final class Binding {
     };
   }
 
+  private @Nullable Object evaluateCall(Expression.Call call) {
+    EvaluationMeter meter = EvaluationMeter.getCurrent();
+    if (!meter.isBound()) {
+      return meter.<@Nullable Object, RuntimeException>callMetered(() -> evaluateCall(call));
+    }
+    long heldBytes = meter.getHeldBytes();
+    List<Object> arguments = evaluateAll(call.arguments());
+    Object result =
+        arguments == null || arguments.stream().anyMatch(Key.class::isInstance)
+            ? null
+            : Scalars.applyFunction(call.function(), arguments);
+    meter.setHeldBytes(heldBytes);
+    return result;
+  }
+
+  /** A long result stays charged to the thread's meter. The limits on rows bound the short ones. */
+  private @Nullable Object evaluateHeld(Expression expression) {
+    Object result = evaluateExpression(expression);
+    if (expression instanceof Expression.Call
+        && EvaluationMeter.measureValue(result) > MAX_UNCOUNTED_BYTES) {
+      EvaluationMeter meter = EvaluationMeter.getCurrent();
+      meter.holdResult(meter.getHeldBytes(), result);
+    }
+    return result;
+  }
+
   /** Returns the results of {@code expressions}, or null if one of them is NULL. */
   @Nullable List<Object> evaluateAll(List<Expression> expressions) {
     List<Object> results = new ArrayList<>();
     for (Expression expression : expressions) {
-      Object result = evaluateExpression(expression);
+      Object result = evaluateHeld(expression);
       if (result == null) {
         return null;
       }

@@ -11,6 +11,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.EvaluationMeter;
 import org.peerquery.model.Fraction;
 import org.peerquery.model.ValueFunction;
 import org.peerquery.model.ValueFunction.Arithmetic;
@@ -41,6 +42,7 @@ final class Scalars {
   /** Applies {@code function} to values, none of which is NULL or a key. Failure yields null. */
   static @Nullable Object applyFunction(ValueFunction function, List<Object> arguments) {
     Object first = arguments.getFirst();
+    EvaluationMeter.getCurrent().chargeText(Values.sumLengths(arguments));
     return switch (function) {
       case ValueFunction.CodeList codeList -> translateCode(codeList, first);
       case ValueFunction.NullIf nullIf -> first.equals(nullIf.value()) ? null : first;
@@ -135,8 +137,8 @@ final class Scalars {
       case CONCAT -> arguments.stream().map(String.class::cast).collect(Collectors.joining());
       case YEAR -> Long.valueOf(splitText(text, "-").getFirst());
       case PERIOD_YEAR -> Periods.findYear(text);
-      case LOWER -> text.toLowerCase(Locale.ROOT);
-      case UPPER -> text.toUpperCase(Locale.ROOT);
+      case LOWER -> Values.normalizeText(text.toLowerCase(Locale.ROOT));
+      case UPPER -> Values.normalizeText(text.toUpperCase(Locale.ROOT));
       case TRIM -> text.replaceAll("\\A +| +\\z", "");
       case SUBSTR ->
           takeSubstring(
@@ -147,8 +149,21 @@ final class Scalars {
         yield position >= 1 && position <= parts.size() ? parts.get((int) position - 1) : null;
       }
       case REPLACE ->
-          String.join((String) arguments.get(2), splitText(text, (String) arguments.get(1)));
+          joinParts(
+              splitText(text, (String) arguments.get(1)),
+              (String) arguments.get(2),
+              Math.max(Values.MAX_REPLACED_LENGTH, text.length()));
     };
+  }
+
+  /** Returns null for a result of more than {@code maxLength} characters. */
+  private static @Nullable String joinParts(List<String> parts, String separator, int maxLength) {
+    long length = Values.sumLengths(parts) + (parts.size() - 1L) * separator.length();
+    if (length > maxLength) {
+      return null;
+    }
+    EvaluationMeter.getCurrent().chargeText(length);
+    return Values.normalizeText(String.join(separator, parts));
   }
 
   /** Keeps the positions from {@code start} to {@code start + length - 1} that the text has. */
@@ -177,12 +192,14 @@ final class Scalars {
     // The lengths of the prefixes of the text that match the symbols read so far.
     BitSet lengths = new BitSet();
     lengths.set(0);
+    EvaluationMeter meter = EvaluationMeter.getCurrent();
     for (int index = 0; index < symbols.length && !lengths.isEmpty(); index++) {
       boolean escaped = symbols[index] == '\\';
       if (escaped) {
         index++;
       }
       int symbol = symbols[index];
+      meter.chargeSteps(characters.length);
       BitSet nextLengths = new BitSet();
       if (!escaped && symbol == '%') {
         nextLengths.set(lengths.nextSetBit(0), characters.length + 1);

@@ -43,6 +43,14 @@ final class ScalarsTest {
   private final Random random = new Random(1);
 
   @Test
+  void overflowOfReplaceAgrees() {
+    assertThat(
+            Scalars.applyFunction(OneWay.REPLACE, List.of("a".repeat(3000), "a", "b".repeat(3000)))
+                == null)
+        .isTrue();
+  }
+
+  @Test
   void textFunctionsAgree() {
     for (int trial = 0; trial < TRIAL_COUNT; trial++) {
       String text = drawText(7);

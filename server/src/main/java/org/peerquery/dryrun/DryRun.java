@@ -14,6 +14,7 @@ import org.peerquery.lint.MappingChecker;
 import org.peerquery.lint.sample.RowSource;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
+import org.peerquery.model.EvaluationMeter;
 import org.peerquery.model.Expression;
 import org.peerquery.model.Expression.ColumnRef;
 import org.peerquery.model.Expressions;
@@ -96,7 +97,9 @@ final class DryRun {
         mapping.source(),
         mapping.target(),
         warnings,
-        mapping.rules().stream().map(rule -> runRule(rule, mapping, graph)).toList(),
+        EvaluationMeter.ofDeadline(deadline)
+            .callMetered(
+                () -> mapping.rules().stream().map(rule -> runRule(rule, mapping, graph)).toList()),
         TableReach.planTables(edited, mapping.target(), reportDeadline));
   }
 

@@ -9,6 +9,7 @@ import org.peerquery.dispatch.PinnedDispatcher;
 import org.peerquery.logic.RowOrder;
 import org.peerquery.model.Aggregation;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.EvaluationMeter;
 import org.peerquery.model.NetworkView;
 import org.peerquery.model.Query;
 import org.peerquery.model.Row;
@@ -69,7 +70,12 @@ public final class QueryExecutor {
     try (ReadLog readLog = new ReadLog(pinned, asker)) {
       Answer answer = null;
       while (answer == null) {
-        answer = attemptQuery(pinned, asker, query, plan, coverage, readLog, deadline, permit);
+        answer =
+            EvaluationMeter.ofDeadline(deadline)
+                .<@Nullable Answer, RuntimeException>callMetered(
+                    () ->
+                        attemptQuery(
+                            pinned, asker, query, plan, coverage, readLog, deadline, permit));
       }
       return answer;
     }

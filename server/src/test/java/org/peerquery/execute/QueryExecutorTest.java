@@ -1,6 +1,7 @@
 package org.peerquery.execute;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.peerquery.execute.FakeNetwork.createComponent;
 import static org.peerquery.execute.FakeNetwork.createFilter;
 import static org.peerquery.execute.FakeNetwork.createJoin;
@@ -21,11 +22,14 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.peerquery.dispatch.MemoryPool;
+import org.peerquery.logic.Output;
+import org.peerquery.logic.Term;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.Query;
 import org.peerquery.model.Row;
 import org.peerquery.model.SortKey;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.model.ValueFunction;
 import org.peerquery.rewrite.JoinPlan;
 import org.peerquery.rewrite.QueryPlan;
 import org.peerquery.rewrite.RootGoal;
@@ -38,6 +42,26 @@ final class QueryExecutorTest {
   private static final List<SortKey> FIRST_COLUMN = List.of(new SortKey(0, false));
 
   private final FakeNetwork network = new FakeNetwork();
+
+  @Test
+  void refusesComputedColumnsThatWouldFillTheHeap() {
+    int rowCount = 300;
+    RootGoal root =
+        network.addRoot(
+            1, Map.of("bonn", createRows(rowCount, index -> createRow("row " + index))));
+    Term text =
+        new Term.Call(
+            new ValueFunction.FormatText(List.of("", "x".repeat(1_000_000))),
+            List.of(new Term.Variable(0)));
+    JoinPlan join =
+        new JoinPlan(
+            1,
+            1,
+            List.of(createComponent(root, 0)),
+            List.of(),
+            List.of(new Output(0, text, List.of())));
+    assertThatThrownBy(() -> executeJoins(ALL_ROWS, join)).hasMessageContaining("computed texts");
+  }
 
   @Test
   void bindJoinShipsOnlyMatchingRowsAndNamesBothSources() {

@@ -51,6 +51,17 @@ final class PlannerTest {
   private long version;
 
   @Test
+  void constantOfAMappingIsNotExpandedByThePlanner() {
+    addMapping("b", "a", "(x) SELECT 'v' FROM b.t");
+    String sql =
+        "SELECT " + "REPLACE(".repeat(6) + "x" + ", 'v', 'vvvvvvvvvv')".repeat(6) + " FROM t";
+    assertThat(planGoal(sql).subqueries())
+        .hasSize(2)
+        .allSatisfy(
+            subquery -> assertThat(subquery.subquery().getBytes().length).isLessThan(100_000));
+  }
+
+  @Test
   void cycleOfTemplatesThatCancelOnlyTogetherCloses() {
     addMapping("a", "b", "(x) SELECT 'http://x/' || x FROM a.t");
     addMapping("b", "c", "(x) SELECT 'https://' || PARSE_TEXT('http://{}', x, 1) FROM b.t");

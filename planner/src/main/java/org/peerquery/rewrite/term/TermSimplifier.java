@@ -84,6 +84,13 @@ public final class TermSimplifier {
       }
     }
     if (inputs.isEmpty()) {
+      if (function == ValueFunction.OneWay.REPLACE
+          && arguments.get(0) instanceof Term.Constant(String text)
+          && arguments.get(2) instanceof Term.Constant(String replacement)
+          && (long) text.length() * replacement.length() > Templates.computeGrowthLimit(1)) {
+        // The peer evaluates the call under its meter, and the plan stays small.
+        return new Term.Call(function, arguments);
+      }
       Object value = applyToValue(function, arguments, false);
       return value == null ? null : new Term.Constant(value);
     }

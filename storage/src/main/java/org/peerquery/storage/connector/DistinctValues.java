@@ -38,6 +38,7 @@ public final class DistinctValues {
       while (cursor.advanceRow()) {
         budget.chargeRows(1);
         Object stored = cursor.readValue(columnIndex);
+        budget.chargeValue(stored);
         if (stored != null && !session.isEmbedded()) {
           if (seenBytes < MAX_SEEN_BYTES ? !seenValues.add(stored) : seenValues.contains(stored)) {
             continue;

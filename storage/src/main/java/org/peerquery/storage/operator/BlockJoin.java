@@ -11,6 +11,7 @@ import org.peerquery.logic.Output;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.Terms;
 import org.peerquery.model.Row;
+import org.peerquery.storage.connector.ValueLimit;
 
 /** Evaluates one goal as a pipeline of block operators, in bounded memory. Used once. */
 final class BlockJoin implements GoalExecution.Join {
@@ -137,6 +138,14 @@ final class BlockJoin implements GoalExecution.Join {
       }
     }
     return true;
+  }
+
+  /** A binding gains computed cells at each step, and must not outgrow the whole result. */
+  void checkBindingSize(long byteCount) {
+    if (byteCount
+        > Math.max(request.task().collector().getMemoryLimit(), 2L * ValueLimit.MAX_BYTES)) {
+      throw request.task().budget().stopAtRowLimit();
+    }
   }
 
   RowFetcher getFetcher() {

@@ -35,7 +35,9 @@ abstract class BlockOperator implements Operator {
     Row row = new Row(binding);
     if (distinctBindings.add(row)) {
       block.add(binding);
-      blockBytes += MemoryEstimates.estimateBytes(row);
+      long rowBytes = MemoryEstimates.estimateBytes(row);
+      join.checkBindingSize(rowBytes);
+      blockBytes += rowBytes;
       if (block.size() >= maxBlockSize) {
         maxBlockSize *= BLOCK_GROWTH_FACTOR;
         drainBlock();

@@ -10,6 +10,8 @@ import org.peerquery.logic.Interval;
 import org.peerquery.logic.MergedSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.SubqueryResult;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Row;
 import org.peerquery.model.SortKey;
 import org.peerquery.proto.SubqueryProto;
@@ -67,6 +69,14 @@ public final class SubqueryExecution {
   }
 
   public SubqueryResult evaluateSubquery() throws SQLException {
+    try {
+      return task.budget().getMeter().callMetered(this::computeResult);
+    } catch (PeerQueryException failure) {
+      throw failure.getCode() == ErrorCode.TOO_LARGE ? task.budget().stopAtRowLimit() : failure;
+    }
+  }
+
+  private SubqueryResult computeResult() throws SQLException {
     if (merged.goals().length == 0) {
       return SubqueryResult.EMPTY;
     }

@@ -99,21 +99,21 @@ public final class TableReader {
       throws SQLException {
     budget.chargeRows(1);
     int pathColumn = path == null ? -1 : path.column();
-    Object pathValue =
-        path == null
-            ? null
-            : getColumn(tableIndex, pathColumn).convertValue(cursor.readValue(pathColumn));
+    Object pathValue = path == null ? null : readCell(cursor, tableIndex, pathColumn);
     if (path != null && !path.domain().contains(pathValue)) {
       return null;
     }
     BitSet columns = getReadColumns(tableIndex);
     @Nullable Object[] cells = new Object[columns.length()];
     for (int column = columns.nextSetBit(0); column >= 0; column = columns.nextSetBit(column + 1)) {
-      cells[column] =
-          column == pathColumn
-              ? pathValue
-              : getColumn(tableIndex, column).convertValue(cursor.readValue(column));
+      cells[column] = column == pathColumn ? pathValue : readCell(cursor, tableIndex, column);
     }
     return new Row(cells);
+  }
+
+  private @Nullable Object readCell(Cursor cursor, int tableIndex, int column) throws SQLException {
+    Object stored = cursor.readValue(column);
+    budget.chargeValue(stored);
+    return getColumn(tableIndex, column).convertValue(stored);
   }
 }

@@ -7,6 +7,7 @@ import org.peerquery.logic.Atom;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Functions;
 import org.peerquery.logic.MergedSubquery.Expression;
+import org.peerquery.model.EvaluationMeter;
 import org.peerquery.model.Row;
 import org.peerquery.model.ValueFunction;
 import org.peerquery.proto.SubqueryProto.Expressions.Kind;
@@ -24,6 +25,10 @@ final class TreeBinding {
   private final long[] valueVersions;
 
   private final long[] stepVersions;
+  private final EvaluationMeter meter = EvaluationMeter.getCurrent();
+
+  /** The memory of the functions' results in {@code values}. */
+  private long heldBytes;
 
   TreeBinding(Expression[] expressions, JoinTree tree) {
     this.expressions = expressions;
@@ -56,7 +61,12 @@ final class TreeBinding {
   @Nullable Object evaluateExpression(int index) {
     long version = stepVersions[expressionSteps[index]];
     if (valueVersions[index] != version) {
-      values[index] = computeValue(expressions[index]);
+      Object value = computeValue(expressions[index]);
+      if (expressions[index].operand() instanceof ValueFunction) {
+        heldBytes +=
+            EvaluationMeter.measureValue(value) - EvaluationMeter.measureValue(values[index]);
+      }
+      values[index] = value;
       valueVersions[index] = version;
     }
     return values[index];
@@ -87,6 +97,7 @@ final class TreeBinding {
       }
       operands[index] = value;
     }
+    meter.setHeldBytes(heldBytes);
     return kind == Kind.GUARDED
         ? first
         : Functions.applyFunction(

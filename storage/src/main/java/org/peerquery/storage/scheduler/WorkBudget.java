@@ -4,14 +4,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.EvaluationMeter;
 import org.peerquery.storage.connector.Session;
 
 /**
  * Decides when one attempt at a task must stop. A watchdog thread may poll too.
  *
- * <p>On SQLite the time slice counts work, at a microsecond a row, so a task that only waits for a
- * core is not restarted. The clock stops it much later, for a slow disk. On a server only the clock
- * counts.
+ * <p>On SQLite the time slice counts work, at a microsecond for each row and for each 256
+ * characters, so a task that only waits for a core is not restarted. The clock stops it much later,
+ * for a slow disk. On a server only the clock counts.
  */
 public final class WorkBudget {
   public static final long UNLIMITED = Long.MAX_VALUE;
@@ -44,6 +45,9 @@ public final class WorkBudget {
   private final long sliceNanos;
   private final @Nullable Session session;
   private final Thread owner = Thread.currentThread();
+  private final EvaluationMeter meter =
+      EvaluationMeter.ofListener(
+          stepCount -> chargeUnits((int) (stepCount / EvaluationMeter.MIN_CHARGED_STEPS)));
   private volatile BooleanSupplier mayExtendSlice = () -> false;
   private volatile @Nullable Deadline sharedWorkDeadline;
   private long writerCheckNanos;
@@ -75,9 +79,29 @@ public final class WorkBudget {
     sharedWorkDeadline = limit;
   }
 
-  /** Accounts for work that takes about as long as {@code rowCount} rows. */
+  /** Returns the meter that charges functions and patterns to this budget. */
+  public EvaluationMeter getMeter() {
+    return meter;
+  }
+
+  /**
+   * Accounts for work that takes about as long as {@code rowCount} rows. The texts that were
+   * computed for earlier rows are garbage by now, or counted by the buffer that holds them.
+   */
   public void chargeRows(int rowCount) {
-    units += rowCount;
+    meter.setHeldBytes(0);
+    chargeUnits(rowCount);
+  }
+
+  /** Accounts for reading and converting {@code storedValue}, by its length. */
+  public void chargeValue(@Nullable Object storedValue) {
+    if (storedValue instanceof String text) {
+      meter.chargeSteps(text.length());
+    }
+  }
+
+  private void chargeUnits(int unitCount) {
+    units += unitCount;
     if (units >= UNITS_PER_POLL || stopReason == StopReason.TIME_SLICE) {
       int chargedUnits = units;
       units = 0;

@@ -1,0 +1,150 @@
+package org.peerquery.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.peerquery.logic.Constraint;
+import org.peerquery.logic.Domain;
+import org.peerquery.logic.LikePattern;
+import org.peerquery.logic.SubqueryResult;
+import org.peerquery.logic.Term;
+import org.peerquery.logic.TextPattern;
+import org.peerquery.logic.WordPattern;
+import org.peerquery.model.Deadline;
+import org.peerquery.model.UnreachedReason;
+import org.peerquery.model.ValueFunction;
+import org.peerquery.model.ValueFunction.OneWay;
+import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.scheduler.EvaluatorCounters;
+import org.peerquery.storage.scheduler.WorkBudget;
+import org.peerquery.storage.scheduler.Worker;
+
+/** The memory and time that long texts, functions and patterns take are charged to their task. */
+@Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class EvaluationLimitsTest {
+  private static final Term BODY = new Term.Variable(0);
+
+  @TempDir Path directory;
+  private Catalog catalog;
+  private long timeoutMillis = Subqueries.TIMEOUT_MILLIS;
+  private long sliceNanos = WorkBudget.UNLIMITED;
+
+  @Test
+  void evaluatesCallsOfConstantsThatThePlannerLeaves() throws Exception {
+    createTexts(1, 2);
+    Term call = callFunction(OneWay.REPLACE, new Term.Constant("ab"), "b", "c");
+    assertThat(Subqueries.formatRows(selectTerms(List.of(BODY, call))))
+        .containsExactly("[001, ac]");
+  }
+
+  @Test
+  void textThatExceedsTheHeapIsARowLimit() throws Exception {
+    createTexts(1, 3_000_000);
+    List<Term> parts = Collections.nCopies(1000, BODY);
+    for (ValueFunction function :
+        List.of(OneWay.CONCAT, new ValueFunction.FormatText(Collections.nCopies(1001, ",")))) {
+      assertThat(selectTerms(List.of(new Term.Call(function, parts))).failure())
+          .isEqualTo(UnreachedReason.ROW_LIMIT);
+    }
+  }
+
+  @Test
+  void intermediateTextsOfOneRowCountTogether() throws Exception {
+    createTexts(1, 3_000_000);
+    List<Term> prefixes =
+        IntStream.range(0, 100)
+            .mapToObj(
+                index ->
+                    callFunction(
+                        OneWay.SUBSTR, callFunction(OneWay.SUBSTR, BODY, index + 2L), 1L, 1L))
+            .toList();
+    assertThat(selectTerms(prefixes).failure()).isEqualTo(UnreachedReason.ROW_LIMIT);
+  }
+
+  @Test
+  void longResultsOfEarlierRowsDoNotCount() throws Exception {
+    createTexts(60, 50_000);
+    Term text = new Term.Call(OneWay.CONCAT, Collections.nCopies(100, BODY));
+    assertThat(
+            Subqueries.formatRows(
+                selectTerms(List.of(callFunction(OneWay.SUBSTR, text, 4_990_000L, 1L)))))
+        .containsExactly("[0]");
+  }
+
+  @Test
+  void deadlineStopsTheSearchInOneValue() throws Exception {
+    createTexts(1, 4_000_000);
+    timeoutMillis = 500;
+    String target = "0".repeat(2_000_000) + "x";
+    assertThat(selectMatches(new LikePattern("%" + target, true, false)).failure())
+        .isEqualTo(UnreachedReason.TIMEOUT);
+    for (Term term :
+        List.of(
+            callFunction(OneWay.REPLACE, BODY, target, ""),
+            callFunction(OneWay.SPLIT_PART, BODY, target, 1L),
+            callFunction(new ValueFunction.ParseText(List.of("", target, ""), 0), BODY))) {
+      assertThat(selectTerms(List.of(term)).failure()).isEqualTo(UnreachedReason.TIMEOUT);
+    }
+  }
+
+  @Test
+  void fewLongRowsUseUpATimeSlice() throws Exception {
+    createTexts(20, 400_000);
+    sliceNanos = TimeUnit.MILLISECONDS.toNanos(10);
+    assertThat(selectMatches(WordPattern.parsePattern("ode", false))).isNull();
+    assertThat(selectTerms(List.of(callFunction(OneWay.PERIOD_YEAR, BODY)))).isNull();
+  }
+
+  private void createTexts(int rowCount, int length) throws Exception {
+    catalog =
+        SqliteFixture.createCatalog(
+            directory,
+            """
+            CREATE TABLE page (body TEXT);
+            WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < %d)
+            INSERT INTO page SELECT hex(zeroblob(%d)) || i FROM n;
+            """
+                .formatted(rowCount, length / 2),
+            "tables: all");
+  }
+
+  private static Term callFunction(ValueFunction function, Term first, Object... constants) {
+    return new Term.Call(
+        function,
+        IntStream.rangeClosed(0, constants.length)
+            .mapToObj(index -> index == 0 ? first : new Term.Constant(constants[index - 1]))
+            .toList());
+  }
+
+  private SubqueryResult selectTerms(List<Term> terms) {
+    return runGoal(List.of(), terms);
+  }
+
+  private SubqueryResult selectMatches(TextPattern pattern) {
+    return runGoal(List.of(new Constraint.Member(BODY, Domain.ofPattern(pattern))), List.of(BODY));
+  }
+
+  /** Returns null if the task needs more than {@code sliceNanos}. */
+  private SubqueryResult runGoal(List<Constraint> constraints, List<Term> terms) {
+    var task =
+        Subqueries.createTask(
+            catalog.getLayout(),
+            Subqueries.selectAll(),
+            Subqueries.createGoal(List.of(Subqueries.createAtom(0, 0)), constraints, terms));
+    try (Worker worker = new Worker(catalog, new EvaluatorCounters(), 64 << 20)) {
+      var completions =
+          worker.runTasks(
+              List.of(Subqueries.withDeadline(task, "asker", Deadline.afterMillis(timeoutMillis))),
+              true,
+              sliceNanos);
+      return completions == null ? null : completions.getFirst().result();
+    }
+  }
+}
