@@ -780,7 +780,7 @@ components:
       properties:
         name: {type: string}
         ready: {type: boolean}
-        phase: {type: string, enum: [waiting_for_registry, warming_up, publishing, ready, unreachable, not_member]}
+        phase: {type: string, enum: [waiting_for_registry, warming_up, publishing, ready, snapshot_missing, unreachable, not_member]}
         roles: {type: array, items: {type: string, enum: [voter, relay, coordinator]}}
         member_count: {type: integer}
         highest_version: {type: integer}

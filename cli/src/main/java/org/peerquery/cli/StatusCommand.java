@@ -11,6 +11,7 @@ import java.util.Locale;
 import org.peerquery.cli.query.AnswerPrinter;
 import org.peerquery.client.PeerClient;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.server.PeerPhase;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -51,7 +52,7 @@ final class StatusCommand extends ClientCommand {
     }
     for (var field : status.properties()) {
       if (field.getKey().equals("snapshots")) {
-        field.getValue().forEach(snapshot -> printSnapshot(snapshot, status.path("name").asText()));
+        field.getValue().forEach(snapshot -> printSnapshot(snapshot, status));
       } else if (field.getKey().equals("mapping_problems")) {
         field
             .getValue()
@@ -69,6 +70,11 @@ final class StatusCommand extends ClientCommand {
         printField(field.getKey(), field.getValue());
       }
     }
+    if (lacksSnapshot(status)) {
+      printLine(
+          "ready_problem",
+          "this peer has no usable snapshot. Check the database, then run `peerquery peer publish`");
+    }
     printReachability(reachability);
     printPublishStatus(client);
     try {
@@ -80,6 +86,10 @@ final class StatusCommand extends ClientCommand {
       printLine("lost_values", "unknown: " + e.getMessage());
     }
     return status.path("ready").asBoolean() ? Main.EXIT_SUCCESS : Main.EXIT_PARTIAL;
+  }
+
+  private static boolean lacksSnapshot(JsonNode status) {
+    return status.path("phase").asText().equals(PeerPhase.SNAPSHOT_MISSING.getWireName());
   }
 
   private static JsonNode fetchReachability(PeerClient client) throws IOException {
@@ -161,10 +171,12 @@ final class StatusCommand extends ClientCommand {
     }
   }
 
-  private void printSnapshot(JsonNode snapshot, String localName) {
+  private void printSnapshot(JsonNode snapshot, JsonNode status) {
     String owner = snapshot.path("peer").asText();
+    boolean isOwn = owner.equals(status.path("name").asText());
     Duration age = Duration.ofSeconds(snapshot.path("age_seconds").asLong());
-    List<String> copies = new ArrayList<>(List.of(owner));
+    List<String> copies =
+        new ArrayList<>(isOwn && lacksSnapshot(status) ? List.of() : List.of(owner));
     copies.addAll(AnswerPrinter.listTexts(snapshot.path("mirrors")));
     List<String> parts = new ArrayList<>();
     parts.add(
@@ -175,7 +187,7 @@ final class StatusCommand extends ClientCommand {
             age.toMinutesPart(),
             age.toSecondsPart(),
             snapshot.path("byte_count").asLong()));
-    parts.add("copies at " + String.join(", ", copies));
+    parts.add(copies.isEmpty() ? "no copy" : "copies at " + String.join(", ", copies));
     if (!snapshot.path("pending_mirrors").isEmpty()) {
       parts.add(
           "none yet at "
@@ -187,7 +199,7 @@ final class StatusCommand extends ClientCommand {
     if (snapshot.path("suspended").asBoolean()) {
       parts.add("suspended until its next publish");
     }
-    boolean isOwn = owner.equals(localName);
+
     printLine(
         isOwn ? "snapshot" : "mirror_of", (isOwn ? "" : owner + ": ") + String.join("; ", parts));
   }

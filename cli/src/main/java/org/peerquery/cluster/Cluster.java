@@ -151,7 +151,7 @@ public final class Cluster implements AutoCloseable {
       peer = restartPeer(name);
       phase = watcher.awaitRestart(peer);
     }
-    if (phase != PeerPhase.READY) {
+    if (!phase.isServing()) {
       log.accept(
           "peer '"
               + name

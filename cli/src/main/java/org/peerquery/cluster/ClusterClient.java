@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -57,7 +58,12 @@ final class ClusterClient implements AutoCloseable {
   ClusterFile.Peer findInviter(ClusterFile cluster, String name) {
     return cluster.peers().stream()
         .sorted(Comparator.comparing(peer -> !peer.voter()))
-        .filter(peer -> !peer.name().equals(name) && fetchPhase(peer) == PeerPhase.READY)
+        .filter(
+            peer ->
+                !peer.name().equals(name)
+                    && Optional.ofNullable(fetchPhase(peer))
+                        .filter(PeerPhase::isServing)
+                        .isPresent())
         .findFirst()
         .orElseThrow(
             () ->

@@ -68,6 +68,8 @@ final class StartupWatcher {
             "peer '"
                 + peer.name()
                 + "' has left the network and was not restarted; 'cluster start' joins it again");
+      } else if (phase == PeerPhase.SNAPSHOT_MISSING) {
+        reportMissingSnapshot(peer);
       } else if (phase != PeerPhase.READY && awaitsOtherHosts) {
         log.accept(
             "this host's peers are running, and answer queries once the voters on the other hosts do"
@@ -144,6 +146,9 @@ final class StartupWatcher {
     if (phase == PeerPhase.WARMING_UP) {
       phase = awaitSettled(peer, Deadline.afterMillis(RESTART_TIMEOUT_MILLIS));
     }
+    if (phase == PeerPhase.SNAPSHOT_MISSING) {
+      reportMissingSnapshot(peer);
+    }
     return Objects.requireNonNullElse(phase, PeerPhase.WAITING_FOR_REGISTRY);
   }
 
@@ -162,7 +167,14 @@ final class StartupWatcher {
   }
 
   private static boolean isSettled(@Nullable PeerPhase phase) {
-    return phase == PeerPhase.READY || phase == PeerPhase.NOT_MEMBER;
+    return phase != null && (phase.isServing() || phase == PeerPhase.NOT_MEMBER);
+  }
+
+  private void reportMissingSnapshot(Peer peer) {
+    log.accept(
+        "peer '"
+            + peer.name()
+            + "' is running, but lacks its snapshot until a mirror returns it or the peer publishes");
   }
 
   private @Nullable PeerPhase awaitSettled(Peer peer, Deadline deadline)

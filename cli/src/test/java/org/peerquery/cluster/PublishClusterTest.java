@@ -12,6 +12,8 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerquery.reference.NetworkDirectory;
@@ -25,27 +27,106 @@ final class PublishClusterTest {
   @TempDir Path directory;
   private TestCluster cluster;
 
-  @Test
-  void answersFollowTheAcknowledgedPublishes() throws Exception {
+  @BeforeEach
+  void startCluster() throws Exception {
     createPeer("bonn", "CREATE TABLE letter (title TEXT); INSERT INTO letter VALUES ('own')", "");
     createPeer(
         "weimar", "CREATE TABLE letter (title TEXT); INSERT INTO letter VALUES ('first')", MANUAL);
     Files.writeString(
         Files.createDirectory(directory.resolve("network/mappings")).resolve("weimar_to_bonn.sql"),
         "INSERT INTO bonn.letter (title) SELECT l.title FROM weimar.letter l;");
-    try (TestCluster started =
+    cluster =
         TestCluster.startCluster(
             NetworkDirectory.scanDirectory(directory.resolve("network")),
             directory.resolve("state"),
-            new RoleCounts(1, 0, 0))) {
-      cluster = started;
-      checkRowsChangeOnlyWithAPublish();
-      checkLayoutChangesOnlyWithAPublish();
-      checkFailedPublishKeepsTheSnapshot();
-      checkRestoredStateSuspendsTheRefresh();
-      checkChangedConfigIsPublishedAtTheStart();
-      checkSwitchToLive();
+            new RoleCounts(1, 0, 0));
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void answersFollowTheAcknowledgedPublishes() throws Exception {
+    checkRowsChangeOnlyWithAPublish();
+    checkLayoutChangesOnlyWithAPublish();
+    checkFailedPublishKeepsTheSnapshot();
+    checkRestoredStateSuspendsTheRefresh();
+    checkChangedConfigIsPublishedAtTheStart();
+    checkSwitchToLive();
+  }
+
+  @Test
+  void removedTablesAndEditedViewsAreWithdrawnWithoutAPublish() throws Exception {
+    SqliteFixture.executeSql(
+        resolveDatabase(),
+        "CREATE TABLE donor (name TEXT); CREATE TABLE loan (name TEXT); CREATE TABLE visitor (name TEXT)");
+    cluster.getClient("weimar").postJson("/v1/layout/accept", Map.of());
+    restartWeimar(
+        MANUAL
+            + "\nviews: {edited: SELECT title FROM letter, removed: SELECT title FROM letter, kept: SELECT title FROM letter}");
+    publishSnapshot();
+    setTitle("unpublished");
+
+    restartWeimar(
+        MANUAL
+            + "\nviews: {edited: SELECT title FROM letter WHERE 0, kept: SELECT title FROM letter}");
+    assertThat(listTables()).containsExactly("donor", "kept", "letter", "loan", "visitor");
+    restartWeimar("[Letter, loan, visitor]", MANUAL);
+    assertThat(listTables()).containsExactly("letter", "loan", "visitor");
+
+    Files.delete(resolveDatabase().resolve("catalog.db"));
+    restartWeimar("[letter, loan]", "publish: snapshot");
+    assertThat(listTables()).containsExactly("letter", "loan");
+    assertThat(readStatus().path("problem").asText()).contains("Cannot read the database");
+
+    cluster.stopPeer("weimar");
+    Files.delete(Path.of(cluster.getPeer("weimar").stateDir(), "publish.state"));
+    restartWeimar("[letter]", "publish: snapshot");
+    assertThat(listTables()).containsExactly("letter");
+    assertThat(readStatus().path("problem").asText()).contains("after a restore");
+    assertThat(readTitle()).isEqualTo("first");
+  }
+
+  @Test
+  void memberWithoutItsSnapshotIsNotReadyUntilItPublishes() throws Exception {
+    String fileName = publishSnapshot().path("snapshot_id").asText() + ".db";
+    ClusterFile.Peer weimar = cluster.getPeer("weimar");
+    Files.delete(Path.of(weimar.stateDir(), "snapshots", fileName));
+    restartWeimar(MANUAL);
+
+    assertThatThrownBy(() -> cluster.getClient("weimar").getJson("/ready"))
+        .hasMessageContaining("snapshot_missing");
+    var status = runCommand("status", "--url", weimar.url(), "--token", weimar.queryToken());
+    assertThat(status.exitStatus()).isEqualTo(3);
+    assertThat(status.out()).contains("peer publish").doesNotContain("copies at weimar");
+
+    publishSnapshot();
+    assertThat(cluster.getClient("weimar").getJson("/ready").path("status").asText())
+        .isEqualTo("ready");
+  }
+
+  @Test
+  void hugeTextsArePublishedOrRefusedWithoutACrash() throws Exception {
+    cluster.stopPeer("weimar");
+    try (Cluster launcher = new Cluster(cluster.getStateDirectory(), _ -> {})) {
+      launcher.startAll(cluster.getNetwork(), null, List.of("all=-Xmx128m"));
     }
+    SqliteFixture.executeSql(
+        resolveDatabase(),
+        """
+        ALTER TABLE letter ADD body TEXT; ALTER TABLE letter ADD note TEXT;
+        WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 1100000)
+        UPDATE letter SET body = (SELECT group_concat(printf('%x', i), ' ') FROM n);
+        """);
+    cluster.getClient("weimar").postJson("/v1/layout/accept", Map.of());
+    publishSnapshot();
+
+    SqliteFixture.executeSql(resolveDatabase(), "UPDATE letter SET note = body");
+
+    assertThatThrownBy(this::publishSnapshot).hasMessageContaining("raise -Xmx");
+    assertThat(readTitle()).isEqualTo("first");
   }
 
   private void checkRowsChangeOnlyWithAPublish() throws Exception {
@@ -156,10 +237,34 @@ final class PublishClusterTest {
     SqliteFixture.executeSql(resolveDatabase(), "UPDATE letter SET title = '" + title + "'");
   }
 
+  private List<String> listTables() throws IOException {
+    return cluster
+        .getClient("bonn")
+        .getJson("/v1/peers/weimar")
+        .path("tables")
+        .valueStream()
+        .map(table -> table.path("name").asText())
+        .toList();
+  }
+
   private void restartWeimar(String settings) throws Exception {
+    restartWeimar("all", settings);
+  }
+
+  private void restartWeimar(String tables, String settings) throws Exception {
     cluster.stopPeer("weimar");
-    Files.writeString(resolveDatabase().resolve("peer.yaml"), "tables: all\n" + settings);
+    Files.writeString(
+        resolveDatabase().resolve("peer.yaml"), "tables: " + tables + "\n" + settings);
     cluster.startPeer("weimar");
+    waitUntil(
+        "weimar has started",
+        () ->
+            !cluster
+                .getClient("weimar")
+                .getJson("/v1/status")
+                .path("phase")
+                .asText()
+                .matches("waiting_for_registry|warming_up|publishing"));
   }
 
   private void createPeer(String name, String sql, String settings) throws Exception {

@@ -17,6 +17,7 @@ import org.peerquery.cluster.ClusterFile;
 import org.peerquery.cluster.RoleCounts;
 import org.peerquery.cluster.TestCluster;
 import org.peerquery.reference.NetworkDirectory;
+import org.peerquery.storage.SqliteFixture;
 
 class LayoutRoutesTest {
   @TempDir Path directory;
@@ -30,12 +31,80 @@ class LayoutRoutesTest {
             .toArray());
   }
 
+  private TestCluster startCluster(RoleCounts roleCounts) throws Exception {
+    return TestCluster.startCluster(
+        NetworkDirectory.scanDirectory(directory.resolve("network")),
+        directory.resolve("state"),
+        roleCounts);
+  }
+
   private static List<String> listNames(TestCluster cluster) throws Exception {
     return cluster
         .getClient("jena")
         .getJson("/v1/peers/jena")
         .path("tables")
         .findValuesAsText("name");
+  }
+
+  @Test
+  void restoredOrLostFileChangesNothingThatIsAccepted() throws Exception {
+    Path peerDirectory = Files.createDirectories(directory.resolve("network/peers/jena"));
+    Files.createDirectories(directory.resolve("network/mappings"));
+    executeSql(
+        peerDirectory,
+        "CREATE TABLE letter (title TEXT); CREATE TABLE person (surname TEXT); CREATE TABLE place (city TEXT)");
+    Path configFile =
+        Files.writeString(
+            peerDirectory.resolve("peer.yaml"),
+            "tables: [letter]\nviews: {place: SELECT city FROM place}");
+    try (TestCluster cluster = startCluster(RoleCounts.AUTOMATIC)) {
+      Path acceptedFile = Path.of(cluster.getPeer("jena").stateDir(), "accepted-layout.json");
+      byte[] backup = Files.readAllBytes(acceptedFile);
+      executeSql(peerDirectory, "ALTER TABLE letter ADD subject TEXT");
+      runAsAdmin(cluster, "peer", "accept-layout");
+      cluster.stopAll();
+      Files.writeString(configFile, "tables: [letter, person, place]");
+      cluster.startAll();
+      List<String> expected =
+          List.of("letter", "title", "subject", "person", "surname", "place", "city");
+      assertThat(listNames(cluster)).isEqualTo(expected);
+
+      cluster.stopAll();
+      executeSql(
+          peerDirectory,
+          "ALTER TABLE person ADD private_note TEXT; ALTER TABLE place ADD private_note TEXT");
+      Files.write(acceptedFile, backup);
+      cluster.startAll();
+      assertThat(listNames(cluster)).isEqualTo(expected);
+
+      executeSql(peerDirectory, "ALTER TABLE letter RENAME subject TO topic");
+      waitUntil(
+          "the layout lacks the renamed column", () -> !listNames(cluster).contains("subject"));
+      cluster.stopAll();
+      executeSql(peerDirectory, "ALTER TABLE letter RENAME topic TO subject");
+      Files.delete(acceptedFile);
+      cluster.startAll();
+      assertThat(listNames(cluster)).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void showsNoTableUntilTheSavedLayoutIsRead() throws Exception {
+    Files.createDirectories(directory.resolve("network/mappings"));
+    for (String name : List.of("bonn", "jena")) {
+      SqliteFixture.createCatalog(
+          directory.resolve("network/peers/" + name),
+          "CREATE TABLE letter (title TEXT)",
+          "tables: all");
+    }
+    try (TestCluster cluster = startCluster(new RoleCounts(1, 0, 0))) {
+      cluster.stopAll();
+      Files.delete(Path.of(cluster.getPeer("jena").stateDir(), "accepted-layout.json"));
+      cluster.startPeer("jena");
+
+      assertThatThrownBy(() -> cluster.getClient("jena").getJson("/v1/layout/status"))
+          .hasMessageContaining("has not read its saved layout");
+    }
   }
 
   @Test
@@ -53,11 +122,7 @@ class LayoutRoutesTest {
     Files.writeString(
         peerDirectory.resolve("peer.yaml"),
         "tables: all\ncode_tables: [role]\npeer_scoped: [unit.code]\ndefaults: {unit.year: 0}\nlinks: {unit: 'https://example.org/{code}'}");
-    try (TestCluster cluster =
-        TestCluster.startCluster(
-            NetworkDirectory.scanDirectory(directory.resolve("network")),
-            directory.resolve("state"),
-            RoleCounts.AUTOMATIC)) {
+    try (TestCluster cluster = startCluster(RoleCounts.AUTOMATIC)) {
       OpenApiChecker checker = new OpenApiChecker(cluster.getClient("jena"));
       checker.checkCall("GET", "/v1/peers/{name}", "jena", "", 200);
       checker.checkCall("GET", "/v1/layout/status", "", "", 200);

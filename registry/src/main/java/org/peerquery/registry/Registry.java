@@ -32,6 +32,11 @@ public interface Registry extends GraphSource, ManifestRegistry {
 
   CompletableFuture<Layout> getLayout(String peer, OptionalLong version, Deadline deadline);
 
+  /**
+   * Lists the retained layouts of {@code peer} since the last deletion of its layout, newest first.
+   */
+  CompletableFuture<List<Layout>> listLayouts(String peer, Deadline deadline);
+
   /** Returns the revision in force at {@code version}. Its {@code sql} is never null. */
   CompletableFuture<MappingRevision> getMapping(
       String name, OptionalLong version, Deadline deadline);

@@ -89,26 +89,37 @@ final class SnapshotReads {
   void startCalls() {
     sendReads(reads);
     long minDelayMillis =
-        dispatch.selection().rowLimit() <= MAX_SMALL_ROW_LIMIT
-            ? 0
-            : QueryBudget.computeLargeHedgeDelayMillis(dispatch.header().deadline());
-    scheduleHedge(Math.max(minDelayMillis, replicas.getHedgeDelayMillis()));
+        dispatch.selection().rowLimit() <= MAX_SMALL_ROW_LIMIT ? 0 : computeForcedDelayMillis();
+    scheduleHedge(
+        Math.max(minDelayMillis, replicas.getHedgeDelayMillis()), computeForcedDelayMillis());
   }
 
-  private void scheduleHedge(long delayMillis) {
+  /**
+   * After {@code forcedDelayMillis} it hedges however many reads are slow, since the outage of a
+   * site silences many replicas at once.
+   */
+  private void scheduleHedge(long delayMillis, long forcedDelayMillis) {
+    boolean isForced = forcedDelayMillis <= delayMillis;
     if (reads.stream().anyMatch(this::canHedge)) {
       collector.scheduleTask(
           () -> {
             List<Read> slowReads = reads.stream().filter(this::canHedge).toList();
-            if (slowReads.size()
-                <= Math.max(MIN_HEDGED_COUNT, reads.size() / HEDGED_SHARE_DIVISOR)) {
+            if (isForced
+                || slowReads.size()
+                    <= Math.max(MIN_HEDGED_COUNT, reads.size() / HEDGED_SHARE_DIVISOR)) {
               dispatch.counters().hedged.add(slowReads.size());
               sendReads(slowReads);
             }
-            scheduleHedge(2 * delayMillis);
+            scheduleHedge(
+                2 * delayMillis,
+                isForced ? computeForcedDelayMillis() : forcedDelayMillis - delayMillis);
           },
-          delayMillis);
+          Math.min(delayMillis, forcedDelayMillis));
     }
+  }
+
+  private long computeForcedDelayMillis() {
+    return QueryBudget.computeLargeHedgeDelayMillis(dispatch.header().deadline());
   }
 
   private boolean canHedge(Read read) {

@@ -166,8 +166,11 @@ public final class MirrorService implements AutoCloseable {
   private void loadCopies(Path directory) throws IOException {
     if (Files.isDirectory(directory)) {
       try (Stream<Path> files = Files.list(directory)) {
-        for (Path file : files.filter(Files::isDirectory).toList()) {
-          getMirroredMember(String.valueOf(file.getFileName())).loadCopies();
+        for (Path file : files.filter(Files::isReadable).toList()) {
+          // A mounted disk can have other directories, such as lost+found.
+          if (!SnapshotStore.listStoreFiles(file).isEmpty()) {
+            getMirroredMember(String.valueOf(file.getFileName())).loadCopies();
+          }
         }
       }
     }

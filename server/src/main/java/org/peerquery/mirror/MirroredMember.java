@@ -1,7 +1,9 @@
 package org.peerquery.mirror;
 
 import java.io.IOException;
+import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +12,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Manifest;
@@ -383,13 +384,15 @@ final class MirroredMember implements AutoCloseable {
     retention = null;
     recordSize();
     Path directory = context.settings.directory().resolve(owner);
-    if (Files.isDirectory(directory)) {
-      try (Stream<Path> files = Files.list(directory)) {
-        for (Path file : files.toList()) {
-          Files.deleteIfExists(file);
-        }
+    for (Path file : SnapshotStore.listStoreFiles(directory)) {
+      Files.deleteIfExists(file);
+    }
+    try {
+      if (Files.isDirectory(directory, LinkOption.NOFOLLOW_LINKS)) {
+        Files.delete(directory);
       }
-      Files.delete(directory);
+    } catch (DirectoryNotEmptyException e) {
+      LOGGER.debug("Keeping {}, which has other files", directory);
     }
   }
 

@@ -9,6 +9,7 @@ import org.peerquery.model.Deadline;
 import org.peerquery.storage.snapshot.RowHashFile;
 import org.peerquery.storage.snapshot.Snapshot;
 import org.peerquery.storage.snapshot.SnapshotStore;
+import org.slf4j.LoggerFactory;
 
 /**
  * The row hashes of the snapshot that each lagging mirror was last sent. Several publishes can pass
@@ -31,10 +32,23 @@ final class SentSnapshots implements AutoCloseable {
     return entry != null && baseIds.contains(entry.hashes.getSnapshotId()) ? entry.hashes : null;
   }
 
-  /** Readers of one snapshot share the result, which must be passed to {@link #recordTransfer}. */
-  RowHashFile copyHashes(SnapshotStore store, Snapshot snapshot) throws IOException {
+  /**
+   * Readers of one snapshot share the result, which must be passed to {@link #recordTransfer}. It
+   * is null for the owner, which never lags, and if the disk lacks the space.
+   */
+  @Nullable RowHashFile copyHashes(
+      String owner, String reader, SnapshotStore store, Snapshot snapshot) {
+    if (reader.equals(owner)) {
+      return null;
+    }
     RowHashFile shared = findShared(snapshot.getId());
-    return shared != null ? shared : new RowHashFile(store, snapshot);
+    try {
+      return shared != null ? shared : new RowHashFile(store, snapshot);
+    } catch (IOException e) {
+      LoggerFactory.getLogger(SentSnapshots.class)
+          .warn("Keeping no row hashes for mirror '{}': {}", reader, e.toString());
+      return null;
+    }
   }
 
   /** {@code byteCount} is the size of the snapshot. */

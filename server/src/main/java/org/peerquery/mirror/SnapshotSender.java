@@ -6,7 +6,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,19 +50,18 @@ final class SnapshotSender implements AutoCloseable {
     CompletableFuture<SnapshotStore> authorizeRead(String reader, String owner, long snapshotId);
   }
 
-  /** An open file that has no name, unless it is the store's own diff. */
   private static final class Transfer {
     final long id = new SecureRandom().nextLong();
     final Snapshot snapshot;
     final long baseId;
-    final FileChannel channel;
+    final TransferContent content;
     final Set<String> readers = ConcurrentHashMap.newKeySet();
     volatile Deadline expiry = Deadline.afterMillis(IDLE_TRANSFER_MILLIS);
 
-    Transfer(Snapshot snapshot, long baseId, Path file) throws IOException {
+    Transfer(Snapshot snapshot, long baseId, TransferContent content) {
       this.snapshot = snapshot;
       this.baseId = baseId;
-      channel = FileChannel.open(file);
+      this.content = content;
     }
   }
 
@@ -120,7 +118,7 @@ final class SnapshotSender implements AutoCloseable {
     }
     transfer.expiry = Deadline.afterMillis(IDLE_TRANSFER_MILLIS);
     return BlockingWork.submitWork(
-        readThread, () -> readChunk(transfer.channel, request.getOffset()));
+        readThread, () -> compressChunk(transfer.content.readChunk(request.getOffset())));
   }
 
   @Override
@@ -151,7 +149,7 @@ final class SnapshotSender implements AutoCloseable {
       return null;
     }
     Transfer open = findTransfer(snapshot, baseId);
-    return open != null ? open : addTransfer(new Transfer(snapshot, baseId, file));
+    return open != null ? open : addFileTransfer(snapshot, baseId, file);
   }
 
   /**
@@ -163,30 +161,40 @@ final class SnapshotSender implements AutoCloseable {
     RowHashFile base =
         sentSnapshots.findHashes(request.getOwner(), reader, request.getBaseIdsList());
     // The snapshot can be deleted during the export, so its hashes are copied first.
-    RowHashFile hashes = sentSnapshots.copyHashes(store, snapshot);
+    RowHashFile hashes = sentSnapshots.copyHashes(request.getOwner(), reader, store, snapshot);
     try {
-      return exportRows(store, snapshot, base != null && snapshot.hasColumnsOf(base) ? base : null);
+      Transfer diff =
+          base != null && snapshot.hasColumnsOf(base) ? exportDiff(store, snapshot, base) : null;
+      return diff != null
+          ? diff
+          : addTransfer(new Transfer(snapshot, DiffFile.NO_BASE, new StreamedRows(snapshot)));
     } finally {
-      sentSnapshots.recordTransfer(request.getOwner(), reader, hashes, snapshot.getByteCount());
-      hashExpiry.requestRun();
+      if (hashes != null) {
+        sentSnapshots.recordTransfer(request.getOwner(), reader, hashes, snapshot.getByteCount());
+        hashExpiry.requestRun();
+      }
     }
   }
 
-  /** Mirrors that fetch together share one export. */
-  private Transfer exportRows(SnapshotStore store, Snapshot snapshot, @Nullable RowHashFile base)
-      throws IOException {
-    long baseId = base == null ? DiffFile.NO_BASE : base.getSnapshotId();
-    Transfer open = findTransfer(snapshot, baseId);
-    if (open != null) {
-      return open;
-    }
-    Path file = store.createTemporaryFile();
+  /** Returns null if the diff cannot be written, as on a full disk. */
+  private @Nullable Transfer exportDiff(SnapshotStore store, Snapshot snapshot, RowHashFile base) {
     try {
-      snapshot.writeDiff(file, base);
-      return addTransfer(new Transfer(snapshot, baseId, file));
-    } finally {
-      Files.deleteIfExists(file);
+      Path file = store.createTemporaryFile();
+      try {
+        snapshot.writeDiff(file, base);
+        return addFileTransfer(snapshot, base.getSnapshotId(), file);
+      } finally {
+        Files.deleteIfExists(file);
+      }
+    } catch (IOException e) {
+      LOGGER.warn("Sending all rows, since the diff cannot be written: {}", e.toString());
+      return null;
     }
+  }
+
+  private Transfer addFileTransfer(Snapshot snapshot, long baseId, Path file) throws IOException {
+    return addTransfer(
+        new Transfer(snapshot, baseId, new TransferContent.OfFile(FileChannel.open(file))));
   }
 
   private static Snapshot getSnapshot(SnapshotStore store, MirrorProto.TransferRequest request) {
@@ -222,7 +230,7 @@ final class SnapshotSender implements AutoCloseable {
     try {
       return MirrorProto.Transfer.newBuilder()
           .setTransferId(transfer.id)
-          .setByteCount(transfer.channel.size())
+          .setByteCount(transfer.content.getByteCount())
           .setHasBase(transfer.baseId != DiffFile.NO_BASE)
           .setBaseId(transfer.baseId)
           .build()
@@ -232,10 +240,7 @@ final class SnapshotSender implements AutoCloseable {
     }
   }
 
-  private static byte[] readChunk(FileChannel channel, long offset) throws IOException {
-    // Only the one reading thread moves the position.
-    byte[] chunk =
-        Channels.newInputStream(channel.position(offset)).readNBytes(MirrorProtocol.CHUNK_BYTES);
+  private static byte[] compressChunk(byte[] chunk) throws IOException {
     ByteArrayOutputStream compressed = new ByteArrayOutputStream(chunk.length / 2);
     try (Deflater deflater = new Deflater(Deflater.BEST_SPEED);
         OutputStream output = new DeflaterOutputStream(compressed, deflater, 8_192)) {
@@ -259,7 +264,7 @@ final class SnapshotSender implements AutoCloseable {
   /** Closing frees the blocks of a large file, which can take seconds. */
   private boolean closeTransfer(Transfer transfer) {
     try {
-      transfer.channel.close();
+      transfer.content.close();
     } catch (IOException e) {
       LOGGER.warn("Closing the file of a transfer failed: {}", e.toString());
     }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Manifest;
 import org.peerquery.model.PeerQueryException;
@@ -21,10 +22,13 @@ import org.slf4j.LoggerFactory;
 final class PublishLog {
   private final Path file;
   private final int configHash;
+  private final SnapshotProto.PublishLog.Views views;
+  private boolean isStored;
   private List<SnapshotProto.PublishLog.Request> requests = List.of();
 
   /** A damaged file reads as empty, which suspends the refresh as a lost disk does. */
-  PublishLog(Path file, int configHash) throws IOException {
+  PublishLog(Path file, int configHash, SnapshotProto.PublishLog.Views views) throws IOException {
+    this.views = views;
     this.file = file;
     this.configHash = configHash;
     if (Files.exists(file)) {
@@ -34,10 +38,46 @@ final class PublishLog {
           requests =
               Messages.parseMessage(SnapshotProto.PublishLog.parser(), record).getRequestsList();
         }
+        isStored = true;
       } catch (PeerQueryException e) {
         LoggerFactory.getLogger(PublishLog.class).warn("Ignoring {}: {}", file, e.getMessage());
       }
     }
+  }
+
+  /** Returns whether this state directory last ran as a live member. A lost disk gives false. */
+  boolean wasLive() {
+    return isStored && getLastSnapshotId() == 0;
+  }
+
+  /** Records that this member has no manifest, and so is live. */
+  void recordLiveMode() throws IOException {
+    if (!isStored) {
+      saveRequests(requests);
+    }
+  }
+
+  /** Adds the views to the requests that an earlier release saved with the current peer.yaml. */
+  void completeViews() throws IOException {
+    List<SnapshotProto.PublishLog.Request> completed =
+        requests.stream()
+            .map(
+                request ->
+                    request.hasViews() || request.getConfigHash() != configHash
+                        ? request
+                        : request.toBuilder().setViews(views).build())
+            .toList();
+    if (!completed.equals(requests)) {
+      saveRequests(completed);
+    }
+  }
+
+  /** Returns the views that peer.yaml had at the export of {@code manifest}, if they are known. */
+  SnapshotProto.PublishLog.@Nullable Views findViews(Manifest manifest) {
+    return findRequest(manifest)
+        .filter(SnapshotProto.PublishLog.Request::hasViews)
+        .map(SnapshotProto.PublishLog.Request::getViews)
+        .orElse(null);
   }
 
   /** Returns whether this disk is at least as new as the publish of {@code manifest}. */
@@ -45,15 +85,15 @@ final class PublishLog {
     // The registry itself writes the manifest of a member that leaves, without a request.
     return manifest == null
         || manifest.requestId() == 0
-        || requests.stream().anyMatch(request -> request.getRequestId() == manifest.requestId())
+        || findRequest(manifest).isPresent()
         || (manifest.isSuspended() && hasPendingRequest(manifest.version()));
   }
 
   /** Returns whether peer.yaml has changed since the publish of {@code manifest}. */
   boolean hasConfigChanged(Manifest manifest) {
-    return requests.stream()
-        .filter(request -> request.getRequestId() == manifest.requestId())
-        .anyMatch(request -> request.getConfigHash() != 0 && request.getConfigHash() != configHash);
+    return findRequest(manifest)
+        .filter(request -> request.getConfigHash() != 0 && request.getConfigHash() != configHash)
+        .isPresent();
   }
 
   boolean hasPendingRequest(long manifestVersion) {
@@ -67,6 +107,32 @@ final class PublishLog {
 
   /** Saves {@code draft} durably, as a publish that replaces {@code base}. */
   void recordRequest(@Nullable Manifest base, Manifest draft) throws IOException {
+    appendRequest(
+        base,
+        draft,
+        SnapshotProto.PublishLog.Request.newBuilder().setConfigHash(configHash).setViews(views));
+  }
+
+  /**
+   * Saves {@code draft} as a subset of the export of {@code base}. If this disk does not know that,
+   * it does not learn {@code draft} either, so the refresh stays suspended.
+   */
+  void recordWithdrawal(Manifest base, Manifest draft) throws IOException {
+    Optional<SnapshotProto.PublishLog.Request> export = findRequest(base);
+    if (export.isPresent()) {
+      appendRequest(base, draft, export.get().toBuilder());
+    }
+  }
+
+  private Optional<SnapshotProto.PublishLog.Request> findRequest(Manifest manifest) {
+    return requests.stream()
+        .filter(request -> request.getRequestId() == manifest.requestId())
+        .findAny();
+  }
+
+  private void appendRequest(
+      @Nullable Manifest base, Manifest draft, SnapshotProto.PublishLog.Request.Builder added)
+      throws IOException {
     long baseVersion = base == null ? 0 : base.version();
     SnapshotProto.PublishLog.Builder log = SnapshotProto.PublishLog.newBuilder();
     for (SnapshotProto.PublishLog.Request request : requests) {
@@ -76,12 +142,19 @@ final class PublishLog {
       }
     }
     log.addRequests(
-        SnapshotProto.PublishLog.Request.newBuilder()
+        added
             .setRequestId(draft.requestId())
             .setSnapshotId(draft.snapshotId())
-            .setConfigHash(configHash)
             .setBaseVersion(baseVersion));
-    DurableFiles.replaceFile(file, RecordFile.encodeFile(List.of(log.build().toByteArray())));
-    requests = log.build().getRequestsList();
+    saveRequests(log.build().getRequestsList());
+  }
+
+  private void saveRequests(List<SnapshotProto.PublishLog.Request> saved) throws IOException {
+    byte[] record =
+        SnapshotProto.PublishLog.newBuilder().addAllRequests(saved).build().toByteArray();
+    DurableFiles.replaceFile(
+        file, RecordFile.encodeFile(saved.isEmpty() ? List.of() : List.of(record)));
+    requests = saved;
+    isStored = true;
   }
 }

@@ -24,7 +24,10 @@ import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Manifest;
+import org.peerquery.model.Manifests;
+import org.peerquery.model.MirrorSet;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.Table;
 import org.peerquery.registry.ManifestRegistry;
 import org.peerquery.registry.SavedChange;
 import org.peerquery.registry.protocol.Tasks;
@@ -58,6 +61,7 @@ public final class Publisher implements AutoCloseable {
   private static final Duration RETENTION = Duration.ofMinutes(10);
 
   private static final Duration RESTORE_RETRY_DELAY = Duration.ofSeconds(2);
+  private static final long WITHDRAWAL_RETRY_MILLIS = 10_000;
 
   private static final String SUSPENDED_MESSAGE =
       "the state directory is older than the last publish, as after a restore, so nothing is published by itself. Check the database, then run `peerquery peer publish`";
@@ -99,11 +103,16 @@ public final class Publisher implements AutoCloseable {
   private volatile @Nullable Instant nextPublishAt;
   private volatile @Nullable String problem;
   private volatile boolean isSwitchingMode;
+  private volatile boolean isWithdrawing;
   private volatile boolean isClosed;
+  private volatile long committedVersion;
   private Runnable liveListener = () -> {};
   private boolean hasReadManifests;
   private boolean hasRestoreFailed;
-  private long committedVersion;
+  private boolean hasPublishFailed;
+
+  /** Null unless the last withdrawal has failed. */
+  private @Nullable Deadline withdrawalRetry;
 
   public Publisher(
       String name,
@@ -122,12 +131,21 @@ public final class Publisher implements AutoCloseable {
     this.live = live;
     publishesSnapshots = catalog.getConfig().publishesSnapshots();
     isSwitchingMode = publishesSnapshots;
-    log = new PublishLog(logFile, Arrays.hashCode(Files.readAllBytes(catalog.getConfig().file())));
+    log =
+        new PublishLog(
+            logFile,
+            Arrays.hashCode(Files.readAllBytes(catalog.getConfig().file())),
+            WithdrawnTables.encodeViews(catalog.getConfig()));
     retention = new SnapshotRetention(store, SnapshotRetention.IDLE_MILLIS, RETENTION.toMillis());
-    schedule = new RefreshSchedule(catalog.getConfig().publishing(), new Random());
+    schedule =
+        new RefreshSchedule(catalog.getConfig().publishing(), new Random(), System::nanoTime);
     Snapshot last = store.findSnapshot(log.getLastSnapshotId());
     if (last != null) {
       last.runWarmUp();
+    }
+    // Queries find this member live until its first manifest commits.
+    if (publishesSnapshots && log.wasLive()) {
+      live.openDatabase();
     }
   }
 
@@ -143,10 +161,24 @@ public final class Publisher implements AutoCloseable {
   }
 
   /**
-   * Returns whether the publish that puts {@code publish} of peer.yaml into effect is under way.
+   * Returns whether the publish is under way that puts {@code publish} of peer.yaml into effect, or
+   * the removal of a table from it.
    */
   public boolean isSwitchingMode() {
-    return isSwitchingMode;
+    return isSwitchingMode || isWithdrawing;
+  }
+
+  /** Returns whether this member should answer from a snapshot, and has none that is in force. */
+  public boolean isSnapshotMissing() {
+    long acknowledgedVersion = committedVersion;
+    Manifests manifests = registry.getLocalManifests();
+    if (manifests.getManifestVersion(name) < acknowledgedVersion) {
+      return false;
+    }
+    Manifest manifest = manifests.findSnapshotManifest(name);
+    return manifest == null
+        ? publishesSnapshots
+        : manifest.isSuspended() || store.findSnapshot(manifest.snapshotId()) == null;
   }
 
   /** Publishes all that the database has committed before this call. */
@@ -204,7 +236,10 @@ public final class Publisher implements AutoCloseable {
     try {
       if (!hasReadManifests
           || registry.getLocalManifests().getManifestVersion(name) < committedVersion) {
-        readManifest();
+        Manifest manifest = readManifest();
+        if (!hasReadManifests) {
+          completeLog(manifest);
+        }
         hasReadManifests = true;
         committedVersion = 0;
       }
@@ -212,6 +247,17 @@ public final class Publisher implements AutoCloseable {
     } catch (PeerQueryException e) {
       failCommand(e);
       return false;
+    }
+  }
+
+  private void completeLog(@Nullable Manifest manifest) {
+    try {
+      log.completeViews();
+      if (!publishesSnapshots && (manifest == null || !manifest.hasSnapshot())) {
+        log.recordLiveMode();
+      }
+    } catch (IOException e) {
+      LOGGER.warn("Updating the record of publishes failed: {}", e.toString());
     }
   }
 
@@ -240,8 +286,17 @@ public final class Publisher implements AutoCloseable {
       reportProblem(SUSPENDED_MESSAGE);
     }
     nextPublishAt = start;
+    boolean needsWithdrawal = findRemainingLayout(manifest) != null;
+    isWithdrawing = needsWithdrawal && withdrawalRetry == null;
     if (start == null || hasSnapshot == publishesSnapshots) {
       isSwitchingMode = false;
+    }
+    // A publish that starts now withdraws the tables too, unless it fails.
+    if (needsWithdrawal
+        && (withdrawalRetry == null || withdrawalRetry.isExpired())
+        && (hasPublishFailed || (command.get() == null && (start == null || start.isAfter(now))))) {
+      runWithdrawal();
+      return Duration.ZERO;
     }
     CompletableFuture<Receipt> requested = command.getAndSet(null);
     if (requested == null && (start == null || start.isAfter(now))) {
@@ -253,7 +308,7 @@ public final class Publisher implements AutoCloseable {
 
   /** {@code requested} is null for a publish without a command. */
   private void runPublish(@Nullable CompletableFuture<Receipt> requested) {
-    Instant start = Instant.now();
+    long startNanos = System.nanoTime();
     Receipt receipt = null;
     try {
       receipt = publishWithRetry(requested != null);
@@ -270,7 +325,8 @@ public final class Publisher implements AutoCloseable {
       }
     }
     progress = null;
-    schedule.recordPublish(start, Instant.now(), receipt != null);
+    hasPublishFailed = receipt == null;
+    schedule.recordPublish(Duration.ofNanos(System.nanoTime() - startNanos), !hasPublishFailed);
     if (requested != null && receipt != null) {
       requested.complete(receipt);
     }
@@ -293,7 +349,7 @@ public final class Publisher implements AutoCloseable {
     if (!isRequested && !log.knowsManifest(base)) {
       throw new PeerQueryException(ErrorCode.UNAVAILABLE, SUSPENDED_MESSAGE);
     }
-    long requestId = new SecureRandom().nextLong() | 1;
+    long requestId = createRequestId();
     long exportedAtMillis = System.currentTimeMillis();
     Manifest draft;
     Layout layout;
@@ -301,20 +357,7 @@ public final class Publisher implements AutoCloseable {
       if (publishesSnapshots) {
         Snapshot snapshot = exportSnapshot(base);
         layout = snapshot.getLayout();
-        retention.keepSnapshot(snapshot.getId(), (base == null ? 0 : base.version()) + 1);
-        if (store.findSnapshot(snapshot.getId()) == null) {
-          throw new PeerQueryException(
-              ErrorCode.PRECONDITION_FAILED,
-              "the export reused a replaced snapshot, which was deleted meanwhile");
-        }
-        draft =
-            Manifest.createDraft(
-                name,
-                requestId,
-                snapshot.getId(),
-                exportedAtMillis,
-                snapshot.getByteCount(),
-                mirrors.stageSnapshot(base, snapshot));
+        draft = stageSnapshot(base, snapshot, requestId, exportedAtMillis);
       } else {
         layout = catalog.refreshLayout();
         draft = Manifest.createWithoutSnapshot(name, requestId);
@@ -334,15 +377,113 @@ public final class Publisher implements AutoCloseable {
     return commitManifest(base, draft, layout);
   }
 
+  /** Returns null unless peer.yaml has withdrawn a table of the snapshot that is in force. */
+  private @Nullable Layout findRemainingLayout(@Nullable Manifest manifest) {
+    Snapshot snapshot = manifest == null ? null : store.findSnapshot(manifest.snapshotId());
+    if (manifest == null || manifest.isSuspended() || snapshot == null) {
+      return null;
+    }
+    Layout remaining =
+        WithdrawnTables.removeWithdrawn(
+            snapshot.getLayout(), catalog.getConfig(), log.findViews(manifest));
+    return remaining.tables().size() < snapshot.getLayout().tables().size() ? remaining : null;
+  }
+
+  private void runWithdrawal() {
+    long startNanos = System.nanoTime();
+    try {
+      withdrawTables();
+      withdrawalRetry = null;
+    } catch (IOException | RuntimeException e) {
+      if (withdrawalRetry == null && !isClosed) {
+        LOGGER.warn(
+            "Withdrawing the tables that peer.yaml no longer has failed, and is retried: {}",
+            e.toString());
+      }
+      withdrawalRetry =
+          Deadline.afterMillis(
+              WITHDRAWAL_RETRY_MILLIS
+                  + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+    }
+    progress = null;
+  }
+
+  /** Commits a copy of the snapshot without the withdrawn tables, which publishes no new row. */
+  private void withdrawTables() throws IOException {
+    Manifest base = readManifest();
+    Layout layout = findRemainingLayout(base);
+    if (base == null || layout == null) {
+      return;
+    }
+    Snapshot source = Objects.requireNonNull(store.findSnapshot(base.snapshotId()));
+    Manifest draft;
+    try {
+      draft =
+          stageSnapshot(
+              base,
+              store.copyTables(source, layout, this::recordProgress),
+              createRequestId(),
+              base.exportedAtMillis());
+    } catch (IOException e) {
+      if (isClosed) {
+        throw e;
+      }
+      LOGGER.warn(
+          "Withdrawing the whole snapshot, since its other tables cannot be copied: {}",
+          e.getMessage());
+      draft =
+          Manifest.createDraft(
+              name,
+              createRequestId(),
+              source.computeSubsetId(layout),
+              base.exportedAtMillis(),
+              base.byteCount(),
+              new MirrorSet(base.mirrors().assigned(), List.of(), base.mirrors().targetCount()));
+    }
+    try {
+      log.recordWithdrawal(base, draft);
+    } catch (IOException e) {
+      // A full disk must not keep the tables published.
+      LOGGER.warn(
+          "The withdrawal cannot be recorded, so it suspends the refresh: {}", e.toString());
+    }
+    commitManifest(base, draft, layout).change().warnings().forEach(LOGGER::warn);
+    LOGGER.info(
+        "After the edit of peer.yaml, the snapshot keeps only the tables {} until the next publish",
+        layout.tables().stream().map(Table::name).toList());
+  }
+
+  /** Keeps {@code snapshot} for its commit, sends it to the mirrors, and returns its draft. */
+  private Manifest stageSnapshot(
+      @Nullable Manifest base, Snapshot snapshot, long requestId, long exportedAtMillis)
+      throws IOException {
+    retention.keepSnapshot(snapshot.getId(), (base == null ? 0 : base.version()) + 1);
+    if (store.findSnapshot(snapshot.getId()) == null) {
+      throw new PeerQueryException(
+          ErrorCode.PRECONDITION_FAILED,
+          "the export reused a replaced snapshot, which was deleted meanwhile");
+    }
+    return Manifest.createDraft(
+        name,
+        requestId,
+        snapshot.getId(),
+        exportedAtMillis,
+        snapshot.getByteCount(),
+        mirrors.stageSnapshot(base, snapshot));
+  }
+
+  private static long createRequestId() {
+    return new SecureRandom().nextLong() | 1;
+  }
+
+  private void recordProgress(SnapshotProgress.Phase phase, long completedCount, long totalCount) {
+    progress = new PublishStatus.Progress(phase, completedCount, totalCount);
+  }
+
   private Snapshot exportSnapshot(@Nullable Manifest base) throws IOException {
     Snapshot previous = base == null ? null : store.findSnapshot(base.snapshotId());
     progress = new PublishStatus.Progress(SnapshotProgress.Phase.EXPORTING, 0, 0);
-    Snapshot snapshot =
-        store.exportSnapshot(
-            catalog,
-            previous,
-            (phase, completedCount, totalCount) ->
-                progress = new PublishStatus.Progress(phase, completedCount, totalCount));
+    Snapshot snapshot = store.exportSnapshot(catalog, previous, this::recordProgress);
     if (previous == null) {
       snapshot.runWarmUp();
     }

@@ -5,12 +5,16 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Manifest;
 import org.peerquery.storage.config.Publishing;
 
-/** Decides when a publish starts without a command. Used by one thread. */
+/**
+ * Decides when a publish starts without a command. It keeps times as readings of a monotonic clock,
+ * so a correction of the wall clock moves none. Used by one thread.
+ */
 final class RefreshSchedule {
   /** A refresh comes early by up to this share of the interval, so that members drift apart. */
   private static final double JITTER = 0.2;
@@ -21,14 +25,17 @@ final class RefreshSchedule {
 
   private final Publishing settings;
   private final RandomGenerator random;
+  private final LongSupplier nanoClock;
   private @Nullable Manifest scheduledManifest;
-  private Instant refreshAt = Instant.MAX;
-  private Instant earliestStart = Instant.MIN;
+  private Duration refreshAt = Duration.ZERO;
+  private Duration earliestStart;
   private Duration retryDelay = MIN_RETRY_DELAY;
 
-  RefreshSchedule(Publishing settings, RandomGenerator random) {
+  RefreshSchedule(Publishing settings, RandomGenerator random, LongSupplier nanoClock) {
     this.settings = settings;
     this.random = random;
+    this.nanoClock = nanoClock;
+    earliestStart = readClock();
   }
 
   /**
@@ -38,37 +45,40 @@ final class RefreshSchedule {
    *     unchanged since its publish
    */
   @Nullable Instant findNextStart(@Nullable Manifest manifest, boolean isValid, Instant now) {
+    Instant origin = now.minus(readClock());
+    Instant earliest = origin.plus(earliestStart);
     boolean hasSnapshot = manifest != null && manifest.hasSnapshot();
     Duration interval = settings.refreshInterval();
     if (hasSnapshot != (settings.mode() == Publishing.Mode.SNAPSHOT)) {
-      return getLater(now, earliestStart);
+      return getLater(now, earliest);
     }
     if (manifest == null || !hasSnapshot || interval == null) {
       return null;
     }
     if (manifest.isSuspended() || !isValid) {
-      return getLater(now, earliestStart);
+      return getLater(now, earliest);
     }
     if (scheduledManifest == null || scheduledManifest.version() != manifest.version()) {
       scheduledManifest = manifest;
       Instant exportedAt =
           Instant.ofEpochMilli(Math.min(manifest.exportedAtMillis(), now.toEpochMilli()));
-      refreshAt = exportedAt.plus(interval).minus(drawShare(interval, JITTER));
-      if (refreshAt.isBefore(now)) {
-        refreshAt =
+      Instant start = exportedAt.plus(interval).minus(drawShare(interval, JITTER));
+      if (start.isBefore(now)) {
+        start =
             now.plus(
                 Collections.min(
                     List.of(drawShare(interval, JITTER), drawShare(MAX_OVERDUE_DELAY, 1))));
       }
+      refreshAt = Duration.between(origin, start);
     }
-    return getLater(refreshAt, earliestStart);
+    return getLater(origin.plus(refreshAt), earliest);
   }
 
   /**
    * The next start waits for as long as this publish took, so exports use at most half the time.
    */
-  void recordPublish(Instant start, Instant end, boolean succeeded) {
-    Duration pause = Duration.between(start, end);
+  void recordPublish(Duration duration, boolean succeeded) {
+    Duration pause = duration;
     if (succeeded) {
       retryDelay = MIN_RETRY_DELAY;
     } else {
@@ -80,7 +90,11 @@ final class RefreshSchedule {
                   MAX_RETRY_DELAY,
                   Objects.requireNonNullElse(settings.refreshInterval(), MAX_RETRY_DELAY)));
     }
-    earliestStart = end.plus(pause);
+    earliestStart = readClock().plus(pause);
+  }
+
+  private Duration readClock() {
+    return Duration.ofNanos(nanoClock.getAsLong());
   }
 
   private Duration drawShare(Duration duration, double maxShare) {

@@ -23,12 +23,14 @@ final class LayoutRoutes {
   private static final int DEFAULT_SCAN_SECONDS = 2;
   private static final int MAX_SCAN_SECONDS = 3600;
 
+  private final LayoutSource source;
   private final Catalog catalog;
   private final RegistryPublisher publisher;
   private final AtomicBoolean isScanning = new AtomicBoolean();
 
-  LayoutRoutes(Catalog catalog, RegistryPublisher publisher) {
-    this.catalog = catalog;
+  LayoutRoutes(LayoutSource source, RegistryPublisher publisher) {
+    this.source = source;
+    this.catalog = source.getCatalog();
     this.publisher = publisher;
   }
 
@@ -46,6 +48,7 @@ final class LayoutRoutes {
           ErrorCode.FORBIDDEN,
           "scan_seconds above " + DEFAULT_SCAN_SECONDS + " needs the admin token");
     }
+    source.checkRestricted(/* allowsProvisional= */ true);
     if (isScanning.getAndSet(true)) {
       throw new PeerQueryException(
           ErrorCode.OVERLOADED, "another request is scanning the database; repeat this one later");
@@ -101,6 +104,7 @@ final class LayoutRoutes {
   }
 
   private CompletableFuture<ApiResponse> acceptLayout(ApiCall call) {
+    source.checkRestricted(/* allowsProvisional= */ false);
     List<String> acceptedNames = catalog.acceptLayout();
     return publisher
         .awaitPublication()

@@ -1,9 +1,10 @@
 package org.peerquery.server;
 
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.OptionalLong;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
@@ -14,30 +15,54 @@ import org.peerquery.storage.catalog.AcceptedLayout;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.config.PeerConfig;
 import org.peerquery.storage.config.Publishing;
+import org.slf4j.LoggerFactory;
 
 /**
  * This peer's catalog, restricted to the tables and columns that its administrator has accepted.
  *
- * <p>A state directory without that record belongs to a new member, which accepts what its database
- * has, or to one that was upgraded or lost its disk, which keeps what the registry has from it.
+ * <p>That record can be lost or restored from a backup, so each start adds what the registry has
+ * from this member. Until then the catalog's own additions are provisional, since an old record
+ * makes a published table look new. A member without the record and without a saved layout accepts
+ * what its database has.
  */
 final class LayoutSource {
   private final AcceptedLayoutFile file;
   private final Catalog catalog;
+  private final @Nullable AcceptedLayout initialRecord;
   private volatile boolean isRestricted;
+
+  /** The content of {@code file}, or null if it does not exist. */
+  private volatile @Nullable AcceptedLayout stored;
+
+  /** The catalog's unsaved additions to {@code stored}. Guarded by {@code this}. */
+  private @Nullable AcceptedLayout provisional;
 
   LayoutSource(StateDirectory state, Path configFile, Publishing defaults) {
     file = state.getAcceptedLayoutFile();
     AcceptedLayout accepted = file.loadLayout();
-    isRestricted = accepted != null;
+    stored = accepted;
+    initialRecord = accepted;
     catalog =
         Catalog.openForServing(
             PeerConfig.loadFile(configFile, defaults),
-            accepted == null ? null : new Catalog.Acceptance(accepted, file::saveLayout));
+            accepted == null ? null : new Catalog.Acceptance(accepted, this::recordAccepted));
   }
 
   Catalog getCatalog() {
     return catalog;
+  }
+
+  /**
+   * Throws {@code UNAVAILABLE} before {@link #restrictCatalog} has completed.
+   *
+   * @param allowsProvisional whether the restriction by the stored record suffices
+   */
+  void checkRestricted(boolean allowsProvisional) {
+    if (!isRestricted && !(allowsProvisional && initialRecord != null)) {
+      throw new PeerQueryException(
+          ErrorCode.UNAVAILABLE,
+          "the peer has not read its saved layout yet; repeat this once it is ready");
+    }
   }
 
   /** Must complete before the catalog's layout is published. Calls must not overlap. */
@@ -45,21 +70,55 @@ final class LayoutSource {
     return isRestricted
         ? CompletableFuture.completedFuture(true)
         : registry
-            .getLayout(peer, OptionalLong.empty(), deadline)
-            .handleAsync(
-                this::restrictToSavedLayout, task -> Thread.ofPlatform().daemon().start(task));
+            .listLayouts(peer, deadline)
+            .thenApplyAsync(
+                this::restrictToSavedLayouts, task -> Thread.ofPlatform().daemon().start(task));
   }
 
-  private boolean restrictToSavedLayout(@Nullable Layout saved, @Nullable Throwable failure) {
-    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-    if (failure != null
-        && !(cause instanceof PeerQueryException coded && coded.getCode() == ErrorCode.NOT_FOUND)) {
-      throw new CompletionException(cause);
+  private boolean restrictToSavedLayouts(List<Layout> savedLayouts) {
+    AcceptedLayout accepted = stored;
+    for (Layout saved : savedLayouts) {
+      accepted =
+          Objects.requireNonNullElse(accepted, AcceptedLayout.EMPTY)
+              .addLayout(saved, catalog.getConfig());
     }
-    catalog.restrictLayout(
-        new Catalog.Acceptance(
-            saved == null ? null : AcceptedLayout.ofLayout(saved), file::saveLayout));
-    isRestricted = true;
+    if (initialRecord != null && initialRecord.equals(accepted)) {
+      confirmProvisional();
+    } else {
+      catalog.restrictLayout(new Catalog.Acceptance(accepted, this::saveAccepted));
+      isRestricted = true;
+    }
     return true;
+  }
+
+  private synchronized void confirmProvisional() {
+    if (provisional != null) {
+      saveAccepted(provisional);
+    }
+    isRestricted = true;
+  }
+
+  private synchronized void recordAccepted(AcceptedLayout accepted) {
+    if (isRestricted) {
+      saveAccepted(accepted);
+    } else {
+      provisional = accepted;
+    }
+  }
+
+  private void saveAccepted(AcceptedLayout accepted) {
+    AcceptedLayout previous = stored;
+    try {
+      if (!accepted.equals(previous)) {
+        file.saveLayout(accepted);
+        stored = accepted;
+      }
+    } catch (UncheckedIOException e) {
+      if (previous == null || !previous.hasSameNames(accepted)) {
+        throw e;
+      }
+      LoggerFactory.getLogger(LayoutSource.class)
+          .warn("The edited SQL of a view is not recorded: {}", e.getMessage());
+    }
   }
 }

@@ -167,7 +167,7 @@ public final class Peer implements AutoCloseable {
           CheckService.startService(
               transport, members, registry, dispatcher, catalog, sampleRows.join()));
 
-      new LayoutRoutes(catalog, publisher).addRoutes(routes);
+      new LayoutRoutes(layoutSource, publisher).addRoutes(routes);
       PublishRoutes.addRoutes(routes, snapshotPublisher);
       ConsoleRoutes.addRoutes(routes, catalog.getConfig().searches());
       PublicSearchRoutes.addRoutes(routes, settings.name(), router, catalog.getConfig().searches());
@@ -245,7 +245,10 @@ public final class Peer implements AutoCloseable {
     if (addressKeeper.isUnreachable()) {
       return PeerPhase.UNREACHABLE;
     }
-    return snapshotPublisher.isSwitchingMode() ? PeerPhase.PUBLISHING : PeerPhase.READY;
+    if (snapshotPublisher.isSwitchingMode()) {
+      return PeerPhase.PUBLISHING;
+    }
+    return snapshotPublisher.isSnapshotMissing() ? PeerPhase.SNAPSHOT_MISSING : PeerPhase.READY;
   }
 
   /** Finishes the active HTTP requests, then stops. Other peers treat that like a crash. */

@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -126,6 +127,34 @@ class SnapshotReadsTest {
         .succeedsWithin(Duration.ofSeconds(30))
         .isEqualTo(List.of("p6", "p7", OWNER));
     assertThat(heldCount).hasValueLessThanOrEqualTo(1);
+  }
+
+  @Test
+  void mirrorAnswersForAnyNumberOfSilentOwners() throws SQLException {
+    MirrorSet holders = new MirrorSet(List.of("p7"), List.of("p7"), 0);
+    Map<String, Manifest> manifests = new HashMap<>();
+    List<PeerSubquery> subqueries = new ArrayList<>();
+    for (int index = 3; index <= 6; index++) {
+      String owner = "p" + index;
+      network.addSnapshot(index, owner, 1, (_, _) -> {});
+      network.addSnapshot(7, owner, 1, new NameSnapshot(1, "Kant"));
+      manifests.put(
+          owner, Manifest.createDraft(owner, 1, 1, 0, 0, holders).assignVersion(1, false));
+      subqueries.add(new PeerSubquery(owner, SUBQUERY, List.of()));
+    }
+
+    List<SubqueryResult> results =
+        network
+            .getDispatcher()
+            .pinManifests(new Manifests(1, manifests))
+            .dispatchSubqueries(
+                TestNetwork.ASKER,
+                subqueries,
+                Subqueries.selectValue(0, "Kant"),
+                Deadline.afterMillis(15_000))
+            .join();
+
+    assertThat(results).hasSize(4).containsOnly(createResult(1, "Kant"));
   }
 
   @Test

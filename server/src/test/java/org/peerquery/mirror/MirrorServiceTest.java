@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -431,6 +432,38 @@ final class MirrorServiceTest {
 
     assertThat(peakBytes).isLessThanOrEqualTo(capacityBytes);
     assertThat(publish.get().mirrors().holders()).containsExactly("gotha");
+  }
+
+  @Test
+  void mirrorDeletesOnlyItsOwnFiles() throws Exception {
+    List<Path> foreignFiles = new ArrayList<>();
+    for (String name : List.of("catalog/catalog.db", "catalog/import.tmp", "jena/notes.tmp")) {
+      Path file = network.resolveMirrors("gotha").resolve(name);
+      Files.createDirectories(file.getParent());
+      foreignFiles.add(Files.writeString(file, "foreign"));
+    }
+    startMirrors("gotha");
+    network.startNode("jena", GOTHA, 0);
+    assertThat(publishSnapshot().mirrors().holders()).containsExactly("gotha");
+
+    network.getNode("jena").getRegistry().removePeer("jena", createDeadline()).join();
+    waitUntil("gotha erases its copy", () -> !network.storesText("gotha", SECRET));
+
+    assertThat(foreignFiles).allMatch(Files::exists);
+  }
+
+  @Test
+  void mirrorReturnsTheSnapshotWithoutCreatingAFile() throws Exception {
+    startMirrors("gotha");
+    MirrorNetwork.Node jena = network.startNode("jena", GOTHA, 0);
+    Manifest manifest = publishSnapshot();
+    jena.store().deleteSnapshot(manifest.snapshotId());
+    Path copyDirectory = network.resolveMirrors("gotha").resolve("jena");
+    FileTime modificationTime = FileTime.fromMillis(1_000);
+    Files.setLastModifiedTime(copyDirectory, modificationTime);
+
+    assertThat(jena.service().restoreSnapshot(manifest).getRowCount()).isEqualTo(2001);
+    assertThat(Files.getLastModifiedTime(copyDirectory)).isEqualTo(modificationTime);
   }
 
   /** Returns the manifest whose copy gotha has built, and cannot report. */

@@ -10,20 +10,24 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerquery.model.Manifest;
 import org.peerquery.model.MirrorSet;
+import org.peerquery.proto.SnapshotProto;
 
 final class PublishLogTest {
+  private static final SnapshotProto.PublishLog.Views NO_VIEWS =
+      SnapshotProto.PublishLog.Views.getDefaultInstance();
+
   @TempDir Path directory;
 
   @Test
   void knowsEachRequestThatCanStillCommitAfterARestart() throws IOException {
     Path file = directory.resolve("publish.state");
     Manifest first = createManifest(11, 1);
-    PublishLog log = new PublishLog(file, 1);
+    PublishLog log = new PublishLog(file, 1, NO_VIEWS);
     log.recordRequest(null, first);
     log.recordRequest(first, createManifest(12, 0));
     log.recordRequest(first, createManifest(13, 0));
 
-    PublishLog reopened = new PublishLog(file, 1);
+    PublishLog reopened = new PublishLog(file, 1, NO_VIEWS);
     assertThat(List.of(first, createManifest(12, 5), createManifest(13, 5)))
         .allMatch(reopened::knowsManifest);
     assertThat(reopened.hasPendingRequest(1)).isTrue();
@@ -34,16 +38,16 @@ final class PublishLogTest {
   void restoredOrDamagedFileKnowsNoLaterPublish() throws IOException {
     Path file = directory.resolve("publish.state");
     Manifest first = createManifest(11, 1);
-    new PublishLog(file, 1).recordRequest(null, first);
-    assertThat(new PublishLog(file, 1).knowsManifest(createManifest(12, 2))).isFalse();
+    new PublishLog(file, 1, NO_VIEWS).recordRequest(null, first);
+    assertThat(new PublishLog(file, 1, NO_VIEWS).knowsManifest(createManifest(12, 2))).isFalse();
     Files.writeString(file, "damaged");
-    assertThat(new PublishLog(file, 1).knowsManifest(first)).isFalse();
-    assertThat(new PublishLog(file, 1).knowsManifest(null)).isTrue();
+    assertThat(new PublishLog(file, 1, NO_VIEWS).knowsManifest(first)).isFalse();
+    assertThat(new PublishLog(file, 1, NO_VIEWS).knowsManifest(null)).isTrue();
   }
 
   @Test
   void knowsASuspendedManifestThatIsOlderThanItsRequests() throws IOException {
-    PublishLog log = new PublishLog(directory.resolve("publish.state"), 1);
+    PublishLog log = new PublishLog(directory.resolve("publish.state"), 1, NO_VIEWS);
     log.recordRequest(createManifest(15, 5), createManifest(16, 0));
     assertThat(log.knowsManifest(createManifest(11, 0).assignVersion(1, true))).isTrue();
     assertThat(log.knowsManifest(createManifest(19, 0).assignVersion(9, true))).isFalse();

@@ -20,14 +20,16 @@ final class RefreshScheduleTest {
       new Publishing(Publishing.Mode.SNAPSHOT, null, Publishing.Mirrors.NONE, 0);
 
   private final Random random = new Random(1);
+  private long clockNanos;
 
   @Test
   void spreadsRefreshesOverTheLastFifthOfTheInterval() {
     Set<Instant> starts = new HashSet<>();
     for (int index = 0; index < 100; index++) {
-      RefreshSchedule schedule = new RefreshSchedule(HOURLY, random);
+      RefreshSchedule schedule = new RefreshSchedule(HOURLY, random, () -> clockNanos);
       Instant start = schedule.findNextStart(createManifest(NOW), true, NOW);
       assertThat(start).isBetween(NOW.plusSeconds(48 * 60), NOW.plusSeconds(60 * 60));
+      clockNanos += Duration.ofSeconds(5).toNanos();
       assertThat(schedule.findNextStart(createManifest(NOW), true, NOW.plusSeconds(5)))
           .isEqualTo(start);
       starts.add(start);
@@ -44,6 +46,17 @@ final class RefreshScheduleTest {
   }
 
   @Test
+  void wallClockCorrectionDelaysNoRefresh() {
+    RefreshSchedule schedule = new RefreshSchedule(HOURLY, random, () -> clockNanos);
+    Instant wrongTime = NOW.plus(Duration.ofHours(2));
+    schedule.recordPublish(Duration.ZERO, true);
+    schedule.findNextStart(createManifest(wrongTime), true, wrongTime);
+
+    assertThat(schedule.findNextStart(createManifest(wrongTime), true, NOW))
+        .isBetween(NOW.plusSeconds(47 * 60), NOW.plusSeconds(60 * 60));
+  }
+
+  @Test
   void onlyAChangeOfTheModeOverridesManual() {
     assertThat(findStart(MANUAL, createManifest(Instant.EPOCH))).isNull();
     assertThat(findStart(MANUAL, createManifest(NOW).assignVersion(2, true))).isNull();
@@ -55,17 +68,18 @@ final class RefreshScheduleTest {
 
   @Test
   void failuresBackOffAfterThePublishsOwnDuration() {
-    RefreshSchedule schedule = new RefreshSchedule(HOURLY, random);
-    schedule.recordPublish(NOW.minusSeconds(30), NOW, false);
+    RefreshSchedule schedule = new RefreshSchedule(HOURLY, random, () -> clockNanos);
+    schedule.recordPublish(Duration.ofSeconds(30), false);
     assertThat(schedule.findNextStart(null, false, NOW)).isEqualTo(NOW.plusMillis(30_500));
     for (int count = 0; count < 20; count++) {
-      schedule.recordPublish(NOW, NOW, false);
+      schedule.recordPublish(Duration.ZERO, false);
     }
     assertThat(schedule.findNextStart(null, false, NOW)).isEqualTo(NOW.plusSeconds(300));
   }
 
   private Instant findStart(Publishing settings, Manifest manifest) {
-    return new RefreshSchedule(settings, random).findNextStart(manifest, true, NOW);
+    return new RefreshSchedule(settings, random, () -> clockNanos)
+        .findNextStart(manifest, true, NOW);
   }
 
   private static Manifest createManifest(Instant exportedAt) {

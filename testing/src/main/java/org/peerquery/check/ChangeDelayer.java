@@ -12,6 +12,7 @@ import org.peerquery.cluster.PeerProcesses;
 import org.peerquery.cluster.RuntimeCache;
 import org.peerquery.model.Deadline;
 import org.peerquery.registry.node.MemberDirectory;
+import org.peerquery.server.PeerPhase;
 import org.peerquery.server.PeerSettings;
 import org.peerquery.server.StateDirectory;
 
@@ -38,6 +39,13 @@ final class ChangeDelayer {
     this.stateDirectory = stateDirectory;
   }
 
+  /** An earlier fault can have removed the snapshot, which the changes do not need. */
+  private boolean isServing(ClusterFile.Peer peer) {
+    Response readiness = client.readResource(peer, "/ready");
+    return readiness.status() == 200
+        || readiness.body().contains(PeerPhase.SNAPSHOT_MISSING.getWireName());
+  }
+
   /** {@code peer} is stopped before and after the call. */
   void delayChanges(ClusterFile.Peer peer, Random random) throws IOException, InterruptedException {
     Path settingsFile = Path.of(peer.stateDir(), "peer.properties");
@@ -54,7 +62,7 @@ final class ChangeDelayer {
       Process process = startProcess(peer, hostsFile);
       try {
         Deadline deadline = Deadline.afterMillis(READY_TIMEOUT_MILLIS);
-        while (client.readResource(peer, "/ready").status() != 200) {
+        while (!isServing(peer)) {
           if (deadline.isExpired()) {
             throw new IOException(peer.name() + " is not ready behind the proxy");
           }

@@ -84,7 +84,7 @@ final class FaultInjector implements AutoCloseable {
     List<String> names = client.listLocalPeers().stream().map(ClusterFile.Peer::name).toList();
     names.forEach(name -> recordLayoutChange(name, CheckNetwork.COLUMNS));
     startPeers(names);
-    client.listLocalPeers().forEach(this::acceptLayout);
+
     client.recordPublishes(client.listSnapshotMembers());
   }
 
@@ -119,9 +119,7 @@ final class FaultInjector implements AutoCloseable {
               new Request.Fault(kind.name().toLowerCase(Locale.ROOT), names, roles),
               () -> applyFault(kind, names, outageMillis, random));
     }
-    if (kind == Kind.EMPTY_DISK) {
-      acceptLayout(client.cluster.getPeer(names.getFirst()));
-    }
+
     releasePeers(names);
   }
 
@@ -258,13 +256,6 @@ final class FaultInjector implements AutoCloseable {
     }
     Thread.sleep(outageMillis);
     return startPeers(names);
-  }
-
-  /** With an empty disk, a peer accepts only its last saved layout, which can lack "note". */
-  private void acceptLayout(ClusterFile.Peer peer) {
-    client.history.recordOperation(
-        new Request.AcceptLayout(peer.name()),
-        () -> client.sendChange(peer, "POST", "/v1/layout/accept", ""));
   }
 
   private static Response eraseState(ClusterFile.Peer peer) throws IOException {

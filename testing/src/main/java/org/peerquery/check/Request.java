@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Request.Leave.class),
   @JsonSubTypes.Type(Request.Join.class),
   @JsonSubTypes.Type(Request.ChangeLayout.class),
-  @JsonSubTypes.Type(Request.AcceptLayout.class),
   @JsonSubTypes.Type(Request.Maintain.class),
   @JsonSubTypes.Type(Request.OutdatedEdit.class),
   @JsonSubTypes.Type(Request.Fault.class),
@@ -102,8 +101,6 @@ sealed interface Request {
   record SetRole(String peer, String role, boolean granted) implements Request {}
 
   record ChangeLayout(String peer, List<String> columns) implements Write {}
-
-  record AcceptLayout(String peer) implements Request {}
 
   record Maintain(String peer, LetterDatabase.Maintenance kind) implements Write {}
 

@@ -234,6 +234,11 @@ public final class RegistryNode implements Registry, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<List<Layout>> listLayouts(String peer, Deadline deadline) {
+    return Tasks.submitTask(requestPool, () -> reads.listLayouts(peer, deadline));
+  }
+
+  @Override
   public CompletableFuture<MappingRevision> getMapping(
       String name, OptionalLong version, Deadline deadline) {
     return Tasks.submitTask(requestPool, () -> reads.getMapping(name, version, deadline));

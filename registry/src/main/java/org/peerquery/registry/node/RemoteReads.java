@@ -67,6 +67,21 @@ final class RemoteReads {
     return Objects.requireNonNull(((Change.LayoutChange) revision.change()).layout());
   }
 
+  /** Reads one page of the history, which always has the current layout. */
+  List<Layout> listLayouts(String peer, Deadline deadline) {
+    return readHistory(
+            new Change.Key(Change.Kind.LAYOUT, peer),
+            MAX_HISTORY_REVISION_COUNT,
+            OptionalLong.empty(),
+            deadline)
+        .reversed()
+        .stream()
+        .map(Revision::change)
+        .takeWhile(change -> !change.isDeletion())
+        .map(change -> Objects.requireNonNull(((Change.LayoutChange) change).layout()))
+        .toList();
+  }
+
   MappingRevision getMapping(String name, OptionalLong version, Deadline deadline) {
     return convertRevision(
         getRevision(new Change.Key(Change.Kind.MAPPING, name), "mapping", version, deadline));

@@ -13,6 +13,11 @@ import org.peerquery.storage.catalog.AcceptedLayout.Entry;
  * accepts those that are named. Used for one schema.
  */
 final class AcceptanceFilter {
+  /** Group 1 is a quoted identifier, in which no literal or comment begins. */
+  private static final Pattern LITERAL_OR_COMMENT =
+      Pattern.compile(
+          "(\"[^\"]*\"|`[^`]*`)|'[^']*'|(?:--|#(?!>))[^\\n]*|(?s:/\\*.*?\\*/|(\\$\\w*\\$).*?\\2)");
+
   private final Map<String, Entry> entries;
   private final boolean acceptsAll;
   private final List<String> hiddenNames = new ArrayList<>();
@@ -43,16 +48,15 @@ final class AcceptanceFilter {
       return List.of();
     }
     Entry previous = entry != null ? entry : new Entry(List.of(), "");
-    boolean replacesView = viewSql.isEmpty() && !previous.viewSql().isEmpty() && isListed;
+
     List<TableColumn> selected = new ArrayList<>();
     for (TableColumn column : table.listColumns()) {
       String name = column.column().name();
       if (acceptsAll
-          || replacesView
           || previous.columns().isEmpty()
           || previous.columns().contains(name)
           || settings.namedColumns.contains(column)
-          || (!viewSql.equals(previous.viewSql()) && containsName(viewSql, name))) {
+          || (containsName(viewSql, name) && !containsName(previous.viewSql(), name))) {
         selected.add(column);
       } else {
         hiddenNames.add(column.toString());
@@ -81,6 +85,8 @@ final class AcceptanceFilter {
   }
 
   private static boolean containsName(String sql, String name) {
-    return Pattern.compile("(?iU)(?<!\\w)" + Pattern.quote(name) + "(?!\\w)").matcher(sql).find();
+    return Pattern.compile("(?iU)(?<!\\w)" + Pattern.quote(name) + "(?!\\w)")
+        .matcher(LITERAL_OR_COMMENT.matcher(sql).replaceAll(" $1 "))
+        .find();
   }
 }

@@ -1,11 +1,14 @@
 package org.peerquery.storage.catalog;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.peerquery.model.Column;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Table;
+import org.peerquery.storage.config.PeerConfig;
 
 /**
  * The tables and columns that the administrator has agreed to, by their exact names. It only grows,
@@ -26,12 +29,34 @@ public record AcceptedLayout(Map<String, Entry> tables) {
     tables = Map.copyOf(tables);
   }
 
-  public static AcceptedLayout ofLayout(Layout layout) {
-    return new AcceptedLayout(
-        layout.tables().stream()
-            .collect(
-                Collectors.toMap(
-                    Table::name,
-                    table -> new Entry(table.columns().stream().map(Column::name).toList(), ""))));
+  /**
+   * Adds the columns of {@code published}. The view of an entry that lacked one is unknown, so it
+   * is taken from {@code config}, whose SQL then counts as unedited and accepts no further column.
+   */
+  public AcceptedLayout addLayout(Layout published, PeerConfig config) {
+    Map<String, String> viewsByName = new HashMap<>();
+    config.views().forEach((name, sql) -> viewsByName.put(name.text(), sql));
+    Map<String, Entry> merged = new HashMap<>(tables);
+    for (Table table : published.tables()) {
+      List<String> known = merged.getOrDefault(table.name(), new Entry(List.of(), "")).columns();
+      List<String> columns =
+          Stream.concat(known.stream(), table.columns().stream().map(Column::name))
+              .distinct()
+              .toList();
+      if (!columns.equals(known)) {
+        merged.put(table.name(), new Entry(columns, viewsByName.getOrDefault(table.name(), "")));
+      }
+    }
+    return new AcceptedLayout(merged);
+  }
+
+  /** Returns whether {@code other} differs at most in the SQL of views. */
+  public boolean hasSameNames(AcceptedLayout other) {
+    return mapColumns().equals(other.mapColumns());
+  }
+
+  private Map<String, List<String>> mapColumns() {
+    return tables.entrySet().stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, table -> table.getValue().columns()));
   }
 }

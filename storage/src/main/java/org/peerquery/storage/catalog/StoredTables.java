@@ -67,7 +67,7 @@ public final class StoredTables {
   }
 
   /** Prefers the exact spelling, since a server can hold names that differ only in case. */
-  static @Nullable String findName(Collection<String> names, String name) {
+  public static @Nullable String findName(Collection<String> names, String name) {
     if (names.contains(name)) {
       return name;
     }

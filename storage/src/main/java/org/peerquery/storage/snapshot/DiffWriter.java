@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.peerquery.model.Layout;
@@ -22,7 +23,11 @@ final class DiffWriter implements AutoCloseable {
   private long deletedCount;
 
   DiffWriter(Path file) throws IOException {
-    output = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file), 1 << 16));
+    this(Files.newOutputStream(file));
+  }
+
+  DiffWriter(OutputStream target) {
+    output = new DataOutputStream(new BufferedOutputStream(target, 1 << 16));
   }
 
   void insertRow(ByteString packedRow) throws IOException {

@@ -2,6 +2,7 @@ package org.peerquery.storage.snapshot;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -15,6 +16,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Words;
 import org.peerquery.model.Layout;
+import org.peerquery.model.Table;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.proto.LayoutProto;
 import org.peerquery.proto.SnapshotProto;
@@ -119,15 +121,44 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
 
   /** Writes a diff without a base, from which another store builds this snapshot. */
   public void writeRows(Path diffFile) throws IOException {
-    writeDiff(diffFile, null);
+    writeRows(Files.newOutputStream(diffFile));
   }
 
-  /** Writes the diff from {@code base}, which is null or passes {@link #hasColumnsOf}. */
-  public void writeDiff(Path diffFile, @Nullable RowHashFile base) throws IOException {
+  /** Writes the same bytes in each call, and closes {@code output}. */
+  public void writeRows(OutputStream output) throws IOException {
+    writeDiff(output, null, layout);
+  }
+
+  /** Returns the id of the snapshot that has only the tables of {@code subset}. */
+  public long computeSubsetId(Layout subset) {
+    return TableDigest.computeSnapshotId(
+        subset,
+        listTables(subset).stream().map(table -> metadata.getTables(table.index())).toList());
+  }
+
+  /** Writes the diff without a base that leads to {@link #computeSubsetId}. */
+  void writeTables(Path diffFile, Layout subset) throws IOException {
+    writeDiff(Files.newOutputStream(diffFile), null, subset);
+  }
+
+  private List<PublishedTable> listTables(Layout subset) {
+    List<String> names = subset.tables().stream().map(Table::name).toList();
+    return StoreSchema.createSchema(layout, metadata).tables().stream()
+        .filter(table -> names.contains(layout.tables().get(table.index()).name()))
+        .toList();
+  }
+
+  /** Writes the diff from {@code base}, which must pass {@link #hasColumnsOf}. */
+  public void writeDiff(Path diffFile, RowHashFile base) throws IOException {
+    writeDiff(Files.newOutputStream(diffFile), base, layout);
+  }
+
+  private void writeDiff(OutputStream output, @Nullable RowHashFile base, Layout subset)
+      throws IOException {
     try (Session session = new ImmutableSession(file, getId());
-        DiffWriter diff = new DiffWriter(diffFile)) {
+        DiffWriter diff = new DiffWriter(output)) {
       session.beginSnapshot(Thread.currentThread()::isInterrupted);
-      for (PublishedTable table : StoreSchema.createSchema(layout, metadata).tables()) {
+      for (PublishedTable table : listTables(subset)) {
         if (base == null) {
           TableScan.scanCells(
               session,
@@ -139,7 +170,7 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
                   base,
                   table.index(),
                   diff,
-                  Objects.requireNonNull(diffFile.getParent()),
+                  Objects.requireNonNull(file.getParent()),
                   TableDiffer.DEFAULT_MAX_HASH_COUNT)) {
             TableScan.scanCells(
                 session,
@@ -150,7 +181,8 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
         }
         diff.finishTable();
       }
-      diff.writeFooter(base == null ? DiffFile.NO_BASE : base.getSnapshotId(), getId(), layout);
+      diff.writeFooter(
+          base == null ? DiffFile.NO_BASE : base.getSnapshotId(), computeSubsetId(subset), subset);
     } catch (SQLException e) {
       throw recordReadError(e);
     } finally {

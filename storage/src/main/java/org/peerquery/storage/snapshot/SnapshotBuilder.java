@@ -72,7 +72,11 @@ final class SnapshotBuilder {
               .setLayout(LayoutCodec.encodeLayout(diff.getLayout()));
       for (TableWriter writer : writers) {
         metadata.addTables(
-            writer.applyDiff(diff, Objects.requireNonNull(file.getParent()), this::addWork));
+            writer.applyDiff(
+                diff,
+                Objects.requireNonNull(file.getParent()),
+                TableDiffer.DEFAULT_MAX_HASH_COUNT,
+                this::addWork));
       }
       if (TableDigest.computeSnapshotId(diff.getLayout(), metadata.getTablesList())
           != diff.getSnapshotId()) {

@@ -11,13 +11,16 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Layout;
+import org.peerquery.model.PeerQueryException;
 import org.peerquery.proto.SnapshotProto;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.Schema;
 import org.peerquery.storage.catalog.TableScan;
 import org.peerquery.storage.connector.Session;
+import org.peerquery.storage.connector.ValueLimit;
 import org.peerquery.wire.PackedValues;
 
 /**
@@ -26,6 +29,14 @@ import org.peerquery.wire.PackedValues;
  */
 final class SnapshotExporter {
   static final int ROWS_PER_CHECK = 1024;
+
+  /**
+   * An export and a build each hold several copies of a row. It admits one value of the largest
+   * size.
+   */
+  private static final long MAX_ROW_LENGTH =
+      Math.max(ValueLimit.MAX_BYTES, Runtime.getRuntime().maxMemory() / 12);
+
   private static final int MAX_LOCK_FREE_ATTEMPTS = 2;
   private static final int MAX_ATTEMPTS = 6;
   private static final long LOCK_TIMEOUT_MILLIS = 30_000;
@@ -146,12 +157,29 @@ final class SnapshotExporter {
           session,
           table,
           cells -> {
+            checkRowLength(table, cells);
             differ.addRow(PackedValues.packRow(table.convertRow(cells)));
             if (++rowCount % ROWS_PER_CHECK == 0) {
               checkSession(session);
             }
           });
       return differ.finishTable(() -> checkSession(session));
+    }
+  }
+
+  private static void checkRowLength(PublishedTable table, @Nullable Object[] cells) {
+    long length = 0;
+    for (Object cell : cells) {
+      length += cell instanceof String text ? text.length() : 0;
+    }
+    if (length > MAX_ROW_LENGTH) {
+      throw new PeerQueryException(
+          ErrorCode.TOO_LARGE,
+          "a row with the columns %s has %d characters, and the limit is %d; publish a view without it, or raise -Xmx"
+              .formatted(
+                  table.columns().stream().map(column -> column.stored().name()).toList(),
+                  length,
+                  MAX_ROW_LENGTH));
     }
   }
 

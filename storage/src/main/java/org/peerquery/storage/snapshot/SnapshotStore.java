@@ -10,9 +10,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
+import org.peerquery.model.Layout;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.scheduler.EvaluatorCounters;
@@ -34,6 +36,10 @@ public final class SnapshotStore implements AutoCloseable {
   private static final String DIFF_SUFFIX = ".diff";
   private static final String TEMPORARY_SUFFIX = ".tmp";
 
+  /** Matches the names of the files that a store creates. It leaves all others alone. */
+  private static final Pattern FILE_NAME_PATTERN =
+      Pattern.compile("[0-9a-f]{16}\\.(db|diff|[0-9]+\\.kept)|[0-9]{10,20}\\.tmp");
+
   private final Path directory;
   private final EvaluatorCounters counters;
   private final Map<Long, Snapshot> snapshots = new ConcurrentHashMap<>();
@@ -45,16 +51,24 @@ public final class SnapshotStore implements AutoCloseable {
   public SnapshotStore(Path directory, EvaluatorCounters counters) throws IOException {
     this.directory = directory.toAbsolutePath();
     this.counters = counters;
-    if (Files.isDirectory(directory)) {
-      try (Stream<Path> files = Files.list(this.directory)) {
-        for (Path file : files.toList()) {
-          if (file.toString().endsWith(TEMPORARY_SUFFIX)) {
-            Files.delete(file);
-          } else if (file.toString().endsWith(SNAPSHOT_SUFFIX)) {
-            openSavedSnapshot(file);
-          }
-        }
+    for (Path file : listStoreFiles(this.directory)) {
+      if (file.toString().endsWith(TEMPORARY_SUFFIX)) {
+        Files.delete(file);
+      } else if (file.toString().endsWith(SNAPSHOT_SUFFIX)) {
+        openSavedSnapshot(file);
       }
+    }
+  }
+
+  /** Lists the files that a store has created in {@code directory}, which need not exist. */
+  public static List<Path> listStoreFiles(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      return List.of();
+    }
+    try (Stream<Path> files = Files.list(directory)) {
+      return files
+          .filter(file -> FILE_NAME_PATTERN.matcher(String.valueOf(file.getFileName())).matches())
+          .toList();
     }
   }
 
@@ -177,6 +191,21 @@ public final class SnapshotStore implements AutoCloseable {
       throw new IOException("cannot write a snapshot in " + directory + ": " + e.getMessage(), e);
     } finally {
       Files.deleteIfExists(file);
+    }
+  }
+
+  /**
+   * Returns the durable snapshot that has the rows of {@code source} in the tables of {@code
+   * layout}. It reads no database.
+   */
+  public Snapshot copyTables(Snapshot source, Layout layout, SnapshotProgress progress)
+      throws IOException {
+    Path diffFile = createTemporaryFile();
+    try {
+      source.writeTables(diffFile, layout);
+      return applyDiff(diffFile, progress);
+    } finally {
+      Files.deleteIfExists(diffFile);
     }
   }
 

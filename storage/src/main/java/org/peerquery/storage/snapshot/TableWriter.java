@@ -86,8 +86,9 @@ final class TableWriter {
         + (rebuildsIndexes ? rowCount * (types.size() + (words == null ? 0 : 1)) : 0);
   }
 
+  /** Deletes rows in passes of {@code maxHashCount} hashes, which one chunk can exceed. */
   SnapshotProto.SnapshotMetadata.Table applyDiff(
-      DiffFile diff, Path temporaryDirectory, LongConsumer workListener)
+      DiffFile diff, Path temporaryDirectory, long maxHashCount, LongConsumer workListener)
       throws IOException, SQLException {
     if (base == null) {
       connection.executeSql(
@@ -101,10 +102,12 @@ final class TableWriter {
     if (updatedWords != null) {
       updatedWords.beginUpdate();
     }
-    try (RowHashSet deleted = new RowHashSet(temporaryDirectory, 0)) {
-      insertRows(diff, deleted, updatedWords, workListener);
-      if (hasDeletions()) {
-        deleteRows(deleted, updatedWords, workListener);
+    for (boolean hasMoreChunks = true; hasMoreChunks; ) {
+      try (RowHashSet deleted = new RowHashSet(temporaryDirectory, 0)) {
+        hasMoreChunks = insertRows(diff, deleted, maxHashCount, updatedWords, workListener);
+        if (deleted.getSize() > 0) {
+          deleteRows(deleted, updatedWords, workListener);
+        }
       }
     }
     if (updatedWords != null) {
@@ -123,10 +126,14 @@ final class TableWriter {
     return counts.getInsertedCount() + counts.getDeletedCount();
   }
 
-  /** Also collects the hashes to delete in {@code deleted}. */
-  private void insertRows(
+  /**
+   * Also collects the hashes to delete in {@code deleted}. Returns true if it stopped at {@code
+   * maxHashCount} of them.
+   */
+  private boolean insertRows(
       DiffFile diff,
       RowHashSet deleted,
+      long maxHashCount,
       @Nullable WordIndex updatedWords,
       LongConsumer workListener)
       throws IOException, SQLException {
@@ -134,7 +141,7 @@ final class TableWriter {
     long rowId = connection.queryNumber("SELECT max(id) FROM " + name);
     for (SnapshotProto.DiffChunk chunk = diff.readChunk(tableIndex);
         chunk != null;
-        chunk = diff.readChunk(tableIndex)) {
+        chunk = deleted.getSize() < maxHashCount ? diff.readChunk(tableIndex) : null) {
       for (ByteString packedRow : chunk.getInsertedRowsList()) {
         connection.executeUpdate(insertSql, encodeRow(++rowId, PackedValues.unpackRow(packedRow)));
         RowHash hash = RowHash.hashRow(packedRow);
@@ -151,6 +158,7 @@ final class TableWriter {
       workListener.accept(chunk.getInsertedRowsCount());
     }
     hashes.flushBlock();
+    return deleted.getSize() >= maxHashCount;
   }
 
   private void deleteRows(

@@ -16,10 +16,15 @@ import org.peerquery.storage.connector.Cursor;
  * scan finds the words that contain a substring (journal/snapshot-store.md). Used by one thread.
  *
  * <p>Each word is stored after its column's tag. A word above {@link #MAX_WORD_LENGTH} is stored as
- * the tag alone, which every probe includes.
+ * the tag alone, which every probe includes. So is a text that takes its row past {@link
+ * #MAX_DOCUMENT_LENGTH}.
  */
 final class WordIndex {
   static final int MAX_WORD_LENGTH = 256;
+
+  /** Bounds the heap that the words of one row take. */
+  static final int MAX_DOCUMENT_LENGTH = 1 << 20;
+
   private static final int BUFFER_BYTES = 8 << 20;
   private static final long UNUSED_ROW_ID = 0;
 
@@ -30,6 +35,7 @@ final class WordIndex {
   private final List<String> columnTags;
   private final String selectSql;
   private Set<String> documentWords = new LinkedHashSet<>();
+  private int documentLength;
 
   /** {@code textColumns} must not be empty. */
   WordIndex(StoreConnection connection, int tableIndex, List<Integer> textColumns) {
@@ -80,7 +86,7 @@ final class WordIndex {
     String insertSql = formatInsertSql();
     try (Cursor rows = connection.openCursor(selectSql)) {
       while (rows.advanceRow()) {
-        documentWords = new LinkedHashSet<>();
+        beginDocument();
         for (int index = 0; index < columnTags.size(); index++) {
           if (rows.readValue(index + 1) instanceof String text) {
             excessLengths[index] += text.length() - longTextLength;
@@ -163,7 +169,7 @@ final class WordIndex {
   }
 
   private byte[] readDocument(long rowId) throws SQLException {
-    documentWords = new LinkedHashSet<>();
+    beginDocument();
     try (Cursor row = connection.openCursor(selectSql + " WHERE id = ?", rowId)) {
       boolean hasRow = row.advanceRow();
       for (int index = 0; hasRow && index < columnTags.size(); index++) {
@@ -182,12 +188,22 @@ final class WordIndex {
     }
   }
 
+  private void beginDocument() {
+    documentWords = new LinkedHashSet<>();
+    documentLength = 0;
+  }
+
   private byte[] encodeDocument() {
     return String.join(" ", documentWords).getBytes(StandardCharsets.UTF_8);
   }
 
   private void appendText(int textColumnIndex, String text) {
     String tag = columnTags.get(textColumnIndex);
+    if (text.length() > MAX_DOCUMENT_LENGTH - documentLength) {
+      documentWords.add(tag);
+      return;
+    }
+    documentLength += text.length();
     for (String spelling : Words.spellText(text)) {
       for (String word : Words.splitWords(spelling)) {
         documentWords.add(word.length() > MAX_WORD_LENGTH ? tag : tag.concat(word));

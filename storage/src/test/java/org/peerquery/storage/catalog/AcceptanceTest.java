@@ -77,6 +77,27 @@ class AcceptanceTest {
   }
 
   @Test
+  void hidesANewColumnAfterAViewHasReplacedItsTable() throws Exception {
+    startCatalog("tables: [person]");
+    executeSql(directory, "ALTER TABLE person ADD private_note TEXT");
+    startCatalog("tables: []\nviews: {person: SELECT name FROM person}");
+
+    assertThat(listPublished(startCatalog("tables: [person]"))).containsExactly("person.name");
+  }
+
+  @Test
+  void literalsCommentsAndEarlierWordsOfAViewNameNoColumn() throws Exception {
+    String peerYaml = "tables: []\nviews:\n  v: |\n    SELECT donor.* FROM person donor";
+    startCatalog(peerYaml);
+    executeSql(directory, "ALTER TABLE person ADD donor TEXT; ALTER TABLE person ADD note TEXT");
+
+    assertThat(
+            listPublished(
+                startCatalog(peerYaml + " -- note\n    /* note */ WHERE name <> 'it''s a note'")))
+        .containsExactly("v.name");
+  }
+
+  @Test
   void publishesATableAgainAfterItWasDroppedAndCreated() throws Exception {
     Catalog catalog = startCatalog("tables: all");
     executeSql(directory, "DROP TABLE place");

@@ -143,6 +143,26 @@ class SnapshotEvaluationTest {
     }
   }
 
+  @Test
+  void hugeTextIsFoundWithoutIndexingItsWords() throws Exception {
+    SqliteFixture.executeSql(
+        directory,
+        "CREATE TABLE t (v TEXT); INSERT INTO t VALUES ('Goethe'), (printf('%.2000000c', ' ') || 'Georg Forster')");
+    checkDomains(
+        "tables: all",
+        List.of(
+            Domain.ofPattern(WordPattern.parsePattern("forster", false)),
+            Domain.ofPattern(new LikePattern("%orste%", false, false))));
+
+    try (SnapshotStore store = openStore();
+        StoreConnection connection =
+            StoreConnection.openForReading(store.listSnapshots().getFirst().getFile())) {
+      assertThat(
+              connection.queryNumber("SELECT count(*) FROM vocabulary0 WHERE word LIKE '%forster'"))
+          .isZero();
+    }
+  }
+
   /** Copies the snapshot of {@link #LONG_TEXTS_SQL} that release 0.2.0 wrote. */
   static void copyFileOfRevision0(Path storeDirectory) throws IOException {
     String name = "4e004498faad680b.db";

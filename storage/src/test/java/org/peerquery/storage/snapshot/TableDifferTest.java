@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -42,7 +43,7 @@ class TableDifferTest {
     try (SnapshotStore store =
             new SnapshotStore(directory.resolve("store"), new EvaluatorCounters());
         DiffWriter diff = new DiffWriter(diffFile)) {
-      Snapshot base = exportBase(store);
+      Snapshot base = exportBase(store, BASE_ROW_COUNT);
       try (TableDiffer differ =
           new TableDiffer(hasBase ? base : null, 0, diff, spillDirectory, maxHashCount)) {
         for (long value : values) {
@@ -83,14 +84,40 @@ class TableDifferTest {
     assertThat(spillDirectory).isEmptyDirectory();
   }
 
-  private Snapshot exportBase(SnapshotStore store) throws Exception {
+  @Test
+  void writerDeletesInPassesOfTheHashLimit() throws Exception {
+    Path copy = directory.resolve("copy.db");
+    try (SnapshotStore store =
+        new SnapshotStore(directory.resolve("store"), new EvaluatorCounters())) {
+      Snapshot base = exportBase(store, 20_000);
+      SqliteFixture.executeSql(directory, "DELETE FROM t WHERE v > 0");
+      Snapshot target =
+          store.exportSnapshot(
+              SqliteFixture.openCatalog(directory, "tables: all"), base, SnapshotProgress.IGNORED);
+      List<Long> workCounts = new ArrayList<>();
+      try (DiffFile diff = new DiffFile(store.findDiffFile(target.getId()));
+          StoreConnection connection =
+              StoreConnection.openForWriting(Files.copy(base.getFile(), copy))) {
+        TableWriter writer =
+            new TableWriter(connection, diff, 0, base.getMetadata().getTables(0), false);
+
+        assertThat(writer.applyDiff(diff, directory, 90, workCounts::add))
+            .isEqualTo(target.getMetadata().getTables(0));
+        assertThat(connection.queryNumber("SELECT count(*) FROM t0")).isOne();
+      }
+      // A chunk of deletions reports 0 when it is read, and a deleted row reports 1.
+      assertThat(workCounts.indexOf(1L)).isLessThan(workCounts.lastIndexOf(0L));
+    }
+  }
+
+  private Snapshot exportBase(SnapshotStore store, long rowCount) throws Exception {
     String sql =
         """
         CREATE TABLE t (v INTEGER);
         WITH RECURSIVE n(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n WHERE i + 1 < %d)
         INSERT INTO t SELECT i FROM n;
         """
-            .formatted(BASE_ROW_COUNT);
+            .formatted(rowCount);
     return store.exportSnapshot(
         SqliteFixture.createCatalog(directory, sql, "tables: all"), null, SnapshotProgress.IGNORED);
   }

@@ -1,0 +1,111 @@
+package org.peerquery.publish;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Column;
+import org.peerquery.model.Layout;
+import org.peerquery.model.Table;
+import org.peerquery.proto.LayoutProto;
+import org.peerquery.proto.SnapshotProto;
+import org.peerquery.storage.catalog.StoredTables;
+import org.peerquery.storage.config.PeerConfig;
+import org.peerquery.wire.LayoutCodec;
+
+/**
+ * Finds the tables of a snapshot that peer.yaml no longer publishes, without reading the database.
+ */
+final class WithdrawnTables {
+  private WithdrawnTables() {}
+
+  static SnapshotProto.PublishLog.Views encodeViews(PeerConfig config) {
+    var views = SnapshotProto.PublishLog.Views.newBuilder();
+    config
+        .views()
+        .forEach(
+            (name, sql) ->
+                views.addEntries(
+                    SnapshotProto.PublishLog.View.newBuilder()
+                        .setName(name.text())
+                        .setSqlHash(sql.hashCode())));
+    return views.build();
+  }
+
+  /**
+   * Returns {@code layout} without the tables that {@code config} omits or defines differently,
+   * since a view's new SQL may hide rows. A table that takes a key from one of them is removed too.
+   *
+   * @param exportedViews the views of the export, or null if they are unknown
+   */
+  static Layout removeWithdrawn(
+      Layout layout, PeerConfig config, SnapshotProto.PublishLog.@Nullable Views exportedViews) {
+    Map<String, Integer> views = mapSqlHashes(encodeViews(config));
+    Map<String, Integer> earlierViews = exportedViews == null ? views : mapSqlHashes(exportedViews);
+    List<String> names = layout.tables().stream().map(Table::name).toList();
+    List<String> keptNames = new ArrayList<>();
+    for (String name : names) {
+      if (Objects.equals(views.get(name), earlierViews.get(name))
+          && (views.containsKey(name) || listsTable(config, names, name))) {
+        keptNames.add(name);
+      }
+    }
+    if (keptNames.equals(names)) {
+      return layout;
+    }
+    for (int previousCount = -1; previousCount != keptNames.size(); ) {
+      previousCount = keptNames.size();
+      for (Table table : layout.tables()) {
+        if (losesKey(layout, table, keptNames)) {
+          keptNames.remove(table.name());
+        }
+      }
+    }
+    return selectTables(layout, keptNames);
+  }
+
+  private static Map<String, Integer> mapSqlHashes(SnapshotProto.PublishLog.Views views) {
+    Map<String, Integer> hashesByName = new HashMap<>();
+    views.getEntriesList().forEach(view -> hashesByName.put(view.getName(), view.getSqlHash()));
+    return hashesByName;
+  }
+
+  private static boolean listsTable(PeerConfig config, List<String> names, String name) {
+    List<PeerConfig.Name> listed = config.tables();
+    return listed == null
+        || listed.stream()
+            .anyMatch(entry -> name.equals(StoredTables.findName(names, entry.text())));
+  }
+
+  private static boolean losesKey(Layout layout, Table table, List<String> keptNames) {
+    return IntStream.range(0, table.columns().size())
+        .anyMatch(
+            index -> {
+              Column column = table.columns().get(index);
+              return column.referencedTable() != null
+                  && !keptNames.contains(column.referencedTable())
+                  && !layout.referencesCodeTable(column)
+                  && (!column.local() || table.recordColumns().contains(index));
+            });
+  }
+
+  private static Layout selectTables(Layout layout, List<String> keptNames) {
+    LayoutProto.Layout.Builder selected = LayoutProto.Layout.newBuilder();
+    for (LayoutProto.Table table : LayoutCodec.encodeLayout(layout).getTablesList()) {
+      if (keptNames.contains(table.getName())) {
+        LayoutProto.Table.Builder kept = table.toBuilder().clearColumns();
+        for (LayoutProto.Column column : table.getColumnsList()) {
+          kept.addColumns(
+              keptNames.contains(column.getReferencedTable())
+                  ? column
+                  : column.toBuilder().clearReferencedTable().clearReferencedColumn().build());
+        }
+        selected.addTables(kept);
+      }
+    }
+    return LayoutCodec.decodeLayout(selected.build());
+  }
+}

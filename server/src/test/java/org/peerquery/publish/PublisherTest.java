@@ -1,0 +1,78 @@
+package org.peerquery.publish;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.peerquery.Polling.waitUntil;
+
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.peerquery.model.Manifests;
+import org.peerquery.registry.ManifestRegistry;
+import org.peerquery.storage.SqliteFixture;
+import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.scheduler.DatabaseEvaluator;
+import org.peerquery.storage.scheduler.EvaluatorCounters;
+import org.peerquery.storage.snapshot.SnapshotStore;
+
+final class PublisherTest {
+  @TempDir Path directory;
+  private final AtomicInteger databaseOpeningCount = new AtomicInteger();
+
+  @Test
+  void formerLiveMemberServesItsDatabaseBeforeItReachesTheVoters() throws Exception {
+    Catalog liveCatalog =
+        SqliteFixture.createCatalog(directory, "CREATE TABLE t (v TEXT)", "tables: all");
+    Catalog snapshotCatalog =
+        SqliteFixture.openCatalog(directory, "tables: all\npublish: snapshot");
+    try (LiveEvaluator live = createEvaluator(snapshotCatalog);
+        Publisher _ = createPublisher(snapshotCatalog, live)) {
+      assertThat(databaseOpeningCount).as("with an empty state directory").hasValue(0);
+    }
+    try (LiveEvaluator live = createEvaluator(liveCatalog);
+        Publisher publisher = createPublisher(liveCatalog, live)) {
+      publisher.startPublishing(() -> {});
+      waitUntil("the member knows that it is live", () -> databaseOpeningCount.get() == 1);
+    }
+
+    try (LiveEvaluator live = createEvaluator(snapshotCatalog);
+        Publisher _ = createPublisher(snapshotCatalog, live)) {
+      assertThat(databaseOpeningCount).hasValue(2);
+    }
+  }
+
+  private LiveEvaluator createEvaluator(Catalog catalog) {
+    return new LiveEvaluator(
+        () -> {
+          DatabaseEvaluator evaluator =
+              new DatabaseEvaluator(
+                  catalog, directory.resolve("summary.cache"), new EvaluatorCounters());
+          databaseOpeningCount.incrementAndGet();
+          return evaluator;
+        });
+  }
+
+  /** Its registry has no manifest. */
+  private Publisher createPublisher(Catalog catalog, LiveEvaluator live) throws IOException {
+    ManifestRegistry registry =
+        (ManifestRegistry)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {ManifestRegistry.class},
+                (_, method, _) ->
+                    method.getReturnType() == CompletableFuture.class
+                        ? CompletableFuture.completedFuture(Manifests.EMPTY)
+                        : Manifests.EMPTY);
+    return new Publisher(
+        "weimar",
+        registry,
+        catalog,
+        new SnapshotStore(directory.resolve("snapshots"), new EvaluatorCounters()),
+        null,
+        live,
+        directory.resolve("publish.state"));
+  }
+}
