@@ -33,13 +33,9 @@ final class BaselineFinder {
   }
 
   Baseline findBaseline(Change.MappingChange mapping) {
-    long baselineVersion = version;
-    for (Revision revision : getHistory(Change.Kind.SUSPENSION, mapping.name()).reversed()) {
-      if (revision.change().isDeletion()) {
-        break;
-      }
-      baselineVersion = revision.version() - 1;
-    }
+    long baselineVersion =
+        Revision.findVersionBeforeCreation(getHistory(Change.Kind.SUSPENSION, mapping.name()))
+            .orElse(version);
     if (baselineVersion < state.getOldestVersion()) {
       return new Baseline(Map.of(), false);
     }

@@ -1,7 +1,9 @@
 package org.peerquery.registry.state;
 
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.peerquery.wire.LayoutCodec;
 
 /**
@@ -28,6 +30,14 @@ public record Revision(
   /** Returns whether release 0.1.0, which stored no hashes, saved this revision. */
   boolean isFromFormat1() {
     return versionHash == 0;
+  }
+
+  /** Returns the version before {@code history} last created its key, unless that is now absent. */
+  public static OptionalLong findVersionBeforeCreation(List<Revision> history) {
+    return history.reversed().stream()
+        .takeWhile(revision -> !revision.change().isDeletion())
+        .mapToLong(revision -> revision.version() - 1)
+        .min();
   }
 
   public Revision replaceChange(Change otherChange) {

@@ -118,13 +118,8 @@ final class ResumptionCheck {
 
   /** Returns -1 if the registry does not record that {@code name} is broken at {@code version}. */
   private long findVersionBeforeBreak(String name, long version) {
-    return state
-        .listHistory(new Change.Key(Change.Kind.SUSPENSION, name), version)
-        .reversed()
-        .stream()
-        .takeWhile(revision -> !revision.change().isDeletion())
-        .mapToLong(revision -> revision.version() - 1)
-        .min()
+    return Revision.findVersionBeforeCreation(
+            state.listHistory(new Change.Key(Change.Kind.SUSPENSION, name), version))
         .orElse(-1);
   }
 
