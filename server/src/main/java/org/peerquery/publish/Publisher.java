@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.mirror.MirrorService;
 import org.peerquery.mirror.RepeatedTask;
+import org.peerquery.model.DaemonThreads;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Layout;
@@ -157,7 +158,7 @@ public final class Publisher implements AutoCloseable {
   public void startPublishing(Runnable onLive) {
     liveListener = onLive;
     registry.addManifestListener(wakeUps::release);
-    thread.start();
+    DaemonThreads.startEssentialThreads(thread::start);
   }
 
   /**

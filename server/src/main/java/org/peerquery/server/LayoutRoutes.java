@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.peerquery.model.DaemonThreads;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.server.http.Access;
@@ -53,9 +54,7 @@ final class LayoutRoutes {
       throw new PeerQueryException(
           ErrorCode.OVERLOADED, "another request is scanning the database; repeat this one later");
     }
-    return CompletableFuture.supplyAsync(
-            () -> readStatus(call, scanSeconds),
-            task -> Thread.ofPlatform().name("layout-status").daemon().start(task))
+    return DaemonThreads.startTask("layout-status", () -> readStatus(call, scanSeconds))
         .whenComplete((_, _) -> isScanning.set(false));
   }
 

@@ -201,7 +201,10 @@ public final class Peer implements AutoCloseable {
           new InetSocketAddress(
               PeerSettings.getListenHost(settings.httpHost()), settings.httpPort());
       EventLoopGroup httpEventLoops =
-          addEventLoops(httpsContext == null ? 1 : HttpServer.HTTPS_THREAD_COUNT);
+          addEventLoops(
+              httpsContext == null && Runtime.getRuntime().availableProcessors() > 2
+                  ? 1
+                  : HttpServer.HTTPS_THREAD_COUNT);
       components.add(
           new HttpServer(
               httpAddress, httpsContext, routes, authenticator, httpCounters, httpEventLoops));

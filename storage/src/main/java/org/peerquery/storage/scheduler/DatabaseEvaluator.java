@@ -65,7 +65,7 @@ public final class DatabaseEvaluator implements SubqueryEvaluator, AutoCloseable
 
   /** Returns an evaluator of data that never changes, which {@code sessions} read. */
   public static DatabaseEvaluator forImmutableData(
-      Catalog catalog, Supplier<Session> sessions, EvaluatorCounters counters, boolean inline) {
+      Catalog catalog, Supplier<Session> sessions, EvaluatorCounters counters) {
     return new DatabaseEvaluator(catalog, null, computeMemoryLimit(catalog), counters, sessions);
   }
 

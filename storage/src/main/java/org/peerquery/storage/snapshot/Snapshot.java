@@ -39,7 +39,7 @@ import org.peerquery.wire.PackedValues;
  * evaluates subqueries with its id as the state id. Thread-safe.
  */
 public final class Snapshot extends DiffBase implements SubqueryEvaluator {
-  private static final long MAX_INLINE_FILE_BYTES = 256 << 20;
+
   private static final long UNVERIFIED = -1;
 
   private final Path file;
@@ -335,8 +335,7 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
           DatabaseEvaluator.forImmutableData(
               Catalog.ofFixedSchema(config, StoreSchema.createSchema(layout, metadata)),
               () -> new ImmutableSession(file, getId()),
-              counters,
-              byteCount <= MAX_INLINE_FILE_BYTES);
+              counters);
     }
     return evaluator;
   }
