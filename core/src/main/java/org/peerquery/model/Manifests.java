@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The last manifest of each member at one data version, or a selection of them. Immutable. */
 public record Manifests(long dataVersion, Map<String, Manifest> byMember) {
+  /** {@code peer recover} raises the data version by this number, or by a multiple of it. */
+  public static final int RECOVERY_GAP = 1 << 20;
+
   public static final Manifests EMPTY = new Manifests(0, Map.of());
 
   public Manifests {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Manifest;
+import org.peerquery.model.Manifests;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.proto.SnapshotProto;
 import org.peerquery.registry.state.DurableFiles;
@@ -86,7 +87,8 @@ final class PublishLog {
     return manifest == null
         || manifest.requestId() == 0
         || findRequest(manifest).isPresent()
-        || (manifest.isSuspended() && hasPendingRequest(manifest.version()));
+        || (manifest.isSuspended()
+            && hasPendingRequest(manifest.version() - Manifests.RECOVERY_GAP));
   }
 
   /** Returns whether peer.yaml has changed since the publish of {@code manifest}. */

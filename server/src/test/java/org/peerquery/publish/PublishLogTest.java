@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerquery.model.Manifest;
+import org.peerquery.model.Manifests;
 import org.peerquery.model.MirrorSet;
 import org.peerquery.proto.SnapshotProto;
 
@@ -49,8 +50,14 @@ final class PublishLogTest {
   void knowsASuspendedManifestThatIsOlderThanItsRequests() throws IOException {
     PublishLog log = new PublishLog(directory.resolve("publish.state"), 1, NO_VIEWS);
     log.recordRequest(createManifest(15, 5), createManifest(16, 0));
-    assertThat(log.knowsManifest(createManifest(11, 0).assignVersion(1, true))).isTrue();
-    assertThat(log.knowsManifest(createManifest(19, 0).assignVersion(9, true))).isFalse();
+    assertThat(
+            log.knowsManifest(
+                createManifest(11, 0).assignVersion(1 + Manifests.RECOVERY_GAP, true)))
+        .isTrue();
+    assertThat(
+            log.knowsManifest(
+                createManifest(19, 0).assignVersion(9 + Manifests.RECOVERY_GAP, true)))
+        .isFalse();
   }
 
   private static Manifest createManifest(long requestId, long version) {

@@ -107,7 +107,7 @@ public final class NetworkRecovery {
           if (requiresFence && reply.getIsFenced()) {
             throw new PeerQueryException(
                 ErrorCode.FORBIDDEN,
-                "peer '%s' has a later directory, in which '%s' is no voter, and would refuse this recovery. The log is unchanged. Run the command at a current voter"
+                "peer '%s' has a later directory, in which '%s' is no voter, and would refuse this recovery. The log is unchanged. Run the command at a current voter. If none has a log, add --without-fence, and then copy registry/members to each stopped member"
                     .formatted(member, voter.getName()));
           }
         });

@@ -6,8 +6,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.ErrorCode;
 import org.peerquery.registry.protocol.Protocol;
 import org.peerquery.registry.protocol.Tasks;
 import org.peerquery.registry.state.Directory;
@@ -33,6 +35,8 @@ final class VoterFinder implements AutoCloseable {
   private final ExecutorService searchThread = Tasks.createPool("registry-search", 1, 1);
   private volatile Deadline nextSearch = Deadline.afterMillis(SEARCH_INTERVAL_MILLIS);
 
+  private volatile boolean isRefused;
+
   /** Confined to {@code searchThread}. It stays while members answer, which saves connections. */
   private int candidateOffset;
 
@@ -43,6 +47,9 @@ final class VoterFinder implements AutoCloseable {
 
   /** Takes the outcome of a poll of a voter, and starts a search if one is due. */
   void recordPoll(boolean hasLeader) {
+    if (hasLeader) {
+      isRefused = false;
+    }
     boolean isDue = !hasLeader && nextSearch.isExpired();
     if (hasLeader || isDue) {
       nextSearch = Deadline.afterMillis(SEARCH_INTERVAL_MILLIS);
@@ -50,6 +57,14 @@ final class VoterFinder implements AutoCloseable {
     if (isDue) {
       var _ = Tasks.submitTask(searchThread, this::searchVoters);
     }
+  }
+
+  /**
+   * Returns whether most members that answered the last search refused this key, which they first
+   * confirm with their voters.
+   */
+  boolean isRefused() {
+    return isRefused;
   }
 
   @Override
@@ -69,12 +84,27 @@ final class VoterFinder implements AutoCloseable {
     for (int index = 0; index < Math.min(ASKED_MEMBER_COUNT, candidates.size()); index++) {
       askedMembers.add(candidates.get((candidateOffset + index) % candidates.size()));
     }
-    Collection<Directory> replies = Tasks.collectReplies(askedMembers, this::fetchVoters).values();
+    AtomicInteger refusalCount = new AtomicInteger();
+    Collection<Directory> replies =
+        Tasks.collectReplies(
+                askedMembers,
+                member ->
+                    fetchVoters(member)
+                        .whenComplete(
+                            (_, failure) -> {
+                              if (failure != null
+                                  && Tasks.convertFailure(failure).getCode()
+                                      == ErrorCode.FORBIDDEN) {
+                                refusalCount.incrementAndGet();
+                              }
+                            }))
+            .values();
     Map<List<Member>, Long> countByVoters =
         replies.stream()
             .filter(reply -> reply.version() > known.version())
             .collect(Collectors.groupingBy(Directory::members, Collectors.counting()));
     long minCount = Math.max(replies.size() / 2 + 1, candidates.size() > 2 ? 2 : 1);
+    isRefused = refusalCount.get() >= minCount;
     if (!countByVoters.isEmpty() || replies.size() < ASKED_MEMBER_COUNT / 2 + 1) {
       candidateOffset = (candidateOffset + ASKED_MEMBER_COUNT) % Math.max(1, candidates.size());
     }

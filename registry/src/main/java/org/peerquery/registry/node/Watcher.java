@@ -85,11 +85,11 @@ final class Watcher implements AutoCloseable {
   }
 
   /**
-   * Returns whether most other voters refuse this key. A removed member learns of its removal in no
-   * other way.
+   * Returns whether most other voters refuse this key, or in their absence most members. A removed
+   * member learns of its removal in no other way.
    */
   boolean isLockedOut() {
-    return lockedOut;
+    return lockedOut || finder.isRefused();
   }
 
   void addOwnVersionListener(Runnable listener) {

@@ -13,6 +13,7 @@ import java.util.Set;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.GraphValidator;
 import org.peerquery.model.Layout;
+import org.peerquery.model.Manifests;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Versions;
 import org.peerquery.registry.state.Change;
@@ -26,7 +27,7 @@ import org.peerquery.transport.Role;
 /** Writes a log that starts a Raft group: of a new network, or of one that lost its majority. */
 public final class InitialLog {
   /** The distance in versions, log indexes and terms from all that lost voters can have reached. */
-  private static final int RESTART_GAP = Replica.SNAPSHOT_INTERVAL * 8_192;
+  private static final int RESTART_GAP = Manifests.RECOVERY_GAP;
 
   private final RegistryState state;
   private final LogImage image;
@@ -167,11 +168,19 @@ public final class InitialLog {
     return loadImage(stateDirectory).computeState(Long.MAX_VALUE).getDirectory();
   }
 
-  /** Keeps a copy of a voter's log as {@code raft.log.retired}, before it is replaced. */
+  /**
+   * Keeps a copy of a voter's log as {@code raft.log.retired}, before it is replaced. An earlier
+   * copy gets a numeric suffix.
+   */
   public static void backUpLog(Path stateDirectory) throws IOException {
-    DurableFiles.replaceFile(
-        LogStore.resolveRetiredFile(stateDirectory),
-        Files.readAllBytes(LogStore.resolveFile(stateDirectory)));
+    Path retiredFile = LogStore.resolveRetiredFile(stateDirectory);
+    for (int suffix = 1; Files.exists(retiredFile); suffix++) {
+      Path target = retiredFile.resolveSibling(retiredFile.getFileName() + "." + suffix);
+      if (!Files.exists(target)) {
+        Files.move(retiredFile, target);
+      }
+    }
+    DurableFiles.replaceFile(retiredFile, Files.readAllBytes(LogStore.resolveFile(stateDirectory)));
   }
 
   private static LogImage loadImage(Path stateDirectory) throws IOException {

@@ -186,4 +186,15 @@ class OutageTest {
         .map(number -> Long.parseLong(number.group()))
         .toList();
   }
+
+  @Test
+  void expelledMemberWhoseVotersAreGoneLearnsItFromOtherMembers() throws IOException {
+    try (RegistryNetwork network =
+        new RegistryNetwork(directory, "founder", "bonn jena").startNodes("founder bonn")) {
+      network.getNode("founder").removePeer("jena", createDeadline()).join();
+      network.getNode("founder").removePeer("founder", createDeadline()).join();
+      network.stopNodes("founder");
+      waitUntil("jena is locked out", network.startNodes("jena").getNode("jena")::isLockedOut);
+    }
+  }
 }

@@ -7,6 +7,7 @@ import static org.peerquery.registry.node.RegistryNetwork.LAYOUT;
 import static org.peerquery.registry.node.RegistryNetwork.createDeadline;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -157,5 +158,16 @@ class RestoredDiskTest {
     noticeCount.set(0);
     network.startNodes("voter");
     waitUntil("jena is told to publish again", () -> noticeCount.get() > 0);
+  }
+
+  @Test
+  void repeatedRecoveryKeepsTheFirstLog() throws IOException {
+    network.putEdit("bonn", "jena", 0);
+    network.stopNodes("voter");
+    byte[] log = Files.readAllBytes(network.resolveLog("voter"));
+    network.recoverNetwork("voter", true);
+    network.recoverNetwork("voter", true);
+    assertThat(network.resolveLog("voter").resolveSibling("raft.log.retired.1"))
+        .hasBinaryContent(log);
   }
 }
