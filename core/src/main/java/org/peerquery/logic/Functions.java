@@ -1,5 +1,6 @@
 package org.peerquery.logic;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +62,11 @@ public final class Functions {
       return Domain.VALUES;
     }
     List<Object> points = domain.getPoints();
-    ValueFunction inverse = getInverse(function);
+    // An unsigned key is an integer that can exceed the range of a cast to INTEGER.
+    ValueFunction inverse =
+        function instanceof Cast cast && cast.from() == ValueType.INTEGER
+            ? new Cast(cast.to(), ValueType.DECIMAL)
+            : getInverse(function);
     if (points == null
         || inverse == null
         || (inverse instanceof FormatText format
@@ -71,11 +76,22 @@ public final class Functions {
     List<Object> arguments = new ArrayList<>(points.size());
     for (Object point : points) {
       Object argument = applyFunction(inverse, List.of(point));
-      if (argument != null && point.equals(applyFunction(function, List.of(argument)))) {
+      if (argument != null
+          && hasArgumentType(function, argument)
+          && point.equals(applyFunction(function, List.of(argument)))) {
         arguments.add(argument);
       }
     }
     return Domain.ofPoints(arguments);
+  }
+
+  private static boolean hasArgumentType(ValueFunction function, Object argument) {
+    return !(function instanceof Cast cast
+            && cast.from() == ValueType.INTEGER
+            && argument instanceof BigDecimal number)
+        || (number.signum() > 0
+            && number.scale() <= 0
+            && number.toBigInteger().bitLength() <= Long.SIZE);
   }
 
   /** Returns the function that undoes the unary {@code function} wherever that is not NULL. */

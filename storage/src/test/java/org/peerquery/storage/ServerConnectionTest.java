@@ -4,6 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.peerquery.Polling.waitUntil;
+import static org.peerquery.storage.Subqueries.createAtom;
+import static org.peerquery.storage.Subqueries.createGoal;
+import static org.peerquery.storage.Subqueries.createTask;
+import static org.peerquery.storage.Subqueries.formatRows;
+import static org.peerquery.storage.Subqueries.runTask;
+import static org.peerquery.storage.Subqueries.selectAll;
 
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -21,6 +27,8 @@ import org.peerquery.storage.connector.Cursor;
 import org.peerquery.storage.connector.Jdbc;
 import org.peerquery.storage.connector.Probe;
 import org.peerquery.storage.connector.Session;
+import org.peerquery.storage.scheduler.DatabaseEvaluator;
+import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
 
 /** Lost connections end, and the peer's requests affect only its own connections. */
 class ServerConnectionTest extends ServerEngineFixture {
@@ -119,5 +127,23 @@ class ServerConnectionTest extends ServerEngineFixture {
     int finalCount = pollCount.get();
     Thread.sleep(200);
     assertThat(pollCount).hasValue(finalCount);
+  }
+
+  @Test
+  void changedRoleSettingReplacesOpenConnections() throws Exception {
+    assumeTrue(isPostgres());
+    Catalog catalog =
+        createCatalog(
+            "repointed",
+            LETTER + "; CREATE SCHEMA other; CREATE TABLE other.letter (LIKE letter)",
+            "tables: all");
+    Task task =
+        createTask(catalog.getLayout(), selectAll(), createGoal(List.of(createAtom(0, 0)), 0));
+    try (DatabaseEvaluator evaluator = new DatabaseEvaluator(catalog)) {
+      assertThat(formatRows(runTask(evaluator, task))).containsExactly("[Ode]");
+      server.executeSql(
+          "repointed", "ALTER ROLE reader IN DATABASE repointed SET search_path = other");
+      assertThat(formatRows(runTask(evaluator, task))).isEmpty();
+    }
   }
 }

@@ -3,6 +3,12 @@ package org.peerquery.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.peerquery.storage.Subqueries.createAtom;
+import static org.peerquery.storage.Subqueries.createGoal;
+import static org.peerquery.storage.Subqueries.createTask;
+import static org.peerquery.storage.Subqueries.formatRows;
+import static org.peerquery.storage.Subqueries.runTask;
+import static org.peerquery.storage.Subqueries.selectValue;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -20,10 +26,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.Interval;
+import org.peerquery.logic.Term;
 import org.peerquery.model.DatePeriod;
+import org.peerquery.model.ValueFunction;
+import org.peerquery.model.ValueType;
 import org.peerquery.storage.DatabaseServer.Engine;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.connector.Jdbc;
+import org.peerquery.storage.scheduler.DatabaseEvaluator;
+import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
 
 /** An index probe returns every row that a scan finds. */
 class ServerProbeTest extends ServerEngineFixture {
@@ -335,6 +346,31 @@ class ServerProbeTest extends ServerEngineFixture {
       assertThat(SqliteFixture.scanRows(catalog, 2)).containsExactly("[1790]", "[1793-06]");
     } finally {
       server.executeSql(mode, "SET GLOBAL sql_mode = DEFAULT");
+    }
+  }
+
+  @Test
+  void ofTheTextOfUnsignedKeys() throws Exception {
+    assumeFalse(isPostgres());
+    String key = "9223372036854775818";
+    Catalog catalog =
+        createCatalog(
+            "unsigned_keys",
+            "CREATE TABLE t (id BIGINT UNSIGNED PRIMARY KEY); INSERT INTO t VALUES (1), ("
+                + key
+                + ")",
+            "tables: all");
+    Term text =
+        new Term.Call(
+            new ValueFunction.Cast(ValueType.INTEGER, ValueType.TEXT),
+            List.of(new Term.Variable(0)));
+    Task task =
+        createTask(
+            catalog.getLayout(),
+            selectValue(0, key),
+            createGoal(List.of(createAtom(0, 0)), List.of(), List.of(text)));
+    try (DatabaseEvaluator evaluator = new DatabaseEvaluator(catalog)) {
+      assertThat(formatRows(runTask(evaluator, task))).containsExactly("[" + key + "]");
     }
   }
 }

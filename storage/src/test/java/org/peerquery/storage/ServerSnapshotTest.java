@@ -320,7 +320,7 @@ class ServerSnapshotTest extends ServerEngineFixture {
             "unlocked",
             """
             CREATE TYPE form AS ENUM ('note'); CREATE TABLE letter (form form); CREATE TABLE heir (form form);
-            CREATE SCHEMA staging; CREATE TABLE staging.letter (form form)
+            CREATE SCHEMA staging; CREATE TABLE staging.letter (form form); CREATE FUNCTION cutoff() RETURNS int RETURN 1
             """,
             "tables: [letter]");
     List<String> undetectedSqls = new ArrayList<>();
@@ -329,6 +329,7 @@ class ServerSnapshotTest extends ServerEngineFixture {
         List.of(
             insertion,
             "ALTER TYPE form RENAME VALUE 'note' TO 'card'",
+            "CREATE OR REPLACE FUNCTION cutoff() RETURNS int RETURN 2",
             "ALTER TABLE heir INHERIT letter",
             "BEGIN; ALTER SCHEMA public RENAME TO previous; ALTER SCHEMA staging RENAME TO public; COMMIT")) {
       if (isValidAcross(catalog, "unlocked", sql)) {

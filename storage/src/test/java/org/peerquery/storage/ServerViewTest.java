@@ -25,6 +25,7 @@ import org.peerquery.model.Layout;
 import org.peerquery.model.Row;
 import org.peerquery.model.Table;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.storage.DatabaseServer.Engine;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.connector.Jdbc;
@@ -177,5 +178,17 @@ class ServerViewTest extends ServerEngineFixture {
     assertThat(
             SqliteFixture.scanRows(createCatalog("server_zone", "SELECT 1", ZONE_OFFSET_VIEW), 0))
         .containsExactly("[9]");
+  }
+
+  @Test
+  void vectorReadsAsNullInTablesAndViews() throws Exception {
+    assumeTrue(engine == Engine.MYSQL);
+    Catalog catalog =
+        createCatalog(
+            "vectors",
+            "CREATE TABLE t (n INTEGER, embedding VECTOR(2)); INSERT INTO t VALUES (1, string_to_vector('[1, 2]'))",
+            "tables: all\nviews: {v: SELECT * FROM t}");
+    assertThat(SqliteFixture.scanRows(catalog, 0)).containsExactly("[1, null]");
+    assertThat(SqliteFixture.scanRows(catalog, 1)).containsExactly("[1, null]");
   }
 }

@@ -54,4 +54,15 @@ class SqliteViewTest {
                 catalog, _ -> List.of(Domain.ofPoints(List.of("1793", "1794", "x")))))
         .isEmpty();
   }
+
+  @Test
+  void probesSelectAmongTheSpellingsThatDistinctKeeps() throws Exception {
+    Catalog catalog =
+        SqliteFixture.createCatalog(
+            directory,
+            "CREATE TABLE t (s TEXT COLLATE NOCASE); INSERT INTO t VALUES ('Goethe'), ('GOETHE')",
+            "tables: []\nviews: {v: SELECT DISTINCT s FROM t}");
+    assertThat(ProbeChecker.findMisses(catalog, _ -> List.of(Domain.ofPoints(List.of("GOETHE")))))
+        .isEmpty();
+  }
 }

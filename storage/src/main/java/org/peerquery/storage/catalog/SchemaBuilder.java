@@ -19,6 +19,7 @@ import org.peerquery.model.Layout;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Row;
 import org.peerquery.model.Table;
+import org.peerquery.model.ValueType;
 import org.peerquery.storage.config.PeerConfig;
 import org.peerquery.storage.config.PeerConfig.Name;
 import org.peerquery.storage.connector.Session;
@@ -153,7 +154,15 @@ final class SchemaBuilder {
 
   private List<String> findUniquePrimaryKey(Settings settings, StoredTable table)
       throws SQLException {
-    return !settings.primaryKeys.containsKey(table) && reader.hasInheritingTables(table)
+    boolean dropsTimeOfKey =
+        table.listColumns().stream()
+            .anyMatch(
+                column ->
+                    table.primaryKey().contains(column.column().name())
+                        && column.column().storage() == Storage.TIMESTAMP
+                        && settings.types.getOrDefault(column, ValueType.TEXT) != ValueType.TEXT);
+    return !settings.primaryKeys.containsKey(table)
+            && (dropsTimeOfKey || reader.hasInheritingTables(table))
         ? List.of()
         : settings.getPrimaryKey(table);
   }

@@ -103,6 +103,14 @@ class ServerSchemaTest {
     }
 
     @Test
+    void dateOfATimestampKeyIsNoKey() throws Exception {
+      String settings = createDatabase("CREATE TABLE visit (arrival TIMESTAMP PRIMARY KEY)");
+      Catalog catalog =
+          openCatalog(directory, settings + "tables: all\ntypes: {visit.arrival: date}");
+      assertThat(catalog.getLayout().tables().getFirst().primaryKey()).isEmpty();
+    }
+
+    @Test
     void namesAMissingPrivilege() throws Exception {
       String user = engine == Engine.POSTGRESQL ? "limited" : "limited@'127.0.0.1'";
       String settings =

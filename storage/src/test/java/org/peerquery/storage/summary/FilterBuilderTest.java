@@ -19,6 +19,7 @@ import org.peerquery.storage.DatabaseServer;
 import org.peerquery.storage.SqliteFixture;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.catalog.Schema;
+import org.peerquery.storage.config.PeerConfig;
 import org.peerquery.storage.connector.Session;
 import org.peerquery.storage.connector.StateWatch;
 import org.peerquery.storage.connector.server.ServerSession;
@@ -104,24 +105,15 @@ class FilterBuilderTest {
   @Test
   void discardsAFilterFromAConnectionWithAnotherState() throws Exception {
     try (DatabaseServer server = DatabaseServer.startServer(DatabaseServer.Engine.POSTGRESQL)) {
+      String peerYaml = server.createDatabase("current", PERSON) + "tables: all";
+      PeerConfig watchedConfig = SqliteFixture.openCatalog(directory, peerYaml).getConfig();
+      // The new connection of the build reaches a database that lacks the row.
       Catalog catalog =
           SqliteFixture.openCatalog(
               directory,
-              server.createDatabase(
-                      "moved",
-                      PERSON
-                          + "CREATE SCHEMA other; CREATE TABLE other.person (LIKE person INCLUDING ALL)")
-                  + "tables: all");
-      try (ServerWatch watch = new ServerWatch(catalog.getConfig());
-          Session session = new ServerSession(catalog.getConfig(), watch)) {
-        adoptVersion(
-            new VersionedCache(catalog, new EvaluatorCounters(), watch, null), catalog, session);
-        StateWatch.Version firstVersion = session.findVersion();
-        // Only new connections get this setting.
-        server.executeSql("moved", "ALTER DATABASE moved SET search_path = other");
-        waitUntil(
-            "the watch has read the commit",
-            () -> firstVersion == null || !firstVersion.equals(session.findVersion()));
+              server.createDatabase("lagging", PERSON + "DELETE FROM person") + "tables: all");
+      try (ServerWatch watch = new ServerWatch(watchedConfig);
+          Session session = new ServerSession(watchedConfig, watch)) {
         VersionedCache cache = new VersionedCache(catalog, new EvaluatorCounters(), watch, null);
         adoptVersion(cache, catalog, session);
         startBuild(cache, catalog);

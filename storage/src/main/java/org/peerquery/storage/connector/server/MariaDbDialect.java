@@ -1,5 +1,6 @@
 package org.peerquery.storage.connector.server;
 
+import java.lang.reflect.Field;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -17,6 +18,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.mariadb.jdbc.Configuration;
 import org.mariadb.jdbc.Driver;
+import org.mariadb.jdbc.client.DataType;
 import org.peerquery.model.IndexUse;
 import org.peerquery.model.ValueType;
 import org.peerquery.storage.catalog.PublishedTable;
@@ -37,6 +39,7 @@ final class MariaDbDialect implements Dialect {
   private static final int TABLE_ACCESS_DENIED_ERROR = 1142;
   private static final int DEADLOCK_ERROR = 1213;
   private static final int DEFINITION_CHANGED_ERROR = 1412;
+  private static final int MYSQL_VECTOR_TYPE_CODE = 242;
   private static final int MAX_KEY_CHARACTERS = 768;
 
   /** These change values. The other modes stay, since the SQL of a view may need their syntax. */
@@ -91,8 +94,26 @@ final class MariaDbDialect implements Dialect {
   /** Finds a name in SQL that is, or may read, a table without snapshots. */
   private Pattern nontransactionalName = Pattern.compile("");
 
+  static {
+    registerVectorType();
+  }
+
   MariaDbDialect(String url) {
     digests = SchemaDigests.forDatabase(url);
+  }
+
+  /**
+   * The driver throws for any result with a column of MySQL's {@code VECTOR} type, and has no
+   * option for unknown types. The protocol sends such a value as it does a blob.
+   */
+  private static void registerVectorType() {
+    try {
+      Field field = DataType.class.getDeclaredField("typeMap");
+      field.setAccessible(true);
+      ((DataType[]) field.get(null))[MYSQL_VECTOR_TYPE_CODE] = DataType.BLOB;
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("the MariaDB driver has no field DataType.typeMap", e);
+    }
   }
 
   @Override

@@ -24,6 +24,7 @@ import org.peerquery.storage.catalog.StoredColumn;
 import org.peerquery.storage.catalog.StoredColumn.TextOrder;
 import org.peerquery.storage.catalog.TableColumn;
 import org.peerquery.storage.connector.Jdbc;
+import org.peerquery.storage.connector.Session;
 import org.peerquery.storage.connector.ValueLimit;
 import org.postgresql.Driver;
 import org.postgresql.PGConnection;
@@ -40,6 +41,14 @@ final class PostgresDialect implements Dialect {
    */
   private static final int LOCK_TIMEOUT_MILLIS = 100;
 
+  /** Selects each {@code setting} that a new connection gets from its role or database. */
+  private static final String ROLE_SETTINGS_CLAUSES =
+      "FROM pg_db_role_setting, unnest(setconfig) AS setting WHERE setrole IN (0, quote_ident(session_user)::regrole::oid)"
+          + " AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))";
+
+  private static final String ROLE_SETTINGS_SQL =
+      "ARRAY(SELECT setting " + ROLE_SETTINGS_CLAUSES + " ORDER BY 1)::text";
+
   /**
    * Each commit changes the snapshot, which on a replica omits the transactions in progress. After
    * a crash or a restore, transaction ids can recur, but the statistics are reset or the start time
@@ -49,7 +58,8 @@ final class PostgresDialect implements Dialect {
       "SELECT CASE WHEN NOT pg_is_in_recovery() THEN concat_ws(' ', txid_current_snapshot(),"
           + " extract(epoch FROM pg_postmaster_start_time()),"
           + " extract(epoch FROM pg_stat_get_bgwriter_stat_reset_time()),"
-          + " current_database(), current_user, current_setting('search_path')) END, pg_backend_pid()";
+          + " current_database(), current_user, current_setting('search_path')) END, pg_backend_pid(), "
+          + ROLE_SETTINGS_SQL;
 
   private static final String BEGIN_SQL =
       "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY; ";
@@ -81,19 +91,22 @@ final class PostgresDialect implements Dialect {
   /**
    * Names are resolved, and rewritten tables read, as of now instead of the snapshot. This finds
    * the relations that the transaction has locked, the tables of views included, whose catalog
-   * entries are missing in the snapshot or were deleted by a later commit. Renaming a schema or an
-   * enum value locks no table, and a table that begins to inherit changes only in its columns.
+   * entries are missing in the snapshot or were deleted by a later commit. A table that begins to
+   * inherit changes only in its columns. Enum values and functions take no lock, so all count.
    */
   private static final String REPLACED_RELATIONS_SQL =
       """
-      SELECT 1 FROM pg_locks l LEFT JOIN pg_class c ON c.oid = l.relation, txid_snapshot_xmin(txid_current_snapshot()) AS s (oldest)
-      WHERE %s AND (c.oid IS NULL OR EXISTS (
-        SELECT FROM (SELECT c.xmax UNION ALL SELECT xmax FROM pg_rewrite WHERE ev_class = c.oid UNION ALL SELECT xmax FROM pg_inherits WHERE inhparent = c.oid
+      WITH locked AS (SELECT c.oid, c.xmax AS deleter, c.relnamespace FROM pg_locks l LEFT JOIN pg_class c ON c.oid = l.relation WHERE %s)
+      SELECT 1 FROM locked WHERE oid IS NULL
+      UNION ALL SELECT 1 FROM (
+          SELECT own.deleter FROM locked c, LATERAL (SELECT c.deleter
+            UNION ALL SELECT xmax FROM pg_rewrite WHERE ev_class = c.oid UNION ALL SELECT xmax FROM pg_inherits WHERE inhparent = c.oid
             UNION ALL SELECT xmax FROM pg_namespace WHERE oid = c.relnamespace UNION ALL SELECT xmax FROM pg_attribute WHERE attrelid = c.oid
-            UNION ALL SELECT xmax FROM pg_policy WHERE polrelid = c.oid
-            UNION ALL SELECT e.xmax FROM pg_attribute a JOIN pg_enum e ON e.enumtypid = a.atttypid WHERE a.attrelid = c.oid) AS entry (deleter),
-          LATERAL (SELECT (deleter::text::int8 - s.oldest) & 4294967295) AS wrapped (distance)
-        WHERE CASE WHEN deleter::text <> '0' AND distance < 2147483648 THEN txid_status(s.oldest + distance) = 'committed' END))
+            UNION ALL SELECT xmax FROM pg_policy WHERE polrelid = c.oid) AS own
+          UNION ALL SELECT xmax FROM pg_enum
+          UNION ALL SELECT xmax FROM pg_proc WHERE oid >= 16384 AND NOT pg_is_other_temp_schema(pronamespace)) AS entry,
+        txid_snapshot_xmin(txid_current_snapshot()) AS s (oldest), LATERAL (SELECT (deleter::text::int8 - s.oldest) & 4294967295) AS wrapped (distance)
+      WHERE CASE WHEN deleter::text <> '0' AND distance < 2147483648 THEN txid_status(s.oldest + distance) = 'committed' END
       """
           .formatted(OWN_LOCKS);
 
@@ -128,12 +141,9 @@ final class PostgresDialect implements Dialect {
    * setting with the JVM's, but {@code initdb} gives the log the same one.
    */
   private static final String TIME_ZONE_SQL =
-      """
-      SELECT coalesce((SELECT substr(setting, 10) FROM pg_db_role_setting, unnest(setconfig) AS setting
-        WHERE setting LIKE 'TimeZone=%' AND setrole IN (0, quote_ident(session_user)::regrole::oid)
-          AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
-        ORDER BY setrole DESC, setdatabase DESC LIMIT 1), current_setting('log_timezone'))
-      """;
+      "SELECT coalesce((SELECT substr(setting, 10) "
+          + ROLE_SETTINGS_CLAUSES
+          + " AND setting LIKE 'TimeZone=%' ORDER BY setrole DESC, setdatabase DESC LIMIT 1), current_setting('log_timezone'))";
 
   /** The names of the types, collations and columns under which different text can be equal. */
   private static final String INEXACT_NAMES_SQL =
@@ -163,6 +173,7 @@ final class PostgresDialect implements Dialect {
   private List<String> contendedTables = List.of();
 
   private boolean hasPrepareThreshold;
+  private String initialRoleSettings = "";
   private String timeZone = "UTC";
 
   /** The server process of the latest transaction. Behind a pooler, each can have another. */
@@ -225,7 +236,8 @@ final class PostgresDialect implements Dialect {
     String[] settings =
         Jdbc.queryRows(
                 connection,
-                "SELECT current_setting('server_encoding'), EXISTS (SELECT FROM pg_collation WHERE NOT collisdeterministic)::int, pg_backend_pid()")
+                "SELECT current_setting('server_encoding'), EXISTS (SELECT FROM pg_collation WHERE NOT collisdeterministic)::int, pg_backend_pid(), "
+                    + ROLE_SETTINGS_SQL)
             .getFirst();
     PGConnection driverConnection = connection.unwrap(PGConnection.class);
     // A pooler announces a process id of its own.
@@ -243,6 +255,7 @@ final class PostgresDialect implements Dialect {
             : settings[1].equals("1") ? Storage.TEXT_WITHOUT_LIKE : Storage.TEXT;
     timeZone = Jdbc.queryColumn(connection, TIME_ZONE_SQL).getFirst();
     processId = settings[2];
+    initialRoleSettings = settings[3];
     return new Backend() {
       @Override
       public boolean isStatementRunning() throws SQLException {
@@ -292,6 +305,10 @@ final class PostgresDialect implements Dialect {
         results.next();
         String text = results.getString(1);
         processId = results.getString(2);
+        if (!initialRoleSettings.equals(results.getString(3))) {
+          // This connection may read other tables than a new one, and must be replaced.
+          throw new Session.RewrittenException();
+        }
         return text == null ? null : new ChangeToken(text, ChangeToken.Precision.SNAPSHOT);
       }
     }

@@ -132,13 +132,15 @@ final class SqliteSchemaReader implements SchemaReader {
       boolean soleKey = primaryKey.equals(List.of(row[0]));
       String viewCollation = view ? findIndexCollation(fromSql, quoted) : null;
       boolean isSlow = viewCollation != null && searchesOpenRange(fromSql, quoted, viewCollation);
-      String collation = isSlow ? null : view ? viewCollation : indexCollations.get(row[0]);
+      boolean isScanned =
+          isSlow || (view && !NOCASE.equals(viewCollation) && mayMergeSpellings(fromSql, quoted));
+      String collation = isScanned ? null : view ? viewCollation : indexCollations.get(row[0]);
       boolean indexed = collation != null || (soleKey && row[1].equals("INTEGER"));
       // The explicit collation selects the index, and replaces a collation that only the member's
       // application defines.
 
       String probeSql =
-          isSlow || (view && !indexed && mayMixAffinities(fromSql, quoted))
+          isScanned || (view && !indexed && mayMixAffinities(fromSql, quoted))
               ? StoredColumn.NO_PROBE
               : quoted + " COLLATE " + (collation == null ? BINARY : collation);
       columns.add(
@@ -183,8 +185,9 @@ final class SqliteSchemaReader implements SchemaReader {
   @Override
   public @Nullable Collation findCollation(TableColumn child, TableColumn parent)
       throws SQLException {
-    boolean ignoresCase = equalsLetter(parent, "A");
-    return ignoresCase || equalsLetter(parent, "a ")
+    String parentColumn = quoteIdentifier(parent.column().name());
+    boolean ignoresCase = equalsLetter(parent.table().fromSql(), parentColumn, "A");
+    return ignoresCase || equalsLetter(parent.table().fromSql(), parentColumn, "a ")
         ? new Collation(
             quoteIdentifier(child.column().name()),
             ignoresCase && child.column().storage() == Storage.SQLITE_NOCASE_TEXT)
@@ -195,10 +198,9 @@ final class SqliteSchemaReader implements SchemaReader {
    * Returns whether {@code text} equals "a" under the collation of {@code column}. No pragma
    * reports that collation, but UNION applies it.
    */
-  private boolean equalsLetter(TableColumn column, String text) throws SQLException {
+  private boolean equalsLetter(String fromSql, String column, String text) throws SQLException {
     String sql =
-        "SELECT %s FROM %s WHERE 0 UNION SELECT 'a' UNION SELECT ?"
-            .formatted(quoteIdentifier(column.column().name()), column.table().fromSql());
+        "SELECT %s FROM %s WHERE 0 UNION SELECT 'a' UNION SELECT ?".formatted(column, fromSql);
     try {
       return Jdbc.queryRows(connection, sql, text).size() == 1;
     } catch (SQLException e) {
@@ -245,6 +247,13 @@ final class SqliteSchemaReader implements SchemaReader {
       }
     }
     return false;
+  }
+
+  /** SQLite moves a condition below {@code DISTINCT}, which then keeps another spelling. */
+  private boolean mayMergeSpellings(String fromSql, String column) throws SQLException {
+    return explainLookup(fromSql, column, BINARY).stream()
+            .anyMatch(step -> step.startsWith("CO-ROUTINE") || step.startsWith("MATERIALIZE"))
+        && (equalsLetter(fromSql, column, "A") || equalsLetter(fromSql, column, "a "));
   }
 
   /** A compound scalar subquery has the affinity of one branch, and the values of all. */
