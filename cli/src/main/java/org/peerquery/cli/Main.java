@@ -3,6 +3,7 @@ package org.peerquery.cli;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.ServiceLoader;
@@ -82,6 +83,10 @@ public final class Main {
           .setOut(out)
           .setErr(err)
           .setExpandAtFiles(false)
+          // SQL that starts with a comment line is no option.
+          .setUnmatchedOptionsArePositionalParams(
+              Arrays.stream(arguments)
+                  .anyMatch(argument -> argument.matches("(?s)--(?![\\w-]+=).*\n.*")))
           .setCaseInsensitiveEnumValuesAllowed(true)
           .setParameterExceptionHandler(
               (exception, _) -> ErrorReporter.reportUsageError(exception, err))

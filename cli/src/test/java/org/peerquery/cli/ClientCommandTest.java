@@ -27,6 +27,21 @@ class ClientCommandTest {
   }
 
   @Test
+  void truncatedJsonIsAnError() throws IOException {
+    HttpHandler handler =
+        HttpHandlers.of(200, new Headers(), "{\"status\":\"complete\",\"rows\":[[1],");
+    assertThat(callMockPeer(handler, "query", "--format=json", "SELECT").exitStatus())
+        .isEqualTo(Main.EXIT_ERROR);
+  }
+
+  @Test
+  void sqlCanStartWithAComment() throws IOException {
+    HttpHandler handler = HttpHandlers.of(200, new Headers(), "{\"status\":\"complete\"}");
+    assertThat(callMockPeer(handler, "query", "--format=json", "-- letters\nSELECT").exitStatus())
+        .isEqualTo(Main.EXIT_SUCCESS);
+  }
+
+  @Test
   void unmatchedArgumentsGetAHint() {
     assertThat(
             runCommand("query", "--url=http://127.0.0.1:1", "--token=token", "SELECT", "title")

@@ -1,6 +1,6 @@
 package org.peerquery.postgres;
 
-import java.util.concurrent.atomic.AtomicLong;
+import org.peerquery.coordinate.admission.ClientQuota;
 import org.peerquery.postgres.protocol.SqlState;
 
 /** The memory that one connection holds in messages, statements and results. Thread-safe. */
@@ -8,32 +8,43 @@ final class ConnectionMemory implements AutoCloseable {
   /** Each connection has this much, whatever the others hold. */
   private static final long GUARANTEED_BYTES = 64 << 10;
 
-  private final AtomicLong totalBytes;
-  private final long maxTotalBytes;
+  private final ClientQuota quota;
+  private long clientId;
   private long ownBytes;
   private boolean isClosed;
 
-  /** {@code totalBytes} counts the memory of all connections. */
-  ConnectionMemory(AtomicLong totalBytes, long maxTotalBytes) {
-    this.totalBytes = totalBytes;
-    this.maxTotalBytes = maxTotalBytes;
+  /** {@code quota} counts the memory of all connections. */
+  ConnectionMemory(ClientQuota quota) {
+    this.quota = quota;
+  }
+
+  /** Moves the connection's memory to the share of the client that has signed in. */
+  synchronized void setClientId(long signedInId) {
+    long byteCount = ownBytes;
+    releaseBytes(byteCount);
+    clientId = signedInId;
+    releaseBytes(-byteCount);
   }
 
   synchronized void reserveBytes(long byteCount) {
-    long requestedBytes = ownBytes + byteCount;
-    if (requestedBytes > maxTotalBytes / 2
-        || (requestedBytes > GUARANTEED_BYTES && totalBytes.get() + byteCount > maxTotalBytes)) {
-      throw SqlState.INSUFFICIENT_RESOURCES.createError(
-          "statements and unread results may take %d MiB, and half of that for one connection; close some, or retry later"
-              .formatted(maxTotalBytes >> 20));
+    if (isClosed) {
+      return;
     }
-    releaseBytes(-byteCount);
+    long requestedBytes = ownBytes + byteCount;
+    if (requestedBytes <= Math.min(GUARANTEED_BYTES, quota.getCapacity() / 2)) {
+      quota.forceReserve(clientId, byteCount);
+    } else if (requestedBytes > quota.getCapacity() / 2 || !quota.tryReserve(clientId, byteCount)) {
+      throw SqlState.INSUFFICIENT_RESOURCES.createError(
+          "statements and unread results may take %d MiB, of which one token gets three quarters and one connection half; close some, or retry later"
+              .formatted(quota.getCapacity() >> 20));
+    }
+    ownBytes = requestedBytes;
   }
 
   synchronized void releaseBytes(long byteCount) {
     if (!isClosed) {
       ownBytes -= byteCount;
-      totalBytes.addAndGet(-byteCount);
+      quota.releaseAmount(clientId, byteCount);
     }
   }
 

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.postgres.protocol.FrontendMessage;
 import org.peerquery.postgres.protocol.PostgresException;
 import org.peerquery.postgres.protocol.SqlState;
+import org.peerquery.transport.TcpState;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -43,6 +44,9 @@ final class MessageReader extends ByteToMessageDecoder {
   private int negotiationCount;
   private boolean hasStarted;
   private boolean hasFailed;
+
+  /** The memory that is reserved for the message whose body is still arriving. */
+  private long reservedBytes;
 
   MessageReader(Channel channel, @Nullable SslContext tlsContext, ConnectionMemory memory) {
     this.channel = channel;
@@ -112,6 +116,11 @@ final class MessageReader extends ByteToMessageDecoder {
       throw SqlState.PROTOCOL_VIOLATION.createError(
           "a message has the length %d; the limit is %d bytes".formatted(length, maxMessageBytes));
     }
+    if (reservedBytes == 0) {
+      long byteCount = (long) length - Integer.BYTES + MESSAGE_OVERHEAD_BYTES;
+      memory.reserveBytes(byteCount);
+      reservedBytes = byteCount;
+    }
     return input.readableBytes() >= typeLength + length;
   }
 
@@ -125,15 +134,17 @@ final class MessageReader extends ByteToMessageDecoder {
       if (input.isReadable() || isEncrypted || ++negotiationCount > 2) {
         throw SqlState.PROTOCOL_VIOLATION.createError("unexpected data with an encryption request");
       }
+      memory.releaseBytes(reservedBytes);
+      reservedBytes = 0;
       negotiateEncryption(code == SSL_REQUEST_CODE ? tlsContext : null);
       return;
     }
     hasStarted = true;
-    memory.reserveBytes((long) body.length + MESSAGE_OVERHEAD_BYTES);
+    reservedBytes = 0;
     if (queue.size() >= MAX_QUEUED_COUNT) {
       channel.config().setAutoRead(false);
     }
-    FrontendMessage message = new FrontendMessage(type, body);
+    FrontendMessage message = new FrontendMessage(type, body, TcpState.getArrivalNanos(channel));
     queue.add(() -> message);
   }
 

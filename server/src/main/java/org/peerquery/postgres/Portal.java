@@ -8,6 +8,7 @@ import org.peerquery.postgres.protocol.Formats;
 import org.peerquery.postgres.protocol.MessageWriter;
 import org.peerquery.postgres.protocol.SqlState;
 import org.peerquery.postgres.statement.Result;
+import org.peerquery.postgres.statement.Session;
 import org.peerquery.postgres.statement.Statement;
 
 /** A statement with its parameters. It runs once, when its fields or rows are first needed. */
@@ -16,6 +17,7 @@ final class Portal implements AutoCloseable {
   private final List<@Nullable Object> parameters;
   private final Formats formats;
   private final ConnectionMemory memory;
+  private final Session session;
   private long reservedBytes;
 
   /** What the client was told about the rows, by which it decodes them. */
@@ -28,7 +30,9 @@ final class Portal implements AutoCloseable {
       @Nullable List<Field> describedFields,
       List<@Nullable Object> parameters,
       Formats formats,
-      ConnectionMemory memory) {
+      ConnectionMemory memory,
+      Session session) {
+    this.session = session;
     this.statement = statement;
     this.describedFields = describedFields;
     this.parameters = parameters;
@@ -64,11 +68,16 @@ final class Portal implements AutoCloseable {
   /** Writes the next {@code maxRowCount} rows, or all for 0. */
   void writeRows(MessageWriter writer, int maxRowCount) {
     Result current = getResult(writer);
+    long timeoutMillis = session.getSettings().getTimeoutMillis();
+    boolean isSelect = current.command().equals(Result.SELECT_COMMAND);
     int rowCount = 0;
     for (; current.rows().hasNext(); rowCount++) {
       if (maxRowCount > 0 && rowCount == maxRowCount) {
         writer.writePortalSuspended();
         return;
+      }
+      if (isSelect) {
+        session.checkRunning(timeoutMillis);
       }
       writer.writeDataRow(
           current.rows().next(),
@@ -76,8 +85,7 @@ final class Portal implements AutoCloseable {
           formats);
     }
     String command = current.command();
-    writer.writeCommandComplete(
-        command.equals(Result.SELECT_COMMAND) ? command + " " + rowCount : command);
+    writer.writeCommandComplete(isSelect ? command + " " + rowCount : command);
     result = current.dropRows();
     memory.releaseBytes(current.byteCount());
     reservedBytes -= current.byteCount();

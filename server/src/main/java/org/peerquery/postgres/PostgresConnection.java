@@ -8,6 +8,7 @@ import java.util.Map;
 import org.peerquery.postgres.protocol.FrontendMessage;
 import org.peerquery.postgres.protocol.MessageWriter;
 import org.peerquery.postgres.protocol.SqlState;
+import org.peerquery.postgres.statement.StatementTimer;
 
 /** One client's connection, from its startup message to its end. It runs on a virtual thread. */
 final class PostgresConnection implements Runnable {
@@ -20,6 +21,7 @@ final class PostgresConnection implements Runnable {
   private final MessageWriter writer;
   private final ConnectionMemory memory;
   private final SessionTable sessions;
+  private final StatementTimer timer = new StatementTimer();
 
   PostgresConnection(
       Channel channel, MessageReader reader, ConnectionMemory memory, SessionTable sessions) {
@@ -27,7 +29,7 @@ final class PostgresConnection implements Runnable {
     this.reader = reader;
     this.memory = memory;
     this.sessions = sessions;
-    writer = new MessageWriter(channel);
+    writer = new MessageWriter(channel, timer::excludeWait);
   }
 
   @Override
@@ -44,7 +46,7 @@ final class PostgresConnection implements Runnable {
     } catch (RuntimeException | InterruptedException failure) {
       if (channel.isActive()) {
         writer.writeError(failure, /* isFatal= */ true);
-        writer.flushMessages();
+        var _ = writer.tryFlushMessages();
       }
     } finally {
       if (channel.isOpen()) {
@@ -86,7 +88,8 @@ final class PostgresConnection implements Runnable {
       throw SqlState.PROTOCOL_VIOLATION.createError("expected a password message");
     }
     String token = password.readString().strip();
-    SessionTable.Entry entry = sessions.openSession(channel, token, parameters);
+    SessionTable.Entry entry = sessions.openSession(channel, token, parameters, timer);
+    memory.setClientId(entry.clientId());
     reader.allowLargeMessages();
     writer.writeAuthenticationOk();
     writer.writeBackendKey(entry.cancelKey());

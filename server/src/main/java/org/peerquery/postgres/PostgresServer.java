@@ -12,9 +12,9 @@ import java.net.InetSocketAddress;
 import java.sql.SQLException;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.coordinate.admission.ClientQuota;
 import org.peerquery.postgres.protocol.SqlState;
 import org.peerquery.postgres.statement.Backend;
 import org.peerquery.transport.EventLoops;
@@ -22,12 +22,12 @@ import org.peerquery.transport.EventLoops;
 /** Serves read-only queries in version 3.0 of PostgreSQL's frontend/backend protocol. */
 public final class PostgresServer implements AutoCloseable {
   private static final long MAX_MEMORY_BYTES = Runtime.getRuntime().maxMemory() / 4;
-  private static final long DRAIN_TIMEOUT_SECONDS = 3;
+  private static final long DRAIN_TIMEOUT_SECONDS = 6;
 
   private final Backend backend;
   private final @Nullable SslContext tlsContext;
   private final SessionTable sessions;
-  private final AtomicLong usedBytes = new AtomicLong();
+  private final ClientQuota memoryQuota = new ClientQuota(MAX_MEMORY_BYTES, 0);
   private final ChannelGroup connections;
   private final Channel listener;
 
@@ -66,7 +66,7 @@ public final class PostgresServer implements AutoCloseable {
   }
 
   long getUsedBytes() {
-    return usedBytes.get();
+    return memoryQuota.getUsedAmount();
   }
 
   /** Lets the running statements finish for a few seconds, and then closes every connection. */
@@ -89,7 +89,7 @@ public final class PostgresServer implements AutoCloseable {
   private void startConnection(Channel channel) {
     connections.add(channel);
     sessions.addConnection(channel);
-    ConnectionMemory memory = new ConnectionMemory(usedBytes, MAX_MEMORY_BYTES);
+    ConnectionMemory memory = new ConnectionMemory(memoryQuota);
     MessageReader reader = new MessageReader(channel, tlsContext, memory);
     channel.pipeline().addLast(reader);
     var _ =

@@ -60,6 +60,15 @@ final class QueryProtocol {
 
   /** Throws only the errors that end the session. */
   void handleMessage(FrontendMessage message) {
+    session.getTimer().resumeTimer(message.getArrivalNanos());
+    dispatchMessage(message);
+    if ("QES".indexOf(message.getType()) >= 0) {
+      session.endStatement();
+    }
+    session.getTimer().pauseTimer();
+  }
+
+  private void dispatchMessage(FrontendMessage message) {
     if (isReady) {
       isReady = false;
       session.clearCancellation();
@@ -90,6 +99,7 @@ final class QueryProtocol {
           || error.getState() == SqlState.INVALID_PASSWORD) {
         throw error;
       }
+      session.getSettings().abortImplicitTransaction();
       writer.writeError(error, /* isFatal= */ false);
       writer.flushMessages();
       isSkippingToSync = type != 'Q';
@@ -102,6 +112,7 @@ final class QueryProtocol {
   void writeReadiness() {
     Settings settings = session.getSettings();
     if (!settings.isInTransaction()) {
+      settings.endTransaction(/* commits= */ true);
       List.copyOf(portals.keySet()).forEach(this::closePortal);
     }
     Map<String, String> currentSettings = settings.getReportedValues();
@@ -124,10 +135,12 @@ final class QueryProtocol {
       for (TokenList tokens : splitStatements(message.readString())) {
         sessionCheck.run();
         Statement statement = session.parseStatement(tokens, this::closeStatements);
-        try (Portal portal = new Portal(statement, null, List.of(), Formats.TEXT, memory)) {
+        try (Portal portal =
+            new Portal(statement, null, List.of(), Formats.TEXT, memory, session)) {
           checkParameterCount(tokens.countParameters(), 0);
           portal.writeResult(writer);
         }
+        session.endStatement();
       }
     } finally {
       memory.releaseBytes(byteCount);
@@ -188,8 +201,12 @@ final class QueryProtocol {
     }
     Formats formats = Formats.readFormats(message);
     Portal portal =
-        new Portal(prepared.statement, prepared.describedFields, parameters, formats, memory);
-    portal.reserveBytes(EXPANSION_FACTOR * message.getByteCount());
+        new Portal(
+            prepared.statement, prepared.describedFields, parameters, formats, memory, session);
+    portal.reserveBytes(
+        Math.max(
+            EXPANSION_FACTOR * message.getByteCount(),
+            prepared.statement.estimateRequestBytes(parameters)));
     portals.put(name, new Bound(prepared, portal));
     writer.writeBindComplete();
   }

@@ -13,6 +13,7 @@ import org.peerquery.postgres.protocol.SqlState;
 import org.peerquery.postgres.statement.Backend;
 import org.peerquery.postgres.statement.Session;
 import org.peerquery.postgres.statement.Settings;
+import org.peerquery.postgres.statement.StatementTimer;
 
 /** Admits connections and sessions, and finds a session by its cancel key. Thread-safe. */
 final class SessionTable {
@@ -65,7 +66,8 @@ final class SessionTable {
   }
 
   /** Opens a session that lasts until {@code channel} closes. */
-  synchronized Entry openSession(Channel channel, String token, Map<String, String> parameters) {
+  synchronized Entry openSession(
+      Channel channel, String token, Map<String, String> parameters, StatementTimer timer) {
     long clientId = authenticateToken(token);
     long ownCount =
         entriesByCancelKey.values().stream().filter(other -> other.clientId() == clientId).count();
@@ -75,11 +77,17 @@ final class SessionTable {
               .formatted(MAX_SESSIONS_PER_CLIENT, MAX_SESSIONS));
     }
     // The key's upper half is shown as a process id, which is positive.
+    long cancelKey = random.nextLong(1L << Integer.SIZE, Long.MAX_VALUE);
     Entry entry =
         new Entry(
-            random.nextLong(1L << Integer.SIZE, Long.MAX_VALUE),
+            cancelKey,
             clientId,
-            new Session(backend, clientId, new Settings(parameters)));
+            new Session(
+                backend,
+                clientId,
+                (int) (cancelKey >> Integer.SIZE),
+                new Settings(parameters),
+                timer));
     startingChannels.remove(channel);
     entriesByCancelKey.put(entry.cancelKey(), entry);
     var _ =

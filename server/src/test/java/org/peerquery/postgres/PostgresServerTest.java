@@ -2,10 +2,20 @@ package org.peerquery.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.peerquery.Polling.waitUntil;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.channel.epoll.Epoll;
+import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -32,14 +42,25 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.coordinate.QueryRequest;
 import org.peerquery.coordinate.QueryResponse;
+import org.peerquery.coordinate.admission.ClientQuota;
 import org.peerquery.model.Column;
+import org.peerquery.model.Deadline;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Table;
 import org.peerquery.model.ValueType;
+import org.peerquery.postgres.protocol.Field;
+import org.peerquery.postgres.protocol.Formats;
+import org.peerquery.postgres.protocol.FrontendMessage;
+import org.peerquery.postgres.protocol.MessageWriter;
+import org.peerquery.postgres.protocol.PostgresException;
+import org.peerquery.postgres.protocol.PostgresType;
+import org.peerquery.postgres.protocol.SqlState;
 import org.peerquery.postgres.statement.Backend;
 import org.peerquery.transport.EventLoops;
+import org.postgresql.PGConnection;
 
 /** The JDBC driver against a server whose answers the test supplies. */
 @Timeout(120)
@@ -56,6 +77,8 @@ class PostgresServerTest {
       new ConcurrentHashMap<>(Map.of("token", OptionalLong.of(7), "other", OptionalLong.of(8)));
   private final BlockingQueue<QueryRequest> requests = new LinkedBlockingQueue<>();
   private volatile CompletableFuture<QueryResponse> response = new CompletableFuture<>();
+  private volatile CompletableFuture<Layout> currentLayout =
+      CompletableFuture.completedFuture(createLayout(ValueType.TEXT));
   private PostgresServer server;
   private Connection connection;
   private Statement statement;
@@ -70,8 +93,10 @@ class PostgresServerTest {
               return response;
             },
             (version, _) ->
-                CompletableFuture.completedFuture(
-                    createLayout(version.orElse(1) == 2 ? ValueType.INTEGER : ValueType.TEXT)));
+                version.isEmpty()
+                    ? currentLayout
+                    : CompletableFuture.completedFuture(
+                        createLayout(version.orElse(1) == 2 ? ValueType.INTEGER : ValueType.TEXT)));
     server =
         new PostgresServer(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
@@ -271,6 +296,206 @@ class PostgresServerTest {
       assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
           .contains("08P01", "8192 bytes");
     }
+  }
+
+  @Test
+  void failedWriteEndsTheConnection() {
+    EmbeddedChannel channel =
+        new EmbeddedChannel(
+            new ChannelOutboundHandlerAdapter() {
+              @Override
+              public void write(
+                  ChannelHandlerContext context, Object message, ChannelPromise promise) {
+                promise.tryFailure(new IOException("no direct memory"));
+              }
+            });
+    assertThatThrownBy(new MessageWriter(channel, _ -> {})::flushMessages)
+        .isInstanceOf(PostgresException.class);
+    assertThat(channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void chargesAMessageBeforeItsBodyArrives() {
+    EmbeddedChannel channel = new EmbeddedChannel();
+    MessageReader reader =
+        new MessageReader(channel, null, new ConnectionMemory(new ClientQuota(8000, 0)));
+    channel.pipeline().addLast(reader);
+    channel.writeInbound(Unpooled.copyInt(5000));
+    reader.endMessages(SqlState.ADMIN_SHUTDOWN.createError("not refused"));
+    assertThatThrownBy(reader::takeMessage).hasMessageContaining("retry later");
+  }
+
+  @Test
+  void connectionsOfOneTokenLeaveMemoryForOthers() {
+    ClientQuota quota = new ClientQuota(8 << 20, 0);
+    List<ConnectionMemory> memories = new ArrayList<>();
+    for (long clientId : new long[] {7, 7, 8}) {
+      memories.add(new ConnectionMemory(quota));
+      memories.getLast().setClientId(clientId);
+    }
+    memories.get(0).reserveBytes(4 << 20);
+    assertThatThrownBy(() -> memories.get(1).reserveBytes(4 << 20))
+        .hasMessageContaining("retry later");
+    memories.get(2).reserveBytes(2 << 20);
+  }
+
+  @Test
+  void repeatedParameterCountsForEachUse() throws Exception {
+    setAnswer(PARTIAL_ANSWER);
+    PreparedStatement prepared =
+        connection.prepareStatement(QUERY + " WHERE title IN (?" + ", $1".repeat(50) + ")");
+    prepared.setString(1, "x".repeat(100_000));
+    assertError(prepared::execute, "54000", "each use");
+    assertThat(requests).isEmpty();
+  }
+
+  @Test
+  @Timeout(value = 20, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void nestedCatalogQueriesDoNotExpandExponentially() throws SQLException {
+    String derived = "SELECT relnatts AS a FROM pg_class";
+    String aliased = derived;
+    String ordered = derived;
+    for (int depth = 0; depth < 20; depth++) {
+      derived = "SELECT a + a AS a FROM (" + derived + ") t";
+      aliased = "SELECT (" + aliased + ") a FROM pg_class WHERE a > 0";
+      ordered = "SELECT (" + ordered + ") FROM pg_class ORDER BY 1";
+    }
+    for (String sql : List.of(ordered, aliased)) {
+      assertError(() -> readCell(sql), "54000", "expansion");
+    }
+    assertThat(readCell(derived)).isEqualTo(Integer.toString(1 << 20));
+  }
+
+  @Test
+  void timeoutCoversTheLayoutReadAndCatalogQueries() throws SQLException {
+    statement.execute("SET statement_timeout = 200");
+    assertError(
+        () -> readCell("SELECT count(*) FROM pg_type" + ", pg_type".repeat(16)),
+        "57014",
+        "statement_timeout");
+    currentLayout = new CompletableFuture<>();
+    assertError(() -> readCell(QUERY), "57014", "statement_timeout");
+    assertThat(readCell("SHOW statement_timeout")).isEqualTo("200");
+  }
+
+  @Test
+  void timeoutCountsFromTheArrivalInTheKernel() throws Exception {
+    assumeTrue(Epoll.isAvailable());
+    setAnswer(PARTIAL_ANSWER);
+    try (Socket socket = openRawSession()) {
+      CompletableFuture<Boolean> blocking = new CompletableFuture<>();
+      CompletableFuture<Boolean> resumption = new CompletableFuture<>();
+      eventLoops.execute(
+          () -> {
+            blocking.complete(true);
+            resumption.join();
+          });
+      blocking.join();
+      sendMessage(socket, "Q", QUERY);
+      waitUntil("the query is several clock ticks old", Deadline.afterMillis(300)::isExpired);
+      long resumptionNanos = System.nanoTime();
+      resumption.complete(true);
+      assertThat(requests.take().arrivalNanos() - resumptionNanos).isNegative();
+    }
+  }
+
+  @Test
+  void timeoutCoversTheEncodingOfRows() throws SQLException {
+    setAnswer(PARTIAL_ANSWER.replace("partial", "complete"));
+    assertThat(readCell(QUERY)).isEqualTo("Ode");
+    setAnswer(
+        PARTIAL_ANSWER
+            .replace("partial", "complete")
+            .replace("[[", "[" + "[null],".repeat(2_000_000) + "["));
+    statement.execute("SET statement_timeout = 20");
+    assertError(() -> readCell(QUERY), "57014", "statement_timeout");
+  }
+
+  @Test
+  void eachStatementUsesTheCurrentLayout() throws SQLException {
+    String sql = "SELECT data_type FROM information_schema.columns";
+    assertThat(readCell(sql)).isEqualTo("text");
+    currentLayout = CompletableFuture.completedFuture(createLayout(ValueType.INTEGER));
+    assertThat(readCell(sql)).isEqualTo("bigint");
+  }
+
+  @Test
+  void binaryTextHasNoNul() {
+    EmbeddedChannel channel = new EmbeddedChannel();
+    MessageWriter writer = new MessageWriter(channel, _ -> {});
+    Formats binary = Formats.readFormats(new FrontendMessage('B', new byte[] {0, 1, 0, 1}, 0));
+    writer.writeDataRow(List.of("a\0b"), List.of(new Field("title", PostgresType.TEXT)), binary);
+    writer.flushMessages();
+    assertThat(channel.<ByteBuf>readOutbound().toString(UTF_8)).endsWith("a\uFFFDb");
+  }
+
+  @Test
+  void errorUndoesTheSettingsOfItsImplicitTransaction() throws SQLException {
+    for (String mode : List.of("simple", "extended")) {
+      try (Connection other = openConnection("token&preferQueryMode=" + mode)) {
+        statement = other.createStatement();
+        statement.execute("SET statement_timeout = '50s'");
+        assertError(
+            () ->
+                statement.execute(
+                    "SET peerquery.allow_partial = on; DELETE FROM letter; RESET peerquery.allow_partial"),
+            "25006",
+            "read-only");
+        assertThat(readCell("SHOW peerquery.allow_partial")).isEqualTo("off");
+        assertThat(readCell("SHOW statement_timeout")).isEqualTo("50s");
+      }
+    }
+  }
+
+  @Test
+  void shutdownWaitsSixSecondsForARunningQuery() throws Exception {
+    FutureTask<SQLException> query = startQuery();
+    Deadline earliestEnd = Deadline.afterMillis(5900);
+    server.close();
+    assertThat(earliestEnd.isExpired()).isTrue();
+    assertThat((Throwable) query.get()).isNotNull();
+  }
+
+  @Test
+  void returnsANumberWithTheMostDigits() throws SQLException {
+    String number = "-" + "1".repeat(1000) + "." + "2".repeat(1000);
+    setAnswer(PARTIAL_ANSWER.replace("partial", "complete").replace("\"Ode\"", number));
+    assertThat(readCell(QUERY)).isEqualTo(number);
+  }
+
+  @Test
+  void backendPidIsThatOfTheCancelKey() throws SQLException {
+    assertThat(readCell("SELECT pg_backend_pid()"))
+        .isEqualTo(Integer.toString(connection.unwrap(PGConnection.class).getBackendPID()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      "SQLite evaluates queries without a published table, so 1/0 is NULL and a comparison is 1 or 0")
+  void queriesWithoutATableHavePostgresOperators() throws SQLException {
+    assertThat(readCell("SELECT 1 < 2")).isEqualTo("t");
+    assertError(() -> readCell("SELECT 1/0"), "22012", "division by zero");
+  }
+
+  private Socket openRawSession() throws IOException {
+    Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort());
+    socket.setTcpNoDelay(true);
+    sendMessage(socket, "", "\0\3\0\0user\0reader\0");
+    sendMessage(socket, "p", "token");
+    StringBuilder received = new StringBuilder();
+    while (received.indexOf("Z\0\0\0\5I") < 0) {
+      received.append((char) socket.getInputStream().readNBytes(1)[0]);
+    }
+    return socket;
+  }
+
+  private static void sendMessage(Socket socket, String type, String text) throws IOException {
+    DataOutputStream output =
+        new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
+    output.writeBytes(type);
+    output.writeInt(text.length() + 5);
+    output.writeBytes(text + "\0");
+    output.flush();
   }
 
   private FutureTask<SQLException> startQuery() throws InterruptedException {

@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.logic.Constraint;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.LikePattern;
@@ -22,7 +26,9 @@ import org.peerquery.model.UnreachedReason;
 import org.peerquery.model.ValueFunction;
 import org.peerquery.model.ValueFunction.OneWay;
 import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.scheduler.DatabaseEvaluator;
 import org.peerquery.storage.scheduler.EvaluatorCounters;
+import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
 import org.peerquery.storage.scheduler.WorkBudget;
 import org.peerquery.storage.scheduler.Worker;
 
@@ -102,6 +108,36 @@ class EvaluationLimitsTest {
     assertThat(selectTerms(List.of(callFunction(OneWay.PERIOD_YEAR, BODY)))).isNull();
   }
 
+  @Test
+  @ExpectedToFail("one peer's result is one message of at most 48 MiB, or a sixteenth of its heap")
+  void wideRowsBelowTheRowLimitAreComplete() throws Exception {
+    createTexts(1000, 56_000);
+    assertThat(selectTerms(List.of(BODY)).failure()).isNull();
+  }
+
+  @Test
+  @ExpectedToFail("a member's queue for subqueries of under 10 ms is first in, first out")
+  void clientsTakeTurnsWithQuickSubqueries() throws Exception {
+    createTexts(1, 2);
+    BlockingQueue<String> servedAskers = new LinkedBlockingQueue<>();
+    CompletableFuture<Boolean> submission = new CompletableFuture<>();
+    try (DatabaseEvaluator evaluator = new DatabaseEvaluator(catalog)) {
+      for (long index = 0; index <= 20; index++) {
+        String asker = index < 20 ? "busy" : "other";
+        var task = createTask(List.of(), List.of(BODY, new Term.Constant(index)));
+        evaluator.submitBatch(
+            List.of(Subqueries.withDeadline(task, asker, task.deadline())),
+            _ -> {
+              submission.join();
+              servedAskers.add(asker);
+            });
+      }
+      submission.complete(true);
+      assertThat(List.of(servedAskers.take(), servedAskers.take(), servedAskers.take()))
+          .contains("other");
+    }
+  }
+
   private void createTexts(int rowCount, int length) throws Exception {
     catalog =
         SqliteFixture.createCatalog(
@@ -131,13 +167,16 @@ class EvaluationLimitsTest {
     return runGoal(List.of(new Constraint.Member(BODY, Domain.ofPattern(pattern))), List.of(BODY));
   }
 
+  private Task createTask(List<Constraint> constraints, List<Term> terms) {
+    return Subqueries.createTask(
+        catalog.getLayout(),
+        Subqueries.selectAll(),
+        Subqueries.createGoal(List.of(Subqueries.createAtom(0, 0)), constraints, terms));
+  }
+
   /** Returns null if the task needs more than {@code sliceNanos}. */
   private SubqueryResult runGoal(List<Constraint> constraints, List<Term> terms) {
-    var task =
-        Subqueries.createTask(
-            catalog.getLayout(),
-            Subqueries.selectAll(),
-            Subqueries.createGoal(List.of(Subqueries.createAtom(0, 0)), constraints, terms));
+    var task = createTask(constraints, terms);
     try (Worker worker = new Worker(catalog, new EvaluatorCounters(), 64 << 20)) {
       var completions =
           worker.runTasks(

@@ -1,6 +1,5 @@
 package org.peerquery.cli.query;
 
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -24,6 +23,8 @@ public final class QueryCommand extends ClientCommand {
     JSON,
     CSV
   }
+
+  private record AnswerStatus(@Nullable String status) {}
 
   @Mixin QueryOptions query = new QueryOptions();
 
@@ -70,14 +71,9 @@ public final class QueryCommand extends ClientCommand {
     return isComplete ? Main.EXIT_SUCCESS : Main.EXIT_PARTIAL;
   }
 
-  /** Parses {@code response} only up to its status. */
+  /** Reads {@code response} to its end, so that a truncated one fails, but builds no tree. */
   private static String readStatus(String response) throws IOException {
-    return Json.MAPPER
-        .reader()
-        .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-        .at("/status")
-        .readTree(response)
-        .asText();
+    return String.valueOf(Json.MAPPER.readValue(response, AnswerStatus.class).status());
   }
 
   /** Inserts the field without parsing {@code response}, which is a JSON object. */

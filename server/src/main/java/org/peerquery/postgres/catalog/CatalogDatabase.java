@@ -24,6 +24,7 @@ import org.sqlite.core.Codes;
 
 /** Builds the read-only, in-memory SQLite database that holds one layout's system catalogs. */
 final class CatalogDatabase {
+  static final int MAX_INSTRUCTION_COUNT = 100_000;
   private static final int MAX_VALUE_BYTES = 16 << 10;
 
   private static final class FunctionAdapter extends Function {
@@ -75,6 +76,7 @@ final class CatalogDatabase {
       statement.execute("PRAGMA query_only = ON");
       database.setLimit(SQLiteLimits.SQLITE_LIMIT_LENGTH, MAX_VALUE_BYTES);
       database.setLimit(SQLiteLimits.SQLITE_LIMIT_ATTACHED, 0);
+      database.setLimit(SQLiteLimits.SQLITE_LIMIT_VDBE_OP, MAX_INSTRUCTION_COUNT);
       return database;
     } catch (SQLException | RuntimeException failure) {
       database.close();

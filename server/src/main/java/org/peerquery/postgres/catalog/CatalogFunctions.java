@@ -56,6 +56,7 @@ final class CatalogFunctions {
   private final Layout layout;
   private final Map<String, Body> bodies = new HashMap<>();
   private Map<String, String> settings = Map.of();
+  private int processId;
   private Deadline deadline = Deadline.afterMillis(0);
 
   CatalogFunctions(String peer, Layout layout) {
@@ -69,6 +70,7 @@ final class CatalogFunctions {
     addFunctions("current_setting", (name, _) -> settings.get(name));
     addFunctions("list_settings", (_, _) -> Json.MAPPER.valueToTree(settings).toString());
     addFunctions("version", (_, _) -> "PostgreSQL " + settings.get("server_version"));
+    addFunctions("pg_backend_pid", (_, _) -> processId);
     addFunctions("pg_encoding_to_char", (_, _) -> "UTF8");
     addFunctions("pg_table_is_visible pg_type_is_visible pg_collation_is_visible", (_, _) -> true);
     addFunctions("pg_is_in_recovery", (_, _) -> false);
@@ -106,8 +108,9 @@ final class CatalogFunctions {
     return bodies.keySet();
   }
 
-  /** Sets the session's settings and the deadline for the next query. */
-  void setContext(Map<String, String> settings, Deadline deadline) {
+  /** Sets the session's settings and process id, and the deadline for the next query. */
+  void setContext(Map<String, String> settings, int processId, Deadline deadline) {
+    this.processId = processId;
     this.settings = settings;
     this.deadline = deadline;
   }

@@ -2,6 +2,7 @@ package org.peerquery.postgres.catalog;
 
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import org.peerquery.postgres.syntax.TokenList;
  */
 final class CatalogTranslator {
   private static final int MAX_DEPTH = 32;
+  private static final Pattern SUBQUERY_START = Pattern.compile("(?i) *(select|values)[ (]");
   private static final String ARRAY_ROWS_PREFIX = " FROM json_each(array_to_json(";
   private static final Map<String, String> REPLACEMENTS =
       Map.ofEntries(
@@ -190,7 +192,7 @@ final class CatalogTranslator {
       while (asIndex < endIndex && !tokens.hasKeywords(asIndex, "as")) {
         asIndex = tokens.skipGroup(asIndex);
       }
-      sql.append("((").append(translateRange(index + 2, asIndex)).append(')');
+      sql.append("((").append(isolateSubquery(translateRange(index + 2, asIndex))).append(')');
       appendCast(asIndex + 1, sql);
       sql.append(')');
     } else if (WORDS_BEFORE_PARENTHESIS.contains(name) || functionNames.contains(name)) {
@@ -206,8 +208,20 @@ final class CatalogTranslator {
     if (!tokens.hasKeywords(endIndex - 1, tokens.hasKeywords(index, "(") ? ")" : "]")) {
       throw SqlState.SYNTAX_ERROR.createError("a parenthesis or bracket is not closed");
     }
-    sql.append(prefix).append(translateRange(index + 1, endIndex - 1)).append(suffix);
+    sql.append(prefix)
+        .append(isolateSubquery(translateRange(index + 1, endIndex - 1)))
+        .append(suffix);
     return endIndex;
+  }
+
+  /**
+   * SQLite merges a subquery into its parent by copying a column's expression for each use, which
+   * takes exponential memory. It does not merge one that has {@code OFFSET}.
+   */
+  private static String isolateSubquery(String sql) {
+    return SUBQUERY_START.matcher(sql).lookingAt()
+        ? "SELECT * FROM (" + sql + ") LIMIT -1 OFFSET 0"
+        : sql;
   }
 
   private String translateEmptySelect(int startIndex) {

@@ -8,7 +8,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,7 @@ import org.peerquery.postgres.syntax.Token;
 import org.peerquery.postgres.syntax.TokenList;
 import org.sqlite.ProgressHandler;
 import org.sqlite.SQLiteConnection;
+import org.sqlite.core.Codes;
 
 /**
  * Answers queries on {@code pg_catalog} and {@code information_schema}. Clients and their versions
@@ -39,8 +42,10 @@ public final class SystemCatalog implements AutoCloseable {
 
   private final String peer;
 
-  /** Fair, so that one session's queries cannot starve another's. */
-  private final ReentrantLock lock = new ReentrantLock(true);
+  /** First in, first out, so that one session's queries cannot starve another's. */
+  private final ExecutorService worker =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("postgres-catalog").daemon().factory());
 
   private @Nullable Instance instance;
 
@@ -60,34 +65,44 @@ public final class SystemCatalog implements AutoCloseable {
                 layout.tables().stream().noneMatch(table -> table.name().equalsIgnoreCase(name)));
   }
 
-  /** Runs the {@code SELECT} in {@code query}, with the {@code settings} of its session. */
-  public CatalogResult runQuery(
+  /**
+   * Runs the {@code SELECT} in {@code query}, with the {@code settings} of its session. Cancelling
+   * the future stops it.
+   */
+  public CompletableFuture<CatalogResult> submitQuery(
       TokenList query,
       List<@Nullable Object> parameters,
       Layout layout,
-      Map<String, String> settings) {
+      Map<String, String> settings,
+      int processId) {
     if (query.tokens().size() > MAX_TOKEN_COUNT) {
       throw createLimitExceeded(MAX_TOKEN_COUNT + " tokens");
     }
     TokenList tokens = CatalogTranslator.removeQualifiers(query);
-    lock.lock();
-    try {
-      return evaluateQuery(getInstance(layout), tokens, parameters, settings);
-    } finally {
-      lock.unlock();
-    }
+    CompletableFuture<CatalogResult> result = new CompletableFuture<>();
+    return result.completeAsync(
+        () -> {
+          synchronized (this) {
+            Instance current = getInstance(layout);
+            Deadline deadline = Deadline.afterMillis(TIMEOUT_MILLIS);
+            var _ = result.whenComplete((_, _) -> deadline.cancel());
+            current.functions().setContext(settings, processId, deadline);
+            return evaluateQuery(current, tokens, parameters, deadline);
+          }
+        },
+        worker);
   }
 
   @Override
   public void close() throws SQLException {
-    lock.lock();
-    try {
-      if (instance != null) {
-        instance.database().close();
-        instance = null;
-      }
-    } finally {
-      lock.unlock();
+    worker.shutdownNow();
+    closeInstance();
+  }
+
+  private synchronized void closeInstance() throws SQLException {
+    if (instance != null) {
+      instance.database().close();
+      instance = null;
     }
   }
 
@@ -102,7 +117,7 @@ public final class SystemCatalog implements AutoCloseable {
       return instance;
     }
     try {
-      close();
+      closeInstance();
       CatalogFunctions functions = new CatalogFunctions(peer, layout);
       instance = new Instance(layout, functions, CatalogDatabase.openDatabase(layout, functions));
       return instance;
@@ -112,14 +127,10 @@ public final class SystemCatalog implements AutoCloseable {
   }
 
   private static CatalogResult evaluateQuery(
-      Instance instance,
-      TokenList tokens,
-      List<@Nullable Object> parameters,
-      Map<String, String> settings) {
+      Instance instance, TokenList tokens, List<@Nullable Object> parameters, Deadline deadline) {
     checkNames(tokens);
     String sql = CatalogTranslator.translateQuery(tokens, instance.functions().getNames());
-    Deadline deadline = Deadline.afterMillis(TIMEOUT_MILLIS);
-    instance.functions().setContext(settings, deadline);
+    QueryExpansion.checkExpansion(sql);
     try {
       ProgressHandler.setHandler(
           instance.database(),
@@ -139,6 +150,9 @@ public final class SystemCatalog implements AutoCloseable {
         return readResult(statement.executeQuery(), tokens);
       }
     } catch (SQLException exception) {
+      if (exception.getErrorCode() == Codes.SQLITE_NOMEM) {
+        throw createLimitExceeded(CatalogDatabase.MAX_INSTRUCTION_COUNT + " instructions");
+      }
       throw deadline.isExpired()
           ? createLimitExceeded(TIMEOUT_MILLIS + " ms")
           : createUnsupported(
@@ -201,7 +215,7 @@ public final class SystemCatalog implements AutoCloseable {
     return call.matches() ? Objects.requireNonNull(call.group(1)) : UNNAMED_FIELD;
   }
 
-  private static PostgresException createLimitExceeded(String limit) {
+  static PostgresException createLimitExceeded(String limit) {
     return SqlState.LIMIT_EXCEEDED.createError(
         "a query on the system catalogs exceeds the limit of " + limit);
   }

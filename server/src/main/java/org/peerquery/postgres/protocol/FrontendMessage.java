@@ -12,14 +12,21 @@ public final class FrontendMessage {
 
   private final char type;
   private final ByteBuffer body;
+  private final long arrivalNanos;
 
-  public FrontendMessage(char type, byte[] body) {
+  /** {@code arrivalNanos} is the {@link System#nanoTime} at which the last byte arrived. */
+  public FrontendMessage(char type, byte[] body, long arrivalNanos) {
+    this.arrivalNanos = arrivalNanos;
     this.type = type;
     this.body = ByteBuffer.wrap(body);
   }
 
   public char getType() {
     return type;
+  }
+
+  public long getArrivalNanos() {
+    return arrivalNanos;
   }
 
   public int getByteCount() {

@@ -7,7 +7,9 @@ import io.netty.channel.ChannelFuture;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,9 +21,13 @@ public final class MessageWriter {
   private static final long WRITE_TIMEOUT_SECONDS = 60;
 
   private final Channel channel;
+  private final LongConsumer waitListener;
   private ByteBuf buffer = Unpooled.buffer();
+  private boolean hasFailed;
 
-  public MessageWriter(Channel channel) {
+  /** {@code waitListener} gets the nanoseconds of each wait for the client to read. */
+  public MessageWriter(Channel channel, LongConsumer waitListener) {
+    this.waitListener = waitListener;
     this.channel = channel;
   }
 
@@ -141,14 +147,40 @@ public final class MessageWriter {
         'E', isFatal ? "FATAL" : "ERROR", error.getState(), String.valueOf(error.getMessage()));
   }
 
-  /** Closes the connection if the client does not read in time. */
+  /** Throws, and closes the connection, if the write fails or the client does not read in time. */
   public void flushMessages() {
-    ChannelFuture write = channel.writeAndFlush(buffer);
+    if (!tryFlushMessages()) {
+      throw SqlState.PROTOCOL_VIOLATION.createError("cannot write to the client");
+    }
+  }
+
+  /** Sends nothing after a failed write, since the client would not notice the gap. */
+  public boolean tryFlushMessages() {
+    ByteBuf messages = buffer;
     buffer = Unpooled.buffer();
-    if (!channel.isActive()
-        || !write.awaitUninterruptibly(WRITE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+    hasFailed = hasFailed || !channel.isActive() || !awaitWrite(channel.writeAndFlush(messages));
+    if (hasFailed && channel.isOpen()) {
       var _ = channel.close();
     }
+    return !hasFailed;
+  }
+
+  private boolean awaitWrite(ChannelFuture write) {
+    // A write that is unfinished after its turn on the event loop has filled the socket's buffer.
+    CompletableFuture<Long> waitStartNanos = new CompletableFuture<>();
+    channel
+        .eventLoop()
+        .execute(
+            () -> {
+              if (!write.isDone()) {
+                waitStartNanos.complete(System.nanoTime());
+              }
+            });
+    write.awaitUninterruptibly(WRITE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    if (waitStartNanos.isDone()) {
+      waitListener.accept(System.nanoTime() - waitStartNanos.join());
+    }
+    return write.isSuccess();
   }
 
   private void writeDiagnostic(char type, String severity, SqlState state, String message) {
@@ -164,7 +196,7 @@ public final class MessageWriter {
   }
 
   /** A C client would silently end the text at a NUL character. */
-  private static byte[] encodeText(String text) {
+  static byte[] encodeText(String text) {
     return text.replace('\0', '\uFFFD').getBytes(StandardCharsets.UTF_8);
   }
 

@@ -3,7 +3,6 @@ package org.peerquery.postgres.protocol;
 import java.math.BigDecimal;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.Locale;
@@ -103,7 +102,7 @@ public enum PostgresType {
               .putInt((int) (LocalDate.parse(text).toEpochDay() - EPOCH.toEpochDay()))
               .array();
       case NUMERIC -> NumericCodec.encodeNumeric(new BigDecimal(text));
-      case TEXT -> text.getBytes(StandardCharsets.UTF_8);
+      case TEXT -> MessageWriter.encodeText(text);
       case INT2, INT4, FLOAT4, FLOAT8, BPCHAR, VARCHAR ->
           throw new IllegalStateException("no result has the type " + sqlName);
     };

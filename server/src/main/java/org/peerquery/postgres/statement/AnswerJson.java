@@ -21,6 +21,7 @@ import org.peerquery.model.Json;
 /** Reads the JSON of an answer. Its rows are decoded one at a time, as they are sent. */
 final class AnswerJson {
   private static final int MAX_NAMED_PEERS = 20;
+  private static final int ROW_COPY_COUNT = 3;
   private static final Set<String> SUMMARY_FIELDS =
       Set.of("status", "version", "data_version", "query_id", "warnings", "unreached");
   private static final ObjectReader FIELD_READER =
@@ -30,6 +31,7 @@ final class AnswerJson {
   private final ObjectNode summary = Json.MAPPER.createObjectNode();
   private final Map<String, String> fullNames = new TreeMap<>();
   private int rowsOffset;
+  private long maxRowBytes;
 
   AnswerJson(byte[] body) {
     this.body = body;
@@ -39,8 +41,8 @@ final class AnswerJson {
         json.nextToken();
         if (name.equals("rows")) {
           rowsOffset = (int) json.currentTokenLocation().getByteOffset();
-        }
-        if (SUMMARY_FIELDS.contains(name)) {
+          skipRows(json);
+        } else if (SUMMARY_FIELDS.contains(name)) {
           summary.set(name, FIELD_READER.readTree(json));
         } else if (name.equals("full_names")) {
           FIELD_READER
@@ -64,8 +66,9 @@ final class AnswerJson {
     return summary.path("version").asLong();
   }
 
+  /** Returns the memory of the answer, with that for converting its longest row. */
   long getByteCount() {
-    return body.length;
+    return body.length + ROW_COPY_COUNT * maxRowBytes;
   }
 
   Map<String, String> getFullNames() {
@@ -113,6 +116,15 @@ final class AnswerJson {
       };
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
+    }
+  }
+
+  private void skipRows(JsonParser json) throws IOException {
+    while (json.nextToken() == JsonToken.START_ARRAY) {
+      long startOffset = json.currentTokenLocation().getByteOffset();
+      json.skipChildren();
+      maxRowBytes =
+          Math.max(maxRowBytes, json.currentTokenLocation().getByteOffset() - startOffset);
     }
   }
 

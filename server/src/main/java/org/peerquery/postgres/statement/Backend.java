@@ -1,8 +1,11 @@
 package org.peerquery.postgres.statement;
 
 import java.sql.SQLException;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.coordinate.QueryService;
 import org.peerquery.model.Deadline;
@@ -13,7 +16,7 @@ import org.peerquery.sql.QueryParser;
 /** What the sessions of one peer share to run statements. Thread-safe. */
 public final class Backend implements AutoCloseable {
   private static final long LAYOUT_TIMEOUT_MILLIS = 5000;
-  private static final long LAYOUT_MAX_AGE_MILLIS = 1000;
+  private static final int PARSER_THREAD_COUNT = 4;
 
   /** Reads this peer's layout from the registry. */
   public interface LayoutReader {
@@ -26,8 +29,19 @@ public final class Backend implements AutoCloseable {
   final QueryParser parser = new QueryParser();
   final SystemCatalog catalog;
   private final LayoutReader layoutReader;
-  private final LayoutCache currentLayout = new LayoutCache();
-  private final LayoutCache versionedLayout = new LayoutCache();
+
+  /** Parses for the sessions, whose own threads stay free to enforce their timeouts. */
+  final ExecutorService parserThreads =
+      Executors.newFixedThreadPool(
+          PARSER_THREAD_COUNT, Thread.ofPlatform().name("postgres-parser-", 0).daemon().factory());
+
+  private CompletableFuture<?> runningRead = CompletableFuture.completedFuture(true);
+
+  /** The read of the current layout that starts once {@code runningRead} has ended. */
+  private @Nullable CompletableFuture<Layout> nextRead;
+
+  private OptionalLong cachedVersion = OptionalLong.empty();
+  private @Nullable CompletableFuture<Layout> cachedLayout;
 
   public Backend(String peer, QueryService queries, LayoutReader layoutReader) {
     this.peer = peer;
@@ -36,31 +50,45 @@ public final class Backend implements AutoCloseable {
     catalog = new SystemCatalog(peer);
   }
 
-  /** Returns the layout of {@code version}, or else one that was current within the last second. */
-  CompletableFuture<Layout> getLayout(OptionalLong version) {
-    return (version.isEmpty() ? currentLayout : versionedLayout).getLayout(version).copy();
+  /** Returns the layout of {@code version}, or else one that was current after this call began. */
+  synchronized CompletableFuture<Layout> getLayout(OptionalLong version) {
+    if (version.isEmpty()) {
+      CompletableFuture<Layout> read = nextRead;
+      if (read == null) {
+        read = new CompletableFuture<>();
+        nextRead = read;
+        var _ = runningRead.whenComplete((_, _) -> startNextRead());
+      }
+      return read.copy();
+    }
+    if (cachedLayout == null
+        || cachedLayout.isCompletedExceptionally()
+        || !version.equals(cachedVersion)) {
+      cachedVersion = version;
+      cachedLayout = readLayout(version);
+    }
+    return cachedLayout.copy();
   }
 
   @Override
   public void close() throws SQLException {
+    parserThreads.shutdown();
     catalog.close();
   }
 
-  private final class LayoutCache {
-    private OptionalLong cachedVersion = OptionalLong.empty();
-    private Deadline expiry = Deadline.afterMillis(0);
-    private @Nullable CompletableFuture<Layout> layout;
+  private synchronized void startNextRead() {
+    CompletableFuture<Layout> read = Objects.requireNonNull(nextRead);
+    nextRead = null;
+    runningRead = read;
+    var _ =
+        readLayout(OptionalLong.empty())
+            .handle(
+                (layout, failure) ->
+                    failure == null ? read.complete(layout) : read.completeExceptionally(failure));
+  }
 
-    synchronized CompletableFuture<Layout> getLayout(OptionalLong version) {
-      if (layout == null
-          || layout.isCompletedExceptionally()
-          || !version.equals(cachedVersion)
-          || (version.isEmpty() && expiry.isExpired())) {
-        cachedVersion = version;
-        expiry = Deadline.afterMillis(LAYOUT_MAX_AGE_MILLIS);
-        layout = layoutReader.readLayout(version, Deadline.afterMillis(LAYOUT_TIMEOUT_MILLIS));
-      }
-      return layout;
-    }
+  private CompletableFuture<Layout> readLayout(OptionalLong version) {
+    return CompletableFuture.completedFuture(Deadline.afterMillis(LAYOUT_TIMEOUT_MILLIS))
+        .thenCompose(deadline -> layoutReader.readLayout(version, deadline));
   }
 }

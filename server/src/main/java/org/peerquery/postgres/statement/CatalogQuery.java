@@ -21,8 +21,13 @@ record CatalogQuery(Session session, TokenList tokens) implements Statement {
   @Override
   public Result executeStatement(List<@Nullable Object> parameters) {
     CatalogResult result =
-        session.backend.catalog.runQuery(
-            tokens, parameters, session.getLayout(), session.getSettings().getValues());
+        session.awaitResult(
+            session.backend.catalog.submitQuery(
+                tokens,
+                parameters,
+                session.getLayout(),
+                session.getSettings().getValues(),
+                session.processId));
     return new Result(
         Result.SELECT_COMMAND,
         result.fields(),

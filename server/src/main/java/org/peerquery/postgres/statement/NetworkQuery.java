@@ -1,6 +1,7 @@
 package org.peerquery.postgres.statement;
 
-import java.nio.charset.StandardCharsets;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -8,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.coordinate.QueryRequest;
@@ -15,6 +18,7 @@ import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Json;
 import org.peerquery.model.Layout;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.Values;
 import org.peerquery.postgres.protocol.Field;
 import org.peerquery.postgres.protocol.PostgresType;
 import org.peerquery.postgres.protocol.SqlState;
@@ -26,6 +30,15 @@ final class NetworkQuery implements Statement {
   /** The JDBC driver sends a {@code java.sql.Date} in this form, without a type. */
   private static final Pattern DATE_WITH_OFFSET =
       Pattern.compile("^(\\d{4}-\\d\\d-\\d\\d) [+-]\\d\\d(:\\d\\d){0,2}$");
+
+  /** As for the body of an HTTP request. */
+  private static final int MAX_REQUEST_BYTES = 4 << 20;
+
+  /** JSON takes up to six bytes for a character, and is copied once. */
+  private static final long REQUEST_BYTES_PER_CHARACTER = 12;
+
+  /** This fraction of the timeout is kept for encoding the rows of a partial answer. */
+  private static final int ENCODING_TIME_DIVISOR = 10;
 
   private record Binding(List<@Nullable Object> values, List<Field> fields) {}
 
@@ -94,6 +107,17 @@ final class NetworkQuery implements Statement {
   }
 
   @Override
+  public long estimateRequestBytes(List<@Nullable Object> parameters) {
+    long length = 0;
+    for (int index : parameterIndexes) {
+      Object value = parameters.get(index);
+      length += value == null ? 0 : Values.formatValue(value).length();
+      checkRequestSize(length);
+    }
+    return REQUEST_BYTES_PER_CHARACTER * length;
+  }
+
+  @Override
   public Result executeStatement(List<@Nullable Object> parameters) {
     Layout layout = session.getLayout();
     Binding binding = bindParameters(parameters, layout);
@@ -117,6 +141,14 @@ final class NetworkQuery implements Statement {
         (answerLayout.equals(layout) ? binding : bindParameters(parameters, answerLayout)).fields();
     return new Result(
         Result.SELECT_COMMAND, fields, answer.readRows(), answer.getByteCount(), warnings);
+  }
+
+  private static void checkRequestSize(long byteCount) {
+    if (byteCount > MAX_REQUEST_BYTES) {
+      throw SqlState.LIMIT_EXCEEDED.createError(
+          "the statement exceeds the limit of %d MiB, in which a parameter counts for each use"
+              .formatted(MAX_REQUEST_BYTES >> 20));
+    }
   }
 
   private static boolean isSchema(TokenList tokens, int index, Set<Integer> tableIndexes) {
@@ -144,9 +176,14 @@ final class NetworkQuery implements Statement {
   }
 
   private Binding bindValues(List<@Nullable Object> values, Layout layout) {
+    Backend backend = session.backend;
+    var columns =
+        CompletableFuture.supplyAsync(
+            () -> backend.parser.describeQuery(sql, values, backend.peer, layout),
+            backend.parserThreads);
     return new Binding(
         values,
-        session.backend.parser.describeQuery(sql, values, session.backend.peer, layout).stream()
+        session.awaitResult(columns).stream()
             .map(column -> new Field(column.name(), PostgresType.ofValueType(column.type())))
             .toList());
   }
@@ -158,16 +195,29 @@ final class NetworkQuery implements Statement {
     body.put("coverage", "compact");
     body.put("timeout_ms", session.getSettings().getTimeoutMillis());
     session.getSettings().getVersion().ifPresent(version -> body.put("version", version));
-    byte[] json = Json.MAPPER.valueToTree(body).toString().getBytes(StandardCharsets.UTF_8);
+    byte[] json;
+    try {
+      json = Json.MAPPER.writeValueAsBytes(body);
+    } catch (JsonProcessingException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    checkRequestSize(json.length);
 
     Backend backend = session.backend;
-    long arrivalNanos = System.nanoTime();
-    if (backend.queries.shedRequest(session.clientId, arrivalNanos)) {
+    if (backend.queries.shedRequest(session.clientId, System.nanoTime())) {
       throw SqlState.INSUFFICIENT_RESOURCES.createError("the network is overloaded; retry later");
     }
     QueryRequest request =
         new QueryRequest(
-            QueryRequest.Kind.QUERY, backend.peer, session.clientId, json, arrivalNanos, false);
-    return session.awaitResult(backend.queries.submitRequest(request, 0)).body();
+            QueryRequest.Kind.QUERY,
+            backend.peer,
+            session.clientId,
+            json,
+            session.getTimer().getStartNanos(),
+            false);
+    long encodingNanos =
+        TimeUnit.MILLISECONDS.toNanos(session.getSettings().getTimeoutMillis())
+            / ENCODING_TIME_DIVISOR;
+    return session.awaitResult(backend.queries.submitRequest(request, encodingNanos)).body();
   }
 }

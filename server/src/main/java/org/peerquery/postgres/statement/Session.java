@@ -3,7 +3,10 @@ package org.peerquery.postgres.statement;
 import java.util.Collections;
 import java.util.Locale;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Layout;
@@ -29,10 +32,18 @@ public final class Session {
 
   final Backend backend;
   final long clientId;
+  final int processId;
   private final Settings settings;
+  private final StatementTimer timer;
   private volatile CompletableFuture<Boolean> cancellation = new CompletableFuture<>();
 
-  public Session(Backend backend, long clientId, Settings settings) {
+  /** The layout of the running statement, once it has been read. */
+  private @Nullable Layout layout;
+
+  public Session(
+      Backend backend, long clientId, int processId, Settings settings, StatementTimer timer) {
+    this.processId = processId;
+    this.timer = timer;
     this.backend = backend;
     this.clientId = clientId;
     this.settings = settings;
@@ -40,6 +51,16 @@ public final class Session {
 
   public Settings getSettings() {
     return settings;
+  }
+
+  public StatementTimer getTimer() {
+    return timer;
+  }
+
+  /** Gives the next statement its own timeout and layout. */
+  public void endStatement() {
+    timer.resetTimer();
+    layout = null;
   }
 
   /** {@code deallocator} closes the prepared statement of a name, or all of them for null. */
@@ -64,16 +85,45 @@ public final class Session {
     cancellation = new CompletableFuture<>();
   }
 
-  Layout getLayout() {
-    return awaitResult(backend.getLayout(settings.getVersion()));
+  /** Throws if the statement is cancelled, or has taken {@code timeoutMillis}. */
+  public void checkRunning(long timeoutMillis) {
+    if (cancellation.isDone()) {
+      throw new CancellationException();
+    }
+    if (getRemainingNanos(timeoutMillis) <= 0) {
+      throw SqlState.QUERY_CANCELED.createError(
+          "the statement exceeded its statement_timeout of %d ms; retry, or raise it"
+              .formatted(timeoutMillis));
+    }
   }
 
-  /** Cancels {@code future} if the statement is cancelled. */
+  Layout getLayout() {
+    if (layout == null) {
+      layout = awaitResult(backend.getLayout(settings.getVersion()));
+    }
+    return layout;
+  }
+
+  /** Cancels {@code future} if the statement is cancelled or times out. */
   <T> T awaitResult(CompletableFuture<T> future) {
-    // Unlike a dependent action, anyOf leaves no reference to the result in the cancellation.
-    var _ = CompletableFuture.anyOf(future, cancellation).join();
-    future.cancel(false);
-    return future.join();
+    long timeoutMillis = settings.getTimeoutMillis();
+    try {
+      // Unlike a dependent action, anyOf leaves no reference to the result in the cancellation.
+      var _ =
+          CompletableFuture.anyOf(future, cancellation)
+              .completeOnTimeout(false, getRemainingNanos(timeoutMillis), TimeUnit.NANOSECONDS)
+              .join();
+      if (future.cancel(false)) {
+        checkRunning(timeoutMillis);
+      }
+      return future.join();
+    } catch (CompletionException failure) {
+      throw failure.getCause() instanceof RuntimeException cause ? cause : failure;
+    }
+  }
+
+  private long getRemainingNanos(long timeoutMillis) {
+    return timer.getStartNanos() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis) - System.nanoTime();
   }
 
   private Statement parseQuery(TokenList tokens) {

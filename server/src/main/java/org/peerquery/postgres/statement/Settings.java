@@ -116,6 +116,12 @@ public final class Settings {
   /** The first one is the start of the transaction, and has no name. */
   private final List<Savepoint> savepoints = new ArrayList<>();
 
+  /**
+   * The session's values after the last transaction. As in PostgreSQL, the statements up to the
+   * next ReadyForQuery form one even without {@code BEGIN}.
+   */
+  private Savepoint committed = new Savepoint(null, Map.of(), Map.of());
+
   private Map<String, String> lastFullNames = Map.of();
 
   /** {@code parameters} are those of the startup message. */
@@ -175,16 +181,23 @@ public final class Settings {
 
   void beginTransaction() {
     if (!isInTransaction()) {
-      savepoints.add(new Savepoint(null, Map.copyOf(sessionValues), Map.of()));
+      savepoints.add(committed);
     }
   }
 
-  void endTransaction(boolean commits) {
+  public void abortImplicitTransaction() {
+    if (!isInTransaction()) {
+      restoreValues(committed);
+    }
+  }
+
+  public void endTransaction(boolean commits) {
     if (!commits && isInTransaction()) {
       restoreValues(savepoints.getFirst());
     }
     localValues.clear();
     savepoints.clear();
+    committed = new Savepoint(null, Map.copyOf(sessionValues), Map.of());
   }
 
   void addSavepoint(String name) {
@@ -227,7 +240,7 @@ public final class Settings {
         : OptionalLong.of(Long.parseLong(version));
   }
 
-  long getTimeoutMillis() {
+  public long getTimeoutMillis() {
     String duration = getValue(TIMEOUT).toLowerCase(Locale.ROOT);
     long millis =
         Long.parseLong(duration.replaceFirst("\\D+", ""))

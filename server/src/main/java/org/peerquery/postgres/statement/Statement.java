@@ -28,6 +28,11 @@ public interface Statement {
     return describeFields(samples);
   }
 
+  /** Returns the memory that sending the statement takes, or throws if it is too large. */
+  default long estimateRequestBytes(List<@Nullable Object> parameters) {
+    return 0;
+  }
+
   /** Returns false if the types of the fields depend on the rows. */
   default boolean hasStaticTypes() {
     return true;

@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.concurrent.TimeUnit;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
+import org.peerquery.transport.TcpState;
 
 /**
  * Decides which new connections are served when they arrive faster than that can be done. Confined

@@ -5,6 +5,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandler;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import org.peerquery.transport.TcpState;
 
 /**
  * Measures how long a connection's first request waited for the TLS handshake. On a saturated host

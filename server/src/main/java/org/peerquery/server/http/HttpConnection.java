@@ -20,8 +20,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.coordinate.admission.ClientQuota;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.transport.TcpState;
 import org.slf4j.LoggerFactory;
 
 /**

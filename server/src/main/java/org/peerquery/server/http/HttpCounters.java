@@ -4,6 +4,7 @@ import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.snapshots.Unit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.peerquery.coordinate.admission.ClientQuota;
 
 /** The state that the connections of one server share, for its limits and metrics. Thread-safe. */
 public final class HttpCounters {

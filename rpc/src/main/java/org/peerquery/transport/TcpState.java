@@ -1,4 +1,4 @@
-package org.peerquery.server.http;
+package org.peerquery.transport;
 
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -8,20 +8,20 @@ import java.util.concurrent.TimeUnit;
  * What happened to a connection while the event loop was busy, from Linux's {@code TCP_INFO}. On
  * other systems every connection counts as open, and all data as new.
  */
-final class TcpState {
+public final class TcpState {
   private static final int CLOSED = 7;
   private static final int CLOSE_WAIT = 8;
 
   private TcpState() {}
 
   /** Returns the {@link System#nanoTime} at which the kernel last received data, to a few ms. */
-  static long getArrivalNanos(Channel channel) {
+  public static long getArrivalNanos(Channel channel) {
     long ageMillis =
         channel instanceof EpollSocketChannel socket ? socket.tcpInfo().lastDataRecv() : 0;
     return System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMillis);
   }
 
-  static boolean isClosedByClient(Channel channel) {
+  public static boolean isClosedByClient(Channel channel) {
     int state = channel instanceof EpollSocketChannel socket ? socket.tcpInfo().state() : 0;
     return state == CLOSED || state == CLOSE_WAIT;
   }

@@ -1,4 +1,4 @@
-package org.peerquery.server.http;
+package org.peerquery.coordinate.admission;
 
 import java.util.HashMap;
 import java.util.Map;
