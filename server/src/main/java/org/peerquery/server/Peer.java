@@ -205,11 +205,12 @@ public final class Peer implements AutoCloseable {
               httpsContext == null && Runtime.getRuntime().availableProcessors() > 2
                   ? 1
                   : HttpServer.HTTPS_THREAD_COUNT);
-      components.add(
+      ServerGroup servers = addComponent(new ServerGroup());
+      servers.addServer(
           new HttpServer(
               httpAddress, httpsContext, routes, authenticator, httpCounters, httpEventLoops));
       if (settings.postgresPort() != 0) {
-        components.add(
+        servers.addServer(
             new PostgresServer(
                 new InetSocketAddress(httpAddress.getAddress(), settings.postgresPort()),
                 httpsContext,

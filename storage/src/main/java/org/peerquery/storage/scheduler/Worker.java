@@ -12,6 +12,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.proto.SubqueryProto;
@@ -498,6 +499,9 @@ public final class Worker implements AutoCloseable {
   }
 
   private UnreachedReason reportFailure(Throwable failure) {
+    if (failure instanceof PeerQueryException coded && coded.getCode() == ErrorCode.OVERLOADED) {
+      return UnreachedReason.OVERLOADED;
+    }
     counters.addCount(Counter.DATABASE_ERRORS, 1);
     boolean isLocked = failure instanceof SQLException conflict && session.isLockConflict(conflict);
     counters
