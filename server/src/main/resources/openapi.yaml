@@ -235,7 +235,7 @@ paths:
       requestBody: {$ref: "#/components/requestBodies/Sql"}
       responses:
         "200":
-          description: The mapping could be saved. A mapping that would be refused gets the same error here.
+          description: The mapping could be saved. A mapping that would be refused gets the same error here, unless a member is down or a search times out during one of the two.
           content: {application/json: {schema: {$ref: "#/components/schemas/MappingReport"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/drafts/{source}/{target}:

@@ -26,7 +26,8 @@ final class QueryBodyTest {
         .isEqualTo(
             new QueryBody(
                 "SELECT 1",
-                Arrays.<@Nullable Object>asList("ä", new BigDecimal("1.5"), 20L, true, null),
+                Arrays.<@Nullable Object>asList(
+                    "ä", new BigDecimal("1.5"), BigDecimal.valueOf(20), true, null),
                 2_000,
                 OptionalLong.empty(),
                 false));
