@@ -24,7 +24,9 @@ final class OneWayFunctions {
     EvaluationMeter meter = EvaluationMeter.getCurrent();
     meter.chargeText(function == OneWay.CONCAT ? Values.sumLengths(arguments) : text.length());
     return switch (function) {
-      case CONCAT -> arguments.stream().map(Values::formatValue).collect(Collectors.joining());
+      case CONCAT ->
+          Values.normalizeText(
+              arguments.stream().map(Values::formatValue).collect(Collectors.joining()));
       case LOWER -> convertCase(text, part -> part.toLowerCase(Locale.ROOT), meter);
       case UPPER -> convertCase(text, part -> part.toUpperCase(Locale.ROOT), meter);
       case YEAR ->

@@ -1,6 +1,10 @@
 package org.peerquery.model;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
@@ -16,6 +20,20 @@ public final class DaemonThreads {
   /** Returns a builder of threads that their owner replaces, whose failure is only logged. */
   public static Thread.Builder.OfPlatform createReplaceableBuilder() {
     return Thread.ofPlatform().daemon().uncaughtExceptionHandler(DaemonThreads::printFailure);
+  }
+
+  /** Returns a pool whose threads are all running, so that no task has to start one. */
+  public static ExecutorService startFixedPool(String namePrefix, int threadCount) {
+    ThreadPoolExecutor pool =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            createReplaceableBuilder().name(namePrefix, 0).factory());
+    pool.prestartAllCoreThreads();
+    return pool;
   }
 
   /** Prints {@code failure} to standard error in the JVM's format. */

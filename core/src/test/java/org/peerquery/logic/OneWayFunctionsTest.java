@@ -20,6 +20,7 @@ import org.peerquery.model.Values;
 class OneWayFunctionsTest {
   @Test
   void resultsAreInNfc() {
+    assertThat(applyFunction(OneWay.CONCAT, "u", "\u0308")).isEqualTo("ü");
     assertThat(applyFunction(OneWay.UPPER, "\u0390")).isEqualTo("\u03AA\u0301");
     assertThat(applyFunction(OneWay.LOWER, "J\u030C")).isEqualTo("\u01F0");
     assertThat(applyFunction(OneWay.REPLACE, "q\u0308", "q", "u")).isEqualTo("ü");

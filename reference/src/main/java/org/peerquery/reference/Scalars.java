@@ -134,7 +134,9 @@ final class Scalars {
   private static @Nullable Object transformText(
       OneWay function, String text, List<Object> arguments) {
     return switch (function) {
-      case CONCAT -> arguments.stream().map(String.class::cast).collect(Collectors.joining());
+      case CONCAT ->
+          Values.normalizeText(
+              arguments.stream().map(String.class::cast).collect(Collectors.joining()));
       case YEAR -> Long.valueOf(splitText(text, "-").getFirst());
       case PERIOD_YEAR -> Periods.findYear(text);
       case LOWER -> Values.normalizeText(text.toLowerCase(Locale.ROOT));

@@ -10,10 +10,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.DaemonThreads;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.Layout;
 import org.peerquery.postgres.protocol.Field;
@@ -43,9 +43,7 @@ public final class SystemCatalog implements AutoCloseable {
   private final String peer;
 
   /** First in, first out, so that one session's queries cannot starve another's. */
-  private final ExecutorService worker =
-      Executors.newSingleThreadExecutor(
-          Thread.ofPlatform().name("postgres-catalog").daemon().factory());
+  private final ExecutorService worker = DaemonThreads.startFixedPool("postgres-catalog-", 1);
 
   private @Nullable Instance instance;
 

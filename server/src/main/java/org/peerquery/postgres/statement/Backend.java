@@ -5,9 +5,9 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.coordinate.QueryService;
+import org.peerquery.model.DaemonThreads;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.Layout;
 import org.peerquery.postgres.catalog.SystemCatalog;
@@ -32,8 +32,7 @@ public final class Backend implements AutoCloseable {
 
   /** Parses for the sessions, whose own threads stay free to enforce their timeouts. */
   final ExecutorService parserThreads =
-      Executors.newFixedThreadPool(
-          PARSER_THREAD_COUNT, Thread.ofPlatform().name("postgres-parser-", 0).daemon().factory());
+      DaemonThreads.startFixedPool("postgres-parser-", PARSER_THREAD_COUNT);
 
   private CompletableFuture<?> runningRead = CompletableFuture.completedFuture(true);
 
