@@ -5,8 +5,8 @@
 - **Cause:** (a) `ambiguous_key` exempted every foreign key. (b) For records that share a value, `MergeCheck` compared single rows, and so missed rows that a key links. (c) Only one expression or a foreign key linked a column to a natural key.
 - **Fix:** (a) is refused as `ambiguous_key` if the rules split the row, and `SET KEYS BY ROW` gives the right rows. (b) is refused as `merged_records`: `SharedKeyFinder` finds a key that is
   the only link between the rows of each of two records. A subject made with `MAKE_KEY` gives the right rows. Like every sample check, this needs two such records in the sample.
-  (c) gives the right rows: `InheritedLinks` passes a link on through a copy. The clause does not depend on the path, because the planner matches stored rows with the rules of relayed ones.
-  So the copied key gets clause 4, with the source's hidden key, in place of clause 1.
+  (c) gives the right rows: `InheritedLinks` passes a link on through a copy. The copied key then gets clause 4, with the source's hidden key, in place of clause 1
+  (see [its correction](bug-copied-key-loses-row-identity.md)).
 - **Test:** The cases `refuse_filtered_parent_foreign_key`, `refuse_attribute_value_key`, their `accept_` remedies, and `peer_scoped_table_copy`. Two cases had listed the crossed rows of (c):
   `refuse_repeated_key` and `refuse_undeclared_copy`, now `record_undeclared_copy`. Both now expect the two stored letters, and the second no refusal.
   `RefusalBenchmark` refused none of the 30 mappings of the examples, and none of 1,600 from the three profiles and an independent generator (100 peers each, seed 7).

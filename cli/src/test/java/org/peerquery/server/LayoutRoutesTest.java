@@ -163,4 +163,31 @@ class LayoutRoutesTest {
           .hasSize(3);
     }
   }
+
+  @Test
+  void checksALayoutAgainstTheSavedMeaningOfABrokenRule() throws Exception {
+    String table = "CREATE TABLE letter (sender TEXT, addressee TEXT)";
+    for (String path : List.of("network/peers/bonn", "network/peers/jena", "restored")) {
+      SqliteFixture.createCatalog(directory.resolve(path), table, "tables: all");
+    }
+    Files.writeString(
+        Files.createDirectories(directory.resolve("network/mappings")).resolve("link.sql"),
+        "INSERT INTO bonn.letter SELECT * FROM jena.letter");
+    try (TestCluster cluster = startCluster(new RoleCounts(1, 0, 0))) {
+      Path reordered = directory.resolve("network/peers/jena");
+      executeSql(
+          reordered,
+          "BEGIN; DROP TABLE letter; CREATE TABLE letter (addressee TEXT, sender TEXT); COMMIT");
+      waitUntil(
+          "the layout is reordered",
+          () -> listNames(cluster).equals(List.of("letter", "addressee", "sender")));
+
+      assertThat(
+              runAsAdmin(cluster, "peer", "check-layout", directory.resolve("restored/peer.yaml"))
+                  .out())
+          .contains("with broken rules: 0");
+      assertThat(runAsAdmin(cluster, "peer", "check-layout", reordered.resolve("peer.yaml")).out())
+          .contains("with broken rules: 1");
+    }
+  }
 }

@@ -27,10 +27,13 @@ record InheritedLinks(List<MappingKey> keys, KeyLinks targetLinks) {
     List<MappingKey> keys = new ArrayList<>();
     Map<Expression, MappingKey> copiedKeys = new LinkedHashMap<>();
     for (MappingKey key : KeyClassifier.classifyKeys(mapping, sourceLayout, targetLayout)) {
-      Expression signature =
-          key.getClause() != KeyClause.VALUE || mapping.networkScope()
-              ? null
-              : findSignature(key.getUses(), sourceLinks);
+      boolean canInherit =
+          !mapping.networkScope()
+              && (key.getClause() == KeyClause.VALUE
+                  || (key.getClause() == KeyClause.PRIMARY_KEY
+                      && key.getUses().stream().map(KeyUse::getTargetColumn).distinct().count()
+                          == 1));
+      Expression signature = canInherit ? findSignature(key.getUses(), sourceLinks) : null;
       if (signature == null) {
         keys.add(key);
       } else {
@@ -39,14 +42,30 @@ record InheritedLinks(List<MappingKey> keys, KeyLinks targetLinks) {
     }
     KeyLinks links = KeyLinks.of(mapping, targetLayout);
     if (!copiedKeys.isEmpty()) {
+      List<KeyUse> mixedUses = new ArrayList<>();
       for (List<KeyUse> uses : groupUnlinkedOutputs(mapping, links, targetLayout)) {
-        copiedKeys.computeIfPresent(
-            findSignature(uses, sourceLinks), (_, key) -> key.addUses(uses));
+        if (copiedKeys.computeIfPresent(
+                findSignature(uses, sourceLinks), (_, key) -> key.addUses(uses))
+            == null) {
+          mixedUses.addAll(uses);
+        }
       }
-    }
-    for (MappingKey key : copiedKeys.values()) {
-      links = links.linkColumns(key.getUses().stream().map(KeyUse::getTargetColumn).toList());
-      keys.add(key);
+      for (MappingKey key : copiedKeys.values()) {
+        links = links.linkColumns(key.getUses().stream().map(KeyUse::getTargetColumn).toList());
+      }
+      // A column that also gets unlinked rows has no link. A join on a peer_scoped key decides row
+      // by row, so the other rows keep their key.
+      Set<ColumnId> scopedColumns = links.retainPeerScoped(targetLayout).getColumns();
+      for (KeyUse use : mixedUses) {
+        copiedKeys.computeIfPresent(
+            findSignature(List.of(use), sourceLinks),
+            (_, key) ->
+                scopedColumns.contains(key.getFirstColumn()) ? key.addUses(List.of(use)) : key);
+      }
+      keys.addAll(copiedKeys.values());
+      links =
+          links.linkUnfilledColumns(
+              mapping, targetLayout, KeyLinks.collectDeclaredLinks(targetLayout));
     }
     return new InheritedLinks(keys, links);
   }

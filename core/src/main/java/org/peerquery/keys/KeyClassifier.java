@@ -12,7 +12,6 @@ import org.peerquery.model.Expressions;
 import org.peerquery.model.KeyMode;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Mapping;
-import org.peerquery.model.Rule;
 import org.peerquery.model.Table;
 
 /**
@@ -23,7 +22,6 @@ public final class KeyClassifier {
   private static final int MAX_LOOKUP_ATTRIBUTES = 2;
 
   private final KeyMode keyMode;
-  private final boolean writesSeveralTables;
   private final Layout sourceLayout;
   private final Layout targetLayout;
   private final Set<ColumnId> linkedColumns;
@@ -33,8 +31,6 @@ public final class KeyClassifier {
     linkedColumns = links.getColumns();
     scopedColumns = links.retainPeerScoped(targetLayout).getColumns();
     keyMode = mapping.keyMode();
-    writesSeveralTables =
-        mapping.rules().stream().map(Rule::targetTableIndex).distinct().count() > 1;
     this.sourceLayout = sourceLayout;
     this.targetLayout = targetLayout;
   }
@@ -87,7 +83,7 @@ public final class KeyClassifier {
       return KeyClause.VALUE;
     }
     if (uses.stream().allMatch(this::identifiesRow)) {
-      return copiesNaturalKey(uses) ? KeyClause.VALUE : KeyClause.PRIMARY_KEY;
+      return KeyClause.PRIMARY_KEY;
     }
     Predicate<List<KeyUse>> qualifies =
         keyMode == KeyMode.BY_ROW
@@ -97,20 +93,6 @@ public final class KeyClassifier {
       return KeyClause.VALUE;
     }
     return groups.stream().allMatch(this::isLookup) ? KeyClause.LOOKUP : KeyClause.ROW;
-  }
-
-  /**
-   * Returns whether {@code uses} fill one column from a natural key of the source. The mapping's
-   * other tables can then refer to it only through {@link InheritedLinks}, which need its value.
-   */
-  private boolean copiesNaturalKey(List<KeyUse> uses) {
-    return writesSeveralTables
-        && uses.stream().map(KeyUse::getTargetColumn).distinct().count() == 1
-        && uses.stream()
-            .allMatch(
-                use ->
-                    !use.isMakeKey()
-                        && use.listSourceColumns().stream().allMatch(sourceLayout::isNaturalKey));
   }
 
   private boolean identifiesRow(KeyUse use) {

@@ -57,7 +57,9 @@ public final class KeyCompiler {
       for (List<KeyUse> group : key.getGroups()) {
         KeyUse parent = variants.findLookupParent(group);
         for (KeyUse use : group) {
-          compilers.get(use.ruleIndex()).addUse(use, parent, variants.listVariants(use, parent));
+          compilers
+              .get(use.ruleIndex())
+              .addUse(key, use, parent, variants.listVariants(use, parent));
         }
       }
     }

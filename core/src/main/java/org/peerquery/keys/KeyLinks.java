@@ -8,12 +8,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Column;
 import org.peerquery.model.ColumnId;
 import org.peerquery.model.Expression;
 import org.peerquery.model.Expressions;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Mapping;
 import org.peerquery.model.Rule;
+import org.peerquery.model.ValueType;
 
 /**
  * Disjoint sets of published columns, each a natural key with the columns that refer to it in the
@@ -64,7 +66,47 @@ public final class KeyLinks {
         mergeSets(representatives, columns);
       }
     }
-    return new KeyLinks(representatives);
+    return new KeyLinks(representatives).linkUnfilledColumns(mapping, targetLayout, declared);
+  }
+
+  /**
+   * Adds each column that {@code mapping} leaves NULL to a set that has a column of its name and
+   * type outside {@code declared}. Any link holds for a column without values. This one lets the
+   * next mapping unite both columns without losing the link, and gives copies that omit different
+   * tables equal links.
+   */
+  KeyLinks linkUnfilledColumns(Mapping mapping, Layout layout, KeyLinks declared) {
+    record TypedName(String name, ValueType type) {
+      TypedName(Column column) {
+        this(column.name(), column.type());
+      }
+    }
+    Map<TypedName, ColumnId> linkedByName = new HashMap<>();
+    getColumns().stream()
+        .filter(id -> !declared.getColumns().contains(id))
+        .sorted(COLUMN_ORDER)
+        .forEach(id -> linkedByName.putIfAbsent(new TypedName(layout.getColumn(id)), id));
+    if (linkedByName.isEmpty()) {
+      return this;
+    }
+    Set<ColumnId> filled =
+        KeyUse.listOutputs(mapping).stream()
+            .map(KeyUse::getTargetColumn)
+            .collect(Collectors.toSet());
+    Map<ColumnId, ColumnId> merged = new HashMap<>(representatives);
+    for (int tableIndex = 0; tableIndex < layout.tables().size(); tableIndex++) {
+      for (int index = 0; index < layout.tables().get(tableIndex).columns().size(); index++) {
+        ColumnId id = new ColumnId(tableIndex, index);
+        ColumnId linked = linkedByName.get(new TypedName(layout.getColumn(id)));
+        if (linked != null
+            && !filled.contains(id)
+            && !merged.containsKey(id)
+            && isLinkable(layout, id)) {
+          mergeSets(merged, List.of(id, linked));
+        }
+      }
+    }
+    return new KeyLinks(merged);
   }
 
   /** Returns the links that hold for every mapping: natural keys and their foreign keys. */

@@ -2,6 +2,7 @@ package org.peerquery.keys;
 
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -71,6 +72,8 @@ public final class KeyedLayout {
               getComparisonType(layout.getColumn(id)), _ -> new TreeSet<>(KeyLinks.COLUMN_ORDER))
           .add(Objects.requireNonNull(scopedLinks.findRepresentative(id)));
     }
+    // There is a path value for each column and scoped key, so equal ones share an instance.
+    Map<HiddenColumn, HiddenColumn> pathValues = new HashMap<>();
     List<Table> tables = new ArrayList<>();
     for (Table table : layout.tables()) {
       List<HiddenColumn> hidden = new ArrayList<>(List.of(RECORD_COLUMN));
@@ -79,7 +82,9 @@ public final class KeyedLayout {
         if (!column.local() && !table.isCodeTable() && !declaredLinks.equals(KeyLinks.NONE)) {
           hidden.add(new HiddenColumn(Kind.KEY, index));
           for (ColumnId key : scopedKeys.getOrDefault(getComparisonType(column), Set.of())) {
-            hidden.add(new HiddenColumn(Kind.PATH_VALUE, index, key));
+            hidden.add(
+                pathValues.computeIfAbsent(
+                    new HiddenColumn(Kind.PATH_VALUE, index, key), created -> created));
           }
         }
         if (column.defaultValue() != null) {
@@ -102,9 +107,16 @@ public final class KeyedLayout {
 
   private static Table extendTable(Table table, List<HiddenColumn> hiddenColumns) {
     List<Column> columns = new ArrayList<>(table.columns());
+    HiddenColumn previous = RECORD_COLUMN;
     for (HiddenColumn hidden : hiddenColumns) {
+      boolean repeatsColumn =
+          hidden.kind() == previous.kind()
+              && hidden.publishedColumn() == previous.publishedColumn();
+      previous = hidden;
       if (hidden.kind() == Kind.RECORD) {
         columns.add(new Column("#record", ValueType.TEXT, false, false, false, null));
+      } else if (repeatsColumn) {
+        columns.add(columns.getLast());
       } else {
         Column published = table.columns().get(hidden.publishedColumn());
         columns.add(

@@ -2,6 +2,7 @@ package org.peerquery.keys;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.peerquery.model.ColumnId;
 
 /** One label or natural key of a mapping, with the clause that applies to it. */
 public final class MappingKey {
@@ -55,17 +56,22 @@ public final class MappingKey {
     return groups.stream().flatMap(List::stream).toList();
   }
 
+  /** Returns the target column of the first use. */
+  ColumnId getFirstColumn() {
+    return groups.getFirst().getFirst().getTargetColumn();
+  }
+
   /** Returns its uses, grouped by the source expressions that they make it from. */
   List<List<KeyUse>> getGroups() {
     return groups;
   }
 
-  /** Returns this key, with its clause, as also made by {@code uses}. */
+  /** Returns this key as also made by {@code uses}, whose source rows meet only under clause 4. */
   MappingKey addUses(List<KeyUse> uses) {
     return new MappingKey(
         label,
         description,
-        clause,
+        KeyClause.VALUE,
         ambiguous,
         KeyUse.groupBySignature(Stream.concat(getUses().stream(), uses.stream()).toList()));
   }

@@ -37,6 +37,12 @@ final class RuleCompiler {
   /** For each lookup row that this rule writes, the variants of each column that holds its key. */
   private final Map<Integer, Map<Integer, List<Variant>>> lookupRows = new LinkedHashMap<>();
 
+  /** For each published column that gets a natural key, a target column in that key's links. */
+  private final Map<Integer, ColumnId> linkedColumns = new HashMap<>();
+
+  /** The path value of each published column, which all its hidden columns share. */
+  private final Map<Integer, MakeKey> pathValues = new HashMap<>();
+
   RuleCompiler(Context context, Rule rule, BodyCompiler body) {
     this.context = context;
     this.rule = rule;
@@ -47,7 +53,10 @@ final class RuleCompiler {
     return body;
   }
 
-  void addUse(KeyUse use, @Nullable KeyUse lookupParent, List<Variant> variants) {
+  void addUse(MappingKey key, KeyUse use, @Nullable KeyUse lookupParent, List<Variant> variants) {
+    if (!use.isMakeKey()) {
+      linkedColumns.put(use.column(), key.getFirstColumn());
+    }
     if (lookupParent != null && lookupParent.ruleIndex() == use.ruleIndex()) {
       lookupRows
           .computeIfAbsent(lookupParent.column(), _ -> new HashMap<>())
@@ -146,16 +155,19 @@ final class RuleCompiler {
     if (output.equals(Expression.NULL)) {
       return output;
     }
+    ColumnId linked = linkedColumns.getOrDefault(id.columnIndex(), id);
     if (hidden.kind() == KeyedLayout.Kind.KEY) {
-      return context.targetLinks().findRepresentative(id) == null ? Expression.NULL : null;
+      return context.targetLinks().findRepresentative(linked) == null ? Expression.NULL : null;
     }
     // A column that only this mapping links to a peer_scoped key joins it by the hidden key alone.
     ColumnId scopedKey = Objects.requireNonNull(hidden.scopedKey());
-    if (context.targetLinks().linksColumns(id, scopedKey)
+    if (context.targetLinks().linksColumns(linked, scopedKey)
         && !context.target().getScopedLinks().linksColumns(id, scopedKey)) {
       return Expression.NULL;
     }
-    return output instanceof MakeKey ? null : new MakeKey("#value", List.of(output));
+    return output instanceof MakeKey
+        ? null
+        : pathValues.computeIfAbsent(id.columnIndex(), _ -> new MakeKey("#value", List.of(output)));
   }
 
   private Table getTargetTable() {

@@ -26,4 +26,15 @@ public record BrokenMapping(
   public boolean affectsTable(int targetTableIndex) {
     return targetTables == null || targetTables.contains(targetTableIndex);
   }
+
+  /** Creates a wholly broken mapping whose last intact version has left the registry's history. */
+  public static BrokenMapping createWithoutBaseline(String name, String source, String target) {
+    return new BrokenMapping(
+        name,
+        source,
+        target,
+        "mapping '"
+            + name
+            + "' broke before the oldest retained version, so its saved meaning is unknown; review it and save it again");
+  }
 }

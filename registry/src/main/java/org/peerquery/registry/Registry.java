@@ -41,6 +41,12 @@ public interface Registry extends GraphSource, ManifestRegistry {
   CompletableFuture<MappingRevision> getMapping(
       String name, OptionalLong version, Deadline deadline);
 
+  /**
+   * Returns the last version up to {@code version} in which no rule of the mapping {@code name} was
+   * broken. It may no longer be retained.
+   */
+  CompletableFuture<Long> findIntactVersion(String name, long version, Deadline deadline);
+
   /** Returns the retained revisions of a mapping, oldest first. */
   CompletableFuture<List<MappingRevision>> getMappingHistory(String name, Deadline deadline);
 

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -95,6 +97,11 @@ public final class CompiledGraph {
     }
   }
 
+  /**
+   * Bounds the nodes that inherited links add to a peer, which can be exponential in its columns.
+   */
+  private static final int MAX_INHERITED_NODES_PER_PEER = 32;
+
   private final MappingGraph savedGraph;
   private final MappingGraph graph;
   private final boolean tracksRecords;
@@ -145,7 +152,6 @@ public final class CompiledGraph {
       @Nullable CompiledGraph previous,
       boolean tracksRecords) {
     this.savedGraph = savedGraph;
-    this.graph = graph;
     this.tracksRecords = tracksRecords;
     conversions = previous == null ? new ConversionTable() : previous.conversions;
     graph.layouts().forEach((name, layout) -> addPeer(name, layout, previous));
@@ -163,10 +169,10 @@ public final class CompiledGraph {
         relayNodes.get(peerIndex).put(KeyLinks.NONE, createNode(peerIndex));
       }
     }
-    addInheritedNodes();
+    this.graph = reportOmittedNodes(graph, addInheritedNodes());
     streamMappings(mappings.values(), isFirstLoad).forEach(this::compileTransitions);
     mappings.values().forEach(this::addEdges);
-    for (BrokenMapping mapping : graph.brokenMappings().values()) {
+    for (BrokenMapping mapping : this.graph.brokenMappings().values()) {
       Node source = getNodes(getPeerIndex(mapping.source())).getFirst();
       for (Node target : getRelayNodes(getPeerIndex(mapping.target()))) {
         addEdge(new Edge(edges.size(), mapping.name(), target, source, Kind.BROKEN, null));
@@ -218,7 +224,7 @@ public final class CompiledGraph {
     mappings.put(mapping.name(), compiled);
     incidentMappings.get(getPeerIndex(mapping.source())).add(mapping);
     incidentMappings.get(targetIndex).add(mapping);
-    List<Table> sourceTables = graph.getLayout(mapping.source()).tables();
+    List<Table> sourceTables = compiled.getSource().getPublishedLayout().tables();
     for (Rule rule : mapping.rules()) {
       if (rule.select().from().stream()
           .allMatch(from -> from.optional() || sourceTables.get(from.tableIndex()).isCodeTable())) {
@@ -235,25 +241,65 @@ public final class CompiledGraph {
         .computeIfAbsent(compiled.getTargetLinks(), _ -> createNode(targetIndex));
   }
 
-  /** Adds a node for the links that a mapping passes on from each node of its source. */
-  private void addInheritedNodes() {
+  /**
+   * Adds a node for the links that a mapping passes on from each node of its source. Returns the
+   * mappings for which {@link #MAX_INHERITED_NODES_PER_PEER} omits one.
+   */
+  private List<Mapping> addInheritedNodes() {
+    Map<String, Mapping> limited = new HashMap<>();
+    int[] inheritedCounts = new int[peers.size()];
     for (int previousCount = 0; previousCount < nodeCount; ) {
       previousCount = nodeCount;
       for (CompiledMapping compiled : mappings.values()) {
         Mapping mapping = compiled.getMapping();
-        if (!compiled.getTargetLinks().equals(KeyLinks.NONE)) {
-          int targetIndex = getPeerIndex(mapping.target());
-          for (KeyLinks links :
-              List.copyOf(relayNodes.get(getPeerIndex(mapping.source())).keySet())) {
-            relayNodes
-                .get(targetIndex)
-                .computeIfAbsent(
-                    attributeFailure(mapping, () -> compiled.getRelayedLinks(links)),
-                    _ -> createNode(targetIndex));
+        if (compiled.getTargetLinks().equals(KeyLinks.NONE)) {
+          continue;
+        }
+        int targetIndex = getPeerIndex(mapping.target());
+        Map<KeyLinks, Node> targets = relayNodes.get(targetIndex);
+        for (KeyLinks links :
+            List.copyOf(relayNodes.get(getPeerIndex(mapping.source())).keySet())) {
+          KeyLinks relayed = attributeFailure(mapping, () -> compiled.getRelayedLinks(links));
+          if (targets.containsKey(relayed)) {
+            continue;
+          }
+          if (inheritedCounts[targetIndex] < MAX_INHERITED_NODES_PER_PEER) {
+            inheritedCounts[targetIndex]++;
+            targets.put(relayed, createNode(targetIndex));
+          } else {
+            limited.put(mapping.name(), mapping);
           }
         }
       }
     }
+    return List.copyOf(limited.values());
+  }
+
+  /**
+   * Returns {@code graph} with the {@code limited} mappings in force, but also listed as broken.
+   */
+  private static MappingGraph reportOmittedNodes(MappingGraph graph, List<Mapping> limited) {
+    if (limited.isEmpty()) {
+      return graph;
+    }
+    SortedMap<String, BrokenMapping> broken = new TreeMap<>(graph.brokenMappings());
+    for (Mapping mapping : limited) {
+      broken.put(
+          mapping.name(),
+          new BrokenMapping(
+              mapping.name(),
+              mapping.source(),
+              mapping.target(),
+              "the paths into peer '%s' link more than %d combinations of its columns to natural keys; declare those columns under 'references' in its peer.yaml"
+                  .formatted(mapping.target(), MAX_INHERITED_NODES_PER_PEER)));
+    }
+    return new MappingGraph(
+        graph.version(),
+        graph.layouts(),
+        graph.mappings(),
+        broken,
+        graph.preUpgradeMappings(),
+        graph.departedPeers());
   }
 
   private void compileTransitions(CompiledMapping compiled) {
@@ -293,15 +339,20 @@ public final class CompiledGraph {
     relayNodes
         .get(sourceIndex)
         .forEach(
-            (links, node) ->
+            (links, node) -> {
+              // An edge of kind BROKEN replaces the one to a node that addInheritedNodes omitted.
+              Node relayTarget = targets.get(compiled.getRelayedLinks(links));
+              if (relayTarget != null) {
                 addEdge(
                     new Edge(
                         edges.size(),
                         mapping.name(),
-                        Objects.requireNonNull(targets.get(compiled.getRelayedLinks(links))),
+                        relayTarget,
                         node,
                         Kind.RELAY,
-                        compiled.getRelayTransition(links, constants))));
+                        compiled.getRelayTransition(links, constants)));
+              }
+            });
     if (compiled.needsFirstTransition()) {
       Node stored =
           sourceNodes.size() > relayNodes.get(sourceIndex).size()

@@ -239,6 +239,11 @@ public final class RegistryNode implements Registry, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<Long> findIntactVersion(String name, long version, Deadline deadline) {
+    return Tasks.submitTask(requestPool, () -> reads.findIntactVersion(name, version, deadline));
+  }
+
+  @Override
   public CompletableFuture<MappingRevision> getMapping(
       String name, OptionalLong version, Deadline deadline) {
     return Tasks.submitTask(requestPool, () -> reads.getMapping(name, version, deadline));

@@ -87,6 +87,16 @@ final class RemoteReads {
         getRevision(new Change.Key(Change.Kind.MAPPING, name), "mapping", version, deadline));
   }
 
+  long findIntactVersion(String name, long version, Deadline deadline) {
+    return Revision.findVersionBeforeCreation(
+            readHistory(
+                new Change.Key(Change.Kind.SUSPENSION, name),
+                MAX_HISTORY_REVISION_COUNT,
+                OptionalLong.of(version),
+                deadline))
+        .orElse(version);
+  }
+
   List<MappingRevision> getMappingHistory(String name, Deadline deadline) {
     List<Revision> history =
         readHistory(

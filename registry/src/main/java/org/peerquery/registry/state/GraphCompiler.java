@@ -186,13 +186,8 @@ public final class GraphCompiler {
                 baseline.layouts()::get)
             : new FittedMapping(
                 null,
-                new BrokenMapping(
-                    change.name(),
-                    change.source(),
-                    change.target(),
-                    "mapping '"
-                        + change.name()
-                        + "' broke before the oldest retained version, so its saved meaning is unknown; review it and save it again")));
+                BrokenMapping.createWithoutBaseline(
+                    change.name(), change.source(), change.target())));
   }
 
   private record CompiledMapping(

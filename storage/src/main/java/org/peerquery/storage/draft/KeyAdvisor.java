@@ -23,7 +23,11 @@ final class KeyAdvisor {
   private static final int MAX_ROWS_PER_RECORD = 30;
   private static final int MIN_DENSE_ROWS = 20;
   private static final Pattern OPAQUE_KEY = Pattern.compile("[\\p{XDigit}-]{16,}|\\d+");
-  private static final Pattern URI = Pattern.compile("(https?://(?!localhost\\b|127\\.)|urn:).*");
+
+  /** Excludes IP addresses and private host names, which each archive can have. */
+  private static final Pattern URI =
+      Pattern.compile(
+          "(?i)https?://[^/:?#]+\\.(?!(local(host|domain)?|lan|intern(al)?|intranet|home|corp)\\b)[a-z]{2,}([/:?#].*)?|urn:.*");
 
   /** A foreign key, and the table whose rows it makes the records of its own. */
   private record Owner(ColumnProfile key, TableProfile table) {}
@@ -70,7 +74,9 @@ final class KeyAdvisor {
           Names.isCodeList(table.getName())
               ? useCount >= 0
               : useCount >= MIN_USES_PER_CODE * Math.max(1, table.getRowCount())
-                  && table.columns.stream().noneMatch(column -> Names.isTitle(column.getName()));
+                  && table.columns.stream()
+                      .noneMatch(
+                          column -> Names.isTitle(column.getName()) || needsScope(table, column));
       if (isSmall(table) && isUsedAsCode && !Names.isIndependentEntity(table.getName())) {
         addCodeTable(table, "%d rows".formatted(table.getRowCount()));
       }

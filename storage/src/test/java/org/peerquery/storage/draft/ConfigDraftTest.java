@@ -233,4 +233,30 @@ class ConfigDraftTest {
         .extracting(Table::name)
         .containsExactly("letter");
   }
+
+  @Test
+  void scopesTheKeyOfFewLettersWithManyPages() throws Exception {
+    writeDraft(
+        """
+        CREATE TABLE letter (fonds TEXT, number INTEGER, summary TEXT, PRIMARY KEY (fonds, number));
+        CREATE TABLE page (fonds TEXT, number INTEGER, FOREIGN KEY (fonds, number) REFERENCES letter);
+        INSERT INTO letter VALUES ('NL', 1, 'On Faust');
+        """
+            + "INSERT INTO page VALUES ('NL', 1);".repeat(20));
+    assertThat(listColumns(openCatalog(directory, draft), Column::peerScoped))
+        .containsExactly("letter.fonds", "letter.number");
+  }
+
+  @Test
+  void scopesTheUrisOfAPrivateNetwork() throws Exception {
+    writeDraft(
+        """
+        CREATE TABLE a (url TEXT PRIMARY KEY); INSERT INTO a VALUES ('http://atom/item/1.html');
+        CREATE TABLE b (url TEXT PRIMARY KEY); INSERT INTO b VALUES ('http://192.168.0.2:8080/item/1');
+        CREATE TABLE c (url TEXT PRIMARY KEY); INSERT INTO c VALUES ('https://omeka.local/item/1');
+        CREATE TABLE d (url TEXT PRIMARY KEY); INSERT INTO d VALUES ('https://local.example.org:8443/1');
+        """);
+    assertThat(listColumns(openCatalog(directory, draft), Column::peerScoped))
+        .containsExactly("a.url", "b.url", "c.url");
+  }
 }
