@@ -15,3 +15,6 @@ before it delays changes.
 `operations/lost_snapshot_reports_healthy.py` exited with 0 after the fix, with and without `--control`.
 
 **Cost.** A new value of `phase`. `network status` still counts the member as up.
+
+**Later.** `network status` still showed no problem. Each poll now reports a missing snapshot, which gives a warning there within
+about 20 s. That check in `PublishClusterTest.memberWithoutItsSnapshotIsNotReadyUntilItPublishes` failed before.

@@ -9,8 +9,8 @@
 **Fix.** Unless a publish succeeds first, the peer commits a copy of its snapshot without the removed tables, the edited views,
 and the tables that take a key from them. That reads no database, so it publishes no new row, and a suspended refresh stays
 suspended. If the copy cannot be written, the manifest names it all the same, and the member is unreached until its next publish.
-The peer is not ready until the first attempt has ended. After the loss of `publish.state`, the earlier views are unknown, so only
-the names are compared.
+The peer is not ready until the first attempt has ended. Later fixes cover [a lost `publish.state`](bug-edited-view-after-lost-publish-log.md)
+and [an owner without its file](bug-mirror-serves-removed-table.md).
 
 **Test.** `PublishClusterTest.removedTablesAndEditedViewsAreWithdrawnWithoutAPublish` fails with the withdrawal disabled. There
 was no script.

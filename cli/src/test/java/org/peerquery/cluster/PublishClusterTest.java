@@ -12,6 +12,8 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -101,6 +103,15 @@ final class PublishClusterTest {
     var status = runCommand("status", "--url", weimar.url(), "--token", weimar.queryToken());
     assertThat(status.exitStatus()).isEqualTo(3);
     assertThat(status.out()).contains("peer publish").doesNotContain("copies at weimar");
+    waitUntil(
+        "the network status has a warning",
+        () ->
+            cluster
+                .getClient("bonn")
+                .getJson("/v1/network/status")
+                .path("warnings")
+                .toString()
+                .contains("members without their snapshot: weimar"));
 
     publishSnapshot();
     assertThat(cluster.getClient("weimar").getJson("/ready").path("status").asText())
@@ -123,10 +134,70 @@ final class PublishClusterTest {
     cluster.getClient("weimar").postJson("/v1/layout/accept", Map.of());
     publishSnapshot();
 
-    SqliteFixture.executeSql(resolveDatabase(), "UPDATE letter SET note = body");
+    checkPublishIsRefused("UPDATE letter SET note = body");
+    checkPublishIsRefused(formatWideRowSql(4, 2_500_000, '漢'));
+    checkPublishIsRefused(formatWideRowSql(24, 7_000_000, 'a'));
+  }
 
+  @Test
+  void editedViewsAreWithdrawnAfterTheLossOfThePublishLog() throws Exception {
+    restartWeimar(
+        MANUAL
+            + "\nviews: {edited: SELECT title FROM letter, removed: SELECT title FROM letter, kept: SELECT title FROM letter}");
+    publishSnapshot();
+    cluster.stopPeer("weimar");
+    Files.delete(Path.of(cluster.getPeer("weimar").stateDir(), "publish.state"));
+
+    restartWeimar(
+        MANUAL
+            + "\nviews: {edited: SELECT title FROM letter WHERE 0, kept: SELECT title FROM letter}");
+    assertThat(listTables()).containsExactly("kept", "letter");
+    restartWeimar(MANUAL);
+    assertThat(listTables()).containsExactly("letter");
+  }
+
+  @Test
+  void ownerThatCannotStoreItsSnapshotWithdrawsARemovedTable() throws Exception {
+    cluster.stopPeer("bonn");
+    Files.writeString(
+        directory.resolve("network/peers/bonn/peer.yaml"), "tables: all\nmirror_capacity: 1GB");
+    cluster.startPeer("bonn");
+    String settings = MANUAL + "\nmirrors: [bonn]\nviews: {kept: SELECT title FROM letter}";
+    restartWeimar(settings);
+    waitUntil("bonn has a copy", () -> !publishSnapshot().path("mirrors").isEmpty());
+    cluster.stopPeer("weimar");
+    Path snapshotDirectory = Path.of(cluster.getPeer("weimar").stateDir(), "snapshots");
+    Files.move(snapshotDirectory, directory.resolve("lost"));
+    Files.createSymbolicLink(snapshotDirectory, directory.resolve("unmounted"));
+
+    restartWeimar("[]", settings);
+
+    waitUntil("the table is withdrawn", () -> listTables().equals(List.of("kept")));
+    Files.delete(snapshotDirectory);
+    restartWeimar(settings);
+    publishSnapshot();
+    assertThat(readTitle()).isEqualTo("first");
+  }
+
+  private void checkPublishIsRefused(String changeSql) throws Exception {
+    SqliteFixture.executeSql(resolveDatabase(), changeSql);
+    cluster.getClient("weimar").postJson("/v1/layout/accept", Map.of());
     assertThatThrownBy(this::publishSnapshot).hasMessageContaining("raise -Xmx");
     assertThat(readTitle()).isEqualTo("first");
+  }
+
+  /** Makes one row of {@code columnCount} generated texts the only huge one. */
+  private static String formatWideRowSql(int columnCount, int textLength, char character) {
+    String columns =
+        IntStream.range(0, columnCount)
+            .mapToObj(
+                index -> ", c%d TEXT AS (printf('%%.%dc', seed))".formatted(index, textLength))
+            .collect(Collectors.joining());
+    return """
+        UPDATE letter SET body = NULL, note = NULL; DROP TABLE IF EXISTS wide;
+        CREATE TABLE wide (seed TEXT%s); INSERT INTO wide VALUES ('%s');
+        """
+        .formatted(columns, character);
   }
 
   private void checkRowsChangeOnlyWithAPublish() throws Exception {
@@ -196,7 +267,10 @@ final class PublishClusterTest {
     assertThat(cluster.getClient("bonn").getJson("/v1/peers/weimar").toString())
         .contains("private_note");
 
+    setTitle("exported");
     restartWeimar("publish: snapshot");
+    // A withdrawal alone would remove the view too, but export no row.
+    waitUntil("the start has published", () -> readTitle().equals("exported"));
     waitUntil(
         "the view is withdrawn",
         () ->

@@ -1,5 +1,7 @@
 package org.peerquery.model;
 
+import java.util.List;
+
 /**
  * The registry's record of a member's last publish, mode switch or leave.
  *
@@ -11,6 +13,8 @@ package org.peerquery.model;
  * @param byteCount the disk space that one copy takes
  * @param isSuspended set by {@code peer recover}, which can lose a withdrawal: no query reads the
  *     snapshot until its owner publishes again
+ * @param viewHashes for each table of the layout, the hash of its view's SQL, or 0; empty if
+ *     unknown
  */
 public record Manifest(
     String member,
@@ -21,7 +25,12 @@ public record Manifest(
     long exportedAtMillis,
     long byteCount,
     MirrorSet mirrors,
-    boolean isSuspended) {
+    boolean isSuspended,
+    List<Integer> viewHashes) {
+
+  public Manifest {
+    viewHashes = List.copyOf(viewHashes);
+  }
 
   /** Creates a manifest to commit. The registry assigns its version. */
   public static Manifest createDraft(
@@ -32,7 +41,16 @@ public record Manifest(
       long byteCount,
       MirrorSet mirrors) {
     return new Manifest(
-        member, 0, 0, requestId, snapshotId, exportedAtMillis, byteCount, mirrors, false);
+        member,
+        0,
+        0,
+        requestId,
+        snapshotId,
+        exportedAtMillis,
+        byteCount,
+        mirrors,
+        false,
+        List.of());
   }
 
   /** Creates the draft that makes {@code member} live, or records that it has left. */
@@ -49,6 +67,20 @@ public record Manifest(
     return member.equals(name) || mirrors.assigned().contains(name);
   }
 
+  public Manifest withViewHashes(List<Integer> hashes) {
+    return new Manifest(
+        member,
+        version,
+        revision,
+        requestId,
+        snapshotId,
+        exportedAtMillis,
+        byteCount,
+        mirrors,
+        isSuspended,
+        hashes);
+  }
+
   /** Returns this manifest as committed at {@code dataVersion}. */
   public Manifest assignVersion(long dataVersion, boolean suspends) {
     return new Manifest(
@@ -60,7 +92,8 @@ public record Manifest(
         exportedAtMillis,
         byteCount,
         mirrors,
-        suspends);
+        suspends,
+        viewHashes);
   }
 
   /** Keeps the manifest version, so that a publish in progress still commits. */
@@ -74,6 +107,7 @@ public record Manifest(
         exportedAtMillis,
         byteCount,
         otherMirrors,
-        isSuspended);
+        isSuspended,
+        viewHashes);
   }
 }

@@ -1,6 +1,7 @@
 package org.peerquery.registry;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
@@ -32,6 +33,8 @@ public interface ManifestRegistry {
    * include every change acknowledged before this call.
    */
   CompletableFuture<Manifests> readManifests(@Nullable String member, Deadline deadline);
+
+  CompletableFuture<Layout> getLayout(String peer, OptionalLong version, Deadline deadline);
 
   /**
    * Saves this member's manifest and {@code layout} in one log entry. The result's {@code

@@ -29,6 +29,7 @@ public record NetworkStatus(List<MemberStatus> members) {
    * @param voterState {@code NONE} unless it is a voter that answered
    * @param lastContactAge null if it has contacted none of the running voters
    * @param release empty if unknown
+   * @param lacksSnapshot whether it is up, and its last poll reported that it lacks its snapshot
    * @param problems the broken and suspended mappings into it
    */
   public record MemberStatus(
@@ -37,6 +38,7 @@ public record NetworkStatus(List<MemberStatus> members) {
       RegistryStatus.VoterState voterState,
       @Nullable Duration lastContactAge,
       String release,
+      boolean lacksSnapshot,
       List<MappingProblem> problems) {
     public List<Role> listUnapprovedRoles() {
       return member.offer().roles().stream()
@@ -104,6 +106,10 @@ public record NetworkStatus(List<MemberStatus> members) {
         members.stream()
             .filter(status -> status.liveness == Liveness.DOWN)
             .map(status -> status.member.name()));
+    addWarning(
+        warnings,
+        "members without their snapshot",
+        members.stream().filter(MemberStatus::lacksSnapshot).map(status -> status.member.name()));
     addWarning(
         warnings,
         "broken mappings",

@@ -30,8 +30,6 @@ public interface Registry extends GraphSource, ManifestRegistry {
   /** Lists the members that have published a layout, and all mappings. */
   CompletableFuture<NetworkListing> listNetwork(OptionalLong version, Deadline deadline);
 
-  CompletableFuture<Layout> getLayout(String peer, OptionalLong version, Deadline deadline);
-
   /**
    * Lists the retained layouts of {@code peer} since the last deletion of its layout, newest first.
    */

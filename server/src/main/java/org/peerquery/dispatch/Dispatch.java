@@ -41,7 +41,8 @@ record Dispatch(
             ? null
             : SelectionCodec.encodeSelection(selection.withFilters(filters)),
         summary != null && summary.hasRepeatableResults() ? summary.getId() : 0,
-        "");
+        "",
+        0);
   }
 
   /**

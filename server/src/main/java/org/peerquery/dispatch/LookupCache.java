@@ -20,11 +20,16 @@ final class LookupCache {
   /** The lookups that the targets with {@code summaryId} may be evaluated on. */
   private static final class Entry {
     final long summaryId;
+
+    /** A repaired snapshot keeps its id, so only this evicts the rows of a damaged file. */
+    final long manifestRevision;
+
     final StoredLookups lookups;
     boolean isRecent = true;
 
-    Entry(long summaryId, StoredLookups lookups) {
-      this.summaryId = summaryId;
+    Entry(Target target, StoredLookups lookups) {
+      this.summaryId = target.summaryId();
+      this.manifestRevision = target.manifestRevision();
       this.lookups = lookups;
     }
   }
@@ -45,7 +50,10 @@ final class LookupCache {
   byte @Nullable [] findResult(Target target, RequestHeader header) {
     EncodedSubquery subquery = target.subquery();
     Entry entry = entriesByOwner.get(target.getOwner());
-    if (subquery == null || entry == null || entry.summaryId != target.summaryId()) {
+    if (subquery == null
+        || entry == null
+        || entry.summaryId != target.summaryId()
+        || entry.manifestRevision < target.manifestRevision()) {
       return null;
     }
     entry.isRecent = true;
@@ -63,8 +71,9 @@ final class LookupCache {
     Entry entry = removeEntry(target.getOwner());
     if (entry == null
         || entry.summaryId != target.summaryId()
+        || entry.manifestRevision != target.manifestRevision()
         || !entry.lookups.hasStateOf(report)) {
-      entry = new Entry(target.summaryId(), new StoredLookups(report));
+      entry = new Entry(target, new StoredLookups(report));
     }
     entry.lookups.addLookups(report);
     entriesByOwner.put(target.getOwner(), entry);

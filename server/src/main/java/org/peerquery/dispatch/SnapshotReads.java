@@ -133,7 +133,9 @@ final class SnapshotReads {
     for (Read read : sent) {
       String replica = replicas.selectReplica(read.manifest, read.askedReplicas, sentNanos);
       read.askedReplicas.add(replica);
-      targets.add(read.target.redirectToSnapshot(replica, read.manifest.snapshotId()));
+      targets.add(
+          read.target.redirectToSnapshot(
+              replica, read.manifest.snapshotId(), read.manifest.revision()));
     }
     dispatch.sendTargets(
         targets,

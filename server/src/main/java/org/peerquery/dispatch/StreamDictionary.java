@@ -51,7 +51,8 @@ final class StreamDictionary {
         DispatchProto.Target.newBuilder()
             .setPeer(target.peer())
             .setSummaryId(target.summaryId())
-            .setSnapshotOwner(target.snapshotOwner());
+            .setSnapshotOwner(target.snapshotOwner())
+            .setManifestRevision(target.manifestRevision());
     if (target.selection() != null) {
       encoded.setSelection(Messages.wrapBytes(target.selection()));
     }
@@ -67,7 +68,8 @@ final class StreamDictionary {
         readSubquery(encoded),
         encoded.hasSelection() ? encoded.getSelection().toByteArray() : null,
         encoded.getSummaryId(),
-        encoded.getSnapshotOwner());
+        encoded.getSnapshotOwner(),
+        encoded.getManifestRevision());
   }
 
   private void writeSubquery(DispatchProto.Target.Builder encoded, EncodedSubquery subquery) {

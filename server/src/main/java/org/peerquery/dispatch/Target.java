@@ -13,6 +13,7 @@ import org.peerquery.logic.EncodedSubquery;
  *     the caller must confirm that result
  * @param snapshotOwner unless it is empty, {@code peer} evaluates the snapshot of this member whose
  *     id is {@code summaryId}
+ * @param manifestRevision the revision of the manifest of {@code snapshotOwner}, or 0
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 record Target(
@@ -20,9 +21,10 @@ record Target(
     @Nullable EncodedSubquery subquery,
     byte @Nullable [] selection,
     long summaryId,
-    String snapshotOwner) {
+    String snapshotOwner,
+    long manifestRevision) {
   static Target ofCheck(String peer) {
-    return new Target(peer, null, null, 0, "");
+    return new Target(peer, null, null, 0, "", 0);
   }
 
   /** Returns the member whose rows this reads. */
@@ -31,12 +33,13 @@ record Target(
   }
 
   /** Returns the target that asks {@code replica} for a snapshot of this target's peer. */
-  Target redirectToSnapshot(String replica, long snapshotId) {
-    return new Target(replica, subquery, selection, snapshotId, peer);
+  Target redirectToSnapshot(String replica, long snapshotId, long revision) {
+    return new Target(replica, subquery, selection, snapshotId, peer, revision);
   }
 
   /** Returns what the peer needs to know, on a stream of its own that carries the selection. */
   Target reduceForPeer() {
-    return new Target("", subquery, null, snapshotOwner.isEmpty() ? 0 : summaryId, snapshotOwner);
+    return new Target(
+        "", subquery, null, snapshotOwner.isEmpty() ? 0 : summaryId, snapshotOwner, 0);
   }
 }

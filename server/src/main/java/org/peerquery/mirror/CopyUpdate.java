@@ -55,15 +55,16 @@ final class CopyUpdate implements SnapshotFetcher.Listener, AutoCloseable {
   public void beginTransfer(long transferByteCount, @Nullable Snapshot base) throws IOException {
     this.transferByteCount = transferByteCount;
     this.base = base;
-    pinBase(base);
+    pinBase(null);
     if (base == null) {
       // A whole copy can take hours, and needs no base.
       cleanup.deleteReplaced();
       wholeCopyBytes = target.byteCount() + transferByteCount;
     }
-    // The new file starts as a copy of the base.
+    // The new file starts as a copy of the base. A wait for the space must pin no withdrawn rows.
     capacity.reserveBytes(
         target.owner(), Math.max(target.byteCount(), getBaseByteCount()) + transferByteCount);
+    pinBase(base);
   }
 
   /**

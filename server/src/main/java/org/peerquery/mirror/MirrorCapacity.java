@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.registry.protocol.Tasks;
 
 /**
  * Keeps the copies for other members, with the files of running transfers, within {@code
@@ -21,6 +22,9 @@ final class MirrorCapacity {
 
   /** For an owner whose last whole copy did not fit: the space it needed, divided by its size. */
   private final Map<String, Double> overheadByOwner = new HashMap<>();
+
+  /** What {@link #extendReservation} has granted a running build beyond its reservation. */
+  private final Map<String, Long> extensionBytesByOwner = new HashMap<>();
 
   MirrorCapacity(long capacityBytes, Path stateDirectory) {
     this.capacityBytes = capacityBytes;
@@ -53,6 +57,7 @@ final class MirrorCapacity {
     overheadByOwner.remove(owner);
   }
 
+  /** Counts the extensions as free, since they end with their build. */
   private long countFreeBytes() {
     long reservedBytes = sumValues(reservedBytesByOwner);
     return Math.min(
@@ -73,10 +78,22 @@ final class MirrorCapacity {
     return sumValues(storedBytesByOwner) > capacityBytes;
   }
 
-  /** Replaces the reservation for {@code owner}, or throws {@code TOO_LARGE}. */
+  /**
+   * Replaces the reservation for {@code owner}, or throws {@code TOO_LARGE}. Blocks while another
+   * owner's extension takes the space.
+   */
   synchronized void reserveBytes(String owner, long byteCount) {
-    reservedBytesByOwner.remove(owner);
+    endReservation(owner);
     long freeBytes = countFreeBytes();
+    while (byteCount <= freeBytes && byteCount > freeBytes - sumValues(extensionBytesByOwner)) {
+      try {
+        wait();
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw Tasks.createStoppedError();
+      }
+      freeBytes = countFreeBytes();
+    }
     if (byteCount < 0 || byteCount > freeBytes) {
       throw new PeerQueryException(
           ErrorCode.TOO_LARGE,
@@ -95,13 +112,16 @@ final class MirrorCapacity {
   /** Raises the reservation for {@code owner} towards {@code maxByteCount}, and returns it. */
   synchronized long extendReservation(String owner, long maxByteCount) {
     long reservedBytes = reservedBytesByOwner.getOrDefault(owner, 0L);
-    reservedBytes += Math.max(0, Math.min(maxByteCount - reservedBytes, countFreeBytes()));
-    reservedBytesByOwner.put(owner, reservedBytes);
-    return reservedBytes;
+    long freeBytes = countFreeBytes() - sumValues(extensionBytesByOwner);
+    long extensionBytes = Math.max(0, Math.min(maxByteCount - reservedBytes, freeBytes));
+    extensionBytesByOwner.put(owner, extensionBytes);
+    return reservedBytes + extensionBytes;
   }
 
   synchronized void endReservation(String owner) {
     reservedBytesByOwner.remove(owner);
+    extensionBytesByOwner.remove(owner);
+    notifyAll();
   }
 
   /** Records the size of all copies for {@code owner}. */

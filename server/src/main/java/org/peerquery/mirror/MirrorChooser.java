@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.peerquery.model.Deadline;
 import org.peerquery.proto.MirrorProto;
@@ -74,21 +75,20 @@ final class MirrorChooser {
   /** Returns the replies of those {@code members} that answer. */
   Map<String, MirrorProto.ProbeReply> probeMembers(
       SnapshotFetcher.Target target, List<String> members) {
+    return Tasks.collectReplies(members, member -> sendProbe(transport, member, target));
+  }
+
+  static CompletableFuture<MirrorProto.ProbeReply> sendProbe(
+      Transport transport, String member, SnapshotFetcher.Target target) {
     byte[] request =
         MirrorProto.ProbeRequest.newBuilder()
             .setOwner(target.owner())
             .setByteCount(target.byteCount())
             .build()
             .toByteArray();
-    return Tasks.collectReplies(
-        members,
-        member ->
-            transport
-                .sendRequest(
-                    member,
-                    MirrorProtocol.PROBE,
-                    request,
-                    Deadline.afterMillis(PROBE_TIMEOUT_MILLIS))
-                .thenApply(reply -> parseMessage(MirrorProto.ProbeReply.parser(), reply)));
+    return transport
+        .sendRequest(
+            member, MirrorProtocol.PROBE, request, Deadline.afterMillis(PROBE_TIMEOUT_MILLIS))
+        .thenApply(reply -> parseMessage(MirrorProto.ProbeReply.parser(), reply));
   }
 }

@@ -230,8 +230,11 @@ public final class MirrorService implements AutoCloseable {
 
   private CompletableFuture<byte[]> handleProbeRequest(Message message) {
     var request = parseMessage(MirrorProto.ProbeRequest.parser(), message.payload());
+    Manifest manifest = registry.getLocalManifests().findSnapshotManifest(request.getOwner());
     return CompletableFuture.completedFuture(
         MirrorProto.ProbeReply.newBuilder()
+            .setManifestVersion(manifest == null ? 0 : manifest.version())
+            .setSnapshotId(manifest == null ? 0 : manifest.snapshotId())
             .setCanHold(context.capacity().canHold(request.getOwner(), request.getByteCount()))
             .setLacksUpdateCapacity(
                 context.capacity().countAvailableBytes(request.getOwner()) / 2

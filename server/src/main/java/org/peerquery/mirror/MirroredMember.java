@@ -86,6 +86,15 @@ final class MirroredMember implements AutoCloseable {
    */
   private long outdatedCopyId;
 
+  /**
+   * The lowest manifest version that can commit the last staged snapshot. Confined to {@code
+   * thread}.
+   */
+  private long stagedVersion;
+
+  /** The owner's reply to the last probe, which is empty if that failed. */
+  private volatile MirrorProto.ProbeReply ownerReply = MirrorProto.ProbeReply.getDefaultInstance();
+
   MirroredMember(String owner, Context context) {
     this.owner = owner;
     this.context = context;
@@ -148,12 +157,13 @@ final class MirroredMember implements AutoCloseable {
                 if (!start.complete(true)) {
                   throw createBusyError();
                 }
+                stagedVersion = request.getBaseVersion() + 1;
                 return runWithErasure(
                     () ->
                         obtainSnapshot(
                             new SnapshotFetcher.Target(
                                 owner, request.getSnapshotId(), request.getByteCount()),
-                            request.getBaseVersion() + 1,
+                            stagedVersion,
                             List.of(owner),
                             null));
               } finally {
@@ -217,9 +227,17 @@ final class MirroredMember implements AutoCloseable {
     }
     Manifests manifests = readManifests();
     Manifest manifest = findAssignment(manifests);
+    boolean awaitsManifest =
+        manifest != null
+            && manifest.version() < Math.max(stagedVersion, ownerReply.getManifestVersion());
+    if (awaitsManifest) {
+      probeOwner();
+    }
     boolean awaitsDeletion;
     try {
-      if (manifest != null && !manifest.isSuspended()) {
+      if (manifest != null
+          && !manifest.isSuspended()
+          && manifest.version() >= ownerReply.getManifestVersion()) {
         catchUp(manifest);
       }
     } finally {
@@ -228,7 +246,23 @@ final class MirroredMember implements AutoCloseable {
     }
     return awaitsDeletion || getStore().listSnapshots().isEmpty()
         ? context.settings.idleMillis() / 4
-        : POLL_MILLIS;
+        : awaitsManifest ? context.settings.idleMillis() : POLL_MILLIS;
+  }
+
+  /** A mirror that is partitioned from the voters learns of a commit only from the owner. */
+  private void probeOwner() {
+    var _ =
+        context
+            .fetcher
+            .probeOwner(owner)
+            .exceptionally(_ -> MirrorProto.ProbeReply.getDefaultInstance())
+            .thenAccept(
+                reply -> {
+                  if (!reply.equals(ownerReply)) {
+                    ownerReply = reply;
+                    requestReconciliation();
+                  }
+                });
   }
 
   /** Runs {@code work}, which can block {@code thread} for hours. */
@@ -278,6 +312,11 @@ final class MirroredMember implements AutoCloseable {
     Manifests manifests =
         local.getManifestVersion(owner) > known.getManifestVersion(owner) ? local : known;
     Manifest manifest = findAssignment(manifests);
+    MirrorProto.ProbeReply reply = ownerReply;
+    if (manifest != null && manifest.version() < reply.getManifestVersion()) {
+      return deleteReplaced(
+          reply.getManifestVersion(), reply.getSnapshotId(), /* skipsGrace= */ false);
+    }
     return deleteReplaced(
         manifests.getManifestVersion(owner),
         manifest == null ? 0 : manifest.snapshotId(),
@@ -350,12 +389,12 @@ final class MirroredMember implements AutoCloseable {
             });
     update = started;
     try (started) {
-      // A copy that was outdated on its completion stays while the source computes the diff.
-      getRetention().pinSnapshot(outdatedCopyId);
-      outdatedCopyId = 0;
       recordSize();
       context.capacity.reserveBytes(
           owner, measuredBytesById.getOrDefault(target.snapshotId(), target.byteCount()));
+      // A copy that was outdated on its completion stays while the source computes the diff.
+      getRetention().pinSnapshot(outdatedCopyId);
+      outdatedCopyId = 0;
       Snapshot snapshot = context.fetcher.fetchSnapshot(target, sources, getStore(), started);
       outdatedCopyId = started.isReplaced() ? snapshot.getId() : 0;
       return snapshot;

@@ -9,7 +9,9 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -29,6 +31,7 @@ import org.peerquery.model.Manifests;
 import org.peerquery.model.MirrorSet;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Table;
+import org.peerquery.proto.SnapshotProto;
 import org.peerquery.registry.ManifestRegistry;
 import org.peerquery.registry.SavedChange;
 import org.peerquery.registry.protocol.Tasks;
@@ -111,6 +114,9 @@ public final class Publisher implements AutoCloseable {
   private boolean hasReadManifests;
   private boolean hasRestoreFailed;
   private boolean hasPublishFailed;
+
+  /** The layout of the snapshot that a mirror offers and this disk cannot store, by its id. */
+  private Map<Long, Layout> unstoredLayoutById = Map.of();
 
   /** Null unless the last withdrawal has failed. */
   private @Nullable Deadline withdrawalRetry;
@@ -358,7 +364,9 @@ public final class Publisher implements AutoCloseable {
       if (publishesSnapshots) {
         Snapshot snapshot = exportSnapshot(base);
         layout = snapshot.getLayout();
-        draft = stageSnapshot(base, snapshot, requestId, exportedAtMillis);
+        draft =
+            stageSnapshot(base, snapshot, requestId, exportedAtMillis)
+                .withViewHashes(WithdrawnTables.listViewHashes(layout, catalog.getConfig()));
       } else {
         layout = catalog.refreshLayout();
         draft = Manifest.createWithoutSnapshot(name, requestId);
@@ -380,14 +388,27 @@ public final class Publisher implements AutoCloseable {
 
   /** Returns null unless peer.yaml has withdrawn a table of the snapshot that is in force. */
   private @Nullable Layout findRemainingLayout(@Nullable Manifest manifest) {
-    Snapshot snapshot = manifest == null ? null : store.findSnapshot(manifest.snapshotId());
-    if (manifest == null || manifest.isSuspended() || snapshot == null) {
+    Layout layout = manifest == null || manifest.isSuspended() ? null : findLayout(manifest);
+    if (manifest == null || layout == null) {
       return null;
     }
     Layout remaining =
-        WithdrawnTables.removeWithdrawn(
-            snapshot.getLayout(), catalog.getConfig(), log.findViews(manifest));
-    return remaining.tables().size() < snapshot.getLayout().tables().size() ? remaining : null;
+        WithdrawnTables.removeWithdrawn(layout, catalog.getConfig(), findExportedViews(manifest));
+    return remaining.tables().size() < layout.tables().size() ? remaining : null;
+  }
+
+  private @Nullable Layout findLayout(Manifest manifest) {
+    Snapshot snapshot = store.findSnapshot(manifest.snapshotId());
+    return snapshot != null ? snapshot.getLayout() : unstoredLayoutById.get(manifest.snapshotId());
+  }
+
+  /** The log can be lost, and a voter of an earlier release drops the hashes of a manifest. */
+  private SnapshotProto.PublishLog.@Nullable Views findExportedViews(Manifest manifest) {
+    SnapshotProto.PublishLog.Views logged = log.findViews(manifest);
+    Layout layout = findLayout(manifest);
+    return logged != null || layout == null
+        ? logged
+        : WithdrawnTables.decodeViews(manifest, layout);
   }
 
   private void runWithdrawal() {
@@ -416,9 +437,12 @@ public final class Publisher implements AutoCloseable {
     if (base == null || layout == null) {
       return;
     }
-    Snapshot source = Objects.requireNonNull(store.findSnapshot(base.snapshotId()));
+    Snapshot source = store.findSnapshot(base.snapshotId());
     Manifest draft;
     try {
+      if (source == null) {
+        throw new IOException("the state directory cannot take the snapshot");
+      }
       draft =
           stageSnapshot(
               base,
@@ -436,10 +460,13 @@ public final class Publisher implements AutoCloseable {
           Manifest.createDraft(
               name,
               createRequestId(),
-              source.computeSubsetId(layout),
+              source == null ? createRequestId() : source.computeSubsetId(layout),
               base.exportedAtMillis(),
               base.byteCount(),
               new MirrorSet(base.mirrors().assigned(), List.of(), base.mirrors().targetCount()));
+    }
+    if (findExportedViews(base) != null) {
+      draft = draft.withViewHashes(WithdrawnTables.listViewHashes(layout, catalog.getConfig()));
     }
     try {
       log.recordWithdrawal(base, draft);
@@ -541,7 +568,7 @@ public final class Publisher implements AutoCloseable {
       return MAX_WAIT;
     }
     try {
-      mirrors.restoreSnapshot(manifest).runWarmUp();
+      fetchSnapshot(manifest);
       LOGGER.info("Restored the snapshot of data version {} from a mirror", manifest.version());
       return MAX_WAIT;
     } catch (IOException | PeerQueryException e) {
@@ -550,6 +577,22 @@ public final class Publisher implements AutoCloseable {
       }
       hasRestoreFailed = true;
       return RESTORE_RETRY_DELAY;
+    }
+  }
+
+  /** If the disk fails, this reads the saved layout, from which tables can still be withdrawn. */
+  private void fetchSnapshot(Manifest manifest) throws IOException {
+    try {
+      mirrors.restoreSnapshot(manifest).runWarmUp();
+    } catch (IOException e) {
+      if (!isClosed && findLayout(manifest) == null) {
+        Layout saved =
+            Tasks.awaitResult(
+                registry.getLayout(
+                    name, OptionalLong.empty(), Deadline.afterMillis(READ_TIMEOUT_MILLIS)));
+        unstoredLayoutById = Map.of(manifest.snapshotId(), saved);
+      }
+      throw e;
     }
   }
 

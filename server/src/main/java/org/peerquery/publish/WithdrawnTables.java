@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Column;
 import org.peerquery.model.Layout;
+import org.peerquery.model.Manifest;
 import org.peerquery.model.Table;
 import org.peerquery.proto.LayoutProto;
 import org.peerquery.proto.SnapshotProto;
@@ -32,6 +33,34 @@ final class WithdrawnTables {
                     SnapshotProto.PublishLog.View.newBuilder()
                         .setName(name.text())
                         .setSqlHash(sql.hashCode())));
+    return views.build();
+  }
+
+  /** Returns {@link Manifest#viewHashes} for an export of {@code layout} under {@code config}. */
+  static List<Integer> listViewHashes(Layout layout, PeerConfig config) {
+    Map<String, Integer> hashesByName = mapSqlHashes(encodeViews(config));
+    return layout.tables().stream()
+        .map(table -> hashesByName.getOrDefault(table.name(), 0))
+        .toList();
+  }
+
+  /**
+   * Returns the views that {@code manifest} records for its {@code layout}, if it has that record.
+   */
+  static SnapshotProto.PublishLog.@Nullable Views decodeViews(Manifest manifest, Layout layout) {
+    List<Integer> hashes = manifest.viewHashes();
+    if (hashes.size() != layout.tables().size()) {
+      return null;
+    }
+    var views = SnapshotProto.PublishLog.Views.newBuilder();
+    for (int index = 0; index < hashes.size(); index++) {
+      if (hashes.get(index) != 0) {
+        views.addEntries(
+            SnapshotProto.PublishLog.View.newBuilder()
+                .setName(layout.tables().get(index).name())
+                .setSqlHash(hashes.get(index)));
+      }
+    }
     return views.build();
   }
 

@@ -141,6 +141,7 @@ public final class Peer implements AutoCloseable {
                   mirrors,
                   evaluator,
                   state.getPublishLogFile()));
+      registry.setSnapshotCheck(() -> getPhase() == PeerPhase.SNAPSHOT_MISSING);
       CircuitBreaker breaker = new CircuitBreaker(evaluator);
       Dispatcher dispatcher =
           Dispatchers.startDispatcher(

@@ -45,7 +45,8 @@ class LookupCacheTest {
 
   @Test
   void replicasOfASnapshotShareItsLookups() {
-    cache.addLookups(createTarget("a", 0).redirectToSnapshot("mirror", 1), readLookups("Kant", 1));
+    cache.addLookups(
+        createTarget("a", 0).redirectToSnapshot("mirror", 1, 1), readLookups("Kant", 1));
     assertThat(isCached("a", 1, "Kant")).isTrue();
     assertThat(isCached("mirror", 1, "Kant")).isFalse();
   }
@@ -79,7 +80,7 @@ class LookupCacheTest {
   }
 
   private Target createTarget(String peer, long summaryId) {
-    return new Target(peer, database.getSubquery(), null, summaryId, "");
+    return new Target(peer, database.getSubquery(), null, summaryId, "", 0);
   }
 
   private static RequestHeader createHeader(String name) {

@@ -82,6 +82,19 @@ class SnapshotReadsTest {
   }
 
   @Test
+  void publishOfTheSameSnapshotEvictsTheLookupsOfADamagedCopy() throws SQLException {
+    NameSnapshot damaged = addSnapshot(OWNER_INDEX, 1, "Kent");
+    damaged.reportsLookups = true;
+    waitForScreening(pinSnapshot(1), damaged);
+    assertThat(findName(pinSnapshot(1), "Kent")).isEqualTo(createResult(1, "Kent"));
+
+    addSnapshot(OWNER_INDEX, 1, "Kant");
+
+    assertThat(findName(network.getDispatcher().pinManifests(createManifests(2, 1)), "Kent"))
+        .isEqualTo(createResult(1));
+  }
+
+  @Test
   void eachQueryReadsTheSnapshotThatItsManifestNames() throws SQLException {
     NameSnapshot first = addSnapshot(OWNER_INDEX, 1, "Kant");
     NameSnapshot second = addSnapshot(OWNER_INDEX, 2, "Herder");

@@ -14,9 +14,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.peerquery.lint.LintGraphValidator;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.Manifests;
 import org.peerquery.registry.Registry;
 import org.peerquery.registry.node.NetworkBootstrap;
 import org.peerquery.registry.node.RegistryNetwork;
@@ -44,6 +46,9 @@ public final class MirrorNetwork implements AutoCloseable {
   volatile CompletableFuture<Boolean> reportPermission = CompletableFuture.completedFuture(true);
 
   final CompletableFuture<Boolean> delayedReport = new CompletableFuture<>();
+
+  /** The local manifests of the members that are partitioned from the voters. */
+  final Map<String, Manifests> staleManifests = new ConcurrentHashMap<>();
 
   record Node(RunningNode running, SnapshotStore store, MirrorService service) {
     RegistryNode getRegistry() {
@@ -90,7 +95,7 @@ public final class MirrorNetwork implements AutoCloseable {
             store,
             new EvaluatorCounters(),
             running.transport(),
-            delayReports(running.registry()),
+            injectFaults(name, running.registry()),
             running.registry()::isLockedOut,
             running.eventLoops());
     service.startFollowing();
@@ -106,7 +111,7 @@ public final class MirrorNetwork implements AutoCloseable {
     return getNode(name);
   }
 
-  private Registry delayReports(Registry registry) {
+  private Registry injectFaults(String name, Registry registry) {
     return (Registry)
         Proxy.newProxyInstance(
             getClass().getClassLoader(),
@@ -115,6 +120,10 @@ public final class MirrorNetwork implements AutoCloseable {
               if (method.getName().equals("reportCopy") && !reportPermission.isDone()) {
                 delayedReport.complete(true);
                 reportPermission.get();
+              }
+              if (method.getName().equals("getLocalManifests")
+                  && staleManifests.containsKey(name)) {
+                return staleManifests.get(name);
               }
               return method.invoke(registry, arguments);
             });

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.sql.SQLException;
@@ -464,6 +465,41 @@ final class MirrorServiceTest {
 
     assertThat(jena.service().restoreSnapshot(manifest).getRowCount()).isEqualTo(2001);
     assertThat(Files.getLastModifiedTime(copyDirectory)).isEqualTo(modificationTime);
+  }
+
+  @Test
+  void mirrorThatIsPartitionedFromTheVotersErasesWithdrawnRows() throws Exception {
+    startMirrors("gotha");
+    network.startNode("jena", GOTHA, 0);
+    publishSnapshot();
+    network.staleManifests.put("gotha", readManifests());
+    withdrawRow();
+    Manifest current = publishSnapshot();
+
+    waitUntil("gotha erases the row", () -> !network.storesText("gotha", SECRET));
+    assertThat(findCopy("gotha", current)).isNotNull();
+  }
+
+  @Test
+  void loweredCapacityKeepsTheCurrentCopyIfThatFits() throws Exception {
+    startMirrors("gotha");
+    network.startNode("jena", GOTHA, 0);
+    Manifest replaced = publishSnapshot();
+    withdrawRow();
+    Manifest current = publishSnapshot();
+    awaitHolders("gotha");
+    network.stopNode("jena");
+    network.stopNode("gotha");
+    String fileName = Snapshot.formatId(replaced.snapshotId()) + ".db";
+    Files.copy(
+        directory.resolve("jena/snapshots").resolve(fileName),
+        network.resolveMirrors("gotha").resolve("jena").resolve(fileName),
+        StandardCopyOption.REPLACE_EXISTING);
+
+    network.startNode("gotha", Publishing.Mirrors.NONE, current.byteCount() * 3 / 2);
+
+    assertThat(findCopy("gotha", current)).isNotNull();
+    assertThat(findCopy("gotha", replaced)).isNull();
   }
 
   /** Returns the manifest whose copy gotha has built, and cannot report. */

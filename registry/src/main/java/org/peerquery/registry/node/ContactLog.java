@@ -18,7 +18,7 @@ final class ContactLog {
 
   private final Map<String, Contact> contactsByMember = new ConcurrentHashMap<>();
 
-  record Contact(long nanoTime, String release) {
+  record Contact(long nanoTime, String release, boolean lacksSnapshot) {
     Contact {
       release = release.substring(0, Math.min(release.length(), MAX_RELEASE_LENGTH));
     }
@@ -44,7 +44,8 @@ final class ContactLog {
                 contact.getMember(),
                 new Contact(
                     requestNanos - TimeUnit.MILLISECONDS.toNanos(contact.getAgeMillis()),
-                    contact.getRelease())));
+                    contact.getRelease(),
+                    contact.getLacksSnapshot())));
   }
 
   @Nullable Contact findContact(String member) {
@@ -63,6 +64,7 @@ final class ContactLog {
                     .setMember(entry.getKey())
                     .setAgeMillis(entry.getValue().getAge().toMillis())
                     .setRelease(entry.getValue().release())
+                    .setLacksSnapshot(entry.getValue().lacksSnapshot())
                     .build())
         .toList();
   }

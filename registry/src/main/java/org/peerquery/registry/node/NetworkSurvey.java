@@ -116,6 +116,7 @@ final class NetworkSurvey {
                 newest.getStatus().getConfiguration().getVotersList().contains(member.name())),
         contact == null ? null : contact.getAge(),
         contact == null ? "" : contact.release(),
+        isUp && contact != null && contact.lacksSnapshot(),
         ProblemIndex.decodeProblems(
             newest.getProblemsByTargetOrDefault(
                 member.name(), RegistryProto.MappingProblems.getDefaultInstance())));

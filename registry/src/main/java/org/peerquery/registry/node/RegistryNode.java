@@ -11,6 +11,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -438,6 +439,11 @@ public final class RegistryNode implements Registry, AutoCloseable {
    */
   public void addOwnVersionListener(Runnable listener) {
     watcher.addOwnVersionListener(listener);
+  }
+
+  /** Each poll reports {@code lacksSnapshot} for the {@link NetworkStatus}. It must not block. */
+  public void setSnapshotCheck(BooleanSupplier lacksSnapshot) {
+    watcher.setSnapshotCheck(lacksSnapshot);
   }
 
   /** Returns whether the voters no longer accept this peer's key. */

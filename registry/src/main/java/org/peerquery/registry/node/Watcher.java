@@ -9,6 +9,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
@@ -51,6 +52,7 @@ final class Watcher implements AutoCloseable {
   private final Set<String> refusingVoters = ConcurrentHashMap.newKeySet();
   private volatile RegistryProto.MappingProblems problems =
       RegistryProto.MappingProblems.getDefaultInstance();
+  private volatile BooleanSupplier lacksSnapshot = () -> false;
   private volatile long ownVersion;
   private volatile boolean lockedOut;
   private volatile Deadline runningPoll = Deadline.afterMillis(0);
@@ -92,6 +94,10 @@ final class Watcher implements AutoCloseable {
     return lockedOut || finder.isRefused();
   }
 
+  void setSnapshotCheck(BooleanSupplier lacksSnapshot) {
+    this.lacksSnapshot = lacksSnapshot;
+  }
+
   void addOwnVersionListener(Runnable listener) {
     ownVersionListeners.add(listener);
   }
@@ -126,6 +132,7 @@ final class Watcher implements AutoCloseable {
             .setVersion(Long.MAX_VALUE)
             .setKnownProblems(problems)
             .setRelease(Release.VERSION)
+            .setLacksSnapshot(lacksSnapshot.getAsBoolean())
             .setSeen(seenVersions.getStamp().toProto())
             .setOwnVersion(ownVersion)
             .setLocalDataVersion(local.dataVersion())

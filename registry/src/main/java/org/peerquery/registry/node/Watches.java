@@ -83,7 +83,9 @@ final class Watches {
             new CompletableFuture<>());
     stampListener.accept(watch.sender, VersionStamp.fromProto(watch.known.getSeen()));
     contacts.recordContact(
-        watch.sender, new ContactLog.Contact(System.nanoTime(), watch.known.getRelease()));
+        watch.sender,
+        new ContactLog.Contact(
+            System.nanoTime(), watch.known.getRelease(), watch.known.getLacksSnapshot()));
     Runnable answer = () -> answerWatch(watch, statuses.get(), getIndex());
     watches.add(watch);
     var _ = watch.reply.whenComplete((reply, failure) -> watches.remove(watch));

@@ -63,6 +63,7 @@ public record ManifestDelta(long baseDataVersion, long dataVersion, List<Manifes
         .addAllHolders(manifest.mirrors().holders())
         .setTargetMirrorCount(manifest.mirrors().targetCount())
         .setIsSuspended(manifest.isSuspended())
+        .addAllViewHashes(manifest.viewHashes())
         .build();
   }
 
@@ -79,6 +80,7 @@ public record ManifestDelta(long baseDataVersion, long dataVersion, List<Manifes
             convertAll(manifest.getAssignedMirrorsList(), String::intern),
             manifest.getHoldersList(),
             checkUnsigned(manifest.getTargetMirrorCount())),
-        manifest.getIsSuspended());
+        manifest.getIsSuspended(),
+        manifest.getViewHashesList());
   }
 }

@@ -48,6 +48,11 @@ final class ManifestValidator {
       throw new PeerQueryException(
           ErrorCode.INVALID_REQUEST, "the byte count " + draft.byteCount() + " is negative");
     }
+    if (draft.viewHashes().size() > commit.layout().tables().size()) {
+      throw new PeerQueryException(
+          ErrorCode.INVALID_REQUEST,
+          "the manifest has more view hashes than its layout has tables");
+    }
     if (manifests.getManifestVersion(author) != commit.baseVersion()) {
       throw new PeerQueryException(
           ErrorCode.PRECONDITION_FAILED,

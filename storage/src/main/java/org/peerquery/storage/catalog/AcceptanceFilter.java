@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.peerquery.storage.catalog.AcceptedLayout.Entry;
@@ -17,6 +18,18 @@ final class AcceptanceFilter {
   private static final Pattern LITERAL_OR_COMMENT =
       Pattern.compile(
           "(\"[^\"]*\"|`[^`]*`)|'[^']*'|(?:--|#(?!>))[^\\n]*|(?s:/\\*.*?\\*/|(\\$\\w*\\$).*?\\2)");
+
+  /** Matches all SQL that can select a column without its name. */
+  private static final Pattern WILDCARD = Pattern.compile("(?i)(?<!\\()\\*|\\btable\\b");
+
+  /**
+   * Formats the pattern of a name where an operand begins, unless it is a qualifier or function.
+   */
+  private static final String OPERAND =
+      "([-+/|<>=(,.]|\\b(select|where|and|or|not|on|by|case|when|then|else|having)\\b)\\s*%s(?!\\w|\\s*[.(])";
+
+  /** Formats the pattern of a name that ends an item of a list. */
+  private static final String LIST_ITEM = "(?<!\\w|\\b(from|join)\\s{1,99})%s\\s*(,|\\bfrom\\b)";
 
   private final Map<String, Entry> entries;
   private final boolean acceptsAll;
@@ -56,7 +69,7 @@ final class AcceptanceFilter {
           || previous.columns().isEmpty()
           || previous.columns().contains(name)
           || settings.namedColumns.contains(column)
-          || (containsName(viewSql, name) && !containsName(previous.viewSql(), name))) {
+          || isNamedByEdit(previous.viewSql(), viewSql, name)) {
         selected.add(column);
       } else {
         hiddenNames.add(column.toString());
@@ -84,9 +97,43 @@ final class AcceptanceFilter {
     return List.copyOf(hiddenNames);
   }
 
-  private static boolean containsName(String sql, String name) {
-    return Pattern.compile("(?iU)(?<!\\w)" + Pattern.quote(name) + "(?!\\w)")
-        .matcher(LITERAL_OR_COMMENT.matcher(sql).replaceAll(" $1 "))
-        .find();
+  /** Returns whether the edit of a view from {@code previousSql} to {@code sql} names a column. */
+  private static boolean isNamedByEdit(String previousSql, String sql, String name) {
+    if (sql.isEmpty() || sql.equals(previousSql)) {
+      return false;
+    }
+    return !WILDCARD.matcher(sql).find()
+        || (countReferences(sql, name, OPERAND) > 0
+            && countReferences(previousSql, name, OPERAND) == 0)
+        || countReferences(sql, name, LIST_ITEM) > countReferences(previousSql, name, LIST_ITEM);
+  }
+
+  /**
+   * Counts the matches of {@code template} for {@code name}, outside literals, comments and longer
+   * identifiers.
+   */
+  private static long countReferences(String sql, String name, String template) {
+    // An escaped quote does not end a literal of MariaDB.
+    String code =
+        LITERAL_OR_COMMENT
+            .matcher(sql.replaceAll("(?<=\\w)\\\\'(?=\\w)", ""))
+            .replaceAll(match -> Matcher.quoteReplacement(maskToken(match.group(), name)));
+    return Pattern.compile("(?iU)" + template.formatted(Pattern.quote(name)))
+        .matcher(code)
+        .results()
+        .count();
+  }
+
+  /**
+   * Unquotes {@code name}, and replaces other quoted text by a placeholder and a comment by a
+   * space.
+   */
+  private static String maskToken(String token, String name) {
+    return switch (token.charAt(0)) {
+      case '"', '`' ->
+          token.substring(1, token.length() - 1).equalsIgnoreCase(name) ? " " + name + " " : " ? ";
+      case '\'', '$' -> " ? ";
+      default -> " ";
+    };
   }
 }

@@ -18,6 +18,9 @@ import org.peerquery.storage.connector.Session;
 public final class TableScan {
   private static final long WRITER_CHECK_MILLIS = 10;
 
+  /** Bounds the heap that the texts of one row take, each of which may have the largest size. */
+  private static final long MAX_ROW_LENGTH = Runtime.getRuntime().maxMemory() / 8;
+
   /** How many rows a scan read, and whether those were all. */
   public record Progress(long rowCount, boolean complete) {}
 
@@ -133,8 +136,15 @@ public final class TableScan {
   public static @Nullable Object[] readCells(Cursor cursor, PublishedTable table, BitSet columns)
       throws SQLException {
     @Nullable Object[] cells = new Object[table.columns().size()];
+    long length = 0;
     for (int index = columns.nextSetBit(0); index >= 0; index = columns.nextSetBit(index + 1)) {
       cells[index] = cursor.readValue(index);
+      length += cells[index] instanceof String text ? text.length() : 0;
+      if (length > MAX_ROW_LENGTH) {
+        throw new SQLException(
+            "a row exceeds %d characters at column %s; publish a view without it, or raise -Xmx"
+                .formatted(MAX_ROW_LENGTH, table.columns().get(index).stored().name()));
+      }
     }
     return cells;
   }

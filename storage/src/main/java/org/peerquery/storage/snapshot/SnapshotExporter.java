@@ -1,5 +1,6 @@
 package org.peerquery.storage.snapshot;
 
+import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Files;
@@ -34,7 +35,7 @@ final class SnapshotExporter {
    * An export and a build each hold several copies of a row. It admits one value of the largest
    * size.
    */
-  private static final long MAX_ROW_LENGTH =
+  private static final long MAX_ROW_BYTES =
       Math.max(ValueLimit.MAX_BYTES, Runtime.getRuntime().maxMemory() / 12);
 
   private static final int MAX_LOCK_FREE_ATTEMPTS = 2;
@@ -170,16 +171,16 @@ final class SnapshotExporter {
   private static void checkRowLength(PublishedTable table, @Nullable Object[] cells) {
     long length = 0;
     for (Object cell : cells) {
-      length += cell instanceof String text ? text.length() : 0;
+      length += cell instanceof String text ? CodedOutputStream.computeStringSizeNoTag(text) : 0;
     }
-    if (length > MAX_ROW_LENGTH) {
+    if (length > MAX_ROW_BYTES) {
       throw new PeerQueryException(
           ErrorCode.TOO_LARGE,
-          "a row with the columns %s has %d characters, and the limit is %d; publish a view without it, or raise -Xmx"
+          "a row with the columns %s has %d bytes, and the limit is %d; publish a view without it, or raise -Xmx"
               .formatted(
                   table.columns().stream().map(column -> column.stored().name()).toList(),
                   length,
-                  MAX_ROW_LENGTH));
+                  MAX_ROW_BYTES));
     }
   }
 

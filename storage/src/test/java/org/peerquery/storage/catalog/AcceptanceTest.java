@@ -11,6 +11,9 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.storage.config.PeerConfig;
 
 class AcceptanceTest {
@@ -95,6 +98,62 @@ class AcceptanceTest {
             listPublished(
                 startCatalog(peerYaml + " -- note\n    /* note */ WHERE name <> 'it''s a note'")))
         .containsExactly("v.name");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"p.name", "p.*"})
+  void publishesASelectedColumnThatTheViewUsedInItsFilter(String selectList) throws Exception {
+    executeSql(directory, "CREATE TABLE loan (year INTEGER)");
+    String peerYaml = "tables: []\nviews:\n  v: SELECT %s FROM person p, loan WHERE year < 1900";
+    startCatalog(peerYaml.formatted(selectList));
+
+    assertThat(listPublished(startCatalog(peerYaml.formatted(selectList + ", year"))))
+        .containsExactly("v.name", "v.year");
+  }
+
+  @Test
+  void publishesASelectedColumnWhoseNameResemblesACommentOrALiteral() throws Exception {
+    String peerYaml = "tables: []\nviews:\n  v: |\n    SELECT name%s FROM person";
+    startCatalog(peerYaml.formatted(""));
+
+    assertThat(
+            listPublished(startCatalog(peerYaml.formatted(", name AS [Item #], name AS 'year'"))))
+        .containsExactly("v.name", "v.Item #", "v.year");
+  }
+
+  @Test
+  void functionsTablesAndLongerIdentifiersOfAViewNameNoColumn() throws Exception {
+    String peerYaml = "tables: []\nviews:\n  v: SELECT * FROM person";
+    startCatalog(peerYaml);
+    executeSql(
+        directory,
+        """
+        CREATE TABLE donor ("shelf note" TEXT);
+        ALTER TABLE person ADD donor TEXT; ALTER TABLE person ADD date TEXT; ALTER TABLE person ADD note TEXT;
+        """);
+    String filter = " AS note WHERE date(name) NOT IN (SELECT donor.\"shelf note\" FROM \"donor\")";
+
+    assertThat(listPublished(startCatalog(peerYaml + filter))).containsExactly("v.name");
+  }
+
+  @Test
+  void publishesANewColumnThatTheFilterOfAViewNames() throws Exception {
+    String peerYaml = "tables: []\nviews:\n  v: SELECT * FROM person";
+    startCatalog(peerYaml);
+    executeSql(directory, "ALTER TABLE person ADD year INTEGER");
+
+    assertThat(listPublished(startCatalog(peerYaml + " WHERE \"year\" < 1900")))
+        .containsExactly("v.name", "v.year");
+  }
+
+  @Test
+  @ExpectedToFail("the SQL of a view is not parsed, so a table after a comma counts as a column")
+  void tableAfterACommaNamesNoColumn() throws Exception {
+    String peerYaml = "tables: []\nviews:\n  v: SELECT p.* FROM person p";
+    startCatalog(peerYaml);
+    executeSql(directory, "CREATE TABLE donor (id INTEGER); ALTER TABLE person ADD donor TEXT");
+
+    assertThat(listPublished(startCatalog(peerYaml + ", donor"))).doesNotContain("v.donor");
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Arrays;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.logic.Goal;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.PeerQueryException;
@@ -250,6 +252,17 @@ class SnapshotStoreTest {
     assertThat(readTitles(exportSnapshot(catalog, first)))
         .hasSize(hasChanges ? 101 : 100)
         .allMatch(title -> title.toString().contains(" letter "));
+  }
+
+  @Test
+  @ExpectedToFail("a subquery verifies no checksum of the pages that it reads")
+  void subqueryReturnsNoRowOfASilentlyDamagedPage() throws Exception {
+    Snapshot snapshot = exportSnapshot(createLargeCatalog(100), null);
+    FileTime modificationTime = Files.getLastModifiedTime(snapshot.getFile());
+    replaceText(snapshot.getFile(), " letter ", " better ");
+    Files.setLastModifiedTime(snapshot.getFile(), modificationTime);
+
+    assertThat(readTitles(snapshot)).noneMatch(title -> title.toString().contains(" better "));
   }
 
   @Test
