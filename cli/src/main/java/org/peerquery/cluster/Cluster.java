@@ -23,6 +23,7 @@ import org.peerquery.security.Identity;
 import org.peerquery.server.PeerPhase;
 import org.peerquery.server.PeerSettings;
 import org.peerquery.server.StateDirectory;
+import org.peerquery.server.StateLocation;
 import org.peerquery.server.http.Tokens;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.config.PeerConfig;
@@ -86,6 +87,7 @@ public final class Cluster implements AutoCloseable {
           ErrorCode.INVALID_CONFIGURATION,
           network.root() + " has no peer.yaml of this host's peers");
     }
+    checkNotCopied(cluster, localPeers);
     RuntimeCache cache = openCache();
     if (localPeers.size() >= MIN_PEER_COUNT_FOR_TRAINING && cache.needsTraining()) {
       CacheTrainer.tryTraining(cache, log);
@@ -141,6 +143,8 @@ public final class Cluster implements AutoCloseable {
     boolean wasRunning = known.flatMap(PeerProcesses::findProcess).isPresent();
     if (known.isEmpty()) {
       joinPeer(addPeer(cluster, name));
+    } else {
+      checkNotCopied(cluster, List.of(known.get()));
     }
     Peer peer = restartPeer(name);
     if (wasRunning && PeerProcesses.findProcess(peer).isEmpty()) {
@@ -179,6 +183,28 @@ public final class Cluster implements AutoCloseable {
         peers.stream().flatMap(peer -> PeerProcesses.findProcess(peer).stream()).toList();
     PeerProcesses.stopAll(processes, graceMillis);
     return processes.size();
+  }
+
+  /**
+   * Refuses to start a copy of a member. A copy of a whole loopback cluster is a network of its
+   * own, unless the original runs on this host, and so holds some of its ports.
+   */
+  private void checkNotCopied(ClusterFile cluster, List<Peer> peers) throws IOException {
+    try {
+      for (Peer peer : listStoppedPeers(peers)) {
+        new StateLocation(directory.getPeerState(peer.name())).checkNotCopied();
+      }
+    } catch (PeerQueryException refusal) {
+      if (!cluster.peers().stream().map(Peer::host).allMatch(PeerSettings::isLoopback)
+          || listStoppedPeers(cluster.peers()).stream()
+              .anyMatch(peer -> PortRange.findUsedPort(peer.port(), 1).isPresent())) {
+        throw refusal;
+      }
+    }
+  }
+
+  private static List<Peer> listStoppedPeers(List<Peer> peers) {
+    return peers.stream().filter(peer -> PeerProcesses.findProcess(peer).isEmpty()).toList();
   }
 
   private static void checkHost(ClusterFile cluster, @Nullable String host) {

@@ -175,6 +175,26 @@ class ClusterLifecycleTest {
   }
 
   @Test
+  void copyOfARunningClusterDoesNotStartItsStoppedPeer() throws Exception {
+    cluster.killPeer("prague");
+    Path copy = directory.resolve("staging");
+    Path source = Path.of(cluster.getPeer("prague").stateDir());
+    Path target = Files.createDirectories(copy.resolve("peers")).resolve("prague");
+    try (Stream<Path> files = Files.walk(source)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, target.resolve(source.relativize(file)));
+      }
+    }
+    ClusterFile.readFile(cluster.getStateDirectory()).writeFile(copy);
+    try {
+      assertThat(runCommand("cluster", "start", "prague", "--state", copy).err())
+          .contains("delete " + target.resolve("location"));
+    } finally {
+      runCommand("cluster", "down", "--state", copy);
+    }
+  }
+
+  @Test
   void downInACopyStopsNoPeerOfTheOriginal() throws Exception {
     Path copy = directory.resolve("copy");
     Files.createDirectories(copy.resolve("peers/bonn"));

@@ -11,6 +11,14 @@ public record Versions(long version, long dataVersion) implements Comparable<Ver
     return compareTo(other) > 0;
   }
 
+  /**
+   * Returns whether either number is higher than in {@code other}. Unlike {@link #isNewerThan},
+   * this also shows a lost change if {@code other} continues from a backup.
+   */
+  public boolean exceedsEither(Versions other) {
+    return version > other.version || dataVersion > other.dataVersion;
+  }
+
   @Override
   public int compareTo(Versions other) {
     int order = Long.compare(version, other.version);

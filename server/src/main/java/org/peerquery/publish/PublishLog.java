@@ -21,6 +21,9 @@ import org.slf4j.LoggerFactory;
  * Used by one thread.
  */
 final class PublishLog {
+  /** Decided requests are kept too, since {@code peer recover} can return to their manifests. */
+  private static final int RECENT_REQUEST_COUNT = 16;
+
   private final Path file;
   private final int configHash;
   private final SnapshotProto.PublishLog.Views views;
@@ -137,8 +140,10 @@ final class PublishLog {
       throws IOException {
     long baseVersion = base == null ? 0 : base.version();
     SnapshotProto.PublishLog.Builder log = SnapshotProto.PublishLog.newBuilder();
-    for (SnapshotProto.PublishLog.Request request : requests) {
-      if (request.getBaseVersion() >= baseVersion
+    for (int index = 0; index < requests.size(); index++) {
+      SnapshotProto.PublishLog.Request request = requests.get(index);
+      if (index >= requests.size() - RECENT_REQUEST_COUNT
+          || request.getBaseVersion() >= baseVersion
           || (base != null && request.getRequestId() == base.requestId())) {
         log.addRequests(request);
       }

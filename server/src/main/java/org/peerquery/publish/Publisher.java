@@ -287,7 +287,14 @@ public final class Publisher implements AutoCloseable {
         manifest != null
             && store.findSnapshot(manifest.snapshotId()) != null
             && !log.hasConfigChanged(manifest);
-    Instant start = schedule.findNextStart(manifest, isValid, now);
+    // Mirrors keep a staged snapshot until a later manifest rules out its commit.
+    boolean hasAbandonedSnapshot =
+        !publishesSnapshots
+            && retention.hasUncommittedSnapshot(manifest == null ? 0 : manifest.version());
+    Instant start =
+        hasAbandonedSnapshot
+            ? schedule.getEarliestStart(now)
+            : schedule.findNextStart(manifest, isValid, now);
     if (start != null && !log.knowsManifest(manifest)) {
       start = null;
       reportProblem(SUSPENDED_MESSAGE);

@@ -50,13 +50,13 @@ final class RefreshSchedule {
     boolean hasSnapshot = manifest != null && manifest.hasSnapshot();
     Duration interval = settings.refreshInterval();
     if (hasSnapshot != (settings.mode() == Publishing.Mode.SNAPSHOT)) {
-      return getLater(now, earliest);
+      return getEarliestStart(now);
     }
     if (manifest == null || !hasSnapshot || interval == null) {
       return null;
     }
     if (manifest.isSuspended() || !isValid) {
-      return getLater(now, earliest);
+      return getEarliestStart(now);
     }
     if (scheduledManifest == null || scheduledManifest.version() != manifest.version()) {
       scheduledManifest = manifest;
@@ -72,6 +72,11 @@ final class RefreshSchedule {
       refreshAt = Duration.between(origin, start);
     }
     return getLater(origin.plus(refreshAt), earliest);
+  }
+
+  /** Returns when a publish may start that is due now. */
+  Instant getEarliestStart(Instant now) {
+    return getLater(now, now.minus(readClock()).plus(earliestStart));
   }
 
   /**

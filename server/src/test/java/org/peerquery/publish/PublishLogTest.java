@@ -60,6 +60,17 @@ final class PublishLogTest {
         .isFalse();
   }
 
+  @Test
+  void knowsAnEarlierPublishAfterRepeatedRecoveries() throws IOException {
+    PublishLog log = new PublishLog(directory.resolve("publish.state"), 1, NO_VIEWS);
+    log.recordRequest(null, createManifest(11, 0));
+    log.recordRequest(createManifest(11, 1), createManifest(12, 0));
+    log.recordRequest(createManifest(12, 2), createManifest(13, 0));
+    long version = 1 + 2 * Manifests.RECOVERY_GAP;
+    assertThat(log.knowsManifest(createManifest(11, 0).assignVersion(version, true))).isTrue();
+    assertThat(log.knowsManifest(createManifest(19, 0).assignVersion(version, true))).isFalse();
+  }
+
   private static Manifest createManifest(long requestId, long version) {
     return Manifest.createDraft("weimar", requestId, 7, 0, 0, MirrorSet.NONE)
         .assignVersion(version, false);

@@ -6,7 +6,9 @@ import static org.peerquery.Polling.waitUntil;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -16,11 +18,13 @@ import org.peerquery.storage.SqliteFixture;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.scheduler.DatabaseEvaluator;
 import org.peerquery.storage.scheduler.EvaluatorCounters;
+import org.peerquery.storage.snapshot.SnapshotRetention;
 import org.peerquery.storage.snapshot.SnapshotStore;
 
 final class PublisherTest {
   @TempDir Path directory;
   private final AtomicInteger databaseOpeningCount = new AtomicInteger();
+  private final Set<String> registryCalls = ConcurrentHashMap.newKeySet();
 
   @Test
   void formerLiveMemberServesItsDatabaseBeforeItReachesTheVoters() throws Exception {
@@ -44,6 +48,22 @@ final class PublisherTest {
     }
   }
 
+  @Test
+  void liveMemberCommitsAManifestThatReplacesItsUncommittedSnapshot() throws Exception {
+    Catalog catalog =
+        SqliteFixture.createCatalog(directory, "CREATE TABLE t (v TEXT)", "tables: all");
+    try (SnapshotStore store =
+        new SnapshotStore(directory.resolve("snapshots"), new EvaluatorCounters())) {
+      new SnapshotRetention(store, 0, 0)
+          .keepSnapshot(store.exportSnapshot(catalog, null, (_, _, _) -> {}).getId(), 1);
+    }
+    try (LiveEvaluator live = createEvaluator(catalog);
+        Publisher publisher = createPublisher(catalog, live)) {
+      publisher.startPublishing(() -> {});
+      waitUntil("a manifest is sent", () -> registryCalls.contains("commitManifest"));
+    }
+  }
+
   private LiveEvaluator createEvaluator(Catalog catalog) {
     return new LiveEvaluator(
         () -> {
@@ -62,10 +82,15 @@ final class PublisherTest {
             Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {ManifestRegistry.class},
-                (_, method, _) ->
-                    method.getReturnType() == CompletableFuture.class
-                        ? CompletableFuture.completedFuture(Manifests.EMPTY)
-                        : Manifests.EMPTY);
+                (_, method, _) -> {
+                  registryCalls.add(method.getName());
+                  if (method.getName().equals("commitManifest")) {
+                    return new CompletableFuture<>();
+                  }
+                  return method.getReturnType() == CompletableFuture.class
+                      ? CompletableFuture.completedFuture(Manifests.EMPTY)
+                      : Manifests.EMPTY;
+                });
     return new Publisher(
         "weimar",
         registry,

@@ -177,6 +177,9 @@ final class ChangeSender {
                   transport.sendRequest(
                       directory.resolveAddress(voter), Protocol.CHANGE, payload, deadline)));
       seenVersions.recordStamp(VersionStamp.fromProto(reply.getApplied()));
+      if (reply.hasJoinReceipt()) {
+        new JoinReceiptFile(directory.getStateDirectory()).saveReceipt(reply.getJoinReceipt());
+      }
       return ChangeReply.fromProto(reply);
     } catch (PeerQueryException e) {
       boolean wasHandled =

@@ -96,6 +96,9 @@ final class GraphFollower implements AutoCloseable {
   }
 
   @Nullable MappingGraph findCompiledGraph(long version) {
+    if (version < getState().getOldestVersion()) {
+      return null;
+    }
     NetworkView latest = latestView;
     if (latest != null && latest.graph().version() == version) {
       return latest.graph();
@@ -280,16 +283,23 @@ final class GraphFollower implements AutoCloseable {
         request.result.complete(view);
       }
     }
+    GraphRequest uncompiled = null;
     for (GraphRequest request : requests) {
-      if (request.version <= current.getVersion()) {
-        try {
-          MappingGraph compiled = findCompiledGraph(request.version);
-          request.result.complete(
-              compiled != null ? compiled : compileGraph(current, request.version));
-        } catch (PeerQueryException e) {
-          request.result.completeExceptionally(e);
-        }
+      MappingGraph compiled = findCompiledGraph(request.version);
+      if (compiled != null) {
+        request.result.complete(compiled);
+      } else if (request.version <= current.getVersion()) {
+        uncompiled = request;
       }
+    }
+    if (uncompiled != null) {
+      try {
+        uncompiled.result.complete(compileGraph(current, uncompiled.version));
+      } catch (PeerQueryException e) {
+        uncompiled.result.completeExceptionally(e);
+      }
+      // A new version, for which all other queries wait, goes before the next earlier one.
+      scheduleCompilation();
     }
   }
 

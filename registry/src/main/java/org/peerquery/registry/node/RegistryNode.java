@@ -1,7 +1,6 @@
 package org.peerquery.registry.node;
 
 import java.io.IOException;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -80,6 +79,9 @@ public final class RegistryNode implements Registry, AutoCloseable {
       new AtomicReference<>(new Versions(0, 0));
   private final ExecutorService requestPool = Tasks.createPool("registry-request", 16, 1_024);
 
+  /** A change can wait for a leader until its deadline, and reads need none. */
+  private final ExecutorService changePool = Tasks.createPool("registry-change", 16, 1_024);
+
   /**
    * Registers the registry's handlers with {@code transport}.
    *
@@ -149,11 +151,7 @@ public final class RegistryNode implements Registry, AutoCloseable {
             });
     markStore =
         new MarkStore(
-            directory.getStateDirectory(),
-            directory::getDirectory,
-            () ->
-                Collections.max(
-                    List.of(highestVersions.get(), seenVersions.getStamp().versions())));
+            directory.getStateDirectory(), directory::getDirectory, this::getSeenVersions);
     transport.registerRequestHandler(Protocol.MARK, markStore::handleRequest);
     announcer = new Announcer(transport, timer, directory, directoryFollower);
     transport.registerRequestHandler(Protocol.ANNOUNCE, announcer::handleAnnouncement);
@@ -176,6 +174,7 @@ public final class RegistryNode implements Registry, AutoCloseable {
     voterDuties.close();
     announcer.close();
     requestPool.shutdownNow();
+    changePool.shutdownNow();
     service.close();
     markStore.close();
     directoryFollower.close();
@@ -383,7 +382,7 @@ public final class RegistryNode implements Registry, AutoCloseable {
   public CompletableFuture<String> invitePeer(
       String name, boolean replacesKey, List<String> gateways, Deadline deadline) {
     return Tasks.submitTask(
-        requestPool, () -> memberChanges.invitePeer(name, replacesKey, gateways, deadline));
+        changePool, () -> memberChanges.invitePeer(name, replacesKey, gateways, deadline));
   }
 
   @Override
@@ -399,14 +398,13 @@ public final class RegistryNode implements Registry, AutoCloseable {
   @Override
   public CompletableFuture<SavedChange> removePeer(
       String name, RemovalMode mode, Deadline deadline) {
-    return Tasks.submitTask(requestPool, () -> memberChanges.removePeer(name, mode, deadline));
+    return Tasks.submitTask(changePool, () -> memberChanges.removePeer(name, mode, deadline));
   }
 
   @Override
   public CompletableFuture<SavedChange> setRole(
       String name, Role role, boolean granted, Deadline deadline) {
-    return Tasks.submitTask(
-        requestPool, () -> memberChanges.setRole(name, role, granted, deadline));
+    return Tasks.submitTask(changePool, () -> memberChanges.setRole(name, role, granted, deadline));
   }
 
   @Override
@@ -453,13 +451,19 @@ public final class RegistryNode implements Registry, AutoCloseable {
 
   private CompletableFuture<SavedChange> submitChange(ChangeCommand command, Deadline deadline) {
     return Tasks.submitTask(
-        requestPool,
+        changePool,
         () -> {
           SavedChange saved = sender.sendChange(command, deadline).change();
           recordVersions(new Versions(saved.version(), saved.dataVersion()));
           suspectedMappings.dropNotices(command);
           return saved;
         });
+  }
+
+  private Versions getSeenVersions() {
+    Versions stamped = seenVersions.getStamp().versions();
+    Versions highest = highestVersions.get();
+    return stamped.exceedsEither(highest) ? stamped : highest;
   }
 
   private void recordVersions(Versions seen) {

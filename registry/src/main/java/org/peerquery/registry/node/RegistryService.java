@@ -110,6 +110,8 @@ final class RegistryService implements AutoCloseable {
         Protocol.LOG_RANGE, request -> getVoter().handleLogRange(request));
     // The leader authenticates the sender of a change against the state that it validates it on.
     transport.registerJoinHandler(Protocol.CHANGE, this::handleChange);
+    transport.registerJoinHandler(
+        Protocol.JOIN_RECEIPT, request -> getVoter().handleJoinReceipt(request));
     transport.registerMessageHandler(
         Protocol.RAFT,
         message -> {

@@ -47,7 +47,8 @@ record RolePolicy(
             .sorted(Comparator.comparing(member -> !lostHolders.contains(member.name())))
             .toList();
     for (Member holder : holders) {
-      if (pendingHolders.contains(holder.name()) && holder.approvedRoles().contains(role)) {
+      if (pendingHolders.contains(holder.name())
+          && (holder.approvedRoles().contains(role) || isOutgoing(holder))) {
         return createChange(holder.name(), !isOutgoing(holder));
       }
     }

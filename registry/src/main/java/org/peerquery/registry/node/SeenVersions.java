@@ -80,7 +80,8 @@ final class SeenVersions implements AutoCloseable {
    * history.
    */
   synchronized void recordStamp(VersionStamp seen) {
-    if (!seen.versions().isNewerThan(stamp.versions())) {
+    if (!seen.versions().isNewerThan(stamp.versions())
+        || stamp.versions().exceedsEither(seen.versions())) {
       return;
     }
     stamp = seen;

@@ -92,7 +92,7 @@ final class VersionConfirmer {
 
   /** Rejects a voter that may run on an old disk. */
   private boolean isPlausible(NodeStatus status) {
-    return !seenBeforeStart.isNewerThan(status.getVersions())
+    return !seenBeforeStart.exceedsEither(status.getVersions())
         && (!status.configuration().canBeRolledBack()
             || status.version() >= directoryVersion.getAsLong());
   }

@@ -43,6 +43,9 @@ public final class Protocol {
   /** A voter answers with what it knows of the members' health. It needs no majority. */
   public static final MessageType SURVEY = new MessageType(41, "registry_survey", true);
 
+  /** A process that a voter refuses as no member shows it the receipt of its join. */
+  public static final MessageType JOIN_RECEIPT = new MessageType(30, "registry_join_receipt", true);
+
   /** The longest time for which a {@link #WATCH} request is held. */
   public static final long WATCH_MILLIS = 20_000;
 

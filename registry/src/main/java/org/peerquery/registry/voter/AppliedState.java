@@ -1,7 +1,9 @@
 package org.peerquery.registry.voter;
 
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.peerquery.registry.protocol.Configuration;
+import org.peerquery.registry.state.Delta;
 import org.peerquery.registry.state.RegistryState;
 
 /**
@@ -10,11 +12,15 @@ import org.peerquery.registry.state.RegistryState;
  */
 final class AppliedState {
   private final Consumer<RegistryState> stateListener;
+  private final BiConsumer<Delta, RegistryState> entryListener;
   private volatile RegistryState state = RegistryState.EMPTY;
   private volatile Configuration configuration = Configuration.UNKNOWN;
   private volatile boolean caughtUp;
 
-  AppliedState(Consumer<RegistryState> stateListener) {
+  /** {@code entryListener} receives each applied entry with its result, also in a replay. */
+  AppliedState(
+      Consumer<RegistryState> stateListener, BiConsumer<Delta, RegistryState> entryListener) {
+    this.entryListener = entryListener;
     this.stateListener = stateListener;
   }
 
@@ -37,6 +43,10 @@ final class AppliedState {
       state = committedState;
       stateListener.accept(committedState);
     }
+  }
+
+  void reportEntry(Delta entry, RegistryState result) {
+    entryListener.accept(entry, result);
   }
 
   void offerConfiguration(Configuration committedConfiguration) {

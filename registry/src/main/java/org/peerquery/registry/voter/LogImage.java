@@ -30,7 +30,7 @@ record LogImage(
     LogRecord.Vote vote,
     long commitIndex,
     LogPosition highestPosition) {
-  /** A snapshot replaces committed entries of more than this size, however few they are. */
+  /** A snapshot replaces committed entries of more than this size before its interval ends. */
   static final long MAX_COMMITTED_BYTES = 8L << 20;
 
   LogImage {
@@ -173,8 +173,8 @@ record LogImage(
         entries);
   }
 
-  /** Release 0.2.0 compacted by count alone, and its decoded entries may not fit the heap. */
-  private LogImage compactLargeEntries() {
+  /** Also runs during a read, since the decoded entries of release 0.2.0 may not fit the heap. */
+  LogImage compactLargeEntries() {
     long byteCount =
         entries.stream()
             .filter(entry -> entry.getIndex() <= commitIndex)
@@ -183,7 +183,9 @@ record LogImage(
                     entry.getOperation() instanceof Delta delta ? delta.estimateByteCount() : 0)
             .sum();
     int term = findTerm(commitIndex);
-    return byteCount <= MAX_COMMITTED_BYTES || term == 0
+    return byteCount <= MAX_COMMITTED_BYTES
+            || term == 0
+            || Replica.isNearPeriodicSnapshot(commitIndex)
         ? this
         : replaceSnapshot(
             LogCodec.createSnapshot(

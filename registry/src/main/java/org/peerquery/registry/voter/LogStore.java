@@ -170,10 +170,17 @@ final class LogStore implements RaftStore, AutoCloseable {
     }
   }
 
-  /** Appends a mark that need not be durable, since the leader repeats the commit index. */
+  /**
+   * Appends a mark that need not be durable, since the leader repeats the commit index. Large
+   * entries are compacted at once, also if the Raft node keeps them.
+   */
   synchronized void markCommitted(long index) throws IOException {
     if (index > getImage().commitIndex()) {
       appendRecord(new LogRecord.Commit(index));
+      LogImage compacted = getImage().compactLargeEntries();
+      if (compacted.entries().size() < getImage().entries().size()) {
+        replaceImage(compacted);
+      }
     }
   }
 

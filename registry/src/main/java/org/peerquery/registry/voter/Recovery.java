@@ -114,7 +114,9 @@ final class Recovery {
         && rule.statuses().values().stream().noneMatch(ReplicaStatus::running)) {
       checkMemberAnswered(configuration.voters());
     }
+    Versions stored = image.computeState(Long.MAX_VALUE).getVersions();
     seenVersionByMember.entrySet().stream()
+        .filter(seen -> seen.getValue().exceedsEither(stored))
         .max(Map.Entry.comparingByValue())
         .ifPresent(seen -> checkLogVersion(image, seen.getKey(), seen.getValue()));
     return image;
@@ -143,7 +145,7 @@ final class Recovery {
   /** Returns null if {@code image} reaches the versions that {@code member} has {@code seen}. */
   static @Nullable String describeMissingVersion(LogImage image, String member, Versions seen) {
     Versions stored = image.computeState(Long.MAX_VALUE).getVersions();
-    if (seen.isNewerThan(stored)) {
+    if (seen.exceedsEither(stored)) {
       boolean lacksVersion = stored.version() < seen.version();
       return "the log ends at "
           + (lacksVersion ? "version " + stored.version() : "data version " + stored.dataVersion())

@@ -47,6 +47,13 @@ final class Replica implements StateMachine {
   /** The number of log entries between snapshots. */
   static final int SNAPSHOT_INTERVAL = 128;
 
+  /**
+   * MicroRaft keeps this many entries before a snapshot. If the previous snapshot is closer, its
+   * log claims entries that it has dropped, and as the leader it fails on a follower that needs
+   * them.
+   */
+  private static final int MIN_SNAPSHOT_DISTANCE = SNAPSHOT_INTERVAL / 10;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
   private static final long ELECTION_TIMEOUT_MILLIS = 3_000;
   private static final long STALL_CHECK_MILLIS = 500;
@@ -86,6 +93,7 @@ final class Replica implements StateMachine {
   private volatile Deadline electionInProgress = Deadline.afterMillis(0);
 
   private long appliedIndex;
+  private long snapshotIndex;
   private long byteCountSinceSnapshot;
 
   // This trails the shared state while the node replays entries that were applied before.
@@ -97,6 +105,7 @@ final class Replica implements StateMachine {
     this.applied = applied;
     commitFilter = new MajorityCommitFilter(endpoint.name());
     LogImage image = store.getImage();
+    snapshotIndex = image.snapshot().getIndex();
     recoveredPosition = image.highestPosition();
     node =
         RaftNode.newBuilder()
@@ -216,9 +225,11 @@ final class Replica implements StateMachine {
     Delta delta = (Delta) operation;
     boolean applies = delta.getBaseVersions().equals(state.getVersions());
     advanceState(index, applies ? state.applyDelta(delta) : state);
+    if (applies) {
+      applied.reportEntry(delta, state);
+    }
     byteCountSinceSnapshot += delta.estimateByteCount();
-    if (byteCountSinceSnapshot > LogImage.MAX_COMMITTED_BYTES) {
-      byteCountSinceSnapshot = 0;
+    if (byteCountSinceSnapshot > LogImage.MAX_COMMITTED_BYTES && permitsSnapshot(index)) {
       // A failure closes the log, so the next write ends the node.
       var _ = node.takeSnapshot();
     }
@@ -227,18 +238,33 @@ final class Replica implements StateMachine {
 
   @Override
   public void takeSnapshot(long index, Consumer<Object> chunkConsumer) {
+    // The node can apply more entries before it takes a requested snapshot.
+    if (index % SNAPSHOT_INTERVAL != 0 && !permitsSnapshot(index)) {
+      throw new IllegalStateException("index " + index + " is too close to another snapshot");
+    }
     byteCountSinceSnapshot = 0;
+    snapshotIndex = index;
     chunkConsumer.accept(state);
   }
 
   @Override
   public void installSnapshot(long index, List<Object> chunks) {
+    snapshotIndex = index;
     advanceState(index, (RegistryState) chunks.getFirst());
   }
 
   @Override
   public Object getNewTermOperation() {
     return NEW_TERM_OPERATION;
+  }
+
+  /** Returns whether the next periodic snapshot would follow one at {@code index} too closely. */
+  static boolean isNearPeriodicSnapshot(long index) {
+    return SNAPSHOT_INTERVAL - index % SNAPSHOT_INTERVAL < MIN_SNAPSHOT_DISTANCE;
+  }
+
+  private boolean permitsSnapshot(long index) {
+    return index - snapshotIndex >= MIN_SNAPSHOT_DISTANCE && !isNearPeriodicSnapshot(index);
   }
 
   /** A node whose thread is blocked can neither notice an election nor step down. */

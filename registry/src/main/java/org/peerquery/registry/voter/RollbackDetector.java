@@ -1,7 +1,5 @@
 package org.peerquery.registry.voter;
 
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Versions;
 import org.peerquery.registry.protocol.VersionStamp;
@@ -15,36 +13,28 @@ import org.slf4j.LoggerFactory;
  */
 final class RollbackDetector {
   private static final Logger LOGGER = LoggerFactory.getLogger(RollbackDetector.class);
-  private static final int MAX_MANIFEST_HASH_COUNT = 65_536;
-
-  /** The state keeps no history of the manifests, so this has those that this process applied. */
-  private final NavigableMap<Long, Long> manifestHashByDataVersion = new TreeMap<>();
-
+  private final ManifestHistory manifestHistory;
   private volatile @Nullable String problem;
+
+  RollbackDetector(ManifestHistory manifestHistory) {
+    this.manifestHistory = manifestHistory;
+  }
 
   /** Returns null unless a rollback was detected. */
   @Nullable String findProblem() {
     return problem;
   }
 
-  synchronized void recordState(RegistryState state) {
-    manifestHashByDataVersion.put(state.getManifests().dataVersion(), state.getManifestHash());
-    if (manifestHashByDataVersion.size() > MAX_MANIFEST_HASH_COUNT) {
-      manifestHashByDataVersion.pollFirstEntry();
-    }
-  }
-
-  synchronized void checkHashes(VersionStamp seen, RegistryState applied) {
+  void checkHashes(VersionStamp seen, RegistryState applied) {
     Versions versions = seen.versions();
     if (applied.conflictsWith(versions.version(), seen.versionHash())) {
       recordProblem("the voters have saved version " + versions.version() + " twice");
-    } else if (manifestHashByDataVersion.getOrDefault(versions.dataVersion(), seen.manifestHash())
-        != seen.manifestHash()) {
+    } else if (manifestHistory.conflictsWith(versions.dataVersion(), seen.manifestHash())) {
       recordProblem("the voters have saved data version " + versions.dataVersion() + " twice");
     }
   }
 
-  /** {@code image} must be the log of a leader without which nothing can be committed. */
+  /** {@code image} must be the log of a voter that is known to have stored {@code seen}. */
   void checkLog(String member, VersionStamp seen, LogImage image) {
     String missingVersion = Recovery.describeMissingVersion(image, member, seen.versions());
     if (missingVersion != null) {

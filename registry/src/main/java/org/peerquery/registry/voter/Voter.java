@@ -15,6 +15,8 @@ import org.peerquery.model.DaemonThreads;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.GraphValidator;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.proto.RegistryProto;
+import org.peerquery.registry.protocol.ChangeCommand;
 import org.peerquery.registry.protocol.ChangeReply;
 import org.peerquery.registry.protocol.ChangeRequest;
 import org.peerquery.registry.protocol.NodeStatus;
@@ -25,11 +27,13 @@ import org.peerquery.registry.protocol.VersionStamp;
 import org.peerquery.registry.state.Directory;
 import org.peerquery.registry.state.RegistryState;
 import org.peerquery.registry.witness.MarkRegister;
+import org.peerquery.registry.witness.MarkSigner;
 import org.peerquery.registry.witness.WitnessRefresher;
 import org.peerquery.security.Identity;
 import org.peerquery.transport.Member;
 import org.peerquery.transport.Message;
 import org.peerquery.transport.Transport;
+import org.peerquery.wire.Messages;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,7 +59,9 @@ public final class Voter implements AutoCloseable {
   private final LogStore store;
   private final AppliedState applied;
   private final ChangeProcessor processor;
-  private final RollbackDetector rollbackDetector = new RollbackDetector();
+  private final ManifestHistory manifestHistory;
+  private final RollbackDetector rollbackDetector;
+  private final MarkSigner signer;
   private final ExecutorService readPool =
       Tasks.createPool("registry-read", 1, MAX_QUEUED_READ_COUNT);
   private final List<Thread> threads;
@@ -86,13 +92,17 @@ public final class Voter implements AutoCloseable {
         new LogStore(
             stateDirectory,
             image -> marks.advanceMark(image.vote().term(), image.highestPosition()));
+    signer = new MarkSigner(identity);
+    manifestHistory = new ManifestHistory(stateDirectory);
+    rollbackDetector = new RollbackDetector(manifestHistory);
     applied =
         new AppliedState(
             state -> {
               hasWitnesses = MarkRegister.supportsWitnesses(state.getDirectory());
-              rollbackDetector.recordState(state);
+              recordManifestHash(state.getManifests().dataVersion() - 1, state);
               stateListener.accept(state);
-            });
+            },
+            (entry, state) -> recordManifestHash(entry.getBaseVersions().dataVersion(), state));
     processor =
         new ChangeProcessor(
             graphValidator,
@@ -141,7 +151,7 @@ public final class Voter implements AutoCloseable {
     }
     RegistryState state = applied.getState();
     rollbackDetector.checkHashes(seen, state);
-    if (seen.versions().isNewerThan(state.getVersions())
+    if (seen.versions().exceedsEither(state.getVersions())
         && applied.getConfiguration().canBeRolledBack()) {
       // Of one or two voters, the leader cannot have been deposed without its vote.
       Leadership leadership = findLeadership();
@@ -182,7 +192,23 @@ public final class Voter implements AutoCloseable {
     if (sender != null && sender.fingerprint().equals(request.senderFingerprint())) {
       checkSeenVersions(sender.name(), change.seen());
     }
-    return processor.submitChange(request, change).thenApply(this::encodeReply);
+    return processor
+        .submitChange(request, change)
+        .thenApply(reply -> encodeReply(change.command(), reply));
+  }
+
+  /** Compares this voter's history with a join that it has acknowledged. */
+  public CompletableFuture<byte[]> handleJoinReceipt(Message request) {
+    var receipt = Messages.parseMessage(RegistryProto.JoinReceipt.parser(), request.payload());
+    if (applied.isCaughtUp() && signer.verifyReceipt(receipt)) {
+      VersionStamp seen = VersionStamp.fromProto(receipt.getApplied());
+      RegistryState state = applied.getState();
+      rollbackDetector.checkHashes(seen, state);
+      if (seen.versions().exceedsEither(state.getVersions())) {
+        rollbackDetector.checkLog(request.sender(), seen, store.getImage());
+      }
+    }
+    return CompletableFuture.completedFuture(new byte[0]);
   }
 
   public CompletableFuture<byte[]> handleReplicaStatus(Message request) {
@@ -221,13 +247,23 @@ public final class Voter implements AutoCloseable {
     store.close();
   }
 
-  private byte[] encodeReply(ChangeReply reply) {
-    return reply instanceof ChangeReply.Saved
-        ? reply.toProto().toBuilder()
-            .setApplied(VersionStamp.fromState(applied.getState()).toProto())
-            .build()
-            .toByteArray()
-        : reply.encodeReply();
+  private byte[] encodeReply(ChangeCommand command, ChangeReply reply) {
+    var encoded = reply.toProto().toBuilder();
+    if (reply instanceof ChangeReply.Saved) {
+      encoded.setApplied(VersionStamp.fromState(applied.getState()).toProto());
+      if (command instanceof ChangeCommand.Join) {
+        encoded.setJoinReceipt(signer.signReceipt(encoded.getApplied()));
+      }
+    }
+    return encoded.build().toByteArray();
+  }
+
+  private void recordManifestHash(long baseDataVersion, RegistryState state) {
+    manifestHistory.recordHash(
+        baseDataVersion,
+        state.getManifests().dataVersion(),
+        state.getManifestHash(),
+        !hasWitnesses);
   }
 
   private void superviseReplica() {

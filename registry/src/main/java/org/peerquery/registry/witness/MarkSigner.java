@@ -5,17 +5,24 @@ import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
+import org.peerquery.proto.RegistryProto;
 import org.peerquery.proto.WitnessProto;
 import org.peerquery.security.Identity;
 
-/** Signs a voter's marks, so that a witness can withhold one but not forge one. Thread-safe. */
-final class MarkSigner {
+/**
+ * Signs a voter's marks and join receipts, so that their holder can withhold one but not forge one.
+ * Thread-safe.
+ */
+public final class MarkSigner {
   private static final String ALGORITHM = "HmacSHA256";
+
+  /** No encoded mark starts with a zero byte, so neither signature can pass as the other. */
+  private static final ByteString RECEIPT_PREFIX = ByteString.copyFrom(new byte[1]);
 
   private final SecretKeySpec key;
 
   /** Only the voter verifies its marks, so a symmetric signature under its private key suffices. */
-  MarkSigner(Identity identity) {
+  public MarkSigner(Identity identity) {
     key = new SecretKeySpec(identity.getPrivateKey().getEncoded(), ALGORITHM);
   }
 
@@ -33,6 +40,21 @@ final class MarkSigner {
             computeSignature(signed.getMark()), signed.getSignature().toByteArray())
         ? Mark.decodeMark(signed.getMark())
         : Mark.NONE;
+  }
+
+  public RegistryProto.JoinReceipt signReceipt(RegistryProto.VersionStamp applied) {
+    return RegistryProto.JoinReceipt.newBuilder()
+        .setApplied(applied)
+        .setSignature(
+            ByteString.copyFrom(computeSignature(RECEIPT_PREFIX.concat(applied.toByteString()))))
+        .build();
+  }
+
+  /** Returns whether this key signed {@code receipt}. */
+  public boolean verifyReceipt(RegistryProto.JoinReceipt receipt) {
+    return MessageDigest.isEqual(
+        signReceipt(receipt.getApplied()).getSignature().toByteArray(),
+        receipt.getSignature().toByteArray());
   }
 
   private byte[] computeSignature(ByteString payload) {

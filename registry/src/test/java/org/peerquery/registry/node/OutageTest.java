@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -195,6 +196,41 @@ class OutageTest {
       network.getNode("founder").removePeer("founder", createDeadline()).join();
       network.stopNodes("founder");
       waitUntil("jena is locked out", network.startNodes("jena").getNode("jena")::isLockedOut);
+    }
+  }
+
+  @Test
+  void readDoesNotWaitForChangesThatHaveNoLeader() throws IOException {
+    try (RegistryNetwork network =
+        new RegistryNetwork(directory, "a b", "jena").startNodes("a b jena")) {
+      long version = network.putEdit("a", "jena", 0);
+      network.getCutLinks().addAll(List.of(List.of("a", "b"), List.of("b", "a")));
+      RegistryNode jena = network.getNode("jena");
+      List<CompletableFuture<?>> changes = new ArrayList<>();
+      for (int capacity = 1; capacity <= 20; capacity++) {
+        changes.add(jena.offerMirrorCapacity(capacity, createDeadline()));
+      }
+      assertThat(
+              jena.getMapping("a_to_jena", RegistryNetwork.NO_VERSION, createDeadline())
+                  .join()
+                  .version())
+          .isEqualTo(version);
+      assertThat(changes).noneMatch(CompletableFuture::isDone);
+    }
+  }
+
+  @Test
+  void compiledVersionIsNotServedAfterRecovery() throws IOException {
+    try (RegistryNetwork network =
+        new RegistryNetwork(directory, "voter", "jena").startNodes("voter jena")) {
+      long version = network.putEdit("voter", "jena", 0);
+      RegistryNode jena = network.getNode("jena");
+      jena.getGraph(version, createDeadline()).join();
+      network.stopNodes("voter");
+      network.recoverNetwork("voter", true);
+      network.startNodes("voter").awaitConfirmation("jena");
+      jena.getCurrentGraph(createDeadline()).join();
+      assertFails(jena.getGraph(version, createDeadline()), ErrorCode.NOT_FOUND);
     }
   }
 }

@@ -288,6 +288,20 @@ public final class RegistryNetwork implements AutoCloseable {
         .version();
   }
 
+  /** Saves {@code editCount} changes of 1.8 MB each, and returns the last version. */
+  long putLargeEdits(String source, String target, int editCount) {
+    long version = confirmVersion(target);
+    for (int editIndex = 0; editIndex < editCount; editIndex++) {
+      String sql = createSql(source, target, "l.title") + " -- " + version + "x".repeat(260_000);
+      Map<String, String> sqlByName = new HashMap<>();
+      for (int index = 0; index < 7; index++) {
+        sqlByName.put("large_" + index, sql);
+      }
+      version = getNode(target).putMappings(sqlByName, createDeadline()).join().version();
+    }
+    return version;
+  }
+
   long confirmVersion(String name) {
     return getNode(name).confirmVersion(createDeadline()).join();
   }

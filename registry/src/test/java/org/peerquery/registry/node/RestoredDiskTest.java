@@ -17,6 +17,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerquery.model.Manifest;
 import org.peerquery.model.MirrorSet;
+import org.peerquery.proto.RegistryProto;
+import org.peerquery.registry.protocol.Protocol;
+import org.peerquery.registry.state.RecordFile;
+import org.peerquery.security.Identity;
 import org.peerquery.transport.Role;
 
 /** The members of a network without witnesses expose voters that were all restored. */
@@ -169,5 +173,80 @@ class RestoredDiskTest {
     network.recoverNetwork("voter", true);
     assertThat(network.resolveLog("voter").resolveSibling("raft.log.retired.1"))
         .hasBinaryContent(log);
+  }
+
+  @Test
+  void laterVersionDoesNotHideLostDataVersion() throws IOException {
+    commitManifest("jena", 0, 11);
+    restoreVoterWithoutJena();
+    network.putEdit("jena", "bonn", 0);
+    network.startNodes("jena").awaitOutage("jena", "peer 'jena' has seen data version 1");
+    network.stopNodes("voter");
+    network.startNodes("voter").awaitOutage("bonn", "peer 'jena' has seen data version 1");
+  }
+
+  @Test
+  void reusedDataVersionIsExposedAfterRestartUntilRecovery() throws IOException {
+    commitManifest("jena", 0, 11);
+    restoreVoterWithoutJena();
+    // After 128 entries, the log no longer has that of data version 1.
+    for (int baseVersion = 0; baseVersion < 130; baseVersion++) {
+      commitManifest("bonn", baseVersion, 12 + baseVersion);
+    }
+    network.stopNodes("voter");
+    network.startNodes("voter").awaitConfirmation("bonn");
+    network.startNodes("jena").awaitOutage("jena", "saved data version 1 twice");
+
+    network.stopNodes("voter jena");
+    long recoveredVersion = network.recoverNetwork("voter", true);
+    assertThat(network.startNodes("voter jena").awaitConfirmation("jena"))
+        .isEqualTo(recoveredVersion);
+  }
+
+  @Test
+  void memberThatJoinedAfterTheBackupStopsRestoredVoterUntilRecovery() throws IOException {
+    long version = joinHalle();
+    restoreVoterWithoutJena();
+    network.startNodes("halle");
+    waitUntil("the voter stops", () -> !network.readStatus("bonn", "voter").join().canConfirm());
+    network.awaitOutage("bonn", "peer 'halle' has seen version " + version);
+
+    network.stopNodes("voter halle");
+    long recoveredVersion = network.recoverNetwork("voter", true);
+    waitUntil(
+        "halle is locked out", network.startNodes("voter halle").getNode("halle")::isLockedOut);
+    sendJoinReceipt(readJoinReceipt());
+    assertThat(network.awaitConfirmation("bonn")).isEqualTo(recoveredVersion);
+  }
+
+  @Test
+  void expelledMemberStopsNoVoterWithItsReceiptOrAnAlteredOne() throws IOException {
+    joinHalle();
+    long version = network.getNode("voter").removePeer("halle", createDeadline()).join().version();
+    network.startNodes("halle");
+    RegistryProto.JoinReceipt.Builder receipt = readJoinReceipt().toBuilder();
+    sendJoinReceipt(receipt.build());
+    receipt.getAppliedBuilder().setVersion(version + 1);
+    sendJoinReceipt(receipt.build());
+    assertThat(network.confirmVersion("jena")).isEqualTo(version);
+  }
+
+  private long joinHalle() throws IOException {
+    return network.joinPeer(
+        network.getNode("voter").invitePeer("halle", false, List.of(), createDeadline()).join(),
+        Identity.generateIdentity("halle"));
+  }
+
+  private RegistryProto.JoinReceipt readJoinReceipt() throws IOException {
+    return RegistryProto.JoinReceipt.parseFrom(
+        RecordFile.readRecords(network.resolveLog("halle").resolveSibling("join-receipt"))
+            .getFirst());
+  }
+
+  private void sendJoinReceipt(RegistryProto.JoinReceipt receipt) {
+    network
+        .getTransport("halle")
+        .sendRequest("voter", Protocol.JOIN_RECEIPT, receipt.toByteArray(), createDeadline())
+        .join();
   }
 }

@@ -18,7 +18,7 @@ class RolePolicyTest {
   /**
    * One letter describes each member. H holds the role by a grant, V as a volunteer, L is lost, R
    * is lost and replaced, W has withdrawn its offer, P does not vote yet, Q is lost before it
-   * voted. c is a candidate, and a dot any other member.
+   * voted, G likewise after a grant. c is a candidate, and a dot any other member.
    */
   @ParameterizedTest
   @CsvSource({
@@ -40,6 +40,7 @@ class RolePolicyTest {
     "VOTER, LVVVVP, grant 5",
     "VOTER, LVVVVQ, revoke 5",
     "VOTER, W., none",
+    "VOTER, VVVVVG, revoke 5",
     "COORDINATOR, ccc, none",
     "COORDINATOR, Vcc., grant 1",
     "COORDINATOR, LV.., none",
@@ -60,9 +61,9 @@ class RolePolicyTest {
         new RolePolicy(
                 new Directory(7, members),
                 role,
-                Set.copyOf(listNames(states, "LQR")),
+                Set.copyOf(listNames(states, "LQRG")),
                 Set.copyOf(listNames(states, "R")),
-                Set.copyOf(listNames(states, "PQ")),
+                Set.copyOf(listNames(states, "PQG")),
                 listNames(states, "c"))
             .chooseChange();
     assertThat(change == null ? "none" : (change.granted() ? "grant " : "revoke ") + change.peer())
@@ -73,7 +74,7 @@ class RolePolicyTest {
     Function<String, Set<Role>> selectRole =
         states -> states.indexOf(state) >= 0 ? Set.of(role) : Set.of();
     return new Member(String.valueOf(index), "localhost", 1, Set.of(), "key")
-        .replaceRoles(selectRole.apply("HVLWPQR"), selectRole.apply("VWPQc"))
+        .replaceRoles(selectRole.apply("HVLWPQRG"), selectRole.apply("VWPQc"))
         .replaceOffer(new Offer(selectRole.apply("VPQc"), "", ""));
   }
 

@@ -14,10 +14,14 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.proto.RaftProto;
@@ -26,6 +30,7 @@ import org.peerquery.registry.protocol.NodeStatus;
 import org.peerquery.registry.protocol.Protocol;
 import org.peerquery.registry.protocol.Tasks;
 import org.peerquery.registry.state.RecordFile;
+import org.peerquery.transport.Address;
 import org.peerquery.transport.Role;
 
 class VoterFaultTest {
@@ -288,6 +293,77 @@ class VoterFaultTest {
         try (var _ = FileChannel.open(fifo, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
           Files.deleteIfExists(fifo);
         }
+      }
+    }
+  }
+
+  @Test
+  void followerCatchesUpAfterLargeEditsAndRestartsOfAllOthers() throws IOException {
+    try (RegistryNetwork network =
+        new RegistryNetwork(directory, "a b c d e", "jena").startNodes("a b c d e jena")) {
+      List<String> others = new ArrayList<>(List.of("a", "b", "c", "d", "e"));
+      String follower = network.awaitLeader().equals("e") ? "d" : "e";
+      others.remove(follower);
+      network.awaitVersion(follower, network.putEdit("a", "jena", 0));
+      for (String voter : others) {
+        network.getCutLinks().addAll(List.of(List.of(voter, follower), List.of(follower, voter)));
+      }
+      long version = network.putLargeEdits("a", "jena", 5);
+      for (String voter : others) {
+        network.awaitVersion(voter, version);
+        network.stopNodes(voter);
+        network.startNodes(voter).awaitVersion(voter, version);
+      }
+      version = network.putLargeEdits("a", "jena", 5);
+      network.getCutLinks().clear();
+      network.awaitVersion(follower, version);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("a voter that is reverted with its memory cannot tell that from a pause")
+  void voterRevertedWithItsMemoryConfirmsNoOldVersion() throws IOException {
+    try (RegistryNetwork network = new RegistryNetwork(directory, "a b c", "")) {
+      network.backUpState("c");
+      network.startNodes("b c");
+      long version;
+      Set<List<String>> cutLinks = ConcurrentHashMap.newKeySet();
+      try (RunningNode first =
+          RunningNode.startNode(network.resolveKeyFile("a"), network.resolveState("a"), cutLinks)) {
+        long sharedVersion = network.putEdit("a", "b", 0);
+        List.of("a", "b", "c").forEach(voter -> network.awaitVersion("b", voter, sharedVersion));
+        // The isolated node of c holds the saved memory, and a second node runs until the revert.
+        network.getCutLinks().addAll(List.of(List.of("c", "a"), List.of("c", "b")));
+        int port = RegistryNetwork.findFreePort();
+        try (RunningNode later =
+            RunningNode.startNode(
+                network.resolveKeyFile("c"),
+                directory.resolve("c.backup"),
+                cutLinks,
+                OptionalInt.of(port))) {
+          later
+              .registry()
+              .publishAddress(new Address(RegistryNetwork.HOST, port), null, createDeadline())
+              .join();
+          waitUntil("the later node votes", () -> later.registry().getStatus().leader() != null);
+          cutLinks.addAll(List.of(List.of("a", "b"), List.of("c", "b")));
+          network.getCutLinks().addAll(List.of(List.of("b", "a"), List.of("b", "c")));
+          version =
+              first
+                  .registry()
+                  .putMapping(
+                      "b_to_a",
+                      RegistryNetwork.createSql("b", "a", "l.title"),
+                      RegistryNetwork.NO_VERSION,
+                      createDeadline())
+                  .join()
+                  .version();
+        }
+      }
+      network.getCutLinks().clear();
+      for (Deadline deadline = createDeadline(); !deadline.isExpired(); ) {
+        assertThat(network.getNode("c").confirmVersion(deadline).exceptionally(_ -> version).join())
+            .isGreaterThanOrEqualTo(version);
       }
     }
   }

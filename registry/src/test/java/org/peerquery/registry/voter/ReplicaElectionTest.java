@@ -66,7 +66,8 @@ class ReplicaElectionTest {
         .writeLog(directory);
     try (LogStore store = new LogStore(directory)) {
       store.replaceImage(store.getImage());
-      replica = new Replica(CANDIDATE, store, new AppliedState(_ -> {}), createTransport());
+      replica =
+          new Replica(CANDIDATE, store, new AppliedState(_ -> {}, (_, _) -> {}), createTransport());
       try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
         Future<?> run = thread.submit(() -> replica.runUntilTerminated(() -> {}));
         try {

@@ -93,6 +93,11 @@ public final class SnapshotRetention {
     raiseKeptVersion(snapshotId, version);
   }
 
+  /** Returns whether a snapshot is kept for the publish that replaces {@code manifestVersion}. */
+  public synchronized boolean hasUncommittedSnapshot(long manifestVersion) {
+    return keptVersions.containsValue(manifestVersion + 1);
+  }
+
   /** Lists the stored snapshots by the highest manifest version that may name them. */
   public synchronized List<Snapshot> listOldestFirst() {
     return store.listSnapshots().stream()
