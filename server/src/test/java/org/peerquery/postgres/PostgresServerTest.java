@@ -420,6 +420,15 @@ class PostgresServerTest {
   }
 
   @Test
+  void binaryIntegerAbove63BitsIsOutOfRange() {
+    MessageWriter writer = new MessageWriter(new EmbeddedChannel(), _ -> {});
+    Formats binary = Formats.readFormats(new FrontendMessage('B', new byte[] {0, 1, 0, 1}, 0));
+    List<Field> fields = List.of(new Field("id", PostgresType.INT8));
+    assertThatThrownBy(() -> writer.writeDataRow(List.of("9223372036854775808"), fields, binary))
+        .hasMessageContaining("9223372036854775808 is out of range");
+  }
+
+  @Test
   void binaryTextHasNoNul() {
     EmbeddedChannel channel = new EmbeddedChannel();
     MessageWriter writer = new MessageWriter(channel, _ -> {});

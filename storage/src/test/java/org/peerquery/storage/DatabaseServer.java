@@ -170,6 +170,11 @@ public final class DatabaseServer implements AutoCloseable {
   }
 
   public void startProcess() throws IOException {
+    startProcess(/* skipsGrantTables= */ false);
+  }
+
+  /** PostgreSQL ignores {@code skipsGrantTables}. */
+  void startProcess(boolean skipsGrantTables) throws IOException {
     process =
         engine == Engine.POSTGRESQL
             ? launchProgram(
@@ -195,6 +200,7 @@ public final class DatabaseServer implements AutoCloseable {
                 "--socket=" + directory.resolve("socket"),
                 "--user=" + System.getProperty("user.name"),
                 "--skip-name-resolve",
+                "--skip-grant-tables=" + (skipsGrantTables ? "1" : "0"),
                 "--character-set-server=utf8mb4",
                 "--default-time-zone=+09:00",
                 "--innodb-flush-log-at-trx-commit=0",

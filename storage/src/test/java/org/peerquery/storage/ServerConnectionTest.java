@@ -146,4 +146,19 @@ class ServerConnectionTest extends ServerEngineFixture {
       assertThat(formatRows(runTask(evaluator, task))).isEmpty();
     }
   }
+
+  @Test
+  void readsAServerThatChecksNoPrivileges() throws Exception {
+    assumeTrue(engine == DatabaseServer.Engine.MARIADB);
+    server.stopProcess();
+    server.startProcess(/* skipsGrantTables= */ true);
+    try {
+      Catalog catalog =
+          createCatalog("unchecked", "CREATE TABLE t AS SELECT 1 AS n", "tables: all");
+      assertThat(SqliteFixture.scanRows(catalog, 0)).containsExactly("[1]");
+    } finally {
+      server.stopProcess();
+      server.startProcess();
+    }
+  }
 }

@@ -23,6 +23,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.model.Layout;
 import org.peerquery.storage.DatabaseServer.Engine;
@@ -320,16 +322,17 @@ class ServerSnapshotTest extends ServerEngineFixture {
             "unlocked",
             """
             CREATE TYPE form AS ENUM ('note'); CREATE TABLE letter (form form); CREATE TABLE heir (form form);
-            CREATE SCHEMA staging; CREATE TABLE staging.letter (form form); CREATE FUNCTION cutoff() RETURNS int RETURN 1
+            CREATE SCHEMA staging; CREATE TABLE staging.letter (form form);
+            CREATE SCHEMA rules; CREATE FUNCTION rules.cutoff() RETURNS int RETURN 1
             """,
-            "tables: [letter]");
+            "tables: [letter]\nviews: {v: SELECT rules.cutoff() AS n}");
     List<String> undetectedSqls = new ArrayList<>();
     String insertion = "INSERT INTO letter VALUES ('note')";
     for (String sql :
         List.of(
             insertion,
             "ALTER TYPE form RENAME VALUE 'note' TO 'card'",
-            "CREATE OR REPLACE FUNCTION cutoff() RETURNS int RETURN 2",
+            "CREATE OR REPLACE FUNCTION rules.cutoff() RETURNS int RETURN 2",
             "ALTER TABLE heir INHERIT letter",
             "BEGIN; ALTER SCHEMA public RENAME TO previous; ALTER SCHEMA staging RENAME TO public; COMMIT")) {
       if (isValidAcross(catalog, "unlocked", sql)) {
@@ -337,6 +340,27 @@ class ServerSnapshotTest extends ServerEngineFixture {
       }
     }
     assertThat(undetectedSqls).containsExactly(insertion);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"letter, true", "plain_view, true", "calling_view, false", "guarded, false"})
+  void replacedFunctionInvalidatesOnlyReadsThatMayCallOne(String table, boolean isValid)
+      throws Exception {
+    assumeTrue(isPostgres());
+    String database = "function_" + table;
+    Catalog catalog =
+        createCatalog(
+            database,
+            """
+            CREATE FUNCTION cutoff() RETURNS int RETURN 1; CREATE TABLE letter (n int DEFAULT cutoff());
+            CREATE VIEW plain_view AS SELECT abs(n) FROM letter; CREATE VIEW calling_view AS SELECT cutoff();
+            CREATE TABLE guarded (n int); ALTER TABLE guarded ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON guarded USING (n < cutoff())
+            """,
+            "tables: [" + table + "]\nviews: {v: SELECT abs(n) FROM letter}");
+    assertThat(
+            isValidAcross(
+                catalog, database, "CREATE OR REPLACE FUNCTION cutoff() RETURNS int RETURN 2"))
+        .isEqualTo(isValid);
   }
 
   @Test

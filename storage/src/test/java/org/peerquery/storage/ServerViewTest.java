@@ -1,6 +1,7 @@
 package org.peerquery.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.peerquery.Polling.waitUntil;
 import static org.peerquery.storage.Subqueries.createAtom;
@@ -168,8 +169,6 @@ class ServerViewTest extends ServerEngineFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      "the driver replaces the server's timezone setting, which the peer then cannot read")
   void viewReadsTheClockInAServerTimeZoneThatDiffersFromThatOfTheLog() throws Exception {
     assumeTrue(isPostgres());
     server.executeSql("postgres", "ALTER SYSTEM SET log_timezone = 'UTC'");
@@ -190,5 +189,45 @@ class ServerViewTest extends ServerEngineFixture {
             "tables: all\nviews: {v: SELECT * FROM t}");
     assertThat(SqliteFixture.scanRows(catalog, 0)).containsExactly("[1, null]");
     assertThat(SqliteFixture.scanRows(catalog, 1)).containsExactly("[1, null]");
+  }
+
+  @Test
+  void timestampOfARepeatedLocalTimeIsNeverShifted() throws Exception {
+    assumeFalse(isPostgres());
+    assertThat(scanViewOfRepeatedTimes("repeated"))
+        .containsExactly(
+            "[2023-10-28 23:59:59, 2023-10-28]",
+            engine == Engine.MYSQL ? "[null, 2023-10-29]" : "[2023-10-29 00:30:00.5, 2023-10-29]",
+            engine == Engine.MYSQL ? "[null, 2023-10-29]" : "[2023-10-29 01:30:00, 2023-10-29]",
+            "[2023-10-29 02:00:00, 2023-10-29]");
+  }
+
+  @Test
+  @ExpectedToFail("MySQL passes a TIMESTAMP through a view as a local time, which is ambiguous")
+  void mySqlViewKeepsTheTimestampOfARepeatedLocalTime() throws Exception {
+    assumeTrue(engine == Engine.MYSQL);
+    assertThat(scanViewOfRepeatedTimes("ambiguous"))
+        .contains("[2023-10-29 00:30:00.5, 2023-10-29]");
+  }
+
+  private List<String> scanViewOfRepeatedTimes(String database) throws Exception {
+    try {
+      Catalog catalog =
+          createCatalog(
+              database,
+              """
+              REPLACE INTO mysql.time_zone VALUES (1, 'N'); REPLACE INTO mysql.time_zone_name VALUES ('Seasonal', 1);
+              REPLACE INTO mysql.time_zone_transition_type VALUES (1, 0, 3600, 0, 'CET'), (1, 1, 7200, 1, 'CEST');
+              REPLACE INTO mysql.time_zone_transition VALUES (1, 1679792400, 1), (1, 1698541200, 0);
+              SET GLOBAL time_zone = 'Seasonal'; SET time_zone = '+00:00'; CREATE TABLE t (taken TIMESTAMP(2) NULL);
+              INSERT INTO t VALUES ('2023-10-28 23:59:59'), ('2023-10-29 00:30:00.5'), ('2023-10-29 01:30:00'), ('2023-10-29 02:00:00')
+              """,
+              "tables: all\nviews: {v: 'SELECT taken, taken AS day FROM t'}\ntypes: {v.day: date}");
+      assertThat(SqliteFixture.scanRows(catalog, 0))
+          .contains("[2023-10-29 00:30:00.5]", "[2023-10-29 01:30:00]");
+      return SqliteFixture.scanRows(catalog, 1);
+    } finally {
+      server.executeSql("mysql", "SET GLOBAL time_zone = '+09:00'");
+    }
   }
 }

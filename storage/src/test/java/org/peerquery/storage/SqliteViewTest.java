@@ -9,9 +9,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerquery.logic.Domain;
+import org.peerquery.model.Table;
 import org.peerquery.storage.catalog.Catalog;
 
-/** The views of {@code peer.yaml} on an SQLite file. */
+/** The stored views of an SQLite file, and those of {@code peer.yaml}. */
 class SqliteViewTest {
   @TempDir Path directory;
 
@@ -64,5 +65,28 @@ class SqliteViewTest {
             "tables: []\nviews: {v: SELECT DISTINCT s FROM t}");
     assertThat(ProbeChecker.findMisses(catalog, _ -> List.of(Domain.ofPoints(List.of("GOETHE")))))
         .isEmpty();
+  }
+
+  @Test
+  void withholdsEachViewOverAStoredOneWhoseQuotedColumnDisappears() throws Exception {
+    Catalog catalog =
+        SqliteFixture.createCatalog(
+            directory,
+            """
+            CREATE TABLE letter (title TEXT, restricted INTEGER);
+            CREATE VIEW "open as is" ("as") /* AS */ AS SELECT title FROM letter WHERE NOT "restricted";
+            CREATE VIEW nested AS WITH copied AS (SELECT * FROM main.[Open as is]) SELECT * FROM copied;
+            CREATE VIEW unrelated AS SELECT "title" FROM letter WHERE title = 'nested'
+            """,
+            "tables: all\nviews: {own: SELECT * FROM nested}");
+    assertThat(catalog.getLayout().tables()).hasSize(5);
+    SqliteFixture.executeSql(
+        directory, "DROP TABLE letter; CREATE TABLE letter (title TEXT, is_restricted INTEGER)");
+    assertThat(catalog.refreshLayout().tables())
+        .extracting(Table::name)
+        .containsExactly("letter", "unrelated");
+    assertThat(catalog.getSchema().omissions().problems())
+        .hasSize(3)
+        .allMatch(problem -> problem.contains("no such column: restricted"));
   }
 }

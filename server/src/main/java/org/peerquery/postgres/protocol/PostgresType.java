@@ -96,7 +96,7 @@ public enum PostgresType {
   byte[] encodeBinary(String text) {
     return switch (this) {
       case BOOL -> new byte[] {(byte) (text.equals("t") ? 1 : 0)};
-      case INT8 -> ByteBuffer.allocate(byteCount).putLong(Long.parseLong(text)).array();
+      case INT8 -> ByteBuffer.allocate(byteCount).putLong(parseBigint(text)).array();
       case DATE ->
           ByteBuffer.allocate(byteCount)
               .putInt((int) (LocalDate.parse(text).toEpochDay() - EPOCH.toEpochDay()))
@@ -106,6 +106,16 @@ public enum PostgresType {
       case INT2, INT4, FLOAT4, FLOAT8, BPCHAR, VARCHAR ->
           throw new IllegalStateException("no result has the type " + sqlName);
     };
+  }
+
+  /** An unsigned key is an integer that can exceed the range. */
+  private static long parseBigint(String text) {
+    try {
+      return Long.parseLong(text);
+    } catch (NumberFormatException _) {
+      throw SqlState.NUMERIC_VALUE_OUT_OF_RANGE.createError(
+          text + " is out of range for the binary format of bigint; select CAST(... AS TEXT)");
+    }
   }
 
   private Object parseText(String text) {

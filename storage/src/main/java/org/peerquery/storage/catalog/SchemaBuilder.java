@@ -159,8 +159,9 @@ final class SchemaBuilder {
             .anyMatch(
                 column ->
                     table.primaryKey().contains(column.column().name())
-                        && column.column().storage() == Storage.TIMESTAMP
-                        && settings.types.getOrDefault(column, ValueType.TEXT) != ValueType.TEXT);
+                        && column.column().type() == ValueType.TEXT
+                        && (settings.types.get(column) == ValueType.DATE
+                            || settings.types.get(column) == ValueType.PERIOD));
     return !settings.primaryKeys.containsKey(table)
             && (dropsTimeOfKey || reader.hasInheritingTables(table))
         ? List.of()

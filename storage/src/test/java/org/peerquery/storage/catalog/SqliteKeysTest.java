@@ -142,4 +142,16 @@ class SqliteKeysTest {
             "tables: [child, grandparent]\nviews: {parent: SELECT * FROM parent}\n" + references),
         "[a, p, " + expectedKey + "]");
   }
+
+  @ParameterizedTest
+  @CsvSource({"DATETIME, date, 0", "TEXT, period, 0", "DATETIME, text, 1", "DATE, period, 1"})
+  void keyThatLosesItsTimeIsNoKey(String declaredType, String type, int expectedKeyLength)
+      throws Exception {
+    Catalog catalog =
+        createCatalog(
+            directory,
+            "CREATE TABLE entry (written " + declaredType + " PRIMARY KEY)",
+            "tables: all\ntypes: {entry.written: " + type + "}");
+    assertThat(catalog.getLayout().tables().getFirst().primaryKey()).hasSize(expectedKeyLength);
+  }
 }

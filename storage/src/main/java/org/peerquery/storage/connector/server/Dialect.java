@@ -69,8 +69,12 @@ sealed interface Dialect permits PostgresDialect, MariaDbDialect {
   /** Keeps {@code tables} from being replaced until the transaction ends. */
   default void lockTables(Connection connection, List<PublishedTable> tables) throws SQLException {}
 
-  /** Returns whether a table that the transaction has read was replaced after its snapshot. */
-  default boolean hasReplacedTable(Connection connection) throws SQLException {
+  /**
+   * Returns whether one of the {@code tables} that the transaction has read was replaced after its
+   * snapshot.
+   */
+  default boolean hasReplacedTable(Connection connection, Set<PublishedTable> tables)
+      throws SQLException {
     return false;
   }
 

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Properties;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -21,6 +22,7 @@ import org.mariadb.jdbc.Driver;
 import org.mariadb.jdbc.client.DataType;
 import org.peerquery.model.IndexUse;
 import org.peerquery.model.ValueType;
+import org.peerquery.storage.catalog.PublishedColumn;
 import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.SchemaReader;
 import org.peerquery.storage.catalog.Storage;
@@ -38,6 +40,7 @@ final class MariaDbDialect implements Dialect {
   private static final int LOCK_WAIT_TIMEOUT_ERROR = 1205;
   private static final int TABLE_ACCESS_DENIED_ERROR = 1142;
   private static final int DEADLOCK_ERROR = 1213;
+  private static final int OPTION_PREVENTS_STATEMENT_ERROR = 1290;
   private static final int DEFINITION_CHANGED_ERROR = 1412;
   private static final int MYSQL_VECTOR_TYPE_CODE = 242;
   private static final int MAX_KEY_CHARACTERS = 768;
@@ -186,7 +189,15 @@ final class MariaDbDialect implements Dialect {
   }
 
   private static long hashGrants(Connection connection) throws SQLException {
-    return Jdbc.hashRows(connection, "SHOW GRANTS");
+    try {
+      return Jdbc.hashRows(connection, "SHOW GRANTS");
+    } catch (SQLException e) {
+      // A server with skip-grant-tables has no privileges.
+      if (e.getErrorCode() == OPTION_PREVENTS_STATEMENT_ERROR) {
+        return 0;
+      }
+      throw e;
+    }
   }
 
   /**
@@ -411,10 +422,45 @@ final class MariaDbDialect implements Dialect {
         } else if (order != null && !order.operandSql().equals(operandSql)) {
           order = createCodePointOrder(formatBarrier(operandSql));
         }
-        described.add(column.withComparison(operandSql, column.indexLimit(), order));
+        StoredColumn compared = column.withComparison(operandSql, column.indexLimit(), order);
+        boolean readsLocalTime =
+            !connection.getMetaData().getDatabaseProductVersion().contains("MariaDB")
+                && results
+                    .getMetaData()
+                    .getColumnTypeName(described.size() + 1)
+                    .equals("TIMESTAMP");
+        described.add(
+            readsLocalTime
+                ? compared.withReadSql(Storage.TIMESTAMP, formatPossibleTimes(column), true)
+                : compared);
       }
     }
     return described;
+  }
+
+  /**
+   * MySQL passes a {@code TIMESTAMP} through a view as a local time. One that repeats when the
+   * clocks are set back is read as both of its times in UTC.
+   */
+  private String formatPossibleTimes(StoredColumn column) {
+    String secondsSql = "unix_timestamp(" + quoteIdentifier(column.name()) + ")";
+    String shiftSql =
+        "(172800 - timestampdiff(SECOND, from_unixtime(%1$s - 86400), from_unixtime(%1$s + 86400)))"
+            .formatted(secondsSql);
+    StringJoiner times =
+        new StringJoiner(", ", "concat_ws('" + PublishedColumn.TIME_SEPARATOR + "', ", ")")
+            .add(column.readSql());
+    for (String operator : List.of(" - ", " + ")) {
+      String otherSql = "(" + secondsSql + operator + "nullif(" + shiftSql + ", 0))";
+      times.add(
+          "IF(from_unixtime(%s) = from_unixtime(%s), %s, NULL)"
+              .formatted(otherSql, secondsSql, formatUtcTime(otherSql)));
+    }
+    return "IF(%s > 0, %s, %s)".formatted(shiftSql, times, column.readSql());
+  }
+
+  private static String formatUtcTime(String secondsSql) {
+    return "CAST(TIMESTAMP '1970-01-01 00:00:00' + INTERVAL " + secondsSql + " SECOND AS CHAR)";
   }
 
   @Override
@@ -515,8 +561,8 @@ final class MariaDbDialect implements Dialect {
         };
     String textSql =
         baseName.equals("TIMESTAMP")
-            ? "IF(unix_timestamp(%1$s) = 0, CAST(%1$s AS CHAR), CAST(TIMESTAMP '1970-01-01 00:00:00' + INTERVAL unix_timestamp(%1$s) SECOND AS CHAR))"
-                .formatted(quoted)
+            ? "IF(unix_timestamp(%1$s) = 0, CAST(%1$s AS CHAR), %2$s)"
+                .formatted(quoted, formatUtcTime("unix_timestamp(" + quoted + ")"))
             : "CAST(" + quoted + conversion + " AS CHAR)";
     String readSql =
         isBinary(baseName)

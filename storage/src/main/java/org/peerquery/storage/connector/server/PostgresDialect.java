@@ -15,9 +15,11 @@ import java.util.Set;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.IndexUse;
 import org.peerquery.model.ValueType;
+import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.SchemaReader;
 import org.peerquery.storage.catalog.Storage;
 import org.peerquery.storage.catalog.StoredColumn;
@@ -92,7 +94,8 @@ final class PostgresDialect implements Dialect {
    * Names are resolved, and rewritten tables read, as of now instead of the snapshot. This finds
    * the relations that the transaction has locked, the tables of views included, whose catalog
    * entries are missing in the snapshot or were deleted by a later commit. A table that begins to
-   * inherit changes only in its columns. Enum values and functions take no lock, so all count.
+   * inherit changes only in its columns. Enum values and functions take no lock. So all enum values
+   * count, and all functions if a locked view, a policy or the SQL in both parameters may call one.
    */
   private static final String REPLACED_RELATIONS_SQL =
       """
@@ -104,7 +107,11 @@ final class PostgresDialect implements Dialect {
             UNION ALL SELECT xmax FROM pg_namespace WHERE oid = c.relnamespace UNION ALL SELECT xmax FROM pg_attribute WHERE attrelid = c.oid
             UNION ALL SELECT xmax FROM pg_policy WHERE polrelid = c.oid) AS own
           UNION ALL SELECT xmax FROM pg_enum
-          UNION ALL SELECT xmax FROM pg_proc WHERE oid >= 16384 AND NOT pg_is_other_temp_schema(pronamespace)) AS entry,
+          UNION ALL SELECT xmax FROM pg_proc WHERE oid >= 16384 AND NOT pg_is_other_temp_schema(pronamespace) AND EXISTS (
+            SELECT FROM locked c, LATERAL (SELECT tableoid, oid FROM pg_rewrite WHERE ev_class = c.oid UNION ALL SELECT tableoid, oid FROM pg_policy WHERE polrelid = c.oid) AS caller (classid, objid)
+              JOIN pg_depend USING (classid, objid) WHERE refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass)
+            UNION ALL SELECT FROM pg_proc WHERE oid >= 16384 AND strpos(lower(?::text COLLATE "C"), lower(proname)) > 0
+            UNION ALL SELECT FROM pg_operator WHERE oid >= 16384 AND strpos(?::text, oprname) > 0)) AS entry,
         txid_snapshot_xmin(txid_current_snapshot()) AS s (oldest), LATERAL (SELECT (deleter::text::int8 - s.oldest) & 4294967295) AS wrapped (distance)
       WHERE CASE WHEN deleter::text <> '0' AND distance < 2147483648 THEN txid_status(s.oldest + distance) = 'committed' END
       """
@@ -136,14 +143,11 @@ final class PostgresDialect implements Dialect {
   private static final Set<String> WRITER_ERROR_STATES = Set.of("40001", "40P01");
   private static final int DIRECT_PREPARE_THRESHOLD = 5;
 
-  /**
-   * The time zone that the database gives its sessions. The driver replaces the server's own
-   * setting with the JVM's, but {@code initdb} gives the log the same one.
-   */
+  /** The time zone of the role or database, if any, which the driver replaces with the JVM's. */
   private static final String TIME_ZONE_SQL =
-      "SELECT coalesce((SELECT substr(setting, 10) "
+      "SELECT substr(setting, 10) "
           + ROLE_SETTINGS_CLAUSES
-          + " AND setting LIKE 'TimeZone=%' ORDER BY setrole DESC, setdatabase DESC LIMIT 1), current_setting('log_timezone'))";
+          + " AND setting LIKE 'TimeZone=%' ORDER BY setrole DESC, setdatabase DESC LIMIT 1";
 
   /** The names of the types, collations and columns under which different text can be equal. */
   private static final String INEXACT_NAMES_SQL =
@@ -171,6 +175,9 @@ final class PostgresDialect implements Dialect {
 
   /** The tables that the next transaction locks before its snapshot, since one was replaced. */
   private List<String> contendedTables = List.of();
+
+  /** Those of the latest connection, with the parameters of its URL. */
+  private volatile Properties connectionProperties = new Properties();
 
   private boolean hasPrepareThreshold;
   private String initialRoleSettings = "";
@@ -216,7 +223,7 @@ final class PostgresDialect implements Dialect {
         properties.setProperty("sslfactory", DefaultJavaSSLFactory.class.getName());
       }
       try {
-        return new Driver().connect(url, properties);
+        return connectDriver(url, properties);
       } catch (SQLException e) {
         throw String.valueOf(e.getMessage()).contains("SSL")
             ? new SQLException(
@@ -227,6 +234,12 @@ final class PostgresDialect implements Dialect {
             : e;
       }
     }
+    return connectDriver(url, properties);
+  }
+
+  private @Nullable Connection connectDriver(String url, Properties properties)
+      throws SQLException {
+    connectionProperties = Objects.requireNonNullElse(Driver.parseURL(url, properties), properties);
     return new Driver().connect(url, properties);
   }
 
@@ -253,7 +266,11 @@ final class PostgresDialect implements Dialect {
         serverCharset == null
             ? Storage.OTHER
             : settings[1].equals("1") ? Storage.TEXT_WITHOUT_LIKE : Storage.TEXT;
-    timeZone = Jdbc.queryColumn(connection, TIME_ZONE_SQL).getFirst();
+    List<String> roleZones = Jdbc.queryColumn(connection, TIME_ZONE_SQL);
+    timeZone =
+        roleZones.isEmpty()
+            ? PostgresTimeZones.readServerZone(connection, connectionProperties)
+            : roleZones.getFirst();
     processId = settings[2];
     initialRoleSettings = settings[3];
     return new Backend() {
@@ -326,8 +343,14 @@ final class PostgresDialect implements Dialect {
   }
 
   @Override
-  public boolean hasReplacedTable(Connection connection) throws SQLException {
-    if (Jdbc.queryRows(connection, REPLACED_RELATIONS_SQL).isEmpty()) {
+  public boolean hasReplacedTable(Connection connection, Set<PublishedTable> tables)
+      throws SQLException {
+    String viewSql =
+        tables.stream()
+            .flatMap(table -> table.digestsBySourceSql().keySet().stream())
+            .filter(sql -> sql.startsWith("("))
+            .collect(Collectors.joining());
+    if (Jdbc.queryRows(connection, REPLACED_RELATIONS_SQL, viewSql, viewSql).isEmpty()) {
       return false;
     }
     contendedTables = Jdbc.queryColumn(connection, LOCKED_TABLES_SQL);

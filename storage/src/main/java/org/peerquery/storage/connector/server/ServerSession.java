@@ -324,7 +324,7 @@ public final class ServerSession implements Session {
             : null;
     if (reads == null) {
       confirmVersion();
-      return !dialect.hasReplacedTable(getConnection()) && !hasChangedDefinition();
+      return !dialect.hasReplacedTable(getConnection(), checkedTables) && !hasChangedDefinition();
     }
     tokenStateId = 0;
     if (hasChangedDefinition()) {

@@ -40,12 +40,6 @@ final class SqliteSchemaReader implements SchemaReader {
       Pattern.compile(
           "SEARCH .* USING (?:(?:COVERING )?INDEX (.*)|.*PRIMARY KEY) \\([^=<>]*[<>]\\?\\).*");
 
-  /** A quoted token or a comment. Group 1 is the content of a token in double quotes. */
-  private static final Pattern QUOTED_TOKEN =
-      Pattern.compile(
-          "\"((?:[^\"]++|\"\")*+)\"|'[^']*+'|`[^`]*+`|\\[[^]]*+]|--[^\n]*+|/\\*.*?\\*/",
-          Pattern.DOTALL);
-
   private final Connection connection;
   private final boolean utf8;
 
@@ -67,6 +61,9 @@ final class SqliteSchemaReader implements SchemaReader {
         !Jdbc.queryRows(
                 connection, "SELECT 1 FROM sqlite_schema WHERE type = 'view' AND name = ?", name)
             .isEmpty();
+    if (view) {
+      new QuotedNameChecker(connection).checkStoredView(name);
+    }
     return describeRelation(name, name, Jdbc.quoteIdentifier(name), view);
   }
 
@@ -74,25 +71,10 @@ final class SqliteSchemaReader implements SchemaReader {
   @Override
   public StoredTable describeView(String name, String sql) throws SQLException {
     String fromSql = StoredTable.wrapView(sql);
-    connection.prepareStatement("SELECT * FROM " + replaceDoubleQuotes(fromSql)).close();
+    new QuotedNameChecker(connection).checkQuery("SELECT * FROM " + fromSql);
     String viewName = "peerquery_view_" + Long.toHexString(System.nanoTime());
     Jdbc.executeSql(connection, "CREATE TEMP VIEW " + viewName + " AS SELECT * FROM " + fromSql);
     return describeRelation(name, viewName, fromSql, true);
-  }
-
-  /**
-   * SQLite reads an unknown name in double quotes as a string, which would make {@code NOT
-   * "restricted"} true once that column is gone. In backticks it is an error.
-   */
-  private static String replaceDoubleQuotes(String sql) {
-    return QUOTED_TOKEN
-        .matcher(sql)
-        .replaceAll(
-            token ->
-                Matcher.quoteReplacement(
-                    token.group(1) == null
-                        ? token.group()
-                        : "`" + token.group(1).replace("\"\"", "\"").replace("`", "``") + "`"));
   }
 
   private StoredTable describeRelation(String name, String storedName, String fromSql, boolean view)
