@@ -1,11 +1,15 @@
 package org.peerquery.model;
 
 import java.net.URLEncoder;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +32,30 @@ public final class Records {
     @Nullable Row findRow(ColumnId primaryKey, Object value) throws E;
   }
 
+  /** Numbers the equal rows that one read of a table returns. */
+  public interface RowNumbering {
+    /** Returns 1 for the first row with {@code digest}, 2 for the second, and so on. */
+    int assignOrdinal(byte[] digest);
+  }
+
   private Records() {}
+
+  /** Returns a numbering for rows that are all in the heap. */
+  public static RowNumbering createNumbering() {
+    Map<ByteBuffer, Integer> counts = new HashMap<>();
+    return digest -> counts.merge(ByteBuffer.wrap(digest), 1, Integer::sum);
+  }
+
+  /** Returns whether {@code row} has no record key, so that an equal row is another record. */
+  public static boolean lacksKey(Table table, Row row) {
+    List<Integer> key = table.getRecordKey();
+    for (int column : key) {
+      if (row.get(column) == null) {
+        return true;
+      }
+    }
+    return key.isEmpty();
+  }
 
   public static String formatPrefix(String peer) {
     return peer + "/";
@@ -66,9 +93,11 @@ public final class Records {
 
   /** Returns the record cell of the stored {@code row}, without the peer's prefix. */
   public static <E extends Exception> String formatRecord(
-      Layout layout, int tableIndex, Row row, RowFinder<E> finder) throws E {
+      Layout layout, int tableIndex, Row row, RowFinder<E> finder, RowNumbering numbering)
+      throws E {
     int ownerIndex = tableIndex;
     Row owner = row;
+    boolean hasParent = false;
     // The bound ends a cycle of references.
     for (int depth = 0; depth < layout.tables().size(); depth++) {
       ColumnId parentKey = findParentKey(layout, ownerIndex);
@@ -82,19 +111,28 @@ public final class Records {
       }
       ownerIndex = parentKey.tableIndex();
       owner = parent;
+      hasParent = true;
     }
-    return formatOwnRecord(layout.tables().get(ownerIndex), owner);
+    // A parent has a primary key, so no row equals it.
+    return formatOwnRecord(layout.tables().get(ownerIndex), owner, hasParent ? _ -> 1 : numbering);
   }
 
   /** Returns the record cell of a row that has no parent, without the peer's prefix. */
-  public static String formatOwnRecord(Table table, Row row) {
+  public static String formatOwnRecord(Table table, Row row, RowNumbering numbering) {
     StringBuilder id = new StringBuilder(table.name());
-    List<Integer> key = table.getRecordKey();
-    if (key.isEmpty() || key.stream().anyMatch(column -> row.get(column) == null)) {
-      id.append('/').append(computeDigest(table, row));
+    if (lacksKey(table, row)) {
+      byte[] digest = computeDigest(table, row);
+      int ordinal = numbering.assignOrdinal(digest);
+      id.append('/').append(HexFormat.of().formatHex(digest));
+      if (ordinal > 1) {
+        id.append(':').append(ordinal);
+      }
     } else {
-      key.forEach(
-          column -> id.append('/').append(encodeValue(Objects.requireNonNull(row.get(column)))));
+      table
+          .getRecordKey()
+          .forEach(
+              column ->
+                  id.append('/').append(encodeValue(Objects.requireNonNull(row.get(column)))));
     }
     return id.toString().replace(SEPARATOR, " ")
         + SEPARATOR
@@ -126,7 +164,7 @@ public final class Records {
         .replace("%7E", "~");
   }
 
-  private static String computeDigest(Table table, Row row) {
+  private static byte[] computeDigest(Table table, Row row) {
     StringBuilder cells = new StringBuilder();
     for (int column = 0; column < table.columns().size(); column++) {
       Object cell = row.get(column);
@@ -136,7 +174,7 @@ public final class Records {
       byte[] digest =
           MessageDigest.getInstance("SHA-256")
               .digest(cells.toString().getBytes(StandardCharsets.UTF_8));
-      return HexFormat.of().formatHex(digest, 0, DIGEST_BYTES);
+      return Arrays.copyOf(digest, DIGEST_BYTES);
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("this JVM lacks SHA-256", e);
     }

@@ -21,10 +21,12 @@ final class StoredRecords {
     List<List<Row>> extendedTables = new ArrayList<>();
     for (int tableIndex = 0; tableIndex < tables.size(); tableIndex++) {
       List<Row> rows = new ArrayList<>();
+      Records.RowNumbering numbering = Records.createNumbering();
       for (Row row : tables.get(tableIndex)) {
         @Nullable Object[] cells = row.toList().toArray(new Object[row.size() + 1]);
         cells[row.size()] =
-            Records.formatPrefix(peer) + Records.formatRecord(layout, tableIndex, row, finder);
+            Records.formatPrefix(peer)
+                + Records.formatRecord(layout, tableIndex, row, finder, numbering);
         rows.add(new Row(cells));
       }
       extendedTables.add(rows);

@@ -197,7 +197,7 @@ final class StoredRowReader {
     for (String key : keys) {
       String text = URLDecoder.decode(key.split("/", -1)[0], StandardCharsets.UTF_8);
       Object value = Values.parseCanonical(table.columns().get(column).type(), text);
-      if (value == null || key.matches("[0-9a-f]{32}")) {
+      if (value == null || key.matches("[0-9a-f]{32}(:[0-9]+)?")) {
         return Condition.TRUE;
       }
       values.add(value);

@@ -1,7 +1,7 @@
 package org.peerquery.rewrite.unfold;
 
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -26,7 +26,12 @@ public final class CodeTable {
   public CodeTable(String peer, KeyedLayout layout, int tableIndex) {
     Table table = layout.getExtendedLayout().tables().get(tableIndex);
     Table published = layout.getPublishedLayout().tables().get(tableIndex);
-    List<Row> rows = List.copyOf(new LinkedHashSet<>(Objects.requireNonNull(table.codeRows())));
+    Set<Row> distinctRows = new HashSet<>();
+    List<Row> rows =
+        Objects.requireNonNull(table.codeRows()).stream()
+            .filter(row -> distinctRows.add(row) || Records.lacksKey(published, row))
+            .toList();
+    Records.RowNumbering numbering = Records.createNumbering();
     for (int column = 0; column < table.columns().size(); column++) {
       int storedColumn = layout.getStoredColumn(tableIndex, column);
       List<@Nullable Object> cells = new ArrayList<>();
@@ -34,7 +39,8 @@ public final class CodeTable {
           row ->
               cells.add(
                   storedColumn < 0
-                      ? Records.formatPrefix(peer) + Records.formatOwnRecord(published, row)
+                      ? Records.formatPrefix(peer)
+                          + Records.formatOwnRecord(published, row, numbering)
                       : row.get(storedColumn)));
       columns.add(cells);
       List<Object> values = cells.stream().filter(Objects::nonNull).toList();

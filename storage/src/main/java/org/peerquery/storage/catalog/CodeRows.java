@@ -22,7 +22,7 @@ public final class CodeRows {
 
   private CodeRows() {}
 
-  /** Returns the distinct rows in ascending order, or null if they exceed a limit. */
+  /** Returns the rows in ascending order, or null if they exceed a limit. */
   static @Nullable List<Row> readRows(Session session, PublishedTable table) throws SQLException {
     List<Row> rows = new ArrayList<>();
     TableScan.scanCells(session, table, MAX_ROWS + 1, cells -> rows.add(table.convertRow(cells)));
@@ -34,7 +34,7 @@ public final class CodeRows {
             .sum();
     return rows.size() > MAX_ROWS || characterCount > MAX_CHARACTERS
         ? null
-        : rows.stream().distinct().sorted(CodeRows::compareRows).toList();
+        : rows.stream().sorted(CodeRows::compareRows).toList();
   }
 
   /** Returns whether the snapshot of {@code session} holds the code rows of {@code schema}. */

@@ -39,14 +39,28 @@ final class RecordCursor implements Cursor {
   private final PublishedTable table;
   private final WorkBudget budget;
   private final Cursor cursor;
+  private final ProbeRowNumbering numbering;
+  private final int probedColumn;
   private @Nullable Object[] cells = new Object[0];
 
-  RecordCursor(Session session, Schema schema, int tableIndex, Probe probe, WorkBudget budget)
+  /** The current row's record cell, once it was read. A row must be numbered only once. */
+  private @Nullable String recordCell;
+
+  RecordCursor(
+      Session session,
+      Schema schema,
+      int tableIndex,
+      Probe probe,
+      ProbeRowNumbering numbering,
+      WorkBudget budget)
       throws SQLException {
     this.session = session;
     this.schema = schema;
     this.table = schema.tables().get(tableIndex);
     this.budget = budget;
+    this.numbering = numbering;
+    probedColumn = probe.column();
+    numbering.beginProbe();
     cursor = session.openCursor(table, TableScan.selectAllColumns(table), probe);
   }
 
@@ -67,15 +81,25 @@ final class RecordCursor implements Cursor {
       return false;
     }
     cells = TableScan.readCells(cursor, table, TableScan.selectAllColumns(table));
+    recordCell = null;
     return true;
   }
 
   @Override
   public @Nullable Object readValue(int column) throws SQLException {
-    return column < cells.length
-        ? cells[column]
-        : Records.formatRecord(
-            schema.layout(), table.index(), table.convertRow(cells.clone()), this::findRow);
+    if (column < cells.length) {
+      return cells[column];
+    }
+    if (recordCell == null) {
+      recordCell =
+          Records.formatRecord(
+              schema.layout(),
+              table.index(),
+              table.convertRow(cells.clone()),
+              this::findRow,
+              digest -> numbering.assignOrdinal(digest, cells[probedColumn], budget));
+    }
+    return recordCell;
   }
 
   @Override

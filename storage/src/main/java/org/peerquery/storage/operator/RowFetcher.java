@@ -129,8 +129,9 @@ final class RowFetcher {
         ProbePlanner.planLookup(database.getColumn(tableIndex, column), column, key);
     List<Row> rows = new ArrayList<>(2);
     long bytes = 0;
+    ProbeRowNumbering numbering = new ProbeRowNumbering(probes.size());
     for (int index = 0; index < probes.size(); index++) {
-      try (Cursor cursor = database.openCursor(tableIndex, probes.get(index))) {
+      try (Cursor cursor = database.openCursor(tableIndex, probes.get(index), numbering)) {
         while (cursor.advanceRow()) {
           Row row = Objects.requireNonNull(database.readRow(cursor, tableIndex, null));
           bytes += MemoryEstimates.estimateBytes(row);

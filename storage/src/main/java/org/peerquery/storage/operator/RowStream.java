@@ -21,6 +21,7 @@ final class RowStream implements AutoCloseable {
   private final int tableIndex;
   private final @Nullable AccessPath path;
   private final List<Probe> probes;
+  private final ProbeRowNumbering numbering;
   private List<Row> bufferedRows;
   private int bufferIndex;
   private int probeIndex;
@@ -36,6 +37,7 @@ final class RowStream implements AutoCloseable {
     this.tableIndex = tableIndex;
     this.path = path;
     this.probes = probes;
+    this.numbering = new ProbeRowNumbering(probes.size());
     this.bufferedRows = bufferedRows;
   }
 
@@ -102,7 +104,7 @@ final class RowStream implements AutoCloseable {
     while (!isFullyBuffered()) {
       TableReader database = Objects.requireNonNull(reader);
       if (cursor == null) {
-        cursor = database.openCursor(tableIndex, probes.get(probeIndex++));
+        cursor = database.openCursor(tableIndex, probes.get(probeIndex++), numbering);
       }
       Cursor current = cursor;
       while (current.advanceRow()) {

@@ -81,13 +81,13 @@ public final class TableReader {
                 session, schema.tables().get(tableIndex), path.column(), path.domain(), budget));
   }
 
-  Cursor openCursor(int tableIndex, Probe probe) throws SQLException {
+  Cursor openCursor(int tableIndex, Probe probe, ProbeRowNumbering numbering) throws SQLException {
     budget.chargeRows(4 + probe.parameters().size());
     executionCount++;
     PublishedTable table = schema.tables().get(tableIndex);
     BitSet columns = getReadColumns(tableIndex);
     return columns.get(table.columns().size())
-        ? new RecordCursor(session, schema, tableIndex, probe, budget)
+        ? new RecordCursor(session, schema, tableIndex, probe, numbering, budget)
         : session.openCursor(table, columns, probe);
   }
 

@@ -32,7 +32,6 @@ import org.peerquery.storage.scheduler.SubqueryEvaluator;
 import org.peerquery.storage.summary.DataSummary;
 import org.peerquery.storage.summary.SemiJoin;
 import org.peerquery.wire.LayoutCodec;
-import org.peerquery.wire.PackedValues;
 
 /**
  * One immutable state of a member's published tables, in a file of a {@link SnapshotStore}. It
@@ -153,32 +152,33 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
     writeDiff(Files.newOutputStream(diffFile), base, layout);
   }
 
+  private void writeTable(
+      Session session, PublishedTable table, @Nullable RowHashFile base, DiffWriter diff)
+      throws IOException, SQLException {
+    Path directory = Objects.requireNonNull(file.getParent());
+    try (RowPacker packer = new RowPacker(layout.tables().get(table.index()), directory)) {
+      if (base == null) {
+        TableScan.scanCells(
+            session, table, cells -> diff.insertRow(packer.packRow(table.convertRow(cells))));
+        return;
+      }
+      try (TableDiffer differ =
+          new TableDiffer(
+              base, table.index(), diff, directory, TableDiffer.DEFAULT_MAX_HASH_COUNT)) {
+        TableScan.scanCells(
+            session, table, cells -> differ.addRow(packer.packRow(table.convertRow(cells))));
+        differ.finishTable(Snapshot::checkInterruption);
+      }
+    }
+  }
+
   private void writeDiff(OutputStream output, @Nullable RowHashFile base, Layout subset)
       throws IOException {
     try (Session session = new ImmutableSession(file, getId());
         DiffWriter diff = new DiffWriter(output)) {
       session.beginSnapshot(Thread.currentThread()::isInterrupted);
       for (PublishedTable table : listTables(subset)) {
-        if (base == null) {
-          TableScan.scanCells(
-              session,
-              table,
-              cells -> diff.insertRow(PackedValues.packRow(table.convertRow(cells))));
-        } else {
-          try (TableDiffer differ =
-              new TableDiffer(
-                  base,
-                  table.index(),
-                  diff,
-                  Objects.requireNonNull(file.getParent()),
-                  TableDiffer.DEFAULT_MAX_HASH_COUNT)) {
-            TableScan.scanCells(
-                session,
-                table,
-                cells -> differ.addRow(PackedValues.packRow(table.convertRow(cells))));
-            differ.finishTable(Snapshot::checkInterruption);
-          }
-        }
+        writeTable(session, table, base, diff);
         diff.finishTable();
       }
       diff.writeFooter(

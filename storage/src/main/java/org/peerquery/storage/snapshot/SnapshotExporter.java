@@ -22,11 +22,10 @@ import org.peerquery.storage.catalog.Schema;
 import org.peerquery.storage.catalog.TableScan;
 import org.peerquery.storage.connector.Session;
 import org.peerquery.storage.connector.ValueLimit;
-import org.peerquery.wire.PackedValues;
 
 /**
  * Reads the published tables in one transaction, on one connection, and writes the diff from a base
- * snapshot. Equal rows are kept once, since answers are sets. Used once.
+ * snapshot. Equal rows of one record are kept once. Used once.
  */
 final class SnapshotExporter {
   static final int ROWS_PER_CHECK = 1024;
@@ -134,7 +133,7 @@ final class SnapshotExporter {
         tables.add(
             usedBase != null && isUnchanged && !table.isVolatile()
                 ? usedBase.getMetadata().getTables(table.index())
-                : exportTable(session, table, usedBase, diff));
+                : exportTable(session, table, layout, usedBase, diff));
         diff.finishTable();
       }
       if (session.getStateId() != stateId) {
@@ -148,18 +147,23 @@ final class SnapshotExporter {
   }
 
   private SnapshotProto.SnapshotMetadata.Table exportTable(
-      Session session, PublishedTable table, @Nullable Snapshot usedBase, DiffWriter diff)
+      Session session,
+      PublishedTable table,
+      Layout layout,
+      @Nullable Snapshot usedBase,
+      DiffWriter diff)
       throws IOException, SQLException {
     Path directory = Objects.requireNonNull(diffFile.getParent());
-    try (TableDiffer differ =
-        new TableDiffer(
-            usedBase, table.index(), diff, directory, TableDiffer.DEFAULT_MAX_HASH_COUNT)) {
+    try (RowPacker packer = new RowPacker(layout.tables().get(table.index()), directory);
+        TableDiffer differ =
+            new TableDiffer(
+                usedBase, table.index(), diff, directory, TableDiffer.DEFAULT_MAX_HASH_COUNT)) {
       TableScan.scanCells(
           session,
           table,
           cells -> {
             checkRowLength(table, cells);
-            differ.addRow(PackedValues.packRow(table.convertRow(cells)));
+            differ.addRow(packer.packRow(table.convertRow(cells)));
             if (++rowCount % ROWS_PER_CHECK == 0) {
               checkSession(session);
             }

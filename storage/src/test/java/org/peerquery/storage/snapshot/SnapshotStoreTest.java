@@ -66,7 +66,7 @@ class SnapshotStoreTest {
     Snapshot first = exportSnapshot(catalog, null);
     SqliteFixture.executeSql(
         directory,
-        "DELETE FROM t; INSERT INTO t VALUES ('b'), ('a\u0308'), ('b'); CREATE INDEX i ON t (v)");
+        "DELETE FROM t; INSERT INTO t VALUES ('b'), ('a\u0308'); CREATE INDEX i ON t (v)");
     assertThat(exportSnapshot(catalog, first)).isSameAs(first);
     assertThat(exportSnapshot(catalog, null)).isSameAs(first);
 
@@ -75,6 +75,36 @@ class SnapshotStoreTest {
     assertThat(relaid.getId()).isNotEqualTo(first.getId());
     SqliteFixture.executeSql(directory, "DELETE FROM t WHERE v = 'b'");
     assertThat(exportSnapshot(catalog, first).getId()).isNotIn(first.getId(), relaid.getId());
+  }
+
+  @Test
+  void equalRowsWithoutAKeyStaySeparateRecordsInDiffsAndCopies() throws Exception {
+    Catalog catalog =
+        SqliteFixture.createCatalog(directory, "CREATE TABLE t (v TEXT)", "tables: all");
+    Goal records = Subqueries.createGoal(List.of(Subqueries.createAtom(0, 0, 1)), 0, 1);
+    Path diff = directory.resolve("diff");
+    Snapshot base = exportSnapshot(catalog, null);
+    for (int rowCount : List.of(1, 3, 37, 2)) {
+      SqliteFixture.executeSql(
+          directory, "DELETE FROM t;" + "INSERT INTO t VALUES ('a');".repeat(rowCount));
+      Snapshot snapshot = exportSnapshot(catalog, base);
+      try (SnapshotStore mirror = openStore("mirror" + rowCount);
+          RowHashFile hashes = new RowHashFile(store, base)) {
+        base.writeRows(diff);
+        mirror.applyDiff(diff, SnapshotProgress.IGNORED);
+        snapshot.writeDiff(diff, hashes);
+        for (Snapshot copy : List.of(snapshot, mirror.applyDiff(diff, SnapshotProgress.IGNORED))) {
+          assertThat(
+                  Subqueries.formatRows(
+                      Subqueries.runTask(
+                          copy,
+                          Subqueries.createTask(
+                              copy.getLayout(), Subqueries.selectAll(), records))))
+              .hasSize(rowCount);
+        }
+      }
+      base = snapshot;
+    }
   }
 
   @Test
