@@ -7,7 +7,7 @@ SELECT i.identifier, CAST(i.created AS TEXT),
   'https://d-nb.info/gnd/' || PARSE_TEXT('http://d-nb.info/gnd/{}', a.uri, 1),
   i.owner
 FROM agents.item i
-JOIN agents.item_agent wrote ON wrote.item_id = i.id AND wrote.relator = 'aut'
-JOIN agents.agent s ON s.id = wrote.agent_id
+LEFT JOIN agents.item_agent wrote ON wrote.item_id = i.id AND wrote.relator = 'aut'
+LEFT JOIN agents.agent s ON s.id = wrote.agent_id
 LEFT JOIN agents.item_agent received ON received.item_id = i.id AND received.relator = 'rcp'
 LEFT JOIN agents.agent a ON a.id = received.agent_id;

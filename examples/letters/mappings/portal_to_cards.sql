@@ -4,5 +4,5 @@ SELECT MAKE_KEY('card', l.id), l.reference,
     PARSE_TEXT('{}-{}-{}', CAST(l.sent AS TEXT), 2), PARSE_TEXT('{}-{}-{}', CAST(l.sent AS TEXT), 1)),
   PARSE_TEXT('{}, {}', s.name, 1), PARSE_TEXT('{}, {}', s.name, 2), 'gnd:' || s.gnd, r.name
 FROM portal.letter l
-JOIN portal.person s ON s.id = l.sender_id
+LEFT JOIN portal.person s ON s.id = l.sender_id
 LEFT JOIN portal.repository r ON r.id = l.repository_id;

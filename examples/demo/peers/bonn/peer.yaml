@@ -1,5 +1,6 @@
 full_name: Bonn Letter Archive
 tables: [document, creator]
+records: {creator: document_id}
 links: {document: "https://bonn.example.org/letters/{id}"}
 searches:
   - title: Letters by name

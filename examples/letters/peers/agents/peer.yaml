@@ -1,1 +1,2 @@
 tables: [item, agent, item_agent]
+records: {item_agent: item_id}
