@@ -5,7 +5,7 @@ import { readFile } from "node:fs/promises";
 import path from "node:path";
 import { chromium, firefox } from "playwright-core";
 
-/** @import { Browser, Page } from "playwright-core" @import { TestContext } from "node:test" */
+/** @import { Browser, Page, Route } from "playwright-core" @import { TestContext } from "node:test" */
 
 const TIMEOUT_MILLIS = 60_000;
 
@@ -105,4 +105,47 @@ export async function saveScreenshot(page, name) {
   // In Firefox, a screenshot injects a style that violates the content security policy.
   if (directory && page.context().browser()?.browserType().name() === "chromium")
     await page.screenshot({ path: path.join(directory, `${name}.png`), fullPage: true });
+}
+
+/** @param {Page} page @param {string} name */
+export function followLink(page, name) {
+  return page.getByRole("link", { name, exact: true }).click();
+}
+
+/** @param {Page} page @param {string} label @param {string} expectedValue */
+export async function waitForValue(page, label, expectedValue) {
+  await page.waitForFunction(
+    ([field, value]) => /** @type {HTMLInputElement} */ (field).value === value,
+    [await page.getByLabel(label).elementHandle(), expectedValue],
+  );
+}
+
+/**
+ * Passes the next request that matches `pattern` to `handler`. Playwright's `times` would end the
+ * interception, and so release a blocked request.
+ * @param {Page} page @param {string} pattern @param {(route: Route) => unknown} handler
+ */
+function routeNextRequest(page, pattern, handler) {
+  let requestCount = 0;
+  return page.route(pattern, (route) => (requestCount++ === 0 ? handler(route) : route.continue()));
+}
+
+/** @param {Page} page @param {string} pattern */
+export function failNextRequest(page, pattern) {
+  return routeNextRequest(page, pattern, (route) => route.abort());
+}
+
+/**
+ * Runs `sendRequest` and blocks its request. Returns a function that sends the request to the peer,
+ * and the response to the page.
+ * @param {Page} page @param {string} pattern @param {() => Promise<void>} sendRequest
+ */
+export async function blockRequest(page, pattern, sendRequest) {
+  /** @type {Route} */
+  const route = await new Promise((resolve, reject) => {
+    routeNextRequest(page, pattern, resolve)
+      .then(() => Promise.all([page.waitForRequest(pattern), sendRequest()]))
+      .catch(reject);
+  });
+  return async () => route.fulfill({ response: await route.fetch() });
 }

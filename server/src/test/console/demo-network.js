@@ -41,6 +41,31 @@ export class DemoNetwork {
     return peer;
   }
 
+  /**
+   * Sends a request as bonn's administrator, and returns the JSON of its successful response.
+   * @param {string} method @param {string} urlPath @param {string} [body]
+   */
+  async requestJson(method, urlPath, body) {
+    const { url, admin_token } = this.getPeer("bonn");
+    const headers = { Authorization: `Bearer ${admin_token}` };
+    const response = await fetch(url + urlPath, { method, body, headers });
+    const text = await response.text();
+    assert.equal(response.status, 200, text);
+    return JSON.parse(text);
+  }
+
+  /** @param {string} name @param {string} [sql] deletes the mapping if absent @returns {Promise<number>} */
+  async changeMapping(name, sql) {
+    const method = sql === undefined ? "DELETE" : "PUT";
+    return (await this.requestJson(method, `/v1/mappings/${name}`, sql)).version;
+  }
+
+  /** @param {string} name @param {string} reason @returns {Promise<number>} */
+  async suspendMapping(name, reason) {
+    const body = JSON.stringify({ reason });
+    return (await this.requestJson("POST", `/v1/mappings/${name}/suspend`, body)).version;
+  }
+
   /** Writes to a peer's catalog. @param {string} name @param {string} sql */
   async executeSql(name, sql) {
     const script = "import sqlite3, sys; sqlite3.connect(sys.argv[1]).executescript(sys.argv[2])";

@@ -147,8 +147,7 @@ test("the layout leads to the SQL editor, which marks the line of an error", asy
   await waitForText(page, /line 3: .*yaer/);
   assert.deepEqual(await readColumn(page, 0), []);
   await saveScreenshot(page, "sql-error");
-  await page.keyboard.press("Shift+End");
-  await page.keyboard.type("WHERE year = ?");
+  await page.keyboard.type("year");
   await page.keyboard.press("Control+Enter");
   await waitForText(page, "Complete answer");
   assert.deepEqual(await readColumn(page, 0), ["On music for Egmont"]);

@@ -3,12 +3,14 @@ import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import {
   findButton,
+  followLink,
   launchBrowser,
   launchFirefox,
   openConsole,
   readColumn,
   saveScreenshot,
   waitForText,
+  waitForValue,
 } from "./browser.js";
 import { DemoNetwork } from "./demo-network.js";
 
@@ -20,31 +22,6 @@ const demo = new DemoNetwork();
 const browsers = { chromium: await launchBrowser(), firefox: await launchFirefox() };
 before(() => demo.startPeers());
 after(() => Promise.all([browsers.chromium.close(), browsers.firefox?.close(), demo.stopPeers()]));
-
-/** @param {Page} page @param {string} name */
-function followLink(page, name) {
-  return page.getByRole("link", { name, exact: true }).click();
-}
-
-/** @param {Page} page @param {string} label @param {string} expectedValue */
-async function waitForValue(page, label, expectedValue) {
-  await page.waitForFunction(
-    ([field, value]) => /** @type {HTMLInputElement} */ (field).value === value,
-    [await page.getByLabel(label).elementHandle(), expectedValue],
-  );
-}
-
-/** @param {string} name @param {string} [sql] deletes the mapping if absent */
-async function changeMapping(name, sql) {
-  const { url, admin_token } = demo.getPeer("bonn");
-  const response = await fetch(`${url}/v1/mappings/${name}`, {
-    method: sql === undefined ? "DELETE" : "PUT",
-    body: sql,
-    headers: { Authorization: `Bearer ${admin_token}` },
-  });
-  assert.equal(response.status, 200);
-  return (await response.json()).version;
-}
 
 for (const [browserName, browser] of Object.entries(browsers)) {
   /**
@@ -65,7 +42,7 @@ for (const [browserName, browser] of Object.entries(browsers)) {
   /** Saves a mapping and opens it in the editor. @param {Page} page @param {string} purpose */
   const openMapping = async (page, purpose) => {
     const name = `${browserName}_${purpose}`;
-    await changeMapping(name, MAPPING_SQL);
+    await demo.changeMapping(name, MAPPING_SQL);
     await followLink(page, "Mappings");
     await findButton(page, name).click();
     return { name, editor: page.getByLabel("Mapping SQL") };
@@ -167,7 +144,7 @@ for (const [browserName, browser] of Object.entries(browsers)) {
     async (page) => {
       const { name, editor } = await openMapping(page, "conflict");
       await editor.fill(`${MAPPING_SQL} -- second`);
-      const version = await changeMapping(name, `${MAPPING_SQL} -- first`);
+      const version = await demo.changeMapping(name, `${MAPPING_SQL} -- first`);
       for (const reloads of [false, false, true]) {
         if (reloads) await page.reload();
         await Promise.all([
@@ -205,8 +182,8 @@ for (const [browserName, browser] of Object.entries(browsers)) {
     {},
     async (page) => {
       const name = `${browserName}_deleted`;
-      const version = await changeMapping(name, MAPPING_SQL);
-      await changeMapping(name);
+      const version = await demo.changeMapping(name, MAPPING_SQL);
+      await demo.changeMapping(name);
       const mapping_problems = [{ mapping: "weimar_to_bonn", state: "broken", detail: "line 2" }];
       await page.route("**/v1/status", (route) => route.fulfill({ json: { mapping_problems } }));
       await followLink(page, "Mappings");

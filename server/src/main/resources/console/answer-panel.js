@@ -4,7 +4,6 @@ import { createCoveragePanel } from "./coverage-panel.js";
 import {
   createButton,
   createElement,
-  createErrorBox,
   createField,
   createNote,
   createToolbar,
@@ -14,12 +13,14 @@ import { downloadCsv, downloadJson } from "./downloads.js";
 import { formatLink } from "./links.js";
 import { createResultTable } from "./result-table.js";
 import { createTraceDescription } from "./row-trace.js";
+import { createStaleMarker } from "./stale-marker.js";
 
 /** @import { Answer, Query } from "./api.js" @import { Link } from "./links.js" */
 
 /**
  * Returns an element to show above the rows, for which it may run further queries.
- * @typedef {(runQuery: (query: Query) => Promise<Answer>) => Promise<HTMLElement>} SummaryLoader
+ * @typedef {(runQuery: (query: Query) => Promise<Answer>, onRetry: () => unknown) =>
+ *   Promise<HTMLElement>} SummaryLoader
  */
 
 const TIMEOUT_MILLIS = 10_000;
@@ -27,7 +28,7 @@ const RETRY_TIMEOUT_MILLIS = 60_000;
 
 /**
  * @param {import("./sign-in.js").Session} session
- * @param {{showError: (error: unknown) => void, clearError: () => void}} errorView
+ * @param {{showError: (error: unknown, isStale: boolean) => void, clearError: () => void}} errorView
  */
 export function createAnswerPanel(session, errorView) {
   const statusArea = createElement("div", {
@@ -36,13 +37,9 @@ export function createAnswerPanel(session, errorView) {
     tabIndex: -1,
   });
   const content = createElement("div");
-  const staleNote = createElement(
-    "p",
-    { className: "message warning", hidden: true },
-    "You have changed the query. The answer below is that of the earlier one.",
-  );
   const answerArea = createElement("div", {}, statusArea, content);
-  const element = createElement("div", {}, staleNote, answerArea);
+  const staleMarker = createStaleMarker(answerArea);
+  const element = createElement("div", {}, staleMarker.element, answerArea);
   let shownUrl = "";
   let controller = new AbortController();
 
@@ -61,8 +58,7 @@ export function createAnswerPanel(session, errorView) {
 
   /** @param {boolean} isStale whether the form differs from the query that was run */
   function setStale(isStale) {
-    staleNote.hidden = !(isStale && statusArea.hasChildNodes());
-    answerArea.classList.toggle("stale", !staleNote.hidden);
+    staleMarker.setStale(isStale && statusArea.hasChildNodes());
   }
 
   /** @param {Query} query @param {Link} link reproduces it, and holds the version
@@ -76,24 +72,27 @@ export function createAnswerPanel(session, errorView) {
       createNote("Asking the archives… ", createButton("Cancel", clearAnswer, "link")),
     );
     if (link.version !== undefined) content.append(createVersionNote(link));
+    function retryQuery() {
+      const isStale = staleMarker.isStale();
+      runQuery(query, link, loadSummary, RETRY_TIMEOUT_MILLIS);
+      setStale(isStale);
+    }
     try {
       /** @param {Query} request */
       const fetchAnswer = (request) =>
         session.client.runQuery({ ...request, version: link.version }, timeoutMillis, signal);
       const [answer, summary = ""] = await Promise.all([
         fetchAnswer(query),
-        loadSummary?.(fetchAnswer).catch(createErrorBox),
+        loadSummary?.(fetchAnswer, retryQuery),
       ]);
       if (signal.aborted) return;
       content.append(summary);
-      showAnswer(query, answer, link, () =>
-        runQuery(query, link, loadSummary, RETRY_TIMEOUT_MILLIS),
-      );
+      showAnswer(query, answer, link, retryQuery);
     } catch (error) {
       if (signal.aborted) return;
       statusArea.replaceChildren();
+      errorView.showError(error, staleMarker.isStale());
       setStale(false);
-      errorView.showError(error);
     }
   }
 

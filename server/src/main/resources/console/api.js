@@ -75,12 +75,14 @@ export class ApiError extends Error {
 /** Sends the token in the Authorization header only. URLs are relative, to allow a path prefix. */
 export class ApiClient {
   #token;
+  #signal;
   /** The last version that was read. A version is immutable. @type {Network | undefined} */
   #network;
 
-  /** @param {string} token */
-  constructor(token) {
+  /** @param {string} token @param {AbortSignal} [signal] fails all running and later requests */
+  constructor(token, signal) {
     this.#token = token;
+    this.#signal = signal;
   }
 
   /** @returns {Promise<Status>} */
@@ -210,9 +212,10 @@ export class ApiClient {
   /** @param {string} path @param {RequestOptions} options */
   async #requestText(path, { timeoutMillis = READ_TIMEOUT_MILLIS, ...options } = {}) {
     const headers = { ...options.headers, Authorization: `Bearer ${this.#token}` };
+    const signal = AbortSignal.any([this.#signal, options.signal].filter((source) => !!source));
     const { response, text } = await fetchText(
       path,
-      { ...options, headers, redirect: "error" },
+      { ...options, headers, signal, redirect: "error" },
       timeoutMillis + GRACE_PERIOD_MILLIS,
     ).catch(() => {
       throw new ApiError(

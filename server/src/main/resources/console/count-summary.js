@@ -4,11 +4,13 @@ import { formatCell } from "./cells.js";
 import {
   createButton,
   createElement,
+  createErrorBox,
   createNote,
   createScrollArea,
   createToolbar,
   createWarningBoxes,
   formatCount,
+  formatNames,
 } from "./dom.js";
 
 /**
@@ -19,18 +21,21 @@ import {
 /** Over a longer range, as after a mistyped year, the chart omits the years without records. */
 const MAX_CONTINUOUS_YEAR_COUNT = 300;
 const MAX_AXIS_LABEL_COUNT = 8;
+const MAX_NAMED_PEERS = 8;
 
 /**
  * @param {string} noun @param {Answer} byArchive @param {Answer | undefined} byYear
- * @param {Filters} filters @param {(change: Filters) => void} onFilter
+ * @param {Filters} filters @param {(change: Filters) => void} onFilter @param {() => unknown} onRetry
  */
-export function createCountSummary(noun, byArchive, byYear, filters, onFilter) {
+export function createCountSummary(noun, byArchive, byYear, filters, onFilter, onRetry) {
   const archiveCounts = [...readCounts(byArchive)].sort(([, left], [, right]) => right - left);
   const total = archiveCounts
     .filter(([archive]) => archive === (filters.archive ?? archive))
     .reduce((sum, [, count]) => sum + count, 0);
-  const unreachedPeers = new Set(
-    [...byArchive.unreached, ...(byYear?.unreached ?? [])].map(({ peer }) => peer),
+  const unreachedNames = new Set(
+    [byArchive, byYear].flatMap(
+      (answer) => answer?.unreached.map(({ peer }) => getFullName(answer, peer)) ?? [],
+    ),
   );
 
   /** @param {keyof Filters} name @param {string} value @param {number} count @param {number} maxCount */
@@ -65,7 +70,9 @@ export function createCountSummary(noun, byArchive, byYear, filters, onFilter) {
         `By year, up to ${formatCount(maxCount, noun)} each`,
         undatedCount ? `. ${formatCount(undatedCount, noun)} without a year.` : "",
       ),
-      createScrollArea(createElement("div", { className: "year-chart" }, ...bars)),
+      keepSelectionVisible(
+        createScrollArea(createElement("div", { className: "year-chart" }, ...bars)),
+      ),
     );
   }
 
@@ -82,31 +89,17 @@ export function createCountSummary(noun, byArchive, byYear, filters, onFilter) {
       "div",
       { className: "stack" },
       createNote("By archive"),
-      createElement("div", { className: "archive-list" }, ...bars),
+      keepSelectionVisible(createElement("div", { className: "archive-list" }, ...bars)),
     );
   }
 
-  const resetButtons = /** @type {const} */ (["year", "archive"])
-    .filter((name) => filters[name] !== undefined)
-    .map((name) => createButton(`All ${name}s`, () => onFilter({ [name]: undefined }), "link"));
-  const heading = [
-    byArchive.status === "partial" && "At least",
-    formatCount(total, noun),
-    byYear && filters.year !== undefined && `of ${filters.year}`,
-    filters.archive !== undefined && `at ${getFullName(byArchive, filters.archive)}`,
-  ];
+  const heading = `${byArchive.status === "partial" ? "At least " : ""}${formatCount(total, noun)}`;
   return createElement(
     "div",
     { className: "card counts" },
-    createToolbar(createElement("h2", {}, heading.filter(Boolean).join(" ")), ...resetButtons),
-    ...createWarningBoxes([
-      ...(unreachedPeers.size > 0
-        ? [
-            `the counts may lack ${noun}s of ${formatCount(unreachedPeers.size, "unreached archive")}.`,
-          ]
-        : []),
-      ...byArchive.warnings,
-    ]),
+    createFilterHeading(heading, filters, onFilter, byArchive),
+    ...(unreachedNames.size > 0 ? [createPartialWarning(noun, [...unreachedNames], onRetry)] : []),
+    ...createWarningBoxes(byArchive.warnings),
     createElement(
       "div",
       { className: "charts" },
@@ -114,6 +107,62 @@ export function createCountSummary(noun, byArchive, byYear, filters, onFilter) {
       ...(archiveCounts.length > 0 ? [createArchiveList()] : []),
     ),
   );
+}
+
+/**
+ * Replaces counts that failed to load, since `filters` still narrow the rows.
+ * @param {string} noun @param {unknown} error @param {Filters} filters @param {(change: Filters) => void} onFilter
+ */
+export function createCountFailure(noun, error, filters, onFilter) {
+  const isFiltered = filters.year !== undefined || filters.archive !== undefined;
+  return createElement(
+    "div",
+    { className: "card counts" },
+    isFiltered ? createFilterHeading(`Only ${noun}s`, filters, onFilter) : "",
+    createErrorBox(error),
+  );
+}
+
+/**
+ * Appends `filters` to `subject`, with a button that removes each.
+ * @param {string} subject @param {Filters} filters @param {(change: Filters) => void} onFilter
+ * @param {Answer} [answer] has the archive's full name
+ */
+function createFilterHeading(subject, filters, onFilter, answer) {
+  const { year, archive } = filters;
+  const heading = [
+    subject,
+    year !== undefined && `of ${year}`,
+    archive !== undefined && `at ${answer ? getFullName(answer, archive) : archive}`,
+  ];
+  const resetButtons = /** @type {const} */ (["year", "archive"])
+    .filter((name) => filters[name] !== undefined)
+    .map((name) => createButton(`All ${name}s`, () => onFilter({ [name]: undefined }), "link"));
+  return createToolbar(createElement("h2", {}, heading.filter(Boolean).join(" ")), ...resetButtons);
+}
+
+/** @param {string} noun @param {string[]} unreachedNames @param {() => unknown} onRetry */
+function createPartialWarning(noun, unreachedNames, onRetry) {
+  return createElement(
+    "p",
+    { className: "message warning" },
+    `The counts are partial: they may lack ${noun}s of ${formatNames(unreachedNames, MAX_NAMED_PEERS)}. `,
+    createButton("Count again", onRetry, "link"),
+  );
+}
+
+/** Centers the selected bar in the scrolling `area` whenever that is resized. @param {HTMLElement} area */
+function keepSelectionVisible(area) {
+  const bar = area.querySelector("[aria-pressed=true]");
+  if (bar === null) return area;
+  new ResizeObserver(() => {
+    const [inner, outer] = [bar.getBoundingClientRect(), area.getBoundingClientRect()];
+    area.scrollBy(
+      inner.x - outer.x + (inner.width - outer.width) / 2,
+      inner.y - outer.y + (inner.height - outer.height) / 2,
+    );
+  }).observe(area);
+  return area;
 }
 
 /** Maps each group's value to its count. NULL becomes the empty text. @param {Answer} answer */

@@ -107,7 +107,7 @@ export function createCoveragePanel(session, answer) {
   function describePeer(peer, paths) {
     const coverage = coverageByPeer.get(peer);
     const exclusion = exclusions.find((group) => group.peers.includes(peer));
-    if (exclusion) return describeExclusion(peer, exclusion);
+    if (exclusion) return describeExclusion(peer, exclusion, network);
     const state = coverage?.reason
       ? describeReason(coverage.reason).toLowerCase()
       : STATE_LABELS[getPeerState(peer)];
@@ -158,7 +158,7 @@ export function createCoveragePanel(session, answer) {
       description,
       picture,
       finder,
-      ...(exclusions.length > 0 ? [createExclusionList(exclusions)] : []),
+      ...(exclusions.length > 0 ? [createExclusionList(exclusions, network)] : []),
     );
     showSelection();
   }
@@ -169,25 +169,34 @@ export function createCoveragePanel(session, answer) {
   return { element, selectPeers, selectPaths };
 }
 
-/** @param {string} peerNames @param {Exclusion} exclusion */
-function describeExclusion(peerNames, { reason, mapping, detail }) {
+/** @param {string} peerNames @param {Exclusion} exclusion @param {Network | undefined} network */
+function describeExclusion(peerNames, { reason, mapping, detail, peers }, network) {
+  // Each of these would connect a peer without a path to one that has a path.
+  const suspendedNames = (network?.suspended_mappings ?? [])
+    .filter(
+      ({ source, target }) =>
+        reason === "no_path" && peers.includes(source) && !peers.includes(target),
+    )
+    .map(({ name }) => name);
   return [
     createElement(
       "p",
       {},
       createElement("b", {}, peerNames),
-      `: ${EXCLUSION_TEXTS[reason] ?? reason}`,
+      suspendedNames.length > 0
+        ? `: no active mapping leads here. Suspended: ${suspendedNames.join(", ")}`
+        : `: ${EXCLUSION_TEXTS[reason] ?? reason}`,
     ),
     ...(mapping === null ? [] : [createNote(`${mapping}: ${detail}`)]),
   ];
 }
 
-/** @param {Exclusion[]} exclusions */
-function createExclusionList(exclusions) {
+/** @param {Exclusion[]} exclusions @param {Network} network */
+function createExclusionList(exclusions, network) {
   return createElement(
     "details",
     { className: "paths" },
     createElement("summary", {}, "Why archives are excluded"),
-    ...exclusions.flatMap((group) => describeExclusion(group.peers.join(", "), group)),
+    ...exclusions.flatMap((group) => describeExclusion(group.peers.join(", "), group, network)),
   );
 }

@@ -111,3 +111,11 @@ export function createWarningBoxes(warnings) {
 export function formatCount(count, noun) {
   return `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
 }
+
+/** Returns, for example, "a, b and 3 more". @param {string[]} names @param {number} maxCount */
+export function formatNames(names, maxCount) {
+  const omittedCount = names.length - maxCount;
+  return (
+    names.slice(0, maxCount).join(", ") + (omittedCount > 0 ? ` and ${omittedCount} more` : "")
+  );
+}

@@ -1,14 +1,7 @@
 /** Shows the network's warnings, its live role holders, and each member, those that are down first. */
 import { formatAge } from "./age.js";
-import {
-  createButton,
-  createElement,
-  createErrorBox,
-  createNote,
-  createTable,
-  createToolbar,
-  createWarningBoxes,
-} from "./dom.js";
+import { createNote, createTable, createWarningBoxes } from "./dom.js";
+import { createReportView } from "./report-view.js";
 
 /**
  * @typedef {object} MemberStatus
@@ -28,6 +21,9 @@ import {
  * @property {MemberStatus[]} members
  */
 
+const UNKNOWN_MAPPINGS_WARNING =
+  "no voter answered. Other members' mappings may be broken or suspended.";
+
 const MEMBER_HEADINGS = [
   "Member",
   "State",
@@ -40,43 +36,28 @@ const MEMBER_HEADINGS = [
 
 /** @param {import("./sign-in.js").Session} session @returns {import("./links.js").View} */
 export function createHealthView(session) {
-  const report = createElement("div");
-  async function openLink() {
-    try {
-      report.replaceChildren(...createReport(await session.client.getNetworkStatus()));
-    } catch (error) {
-      report.replaceChildren(createErrorBox(error));
-    }
-  }
-  return {
-    element: createElement(
-      "section",
-      { className: "card" },
-      createToolbar(createButton("Refresh", openLink)),
-      report,
-    ),
-    openLink,
-  };
+  const { client } = session;
+  return createReportView(async () =>
+    createReport(...(await Promise.all([client.getNetworkStatus(), client.getStatus()]))),
+  );
 }
 
-/** @param {NetworkStatus} network */
-function createReport({ warnings, roles, members }) {
+/** @param {NetworkStatus} network @param {import("./api.js").Status} ownStatus needs no voter */
+function createReport({ warnings, roles, members }, ownStatus) {
   members.sort((a, b) => Number(a.state === "up") - Number(b.state === "up"));
   const counts = roles.map(({ role, live, holders }) => `${live} of ${holders} ${role}s`);
-  const problems = members.flatMap((member) =>
-    member.mapping_problems.map(({ mapping, state, detail }) => [
-      mapping,
-      member.name,
-      state,
-      detail,
-    ]),
+  const isKnown = members.every((member) => member.state !== "unknown");
+  const problems = (isKnown ? members : [ownStatus]).flatMap(({ name, mapping_problems = [] }) =>
+    mapping_problems.map(({ mapping, state, detail }) => [mapping, name, state, detail]),
   );
   return [
-    ...createWarningBoxes(warnings),
-    createNote(`Live at ${new Date().toLocaleTimeString()}: ${counts.join(", ")}.`),
+    ...createWarningBoxes(isKnown ? warnings : [...warnings, UNKNOWN_MAPPINGS_WARNING]),
+    createNote(`Live: ${counts.join(", ")}.`),
     problems.length > 0
       ? createTable(["Mapping", "Owner", "State", "Cause"], problems)
-      : createNote("No mapping is known to be broken or suspended."),
+      : createNote(
+          `No mapping${isKnown ? "" : ` into ${ownStatus.name}`} is known to be broken or suspended.`,
+        ),
     createTable(MEMBER_HEADINGS, members.map(createRow)),
   ];
 }

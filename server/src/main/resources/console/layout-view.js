@@ -4,20 +4,25 @@ import { formatLink } from "./links.js";
 
 const SAMPLE_ROW_LIMIT = 100;
 
-/** @param {import("./sign-in.js").Session} session @returns {import("./links.js").View} */
-export function createLayoutView(session) {
+/**
+ * @param {import("./sign-in.js").Session} session
+ * @param {() => void} onShowRows is called before a link to a table's rows is followed
+ * @returns {import("./links.js").View}
+ */
+export function createLayoutView(session, onShowRows) {
   const cards = createElement("div", { className: "cards" });
   const note = createNote(
     `Queries use these tables of ${session.name}, and the mappings translate the other archives' records into them. A local key is empty in rows from other archives.`,
   );
   async function openLink() {
-    cards.replaceChildren(...(await session.client.listTables(session.name)).map(createTableCard));
+    const tables = await session.client.listTables(session.name);
+    cards.replaceChildren(...tables.map((table) => createTableCard(table, onShowRows)));
   }
   return { element: createElement("section", {}, note, cards), openLink };
 }
 
-/** @param {import("./api.js").Table} table */
-function createTableCard(table) {
+/** @param {import("./api.js").Table} table @param {() => void} onShowRows */
+function createTableCard(table, onShowRows) {
   const rows = table.columns.map((column) => [
     column.name,
     column.type,
@@ -36,7 +41,11 @@ function createTableCard(table) {
     { className: "card" },
     createElement("h2", {}, table.name),
     createTable(["Column", "Type", "Notes"], rows),
-    createElement("a", { href: formatLink({ view: "sql", sql }) }, `Show rows of ${table.name}`),
+    createElement(
+      "a",
+      { href: formatLink({ view: "sql", sql }), onclick: onShowRows },
+      `Show rows of ${table.name}`,
+    ),
   );
 }
 

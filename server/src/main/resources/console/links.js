@@ -2,7 +2,7 @@
  * The page's state in the URL fragment, which a browser sends to no server. It never holds a token.
  *
  * @typedef {{view: string, search?: string, sql?: string, params?: string[], version?: number,
- *   year?: string, archive?: string}} Link
+ *   year?: string, archive?: string, draft?: string}} Link
  * @typedef {{element: HTMLElement, openLink: (link: Link) => unknown}} View
  */
 
@@ -33,6 +33,7 @@ export function readCurrentLink() {
     params: fragment.getAll("param"),
     year: fragment.get("year") ?? undefined,
     archive: fragment.get("archive") ?? undefined,
+    draft: fragment.get("draft") ?? undefined,
     version: version === null ? undefined : Number(version),
   };
 }

@@ -11,12 +11,13 @@ import { createSqlView } from "./sql-view.js";
 import { readTabState, writeTabState } from "./tab-state.js";
 
 const session = await signIn();
+const sqlView = createSqlView(session);
 
 // A hidden view keeps its elements, so that switching views loses no input and no answer.
 const tabs = [
   createTab("search", "Search", createSearchView(session)),
-  createTab("sql", "SQL", createSqlView(session)),
-  createTab("tables", "Tables", createLayoutView(session)),
+  createTab("sql", "SQL", sqlView),
+  createTab("tables", "Tables", createLayoutView(session, sqlView.invalidateAnswer)),
   createTab("snapshots", "Snapshots", createSnapshotView(session)),
   ...(session.access === "admin"
     ? [

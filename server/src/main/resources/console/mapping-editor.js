@@ -9,42 +9,48 @@ import {
   createNote,
   createToolbar,
   createWarningBoxes,
+  getErrorMessage,
 } from "./dom.js";
-import { createHistoryTable } from "./mapping-history.js";
+import { createHistoryTable, describeOtherRevision, findRevision } from "./mapping-history.js";
 import { createMappingReport } from "./mapping-report.js";
 import { createSqlEditor } from "./sql-editor.js";
+import { createStaleMarker } from "./stale-marker.js";
 import { readTabState, writeTabState } from "./tab-state.js";
 
 /**
- * @import { ApiClient, Revision } from "./api.js"
+ * @import { Change, Revision } from "./api.js"
  * @typedef {{name: string, sql: string}} MappingText
- * @typedef {MappingText & {baseVersion: number, editedSql?: string}} MappingEdit
+ * @typedef {MappingText & {baseVersion: number, isDraft: boolean, editedSql?: string}} MappingEdit
  *   `sql` is the text at `baseVersion`
- * @typedef {MappingEdit & {revisions: Revision[]}} MappingDocument a draft has no revisions
+ * @typedef {MappingEdit & {revisions?: Revision[]}} MappingDocument
  */
 
 const STATE_NAME = "mapping-edit";
 
-/** Returns the edit that a reload interrupted. @returns {(MappingEdit & {isDraft: boolean}) | null} */
+/** Returns the edit that a reload interrupted. @returns {MappingEdit | null} */
 export function readUnsavedEdit() {
   return readTabState(STATE_NAME);
 }
 
-/** @param {ApiClient} client @param {MappingDocument} mapping @param {() => Promise<void>} onChange */
-export function createMappingEditor(client, mapping, onChange) {
-  let { baseVersion, revisions } = mapping;
+/**
+ * @param {import("./sign-in.js").Session} session @param {MappingDocument} mapping
+ * @param {() => Promise<void>} onChange
+ * @param {(message: HTMLElement) => void} onLateOutcome receives what a change reports after `closeEditor`
+ */
+export function createMappingEditor(session, mapping, onChange, onLateOutcome) {
+  const { client } = session;
+  let { baseVersion, isDraft, revisions = [] } = mapping;
+  let isClosed = false;
+  /** The version of the conflict that `outcome` shows, or 0. */
+  let conflictVersion = 0;
   let actionQueue = Promise.resolve();
   /** The text that `outcome` describes. @type {MappingText | undefined} */
   let submittedText;
   const editor = createSqlEditor("Mapping SQL", 14);
   const nameInput = createElement("input", { value: mapping.name, spellcheck: false });
   const deleteButton = createButton("Delete", confirmDeletion);
-  const staleNote = createElement(
-    "p",
-    { className: "message warning" },
-    "The text has changed since the last Check or Save.",
-  );
   const outcome = createElement("div", { role: "status" });
+  const staleMarker = createStaleMarker(outcome);
   const historyArea = createElement("div", { className: "card history" });
   editor.setText(mapping.sql);
   // Read back, because a text area normalizes line endings.
@@ -63,13 +69,31 @@ export function createMappingEditor(client, mapping, onChange) {
     return !hasUnsavedChanges() || confirm(`Discard the unsaved changes to ${nameInput.value}?`);
   }
 
-  function recordEdit() {
+  /** Cancels the actions that have not started, and leaves the stored edit to the next editor. */
+  function closeEditor() {
+    isClosed = true;
+  }
+
+  function updateStaleMarker() {
     const { name, sql } = readText();
-    const isStale =
-      submittedText !== undefined && (submittedText.name !== name || submittedText.sql !== sql);
-    staleNote.hidden = !isStale;
-    outcome.classList.toggle("stale", isStale);
-    const isDraft = revisions.length === 0;
+    const latest = revisions.at(-1);
+    if (latest && latest.version > Math.max(baseVersion, conflictVersion)) {
+      staleMarker.setStale(
+        true,
+        `This is not the current state: ${describeOtherRevision(latest)}.`,
+      );
+    } else {
+      staleMarker.setStale(
+        submittedText !== undefined && (submittedText.name !== name || submittedText.sql !== sql),
+        "The text has changed since the last Check or Save.",
+      );
+    }
+  }
+
+  function recordEdit() {
+    if (isClosed) return;
+    updateStaleMarker();
+    const { name, sql } = readText();
     const edit = { name, sql: unmodifiedSql, editedSql: sql, baseVersion, isDraft };
     writeTabState(STATE_NAME, hasUnsavedChanges() ? edit : null);
   }
@@ -82,10 +106,12 @@ export function createMappingEditor(client, mapping, onChange) {
     const text = readText();
     actionQueue = actionQueue.then(async () => {
       submittedText = text;
+      conflictVersion = 0;
       recordEdit();
       editor.clearError();
       outcome.replaceChildren(createNote("Working…"));
       try {
+        if (isClosed) throw new Error("The change was cancelled before it was sent.");
         if (!/^[a-z][a-z0-9_]*$/.test(text.name)) {
           throw new Error(
             "A mapping's name starts with a letter and has only a to z, digits and underscores.",
@@ -94,7 +120,12 @@ export function createMappingEditor(client, mapping, onChange) {
         await action(text);
       } catch (error) {
         outcome.querySelector(":scope > .note")?.remove();
-        editor.showError(error);
+        if (isClosed) {
+          if (action !== checkMapping)
+            onLateOutcome(createErrorBox(`${text.name}: ${getErrorMessage(error)}`));
+        } else if (text.sql === editor.textArea.value && text.name === nameInput.value)
+          editor.showError(error);
+        else editor.showStaleError(error);
       }
       recordEdit();
     });
@@ -102,20 +133,28 @@ export function createMappingEditor(client, mapping, onChange) {
 
   /** @param {MappingText} text */
   async function checkMapping({ name, sql }) {
-    outcome.replaceChildren(...createMappingReport(await client.checkMapping(name, sql)));
+    await checkName(name);
+    const report = await client.checkMapping(name, sql);
+    if (report.target !== session.name) {
+      throw new Error(
+        `Only ${report.target} can save a mapping into its tables. Here, each rule must insert into ${session.name}.`,
+      );
+    }
+    outcome.replaceChildren(...createMappingReport(report));
+  }
+
+  /** If-Match does not protect a mapping that already existed at `baseVersion`. @param {string} name */
+  async function checkName(name) {
+    if (!isDraft) return;
+    const { mappings, suspended_mappings = [] } = await client.getNetwork(baseVersion);
+    if ([...mappings, ...suspended_mappings].some((other) => other.name === name)) {
+      throw new Error(`A mapping named ${name} exists. Choose another name, or open that mapping.`);
+    }
   }
 
   /** @param {MappingText} text */
   async function saveMapping({ name, sql }) {
-    // If-Match does not protect a mapping that already existed at baseVersion.
-    if (revisions.length === 0) {
-      const { mappings, suspended_mappings = [] } = await client.getNetwork(baseVersion);
-      if ([...mappings, ...suspended_mappings].some((other) => other.name === name)) {
-        throw new Error(
-          `A mapping named ${name} exists. Choose another name, or open that mapping.`,
-        );
-      }
-    }
+    await checkName(name);
     await submitChange(name, sql, baseVersion);
   }
 
@@ -127,55 +166,97 @@ export function createMappingEditor(client, mapping, onChange) {
   /** @param {string} name @param {string | null} sql null deletes the mapping @param {number} expectedVersion */
   async function submitChange(name, sql, expectedVersion) {
     try {
-      const change = await client.changeMapping(name, sql, expectedVersion);
-      baseVersion = change.version;
-      unmodifiedSql = sql ?? unmodifiedSql;
-      recordEdit();
-      outcome.replaceChildren(
-        createElement(
-          "p",
-          { className: "message success" },
-          `${sql === null ? "Deleted" : "Saved"} in version ${change.version}.`,
-        ),
-        ...createWarningBoxes(change.warnings),
+      await showChange(
+        name,
+        sql,
+        expectedVersion,
+        await client.changeMapping(name, sql, expectedVersion),
       );
     } catch (error) {
-      if (error instanceof ApiError && error.status === 412)
-        return showConflict(name, sql === null);
-      throw error;
+      if (!(error instanceof ApiError && error.status === 412)) throw error;
+      await showConflict(name, sql === null, error);
     }
-    await Promise.all([refreshHistory(name), onChange()]);
+    await onChange();
   }
 
-  /** Keeps `baseVersion`, so that Save is refused again. @param {string} name @param {boolean} isDeletion */
-  async function showConflict(name, isDeletion) {
-    await refreshHistory(name);
-    const { version, sql } = revisions[revisions.length - 1];
-    outcome.replaceChildren(
-      createErrorBox(
-        `Nothing was changed, because someone else ${sql === null ? "deleted" : "changed"} this mapping in version ${version}.`,
+  /** @param {string} name @param {string | null} sql @param {number} expectedVersion @param {Change} change */
+  async function showChange(name, sql, expectedVersion, change) {
+    baseVersion = change.version;
+    unmodifiedSql = sql ?? unmodifiedSql;
+    bindName(name);
+    const version = findRevision(await refreshHistory(), change.version)?.version;
+    const verb = sql === null ? "Deleted" : "Saved";
+    const message =
+      version === undefined
+        ? `${verb}.`
+        : `${version > expectedVersion ? verb : `Already ${verb.toLowerCase()}`} in version ${version}.`;
+    const boxes = [
+      createElement(
+        "p",
+        { className: "message success" },
+        isClosed ? `${name}: ${message}` : message,
       ),
+      ...createWarningBoxes(change.warnings),
+    ];
+    if (isClosed) onLateOutcome(createElement("div", {}, ...boxes));
+    else outcome.replaceChildren(...boxes);
+  }
+
+  /**
+   * Keeps `baseVersion`, so that Save is refused again. Throws `refusal` if it cannot show more.
+   * @param {string} name @param {boolean} isDeletion @param {ApiError} refusal
+   */
+  async function showConflict(name, isDeletion, refusal) {
+    bindName(name);
+    const latest = (await refreshHistory()).at(-1);
+    if (latest === undefined || isClosed) throw refusal;
+    const { version, sql, suspension_reason } = latest;
+    conflictVersion = version;
+    outcome.replaceChildren(
+      createErrorBox(`Nothing was changed, because ${describeOtherRevision(latest)}.`),
       createElement("pre", {}, sql ?? ""),
       createButton(
-        isDeletion ? `Delete version ${version}` : `Replace version ${version} with my text`,
+        isDeletion
+          ? `Delete version ${version}`
+          : `Replace version ${version} with my text${suspension_reason ? ", and end the suspension" : ""}`,
         () => enqueueAction((text) => submitChange(name, isDeletion ? null : text.sql, version)),
       ),
     );
   }
 
-  /** @param {string} name */
-  async function refreshHistory(name) {
-    revisions = await client.listRevisions(name);
+  /** Turns a draft into an edit of the existing mapping `name`. @param {string} name */
+  function bindName(name) {
+    isDraft = false;
     nameInput.value = name;
     showHistory();
+    recordEdit();
   }
 
-  function showHistory() {
-    nameInput.readOnly = revisions.length > 0;
-    historyArea.hidden = revisions.length === 0;
+  /** Returns the current revisions. After a failure, it shows the error and returns none. */
+  async function refreshHistory() {
+    if (isDraft) return [];
+    try {
+      revisions = await client.listRevisions(nameInput.value);
+    } catch (error) {
+      showHistory(
+        createErrorBox(`The history could not be read. ${getErrorMessage(error)}`),
+        createButton("Try again", refreshHistory),
+      );
+      return [];
+    }
+    showHistory();
+    updateStaleMarker();
+    return revisions;
+  }
+
+  /** @param {HTMLElement[]} messages */
+  function showHistory(...messages) {
+    nameInput.readOnly = !isDraft;
+    historyArea.hidden = isDraft;
     deleteButton.hidden = !revisions.at(-1)?.sql;
     historyArea.replaceChildren(
       createElement("h2", {}, "History"),
+      ...messages,
       createHistoryTable(revisions, copyRevision),
     );
   }
@@ -205,7 +286,7 @@ export function createMappingEditor(client, mapping, onChange) {
       createButton("Save", () => enqueueAction(saveMapping), "primary"),
       deleteButton,
     ),
-    staleNote,
+    staleMarker.element,
     outcome,
   );
   form.addEventListener("input", recordEdit);
@@ -213,6 +294,8 @@ export function createMappingEditor(client, mapping, onChange) {
     element: createElement("div", { className: "stack" }, form, historyArea),
     hasUnsavedChanges,
     confirmDiscard,
+    closeEditor,
+    refreshHistory,
     focusText,
   };
 }

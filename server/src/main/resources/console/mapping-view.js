@@ -27,14 +27,27 @@ export function createMappingView(session) {
   const sourceSelector = createElement("select");
   const problemArea = createElement("div");
   const errorArea = createElement("div");
+  const lateOutcomeArea = createElement("div", { role: "status" });
   const editorArea = createElement(
     "div",
     {},
     createNote("Choose a mapping, or draft one from another archive's tables."),
   );
-  addEventListener("beforeunload", (event) => {
-    if (editor?.hasUnsavedChanges()) event.preventDefault();
-  });
+  addEventListener(
+    "beforeunload",
+    (event) => {
+      if (editor?.hasUnsavedChanges()) event.preventDefault();
+    },
+    { signal: session.signOutSignal },
+  );
+  // Restored without a request, so that no failure can lose it.
+  const unsavedEdit = readUnsavedEdit();
+  if (unsavedEdit !== null) showEditor(unsavedEdit);
+
+  /** @param {unknown} error */
+  function showError(error) {
+    errorArea.replaceChildren(createErrorBox(error));
+  }
 
   async function refreshList() {
     const [network, status] = await Promise.all([client.getNetwork(), client.getStatus()]);
@@ -77,10 +90,11 @@ export function createMappingView(session) {
   async function loadMapping(name) {
     const revisions = await client.listRevisions(name);
     const latest = revisions[revisions.length - 1];
-    return { name, sql: latest.sql ?? "", baseVersion: latest.version, revisions };
+    return { name, sql: latest.sql ?? "", baseVersion: latest.version, isDraft: false, revisions };
   }
 
   async function loadDraft() {
+    if (sourceSelector.value === "") await refreshList();
     const source = sourceSelector.value;
     if (source === "")
       throw new Error("The network has no other archive to map from. Invite one first.");
@@ -92,8 +106,22 @@ export function createMappingView(session) {
       name: `${source}_to_${session.name}`,
       sql,
       baseVersion: network.version,
-      revisions: [],
+      isDraft: true,
     };
+  }
+
+  /** @param {import("./mapping-editor.js").MappingDocument} mapping */
+  function showEditor(mapping) {
+    editor?.closeEditor();
+    lateOutcomeArea.replaceChildren();
+    editor = createMappingEditor(
+      session,
+      mapping,
+      () => refreshList().catch(showError),
+      (message) => lateOutcomeArea.append(message),
+    );
+    editorArea.replaceChildren(editor.element);
+    editor.focusText();
   }
 
   /** @param {() => Promise<import("./mapping-editor.js").MappingDocument>} loadDocument */
@@ -103,22 +131,15 @@ export function createMappingView(session) {
     try {
       const mapping = await loadDocument();
       if (requestId !== lastRequestId || (editor && !editor.confirmDiscard())) return;
-      editor = createMappingEditor(client, mapping, refreshList);
-      editorArea.replaceChildren(editor.element);
-      editor.focusText();
+      showEditor(mapping);
     } catch (error) {
-      errorArea.replaceChildren(createErrorBox(error));
+      showError(error);
     }
   }
 
   async function openLink() {
-    await refreshList();
-    const edit = readUnsavedEdit();
-    if (editor !== undefined || edit === null) return;
-    await openEditor(async () => ({
-      ...edit,
-      revisions: edit.isDraft ? [] : await client.listRevisions(edit.name),
-    }));
+    errorArea.replaceChildren();
+    await Promise.all([refreshList().catch(showError), editor?.refreshHistory()]);
   }
 
   const sidebar = createElement(
@@ -133,6 +154,7 @@ export function createMappingView(session) {
       createButton("Draft", () => openEditor(loadDraft)),
     ),
     errorArea,
+    lateOutcomeArea,
   );
   return {
     element: createElement("section", { className: "mappings" }, sidebar, editorArea),

@@ -8,6 +8,13 @@ export function maskQuotedText(sql) {
   return sql.replace(QUOTED_TEXT_OR_COMMENT, (text) => " ".repeat(text.length));
 }
 
+/** The same, but keeps the names in double quotes. @param {string} sql */
+export function maskLiterals(sql) {
+  return sql.replace(QUOTED_TEXT_OR_COMMENT, (text) =>
+    text[0] === '"' ? text : maskQuotedText(text),
+  );
+}
+
 /** @param {string} sql */
 export function countParameters(sql) {
   return maskQuotedText(sql).split("?").length - 1;
@@ -28,6 +35,11 @@ export function locateParameterError(error, inputs) {
 
 /** Describes `error` to a user who sees no SQL. @param {unknown} error @param {HTMLInputElement[]} inputs */
 export function describeSearchError(error, inputs) {
+  if (
+    inputs.length > 0 &&
+    getErrorMessage(error).includes("argument of PERIOD is after the second")
+  )
+    return "The period starts after its end, or has neither. Enter the earlier date first.";
   return (
     locateParameterError(error, inputs) ??
     getErrorMessage(error).replace(

@@ -10,12 +10,14 @@ import {
   createSubmitButton,
 } from "./dom.js";
 import { createResultTable } from "./result-table.js";
+import { createStaleMarker } from "./stale-marker.js";
 
 const client = new ApiClient("");
 const urlParameters = new URLSearchParams(location.search);
 const heading = createElement("h1", {}, "Search");
 const main = createElement("main");
 const answerArea = createElement("div");
+const staleMarker = createStaleMarker(answerArea);
 
 document.body.replaceChildren(createElement("header", {}, heading), main);
 try {
@@ -24,7 +26,7 @@ try {
     main.append(createNote("This archive has no public searches."));
   } else {
     document.title = heading.textContent = `Search ${peer} and its network`;
-    main.append(...searches.map(createSearchForm), answerArea);
+    main.append(...searches.map(createSearchForm), staleMarker.element, answerArea);
     if (urlParameters.has("search")) await runSearch();
   }
 } catch (error) {
@@ -33,20 +35,30 @@ try {
 
 /** @param {{title: string, parameters: string[]}} search */
 function createSearchForm(search) {
-  const values = urlParameters.get("search") === search.title ? urlParameters.getAll("param") : [];
+  const isCurrent = urlParameters.get("search") === search.title;
+  const values = isCurrent ? urlParameters.getAll("param") : [];
   const inputs = search.parameters.map((_, index) =>
     createElement("input", { required: true, value: values[index] ?? "" }),
   );
   function openSearch() {
-    const entries = [["search", search.title], ...inputs.map((input) => ["param", input.value])];
+    const entries = [
+      ["search", search.title],
+      ...inputs.map((input) => ["param", input.value.trim()]),
+    ];
     location.assign(`?${new URLSearchParams(entries)}`);
   }
-  return createForm(
+  const form = createForm(
     openSearch,
     createElement("h2", {}, search.title),
     ...inputs.map((input, index) => createField(search.parameters[index], input)),
     createSubmitButton("Search"),
   );
+  if (isCurrent) {
+    form.addEventListener("input", () =>
+      staleMarker.setStale(inputs.some((input, index) => input.value.trim() !== values[index])),
+    );
+  }
+  return form;
 }
 
 async function runSearch() {

@@ -8,13 +8,14 @@ import {
   createNote,
   createScrollArea,
   createToolbar,
+  formatNames,
 } from "./dom.js";
 
 /** @import { Cell } from "./cells.js" */
 
 const PAGE_SIZE = 25;
 /** All but the start of the digest that names a record without a key. */
-const DIGEST_SUFFIX = /(?<=\/[0-9a-f]{6})[0-9a-f]{26}$/;
+const DIGEST_SUFFIX = /(?<=\/[0-9a-f]{6})[0-9a-f]{26}(?=(?::\d+)?$)/;
 const MAX_NAMED_SOURCES = 3;
 
 /**
@@ -89,12 +90,10 @@ export function createResultTable(answer, onSelectPeers, explainRow) {
   function createRow(rowIndex) {
     const cells = answer.rows[rowIndex];
     const peers = answer.sources[rowIndex];
-    const omittedCount = peers.length - MAX_NAMED_SOURCES;
-    const label =
-      peers
-        .slice(0, MAX_NAMED_SOURCES)
-        .map((peer) => getFullName(answer, peer))
-        .join(", ") + (omittedCount > 0 ? ` and ${omittedCount} more` : "");
+    const label = formatNames(
+      peers.map((peer) => getFullName(answer, peer)),
+      MAX_NAMED_SOURCES,
+    );
     const row = createElement(
       "tr",
       { className: rowIndex === selectedRowIndex ? "selected" : "" },
@@ -128,7 +127,9 @@ export function createResultTable(answer, onSelectPeers, explainRow) {
     const scope = answer.status === "complete" ? "" : " in the archives that answered";
     element.append(
       createNote(
-        `No rows match${scope}. Check the spelling: some searches need whole words, and some the whole text in its exact letter case.`,
+        answer.limit_reached
+          ? "The query's LIMIT allows no row."
+          : `No rows match${scope}. Check the spelling: some searches need whole words, and some the whole text in its exact letter case.`,
       ),
     );
   } else {

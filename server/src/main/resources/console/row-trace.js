@@ -1,13 +1,19 @@
 /** Answers "Why this row?" with the path that produced the row, and the stored values. */
 import { getFullName } from "./api.js";
-import { createElement, createTable, createWarningBoxes } from "./dom.js";
+import { createElement, createNote, createTable, createWarningBoxes } from "./dom.js";
 import { createCellContent, createRecordLink } from "./result-table.js";
 import { createSuspensionForm } from "./suspension-form.js";
+
+const UNKNOWN_CELL_NOTE =
+  "A cell is shown as unknown if it is empty, holds one of the archive's placeholders, or holds a value that does not fit the column's type, such as text in a column of numbers.";
 
 /** @param {import("./sign-in.js").Session} session
  * @param {import("./api.js").Answer} answer @param {import("./api.js").Trace} trace */
 export function createTraceDescription(session, answer, trace) {
   const mappingNames = [...new Set(trace.paths.flatMap((path) => path.mappings))];
+  const hasUnknownCell = trace.stored_rows.some(({ rows }) =>
+    rows.some((row) => row.includes(null)),
+  );
   return createElement(
     "div",
     { className: "stack" },
@@ -36,6 +42,7 @@ export function createTraceDescription(session, answer, trace) {
         ),
       ),
     ),
+    ...(hasUnknownCell ? [createNote(UNKNOWN_CELL_NOTE)] : []),
     ...createWarningBoxes(trace.warnings),
     ...(session.access === "admin" && mappingNames.length > 0
       ? [createSuspensionForm(session.client, mappingNames)]

@@ -1,6 +1,6 @@
 /** Offers the saved searches of peer.yaml as forms. */
 import { createAnswerPanel } from "./answer-panel.js";
-import { createCountSummary } from "./count-summary.js";
+import { createCountFailure, createCountSummary } from "./count-summary.js";
 import { deriveQueries } from "./counted-search.js";
 import {
   createElement,
@@ -117,12 +117,15 @@ export function createSearchView(session) {
   async function runCountedSearch(query, counts, link) {
     const { rows, byArchive, byYear } = deriveQueries(query, counts, link);
     sqlAnchor.href = formatLink({ view: "sql", ...rows });
-    await panel.runQuery(rows, link, async (runQuery) => {
-      const answers = await Promise.all([runQuery(byArchive), byYear && runQuery(byYear)]);
-      return createCountSummary(counts.noun, ...answers, link, (change) =>
-        location.assign(formatLink({ ...link, ...change })),
-      );
-    });
+    const filters = { archive: link.archive, year: byYear && link.year };
+    /** @param {import("./count-summary.js").Filters} change */
+    const applyFilter = (change) => location.assign(formatLink({ ...link, ...change }));
+    await panel.runQuery(rows, link, (runQuery, onRetry) =>
+      Promise.all([runQuery(byArchive), byYear && runQuery(byYear)]).then(
+        (answers) => createCountSummary(counts.noun, ...answers, filters, applyFilter, onRetry),
+        (error) => createCountFailure(counts.noun, error, filters, applyFilter),
+      ),
+    );
   }
 
   async function loadSearches() {

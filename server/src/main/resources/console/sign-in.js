@@ -9,9 +9,9 @@ import {
   createSubmitButton,
   createToolbar,
 } from "./dom.js";
-import { clearTabState } from "./tab-state.js";
+import { clearTabState, disableTabStateWrites } from "./tab-state.js";
 
-/** @typedef {import("./api.js").Status & {client: ApiClient}} Session */
+/** @typedef {import("./api.js").Status & {client: ApiClient, signOutSignal: AbortSignal}} Session */
 
 const STORAGE_KEY = `peerquery.token:${location.pathname}`;
 const INVALID_TOKEN_MESSAGE = "This archive does not accept that token. Each archive has its own.";
@@ -21,6 +21,11 @@ const INVALID_TOKEN_MESSAGE = "This archive does not accept that token. Each arc
  * sessionStorage. A message would miss the tabs that are unloaded or show another site.
  */
 const SIGN_IN_ID_KEY = `peerquery.sign-in:${location.pathname}`;
+
+const signOutController = new AbortController();
+
+/** This page's sign-in. In the back-forward cache, a page outlives its tab's. @type {string | undefined} */
+let pageSignInId;
 
 /** Resolves once the peer has accepted a token. @returns {Promise<Session>} */
 export async function signIn() {
@@ -37,17 +42,32 @@ export function signOut() {
   clearTabState();
   localStorage.removeItem(SIGN_IN_ID_KEY);
   sessionStorage.removeItem(SIGN_IN_ID_KEY);
-  location.replace(location.pathname);
+  closeSession();
 }
 
 for (const type of ["storage", "pageshow"]) {
-  addEventListener(type, () => clearSignedOutTab() && location.replace(location.pathname));
+  addEventListener(type, () => {
+    if (pageSignInId === undefined || pageSignInId === localStorage.getItem(SIGN_IN_ID_KEY)) return;
+    clearSignedOutTab();
+    closeSession();
+  });
+}
+
+/** Removes this page's access and content before the reload, which the user can cancel. */
+function closeSession() {
+  disableTabStateWrites();
+  signOutController.abort();
+  const anchor = createElement("a", { href: location.pathname }, "Sign in");
+  document.body.replaceChildren(
+    createElement("main", {}, createNote("You have signed out. ", anchor)),
+  );
+  location.replace(location.pathname);
 }
 
 function storeSignInId() {
-  const id = localStorage.getItem(SIGN_IN_ID_KEY) ?? String(Date.now());
-  localStorage.setItem(SIGN_IN_ID_KEY, id);
-  sessionStorage.setItem(SIGN_IN_ID_KEY, id);
+  pageSignInId = localStorage.getItem(SIGN_IN_ID_KEY) ?? String(Date.now());
+  localStorage.setItem(SIGN_IN_ID_KEY, pageSignInId);
+  sessionStorage.setItem(SIGN_IN_ID_KEY, pageSignInId);
 }
 
 /** Removes this tab's token if another tab has signed out, and returns whether it did. */
@@ -69,9 +89,10 @@ function removeToken() {
 async function openSession(token) {
   // fetch rejects some other characters in a header, which would look like a network failure.
   if (!/^[ -~]+$/.test(token)) throw new Error(INVALID_TOKEN_MESSAGE);
-  const client = new ApiClient(token);
+  const signOutSignal = signOutController.signal;
+  const client = new ApiClient(token, signOutSignal);
   try {
-    return { ...(await client.getStatus()), client };
+    return { ...(await client.getStatus()), client, signOutSignal };
   } catch (error) {
     throw error instanceof ApiError && error.status === 401
       ? new Error(INVALID_TOKEN_MESSAGE)

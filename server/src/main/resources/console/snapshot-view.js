@@ -1,26 +1,24 @@
 /** Lists the age and the copies of each member's snapshot, this peer's first. */
 import { formatAge } from "./age.js";
 import { createElement, createNote, createTable, formatCount } from "./dom.js";
+import { createReportView } from "./report-view.js";
 
 /** @param {import("./sign-in.js").Session} session @returns {import("./links.js").View} */
 export function createSnapshotView(session) {
-  const element = createElement("section");
-  async function openLink() {
+  return createReportView(async () => {
     const snapshots = await session.client.listSnapshots();
     snapshots.sort((a, b) => Number(b.peer === session.name) - Number(a.peer === session.name));
-    element.replaceChildren(
+    if (snapshots.length === 0)
+      return [
+        createNote("No archive publishes snapshots. Each query reads the archives' databases."),
+      ];
+    return [
       createNote(
-        snapshots.length === 0
-          ? "No archive publishes snapshots. Each query reads the archives' databases."
-          : "Queries read these archives as of their last publish, from any copy that is running. Other archives are read live.",
+        "Queries read these archives as of their last publish, from any copy that is running. Other archives are read live.",
       ),
-    );
-    if (snapshots.length > 0) {
-      const headings = ["Archive", "Published", "Size", "Copies", "Notes"];
-      element.append(createTable(headings, snapshots.map(createRow)));
-    }
-  }
-  return { element, openLink };
+      createTable(["Archive", "Published", "Size", "Copies", "Notes"], snapshots.map(createRow)),
+    ];
+  });
 }
 
 /** @param {import("./api.js").Snapshot} snapshot */

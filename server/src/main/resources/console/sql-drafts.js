@@ -1,5 +1,6 @@
 /** Keeps SQL that was typed but not run, under the URL at which it was typed. */
 import { createButton, createElement, createNote } from "./dom.js";
+import { formatLink } from "./links.js";
 import { readTabState, writeTabState } from "./tab-state.js";
 
 /** @typedef {{sql: string, params: string[]}} Draft */
@@ -17,6 +18,16 @@ export function createDraftList() {
     if (draft?.sql.trim()) draftsByUrl.set(url, draft);
     else draftsByUrl.delete(url);
     writeTabState(STATE_NAME, [...draftsByUrl]);
+  }
+
+  /** Gives the draft of `url` a URL of its own, so that typing at `url` keeps it. @param {string} url */
+  function moveDraft(url) {
+    /** @param {number} number */
+    const formatDraftUrl = (number) => formatLink({ view: "sql", draft: String(number) });
+    let draftNumber = 1;
+    while (draftsByUrl.has(formatDraftUrl(draftNumber))) draftNumber++;
+    setDraft(formatDraftUrl(draftNumber), draftsByUrl.get(url));
+    setDraft(url, undefined);
   }
 
   /** Links to each draft but the one in the editor. @param {string} currentUrl */
@@ -41,5 +52,11 @@ export function createDraftList() {
     }
   }
 
-  return { element, setDraft, showOtherDrafts, getDraft: draftsByUrl.get.bind(draftsByUrl) };
+  return {
+    element,
+    setDraft,
+    moveDraft,
+    showOtherDrafts,
+    getDraft: draftsByUrl.get.bind(draftsByUrl),
+  };
 }

@@ -1,5 +1,6 @@
 /** A text area with line numbers that marks the line and selects the word of an error. */
 import { createElement, createErrorBox, getErrorMessage } from "./dom.js";
+import { maskLiterals } from "./parameters.js";
 
 /** @param {string} label @param {number} rowCount */
 export function createSqlEditor(label, rowCount) {
@@ -37,6 +38,11 @@ export function createSqlEditor(label, rowCount) {
     clearError();
   }
 
+  /** Marks nothing, because `error` is about an earlier text. @param {unknown} error */
+  function showStaleError(error) {
+    errorArea.replaceChildren(createErrorBox(`Before your last edit: ${getErrorMessage(error)}`));
+  }
+
   /** @param {unknown} error */
   function showError(error) {
     errorArea.replaceChildren(createErrorBox(error));
@@ -50,10 +56,9 @@ export function createSqlEditor(label, rowCount) {
     textArea.ariaInvalid = "true";
     textArea.classList.add("has-error-line");
     textArea.style.setProperty("--error-line-index", String(lineIndex));
-    const [, word = "", columnNumber = 1] =
-      /syntax error at '(.*?)' \(column (\d+)\)/.exec(getErrorMessage(error)) ?? [];
-    const wordOffset = offset + Number(columnNumber) - 1;
-    textArea.setSelectionRange(wordOffset, wordOffset + word.length);
+    const [line] = maskLiterals(textArea.value).slice(offset).split("\n", 1);
+    const { index, length } = locateErrorWord(getErrorMessage(error), line);
+    textArea.setSelectionRange(offset + index, offset + index + length);
     textArea.focus();
     textArea.scrollTop =
       lineIndex * Number.parseFloat(getComputedStyle(textArea).lineHeight) -
@@ -67,5 +72,20 @@ export function createSqlEditor(label, rowCount) {
     createElement("div", { className: "editor" }, gutter, textArea),
     errorArea,
   );
-  return { element, textArea, setText, showError, clearError };
+  return { element, textArea, setText, showError, showStaleError, clearError };
+}
+
+/**
+ * A syntax error has a column. Another error quotes the name at fault last, before its advice.
+ * Returns the start of `line` if neither applies.
+ * @param {string} message @param {string} line
+ */
+function locateErrorWord(message, line) {
+  const [, word, columnNumber] = /syntax error at '(.*?)' \(column (\d+)\)/.exec(message) ?? [];
+  if (word !== undefined) return { index: Number(columnNumber) - 1, length: word.length };
+  const name = /^[^;]*'([^';]+)'/.exec(message)?.[1].toLowerCase();
+  const match = [...line.matchAll(/"([^"]*)"|[\p{L}\p{N}_]+/gu)].find(
+    ([token, quotedName]) => (quotedName ?? token).toLowerCase() === name,
+  );
+  return { index: match?.index ?? 0, length: match?.[0].length ?? 0 };
 }

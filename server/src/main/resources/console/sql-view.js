@@ -15,16 +15,20 @@ import { createSqlEditor } from "./sql-editor.js";
 
 /** @import { Link, View } from "./links.js" */
 
-/** @param {import("./sign-in.js").Session} session @returns {View} */
+/** @param {import("./sign-in.js").Session} session @returns {View & {invalidateAnswer: () => void}} */
 export function createSqlView(session) {
   /** Outlives its fields, because an unclosed quote hides the later `?` while the user types. */
   const inputs = /** @type {HTMLInputElement[]} */ ([]);
   /** The URL of the last query that was opened or run. */
   let currentUrl = "";
+  let isAnswerReusable = false;
   const drafts = createDraftList();
   const editor = createSqlEditor("SQL query", 6);
   const panel = createAnswerPanel(session, {
-    showError: (error) => editor.showError(locateParameterError(error, inputs) ?? error),
+    showError: (error, isStale) =>
+      isStale
+        ? editor.showStaleError(error)
+        : editor.showError(locateParameterError(error, inputs) ?? error),
     clearError: editor.clearError,
   });
   const fields = createElement("div", { className: "fields" });
@@ -59,13 +63,22 @@ export function createSqlView(session) {
     const link = readForm();
     drafts.setDraft(currentUrl, undefined);
     currentUrl = formatLink(link);
+    isAnswerReusable = true;
+    drafts.moveDraft(currentUrl);
+    drafts.showOtherDrafts(currentUrl);
     pushLink(link);
     panel.runQuery(link, link);
   }
 
+  /** Makes the next link run its query, even if that is the current one. */
+  function invalidateAnswer() {
+    isAnswerReusable = false;
+  }
+
   /** @param {Link} link */
   function openLink(link) {
-    if (formatLink(link) === currentUrl) return;
+    if (isAnswerReusable && formatLink(link) === currentUrl) return;
+    isAnswerReusable = true;
     currentUrl = formatLink(link);
     const { sql = "" } = link;
     const params = Array.from(
@@ -89,5 +102,5 @@ export function createSqlView(session) {
     drafts.element,
   );
   form.addEventListener("input", recordEdit);
-  return { element: createElement("section", {}, form, panel.element), openLink };
+  return { element: createElement("section", {}, form, panel.element), openLink, invalidateAnswer };
 }

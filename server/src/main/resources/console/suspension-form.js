@@ -7,6 +7,7 @@ import {
   createNote,
   createSubmitButton,
 } from "./dom.js";
+import { findRevision } from "./mapping-history.js";
 
 /** @param {import("./api.js").ApiClient} client @param {string[]} mappingNames */
 export function createSuspensionForm(client, mappingNames) {
@@ -16,9 +17,13 @@ export function createSuspensionForm(client, mappingNames) {
 
   async function suspendMapping() {
     const name = selector.value;
+    const reason = reasonInput.value;
     try {
-      const { version } = await client.suspendMapping(name, reasonInput.value);
-      outcomeArea.replaceChildren(createNote(`${name} is suspended in version ${version}.`));
+      const { version } = await client.suspendMapping(name, reason);
+      const revisions = await client.listRevisions(name).catch(() => []);
+      outcomeArea.replaceChildren(
+        createNote(describeSuspension(name, reason, findRevision(revisions, version))),
+      );
     } catch (error) {
       outcomeArea.replaceChildren(createErrorBox(error));
     }
@@ -36,4 +41,13 @@ export function createSuspensionForm(client, mappingNames) {
       outcomeArea,
     ),
   );
+}
+
+/** @param {string} name @param {string} reason as submitted @param {import("./api.js").Revision} [revision] */
+function describeSuspension(name, reason, revision) {
+  if (revision === undefined) return `${name} is suspended.`;
+  const { version, author, suspension_reason } = revision;
+  return suspension_reason === reason
+    ? `${name} is suspended in version ${version}.`
+    : `${name} was already suspended in version ${version} by ${author} (${suspension_reason}). Your reason was not saved.`;
 }

@@ -1,6 +1,7 @@
 /** State that survives a reload of this browser tab. Signing out removes it. */
 
 const KEY_PREFIX = `peerquery.state:${location.pathname}:`;
+let isReadOnly = false;
 
 /** @param {string} name */
 export function readTabState(name) {
@@ -9,11 +10,17 @@ export function readTabState(name) {
 
 /** @param {string} name @param {unknown} value */
 export function writeTabState(name, value) {
+  if (isReadOnly) return;
   try {
     sessionStorage.setItem(KEY_PREFIX + name, JSON.stringify(value));
   } catch {
     // Past the storage quota, the page keeps its state in memory only.
   }
+}
+
+/** Ignores all later writes of this page. */
+export function disableTabStateWrites() {
+  isReadOnly = true;
 }
 
 export function clearTabState() {

@@ -68,6 +68,7 @@ final class SyntaxDiagnosis {
     return createErrorAt(tokens.get(errorIndex), getGeneralAdvice(tokens.get(errorIndex)));
   }
 
+  /** Returns the keywords that repair token {@code index}, joined by "or", or null. */
   private @Nullable String findIntendedKeyword(int index) {
     Token token = tokens.get(index);
     if (token.kind != CCJSqlParserConstants.S_IDENTIFIER
@@ -76,7 +77,7 @@ final class SyntaxDiagnosis {
     }
     return Keywords.listSimilarKeywords(token.image).stream()
         .filter(keyword -> isRepairedBy(index, SqlLexer.createToken(keyword)))
-        .findFirst()
+        .reduce((left, right) -> left + " or " + right)
         .orElse(null);
   }
 
