@@ -7,3 +7,4 @@ views:
       COALESCE(last_name || ', ' || NULLIF(first_name, ''), last_name, first_name) AS name
     FROM correspondence
 types: {correspondence.name: text}
+shared: [correspondence.year]

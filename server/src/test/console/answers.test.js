@@ -185,7 +185,7 @@ test("a misspelled keyword gets each correction that fits", async (context) => {
 
 test("LIMIT 0 is not blamed on the spelling", async (context) => {
   const page = await openBonn(context, { view: "sql", sql: "SELECT title FROM document LIMIT 0" });
-  await waitForText(page, "Complete answer");
+  await waitForText(page, "LIMIT 0 allows no row");
   assert.equal(await page.getByText("Check the spelling").count(), 0);
 });
 

@@ -44,13 +44,18 @@ async function openDraft(page, source) {
   await page.locator(".mappings input:read-write").waitFor();
 }
 
+/** Chooses Stay in each leave prompt. @param {import("playwright-core").Page} page */
+function dismissDialogs(page) {
+  page.removeAllListeners("dialog");
+  page.on("dialog", (dialog) => dialog.dismiss().catch(() => {}));
+}
+
 for (const [browserName, browser] of Object.entries(browsers)) {
   for (const tabName of ["same", "other"]) {
     test(`${browserName}: unsaved text does not stop a sign-out in the ${tabName} tab`, async (context) => {
       if (browser === undefined) return context.skip("firefox-esr is not on PATH");
       const { page } = await editMapping(context, `${browserName}_${tabName}`, browser);
-      page.removeAllListeners("dialog");
-      page.on("dialog", (dialog) => dialog.dismiss().catch(() => {}));
+      dismissDialogs(page);
       const { url, admin_token } = demo.getPeer("bonn");
       const signOutPage = tabName === "same" ? page : await page.context().newPage();
       if (signOutPage !== page) await signIn(signOutPage, url, admin_token);
@@ -65,8 +70,9 @@ test("signing out ends the requests of a page whose reload is cancelled", async 
   const { page } = await editMapping(context, "not_reloaded");
   await blockRequest(page, "**/check", () => findButton(page, "Check").click());
   await findButton(page, "Save").click();
-  await page.route(`${demo.getPeer("bonn").url}/`, (route) => route.fulfill({ status: 204 }));
-  await findButton(page, "Sign out").click();
+  dismissDialogs(page);
+  await page.evaluate(() => addEventListener("beforeunload", (event) => event.preventDefault()));
+  await findButton(page, "Sign out").dispatchEvent("click");
   await waitForText(page, "You have signed out");
   assert.equal(await findButton(page, "Save").count(), 0);
   assert.equal(await page.evaluate(() => sessionStorage.length + localStorage.length), 0);
@@ -120,7 +126,7 @@ test("closing asks about unsaved text after a reload in another view", async (co
 
 test("a late error of Check selects nothing in newer text", async (context) => {
   const { page, editor } = await editMapping(context, "late_error");
-  const sql = MAPPING_SQL.replace("SELECT", "SELCT");
+  const sql = MAPPING_SQL.replace(";", " b WHER jahr = 1;");
   await editor.fill(sql);
   const finishCheck = await blockRequest(page, "**/check", () => findButton(page, "Check").click());
   await editor.fill(`${sql} -- a`);
@@ -142,7 +148,7 @@ test("discarding cancels a queued Save", async (context) => {
 
 for (const [name, sql, expectedText] of [
   ["accepted", EDITED_SQL, "Saved in version"],
-  ["refused", MAPPING_SQL.replace("betreff", "absent"), "no column 'absent'"],
+  ["refused", MAPPING_SQL.replace("betreff", "absent"), "line 1: .*'absent'"],
 ]) {
   test(`a Save that is ${name} after its editor closed is reported`, async (context) => {
     const { page, editor } = await editMapping(context, name);

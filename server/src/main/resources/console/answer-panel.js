@@ -11,6 +11,7 @@ import {
 } from "./dom.js";
 import { downloadCsv, downloadJson } from "./downloads.js";
 import { formatLink } from "./links.js";
+import { hasZeroLimit } from "./parameters.js";
 import { createResultTable } from "./result-table.js";
 import { createTraceDescription } from "./row-trace.js";
 import { createStaleMarker } from "./stale-marker.js";
@@ -104,6 +105,10 @@ export function createAnswerPanel(session, errorView) {
       coverage.selectPaths(trace.paths);
       return createTraceDescription(session, answer, trace);
     });
+    const rows =
+      answer.rows.length === 0 && hasZeroLimit(query)
+        ? createNote("LIMIT 0 allows no row.")
+        : table.element;
     const linkArea = createElement("div");
     const toolbar = createToolbar(
       createButton("Download CSV", () => downloadCsv(query, answer, table.getRowOrder())),
@@ -118,7 +123,7 @@ export function createAnswerPanel(session, errorView) {
       createElement(
         "div",
         { className: "answer" },
-        createElement("div", { className: "card" }, toolbar, linkArea, table.element),
+        createElement("div", { className: "card" }, toolbar, linkArea, rows),
         coverage.element,
       ),
     );

@@ -20,6 +20,14 @@ export function countParameters(sql) {
   return maskQuotedText(sql).split("?").length - 1;
 }
 
+/** @param {import("./api.js").Query} query */
+export function hasZeroLimit({ sql, params }) {
+  const match = /\bLIMIT\s*(\d+|\?)/i.exec(maskQuotedText(sql));
+  const limit =
+    match?.[1] === "?" ? params[countParameters(sql.slice(0, match.index))] : match?.[1];
+  return Number(limit) === 0;
+}
+
 /**
  * If `error` is about a parameter, focuses its field and returns a message with the field's label.
  * @param {unknown} error @param {HTMLInputElement[]} inputs

@@ -127,9 +127,7 @@ export function createResultTable(answer, onSelectPeers, explainRow) {
     const scope = answer.status === "complete" ? "" : " in the archives that answered";
     element.append(
       createNote(
-        answer.limit_reached
-          ? "The query's LIMIT allows no row."
-          : `No rows match${scope}. Check the spelling: some searches need whole words, and some the whole text in its exact letter case.`,
+        `No rows match${scope}. Check the spelling: some searches need whole words, and some the whole text in its exact letter case.`,
       ),
     );
   } else {
