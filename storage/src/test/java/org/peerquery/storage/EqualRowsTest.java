@@ -42,6 +42,13 @@ class EqualRowsTest {
     checkRecords(SqliteFixture.createCatalog(directory, CATALOG_SQL, "tables: all"));
   }
 
+  @Test
+  void rowThatMatchesTwoKeysIsNumberedOnce() throws Exception {
+    checkRecords(
+        SqliteFixture.createCatalog(
+            directory, CATALOG_SQL.replace("(40)", "(40) COLLATE NOCASE"), "tables: all"));
+  }
+
   @ParameterizedTest
   @EnumSource(Engine.class)
   void serverNumbersEqualRows(Engine engine) throws Exception {
@@ -67,6 +74,7 @@ class EqualRowsTest {
               selectAll(),
               selectValue(0, "Göthe"),
               selectValue(1, 1794L),
+              selectDomain(0, Domain.ofPoints(List.of("Göthe", "göthe"))),
               selectDomain(0, Domain.ofPattern(new LikePattern("Gö%", false, false))),
               selectDomain(0, Domain.ofPattern(new LikePattern("%the", false, false))))) {
         assertThat(runTask(evaluator, createTask(catalog.getLayout(), selection, goal)).rows())

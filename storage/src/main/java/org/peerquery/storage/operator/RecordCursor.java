@@ -40,7 +40,7 @@ final class RecordCursor implements Cursor {
   private final WorkBudget budget;
   private final Cursor cursor;
   private final ProbeRowNumbering numbering;
-  private final int probedColumn;
+  private final Probe probe;
   private @Nullable Object[] cells = new Object[0];
 
   /** The current row's record cell, once it was read. A row must be numbered only once. */
@@ -59,7 +59,7 @@ final class RecordCursor implements Cursor {
     this.table = schema.tables().get(tableIndex);
     this.budget = budget;
     this.numbering = numbering;
-    probedColumn = probe.column();
+    this.probe = probe;
     numbering.beginProbe();
     cursor = session.openCursor(table, TableScan.selectAllColumns(table), probe);
   }
@@ -97,7 +97,7 @@ final class RecordCursor implements Cursor {
               table.index(),
               table.convertRow(cells.clone()),
               this::findRow,
-              digest -> numbering.assignOrdinal(digest, cells[probedColumn], budget));
+              this::assignOrdinal);
     }
     return recordCell;
   }
@@ -105,6 +105,11 @@ final class RecordCursor implements Cursor {
   @Override
   public void close() throws SQLException {
     cursor.close();
+  }
+
+  /** An ordered probe can repeat a row, and may omit rows. So it gives only the first record. */
+  private int assignOrdinal(byte[] digest) {
+    return probe.isOrdered() ? 1 : numbering.assignOrdinal(digest, cells[probe.column()], budget);
   }
 
   private @Nullable Row findRow(ColumnId key, Object value) throws SQLException {

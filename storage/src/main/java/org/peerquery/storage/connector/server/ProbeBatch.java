@@ -3,12 +3,11 @@ package org.peerquery.storage.connector.server;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
-import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -98,11 +97,15 @@ final class ProbeBatch {
     List<Condition> conditions = listConditions(table, probe);
     List<Condition> missing = new ArrayList<>();
     List<@Nullable Object[]> rows = new ArrayList<>();
-    Set<@Nullable Object[]> seenRows = Collections.newSetFromMap(new IdentityHashMap<>());
+    // Conditions can overlap, also across statements. Each has all equal rows or none.
+    Set<List<@Nullable Object>> earlierRows = new HashSet<>();
     for (Condition condition : conditions) {
       Result result = results.get(condition);
       if (result != null && containsAll(result.columns, columns)) {
-        result.rows.stream().filter(seenRows::add).forEach(rows::add);
+        result.rows.stream()
+            .filter(row -> !earlierRows.contains(Arrays.asList(row)))
+            .forEach(rows::add);
+        result.rows.forEach(row -> earlierRows.add(Arrays.asList(row)));
       } else {
         missing.add(condition);
       }

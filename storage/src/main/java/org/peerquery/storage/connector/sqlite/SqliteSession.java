@@ -191,7 +191,11 @@ final class SqliteSession implements AutoCloseable {
     return padded;
   }
 
-  /** {@code IN} builds a temporary index of its keys, which costs more than a few lookups. */
+  /**
+   * {@code IN} builds a temporary index of its keys, which costs more than a few lookups. But a
+   * union returns a row once for each key that the collation equates with it, which a {@link
+   * Cursor} of all columns must not.
+   */
   private static String formatSql(
       PublishedTable table, BitSet columns, Probe probe, int parameterCount) {
     if (probe.kind() == Probe.Kind.DISTINCT) {
@@ -203,6 +207,7 @@ final class SqliteSession implements AutoCloseable {
     String select = table.formatSelect(columns);
     if (probe.kind() == Probe.Kind.KEYS
         && parameterCount <= MAX_UNION_KEYS
+        && columns.cardinality() < table.columns().size()
         && table.columns().get(probe.column()).stored().indexed()) {
       return String.join(
           " UNION ALL ",
