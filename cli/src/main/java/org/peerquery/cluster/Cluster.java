@@ -68,25 +68,30 @@ public final class Cluster implements AutoCloseable {
       NetworkDirectory network, @Nullable String host, List<String> jvmOptions)
       throws IOException, InterruptedException {
     JvmProfile.checkExtraOptions(jvmOptions);
-    checkHost(ClusterFile.readFile(directory.root()), host);
-    ClusterFile cluster =
-        ClusterFile.updateFile(
-            directory.root(),
-            current ->
-                new ClusterFile(
-                    current.formatVersion(),
-                    directory.getCaFile().toString(),
-                    network.root().toString(),
-                    host,
-                    jvmOptions,
-                    current.publishDefaults(),
-                    PeerProcesses.locateProcesses(directory, current.peers())));
-    List<Peer> localPeers = listLocalPeers(cluster, network);
-    if (localPeers.isEmpty()) {
+    ClusterFile saved = ClusterFile.readFile(directory.root());
+    checkHost(saved, host);
+    if (saved.peers().stream()
+        .noneMatch(
+            peer -> isOnHost(peer, host) && network.peerConfigFiles().containsKey(peer.name()))) {
       throw new PeerQueryException(
           ErrorCode.INVALID_CONFIGURATION,
           network.root() + " has no peer.yaml of this host's peers");
     }
+    ClusterFile cluster =
+        ClusterFile.updateFile(
+                directory.root(),
+                current ->
+                    new ClusterFile(
+                        current.formatVersion(),
+                        directory.getCaFile().toString(),
+                        network.root().toString(),
+                        host,
+                        current.jvmOptions(),
+                        current.publishDefaults(),
+                        PeerProcesses.locateProcesses(directory, current.peers())))
+            // jvmOptions are saved only after the JVMs have accepted them.
+            .withJvmOptions(jvmOptions);
+    List<Peer> localPeers = listLocalPeers(cluster, network);
     checkNotCopied(cluster, localPeers);
     RuntimeCache cache = openCache();
     if (localPeers.size() >= MIN_PEER_COUNT_FOR_TRAINING && cache.needsTraining()) {
@@ -121,7 +126,8 @@ public final class Cluster implements AutoCloseable {
                 return launched;
               });
       ClusterFile updated =
-          ClusterFile.updateFile(directory.root(), current -> current.withPeers(running));
+          ClusterFile.updateFile(
+              directory.root(), current -> current.withPeers(running).withJvmOptions(jvmOptions));
       watcher.awaitMembers(updated, running, deadline);
       return updated;
     } catch (IOException | RuntimeException failure) {
@@ -149,6 +155,9 @@ public final class Cluster implements AutoCloseable {
     Peer peer = restartPeer(name);
     if (wasRunning && PeerProcesses.findProcess(peer).isEmpty()) {
       peer = restartPeer(name);
+    }
+    if (wasRunning && Objects.equals(peer.pid(), known.orElseThrow().pid())) {
+      watcher.awaitListening(peer, Deadline.afterMillis(RUNNING_PEER_TIMEOUT_MILLIS));
     }
     PeerPhase phase = watcher.awaitRestart(peer);
     if (phase == PeerPhase.NOT_MEMBER && joinPeer(peer)) {
@@ -207,6 +216,10 @@ public final class Cluster implements AutoCloseable {
     return peers.stream().filter(peer -> PeerProcesses.findProcess(peer).isEmpty()).toList();
   }
 
+  private static boolean isOnHost(Peer peer, @Nullable String host) {
+    return host == null || peer.host().equals(host);
+  }
+
   private static void checkHost(ClusterFile cluster, @Nullable String host) {
     List<String> hosts = cluster.peers().stream().map(Peer::host).distinct().toList();
     if (host == null
@@ -231,7 +244,7 @@ public final class Cluster implements AutoCloseable {
               + String.join(", ", newNames));
     }
     return cluster.peers().stream()
-        .filter(peer -> host == null || peer.host().equals(host))
+        .filter(peer -> isOnHost(peer, host))
         .filter(peer -> checkConfigExists(cluster, peer))
         .sorted(
             Comparator.comparing((Peer peer) -> !peer.voter())

@@ -92,13 +92,33 @@ final class ClusterClient implements AutoCloseable {
   /** Saves the bootstrap mappings that could not be compiled before the layouts were published. */
   void savePendingMappings(List<ClusterFile.Peer> targets, ClusterFile cluster, Deadline deadline)
       throws IOException, InterruptedException {
+    Map<String, String> sqlByName =
+        NetworkDirectory.scanDirectory(Path.of(cluster.network())).readMappings();
+    boolean hasLayouts = false;
+    for (ClusterFile.Peer target : targets) {
+      if (!hasLayouts && !readUnsavedMappings(target, deadline).isEmpty()) {
+        awaitLayouts(target, cluster, deadline);
+        hasLayouts = true;
+      }
+      Map<String, String> mappings = readUnsavedMappings(target, deadline);
+      mappings.replaceAll(sqlByName::getOrDefault);
+      if (!mappings.isEmpty()) {
+        retryCall(
+            () -> getPeerClient(target).postJson("/v1/mappings?first_load=true", mappings),
+            deadline);
+      }
+      Files.delete(directory.getPendingMappingsFile(target.name()));
+    }
+  }
+
+  private void awaitLayouts(ClusterFile.Peer asked, ClusterFile cluster, Deadline deadline)
+      throws IOException, InterruptedException {
     Set<String> unpublished =
         cluster.peers().stream()
             .map(ClusterFile.Peer::name)
             .collect(Collectors.toCollection(TreeSet::new));
     while (!unpublished.isEmpty()) {
-      JsonNode network =
-          retryCall(() -> getPeerClient(targets.getFirst()).getJson("/v1/network"), deadline);
+      JsonNode network = retryCall(() -> getPeerClient(asked).getJson("/v1/network"), deadline);
       network.path("peers").findValuesAsText("name").forEach(unpublished::remove);
       if (!unpublished.isEmpty()) {
         if (deadline.isExpired()) {
@@ -111,26 +131,20 @@ final class ClusterClient implements AutoCloseable {
         Thread.sleep(4 * RETRY_MILLIS);
       }
     }
-    Map<String, String> sqlByName =
-        NetworkDirectory.scanDirectory(Path.of(cluster.network())).readMappings();
-    for (ClusterFile.Peer target : targets) {
-      Path file = directory.getPendingMappingsFile(target.name());
-      Map<String, String> mappings = new TreeMap<>();
-      for (var pending : Json.MAPPER.readTree(file.toFile()).properties()) {
-        String name = pending.getKey();
-        // Other copies of the directory keep this file, and must not undo later changes.
-        if (!hasResource(target, "/v1/mappings/" + name + "/history", deadline)
-            && hasResource(target, "/v1/network?version=1", deadline)) {
-          mappings.put(name, sqlByName.getOrDefault(name, pending.getValue().asText()));
-        }
+  }
+
+  /** Other copies of the directory keep the pending mappings, and must not undo later changes. */
+  private Map<String, String> readUnsavedMappings(ClusterFile.Peer target, Deadline deadline)
+      throws IOException, InterruptedException {
+    Path file = directory.getPendingMappingsFile(target.name());
+    Map<String, String> mappings = new TreeMap<>();
+    for (var pending : Json.MAPPER.readTree(file.toFile()).properties()) {
+      if (!hasResource(target, "/v1/mappings/" + pending.getKey() + "/history", deadline)
+          && hasResource(target, "/v1/network?version=1", deadline)) {
+        mappings.put(pending.getKey(), pending.getValue().asText());
       }
-      if (!mappings.isEmpty()) {
-        retryCall(
-            () -> getPeerClient(target).postJson("/v1/mappings?first_load=true", mappings),
-            deadline);
-      }
-      Files.delete(file);
     }
+    return mappings;
   }
 
   private boolean hasResource(ClusterFile.Peer peer, String path, Deadline deadline)

@@ -219,4 +219,9 @@ public record ClusterFile(
         publishDefaults,
         List.copyOf(merged.values()));
   }
+
+  ClusterFile withJvmOptions(List<String> newJvmOptions) {
+    return new ClusterFile(
+        formatVersion, caFile, network, localHost, newJvmOptions, publishDefaults, peers);
+  }
 }

@@ -15,6 +15,7 @@ import org.peerquery.cluster.ClusterFile.Peer;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.registry.node.MemberDirectory;
 import org.peerquery.server.PeerPhase;
 
 /** Waits for started peers, and reports one that fails with the end of its log. Thread-safe. */
@@ -22,6 +23,7 @@ final class StartupWatcher {
   private static final long RESTART_TIMEOUT_MILLIS = 60_000;
   private static final long OTHER_HOSTS_TIMEOUT_MILLIS = 30_000;
   private static final long RUNNING_VOTERS_TIMEOUT_MILLIS = 180_000;
+  private static final long SKIPPED_MEMBERS_TIMEOUT_MILLIS = 25_000;
   private static final long QUORUM_TIMEOUT_MILLIS = 10_000;
 
   /** How long the number of snapshots that lack copies may stay the same. */
@@ -50,6 +52,9 @@ final class StartupWatcher {
         cluster.localHost() != null
             && running.size() < cluster.peers().size()
             && pendingTargets.isEmpty();
+    if (cluster.localHost() == null && running.size() < cluster.peers().size()) {
+      checkSkippedMembers(cluster, running);
+    }
     Deadline readyDeadline =
         awaitsOtherHosts ? Deadline.afterMillis(OTHER_HOSTS_TIMEOUT_MILLIS) : deadline;
     for (Peer peer : running) {
@@ -86,6 +91,28 @@ final class StartupWatcher {
     }
     if (running.size() == cluster.peers().size()) {
       awaitMirrors(running);
+    }
+  }
+
+  /** Throws if {@code running} wait for the registry while a member was not started. */
+  private void checkSkippedMembers(ClusterFile cluster, List<Peer> running)
+      throws IOException, InterruptedException {
+    Peer first = running.getFirst();
+    MemberDirectory members =
+        MemberDirectory.loadDirectory(directory.getPeerState(first.name()).path());
+    List<String> skippedMembers =
+        cluster.peers().stream()
+            .map(Peer::name)
+            .filter(name -> members.findMember(name) != null)
+            .filter(name -> running.stream().noneMatch(peer -> peer.name().equals(name)))
+            .toList();
+    if (!skippedMembers.isEmpty()
+        && awaitSettled(first, Deadline.afterMillis(SKIPPED_MEMBERS_TIMEOUT_MILLIS))
+            == PeerPhase.WAITING_FOR_REGISTRY) {
+      throw createStartError(
+          first,
+          "waits for the registry, and some members were not started; restore the peer.yaml of "
+              + String.join(", ", skippedMembers));
     }
   }
 

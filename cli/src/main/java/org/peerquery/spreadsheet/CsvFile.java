@@ -9,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -96,6 +97,7 @@ final class CsvFile {
   void readRows(CsvParser.RowVisitor visitor, LongConsumer progress)
       throws IOException, SQLException {
     NavigableMap<Integer, Long> linesByFieldCount = new TreeMap<>();
+    AtomicInteger previousFieldCount = new AtomicInteger();
     parser.parseRows(
         delimiter,
         header.line(),
@@ -107,6 +109,7 @@ final class CsvFile {
           checkDelimiter(row);
           checkColumns(row);
           checkFieldCount(row, linesByFieldCount);
+          checkContinuation(row, previousFieldCount.getAndSet(row.fieldCount()));
           return visitor.visitRow(row);
         },
         progress);
@@ -205,22 +208,44 @@ final class CsvFile {
   }
 
   /**
-   * Returns whether {@code row} spans lines that each have the header's cells, apart from further
-   * empty ones.
+   * Returns whether {@code row} spans lines that each fit the header, of which the first and the
+   * last have as many cells as {@code row}.
    */
   private boolean mayHoldSeveralRows(CsvRow row) {
     if (row.cells().stream().noneMatch(cell -> cell.indexOf('\n') >= 0)) {
       return false;
     }
     String separator = String.valueOf(delimiter);
-    return (String.join(separator, row.cells())
-            + separator.repeat(row.fieldCount() - row.cells().size()))
-        .lines()
-        .filter(line -> !line.isBlank())
-        .allMatch(
-            line ->
-                line.split(Pattern.quote(separator), -1).length >= header.cells().size()
-                    && line.split(Pattern.quote(separator), 0).length <= header.fieldCount());
+    List<String> lines =
+        (String.join(separator, row.cells())
+                + separator.repeat(row.fieldCount() - row.cells().size()))
+            .lines()
+            .filter(line -> !line.isBlank())
+            .toList();
+    Pattern splitter = Pattern.compile(separator, Pattern.LITERAL);
+    int fieldCount = Math.min(header.cells().size(), row.fieldCount());
+    for (int index = 0; index < lines.size(); index++) {
+      boolean isInnerLine = index > 0 && index < lines.size() - 1;
+      if (splitter.split(lines.get(index), -1).length
+              < (isInnerLine ? Math.min(2, fieldCount) : fieldCount)
+          || splitter.split(lines.get(index), 0).length > header.fieldCount()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Programs that write tabs without quoting split a row at a line break in a cell. */
+  private void checkContinuation(CsvRow row, int previousFieldCount) {
+    if (delimiter == '\t'
+        && options.quoting() == null
+        && header.fieldCount() > 1
+        && previousFieldCount > 0
+        && previousFieldCount + row.fieldCount() - 1 == header.fieldCount()) {
+      throw createError(
+          row.line(),
+          "the row may continue the previous one after a line break in a cell. Quote that cell and pass --quoting, or pass --no-quoting if each line is a row.");
+    }
   }
 
   /** One cell above a row with a delimiter is either the header of a list or a title. */
@@ -269,11 +294,11 @@ final class CsvFile {
    * unquoted delimiter may have shifted their cells.
    */
   private void checkFieldCount(CsvRow row, NavigableMap<Integer, Long> linesByFieldCount) {
-    if (options.quoting() != null || row.fieldCount() < header.fieldCount()) {
+    if (options.quoting() != null) {
       return;
     }
     linesByFieldCount.putIfAbsent(row.fieldCount(), row.line());
-    if (linesByFieldCount.size() > 1) {
+    if (linesByFieldCount.size() > 1 && linesByFieldCount.lastKey() > header.fieldCount()) {
       throw createError(
           linesByFieldCount.lastEntry().getValue(),
           "the row has %d cells with its empty last ones, and line %d has %d. Quote cells that contain %s, or pass --quoting if they are quoted already."

@@ -132,8 +132,8 @@ public final class CsvImporter {
     boolean isHeaderUnverified =
         file.isHeaderAssumed()
             && formats.stream().allMatch(format -> format.type() == ValueType.TEXT);
-    if (isHeaderUnverified) {
-      HeaderCheck.checkTextHeader(file, profiles);
+    if (file.isHeaderAssumed()) {
+      HeaderCheck.checkHeader(file, profiles, formats);
     }
     List<ImportedColumn> columns =
         IntStream.range(0, names.size())

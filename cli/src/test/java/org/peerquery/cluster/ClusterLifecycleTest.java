@@ -1,6 +1,8 @@
 package org.peerquery.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.peerquery.Polling.waitUntil;
 import static org.peerquery.cli.CommandResult.runCommand;
 
@@ -11,15 +13,20 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerquery.cli.CommandResult;
+import org.peerquery.reference.NetworkDirectory;
 import org.peerquery.server.OpenApiChecker;
 
 /** Runs the demo network as real processes. Each test leaves it whole for the next. */
@@ -132,7 +139,15 @@ class ClusterLifecycleTest {
         .isEqualTo(503);
     cluster.stopPeer("gotha");
     Path removed = Files.move(peers.resolve("gotha"), directory.resolve("removed"));
-    cluster.startAll();
+    // A reinstalled host has pending mappings again, which must not wait for a former member.
+    Path pendingFile =
+        new ClusterDirectory(cluster.getStateDirectory()).getPendingMappingsFile("bonn");
+    Files.writeString(pendingFile, "{\"weimar_to_bonn\": \"\"}");
+    try {
+      assertTimeoutPreemptively(Duration.ofMinutes(2), cluster::startAll);
+    } finally {
+      Files.deleteIfExists(pendingFile);
+    }
     Files.move(removed, peers.resolve("gotha"));
     cluster.startPeer("gotha");
     assertThat(cluster.runQuery("gotha", "SELECT betreff FROM brief", List.of()).path("rows"))
@@ -192,6 +207,51 @@ class ClusterLifecycleTest {
     } finally {
       runCommand("cluster", "down", "--state", copy);
     }
+  }
+
+  @Test
+  @Timeout(120)
+  void upAndStartFailForAPausedPeerAndLeaveItRunning() throws Exception {
+    Path state = cluster.getStateDirectory();
+    String pid = String.valueOf(cluster.getPeer("vienna").pid());
+    assertThat(new ProcessBuilder("kill", "-STOP", pid).start().waitFor()).isZero();
+    try {
+      CompletableFuture<CommandResult> start =
+          CompletableFuture.supplyAsync(
+                  () -> runCommand("cluster", "start", "vienna", "--state", state))
+              .orTimeout(55, TimeUnit.SECONDS);
+      assertThatThrownBy(cluster::startAll).hasMessageContaining("'vienna' does not answer");
+      assertThat(start.get().err()).contains("'vienna' does not answer");
+    } finally {
+      new ProcessBuilder("kill", "-CONT", pid).start().waitFor();
+    }
+    assertThat(cluster.getPeer("vienna").pid()).hasToString(pid);
+    assertAnswerIsComplete();
+  }
+
+  @Test
+  @Timeout(180)
+  void upFailsIfTheVotersHaveNoConfigFile() throws Exception {
+    NetworkDirectory network = cluster.getNetwork();
+    List<String> voters =
+        ClusterFile.readFile(cluster.getStateDirectory()).peers().stream()
+            .filter(ClusterFile.Peer::voter)
+            .map(ClusterFile.Peer::name)
+            .toList();
+    cluster.stopAll();
+    for (String voter : voters) {
+      Files.move(network.getPeerConfigFile(voter), directory.resolve(voter + ".yaml"));
+    }
+    try {
+      assertThatThrownBy(cluster::startAll)
+          .hasMessageContainingAll("restore the peer.yaml", voters.getFirst());
+    } finally {
+      for (String voter : voters) {
+        Files.move(directory.resolve(voter + ".yaml"), network.getPeerConfigFile(voter));
+      }
+    }
+    cluster.startAll();
+    assertAnswerIsComplete();
   }
 
   @Test

@@ -146,6 +146,33 @@ class ClusterSetupTest {
   }
 
   @Test
+  void upWithAnotherNetworkOrAnInvalidJvmOptionKeepsTheClusterFile() throws IOException {
+    Path state = directory.resolve("state");
+    NetworkDirectory network = createNetwork();
+    ClusterFile initial =
+        new ClusterInitializer(network, state, RoleCounts.AUTOMATIC).initializeLoopback(null);
+    Path otherNetwork = directory.resolve("other");
+    Files.writeString(
+        Files.createDirectories(otherNetwork.resolve("peers/graz")).resolve("peer.yaml"),
+        "tables: all\n");
+    assertThat(runCommand("cluster", "up", otherNetwork, "--state", state).err())
+        .contains("has no peer.yaml");
+    assertThat(ClusterFile.readFile(state)).isEqualTo(initial);
+    assertThat(
+            runCommand(
+                    "cluster",
+                    "up",
+                    network.root(),
+                    "--state",
+                    state,
+                    "--jvm-option",
+                    "all=-XX:Misspelled")
+                .err())
+        .contains("Misspelled");
+    assertThat(ClusterFile.readFile(state)).isEqualTo(initial);
+  }
+
+  @Test
   void refusedUpKeepsTheClusterFile() throws IOException {
     Path state = directory.resolve("state");
     NetworkDirectory network = createNetwork();

@@ -5,9 +5,12 @@ import static org.peerquery.Polling.waitUntil;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -15,6 +18,7 @@ import java.sql.Statement;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -179,6 +183,23 @@ class GraphMaintenanceTest {
     runAtPeer("hub", "mapping", "put", files.resolve("museum_to_hub.sql"));
     assertAnswer(ITEMS, "founder hub museum");
     waitForMetric("hub", "mappings_suspended 0");
+  }
+
+  @Test
+  @Order(1)
+  void exportReplacesAFileAtomicallyAndKeepsItsPermissions() throws Exception {
+    Path files = Files.createDirectory(directory.resolve("atomic"));
+    Path file = Files.writeString(files.resolve("hub_to_founder.sql"), "earlier text");
+    Set<PosixFilePermission> permissions = PosixFilePermissions.fromString("rw-rw----");
+    Files.setPosixFilePermissions(file, permissions);
+    Path draft = Files.writeString(files.resolve("hub_to_founder.sql.tmp"), "draft");
+    try (InputStream earlierFile = Files.newInputStream(file)) {
+      assertThat(runAtPeer("founder", "mapping", "export", files).exitStatus()).isZero();
+      assertThat(earlierFile).as("the earlier file is never written").hasContent("earlier text");
+    }
+    assertThat(file).hasContent(runAtPeer("founder", "mapping", "get", "hub_to_founder").out());
+    assertThat(Files.getPosixFilePermissions(file)).isEqualTo(permissions);
+    assertThat(files.toFile().listFiles()).containsExactlyInAnyOrder(file.toFile(), draft.toFile());
   }
 
   @Test

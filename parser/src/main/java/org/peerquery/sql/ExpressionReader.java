@@ -116,6 +116,8 @@ final class ExpressionReader {
       case Select _ ->
           throw createUnsupported(
               line, "subqueries are not supported; write a JOIN, or a view in peer.yaml");
+      case HexValue _ ->
+          throw SqlErrors.createInvalid(line, "ESCAPE must follow the pattern of LIKE or ILIKE");
       default -> LeafReader.readLeaf(node, line);
     };
   }
@@ -250,12 +252,20 @@ final class ExpressionReader {
         new ArrayList<>(List.of(like.getLeftExpression(), like.getRightExpression()));
     if (like.getEscape() != null) {
       operands.add(like.getEscape());
-    } else if (like.getRightExpression() instanceof Concat whole
-        && whole.getLeftExpression() instanceof Concat marked
-        && marked.getRightExpression() instanceof HexValue) {
-      // TokenScreen has rewritten ESCAPE ? to this form.
-      operands.set(1, marked.getLeftExpression());
-      operands.add(whole.getRightExpression());
+    } else {
+      // TokenScreen rewrites ESCAPE to a hexadecimal operand of a left-deep concatenation.
+      Expression remaining = like.getRightExpression();
+      Expression escape = null;
+      while (remaining instanceof Concat concat) {
+        remaining = concat.getLeftExpression();
+        Expression operand = concat.getRightExpression();
+        if (operand instanceof HexValue && escape != null) {
+          operands.set(1, remaining);
+          operands.add(escape);
+          break;
+        }
+        escape = escape == null ? operand : new Concat(operand, escape);
+      }
     }
     return negateIf(like.isNot(), createCall(keyword, operands, line));
   }

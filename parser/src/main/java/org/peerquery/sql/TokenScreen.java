@@ -55,7 +55,8 @@ final class TokenScreen {
           && Set.of("FROM", "JOIN", ",").contains(statement.getUpperCaseImage(index - 1))
           && !selectLines.isEmpty()) {
         storedOnlySelects.set(selectLines.size() - 1);
-      } else if (image.equals("ESCAPE") && statement.getImage(index + 1).equals("?")) {
+      } else if (image.equals("ESCAPE")
+          && Set.of("?", "(", "CAST").contains(statement.getUpperCaseImage(index + 1))) {
         // JSqlParser would read the rest of the condition as the escape character.
         for (String part : List.of("||", ESCAPE_MARKER, "||")) {
           Token replacement = SqlLexer.createToken(part);

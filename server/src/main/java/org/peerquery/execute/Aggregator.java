@@ -79,6 +79,12 @@ final class Aggregator {
     group.peerValues.add(new Row(row.toList().subList(groupCount + 2, row.size()).toArray()));
   }
 
+  /** Returns whether {@code input} has a record that none of {@code countedPeers} stores. */
+  boolean hasUncountedRecord(SourcedRow input, Set<String> countedPeers) {
+    return input.row().get(aggregation.getRecordColumn()) instanceof String recordId
+        && !countedPeers.contains(recordId.split("/", 2)[0]);
+  }
+
   List<SourcedRow> listResultRows(RowOrder order) {
     List<SourcedRow> rows = new ArrayList<>(groups.size());
     groups.forEach(

@@ -2,9 +2,12 @@ package org.peerquery.execute;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.Constraint;
 import org.peerquery.logic.Output;
@@ -35,7 +38,6 @@ record PeerCounts(GoalPlan goalPlan, JoinPlan join, Selection.Count count) {
     JoinPlan.Component component = join.components().getFirst();
     GoalPlan goalPlan = Objects.requireNonNull(plan.goalPlans().get(component.root()));
     if (!goalPlan.derivations().isEmpty()
-        || !goalPlan.codeGoals().isEmpty()
         || !join.constraints().stream().allMatch(PeerCounts::isFilter)) {
       return null;
     }
@@ -63,17 +65,51 @@ record PeerCounts(GoalPlan goalPlan, JoinPlan join, Selection.Count count) {
         : join.components().getFirst().variables().indexOf(output.getCopiedVariable());
   }
 
-  /** Adds the peers' counts to {@code aggregator} and returns true, unless they may overlap. */
-  boolean collectCounts(Execution execution, Aggregator aggregator) {
+  /**
+   * Adds the peers' counts to {@code aggregator} and returns true, unless they may overlap.
+   *
+   * @param rowEvaluator returns the query's input rows under another plan of the root goal
+   */
+  boolean collectCounts(
+      Execution execution,
+      Aggregator aggregator,
+      Function<GoalPlan, List<SourcedRow>> rowEvaluator) {
     Filters filters =
         JoinState.startJoin(execution, join, Filters.NONE).getFilters(join.components().getFirst());
     SourcedRows counts = new SourcedRows();
     execution.awaitFuture(
         RowFetch.fetchCounts(execution, goalPlan.subqueries(), filters, count, counts));
+    Set<String> countedPeers = new HashSet<>();
     for (Map.Entry<Row, BitSet> entry : counts.getEntries()) {
-      if (!isOwnCount(entry.getKey(), execution.listPeers(entry.getValue()))) {
+      List<String> senders = execution.listPeers(entry.getValue());
+      if (!isOwnCount(entry.getKey(), senders)) {
         return false;
       }
+      countedPeers.addAll(senders);
+    }
+    // A complete result includes the peer's code rows. A link or a stopped peer sends no result.
+    List<GoalPlan.CodeGoal> uncountedGoals = new ArrayList<>();
+    for (GoalPlan.CodeGoal codeGoal : goalPlan.codeGoals()) {
+      if (!countedPeers.contains(codeGoal.peer())) {
+        uncountedGoals.add(codeGoal);
+      } else if (execution.getUnreached().containsKey(codeGoal.peer())) {
+        return false;
+      }
+    }
+    if (!uncountedGoals.isEmpty()) {
+      List<SourcedRow> codeRows =
+          rowEvaluator.apply(
+              new GoalPlan(
+                  List.of(),
+                  List.of(),
+                  List.of(),
+                  List.of(),
+                  goalPlan.statistics(),
+                  uncountedGoals));
+      if (!codeRows.stream().allMatch(row -> aggregator.hasUncountedRecord(row, countedPeers))) {
+        return false;
+      }
+      aggregator.addRows(codeRows, execution::checkAnswerDeadline);
     }
     counts.getEntries().forEach(entry -> aggregator.addCount(entry.getKey(), entry.getValue()));
     return true;

@@ -1,6 +1,7 @@
 package org.peerquery.execute;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.chase.ChaseCache;
 import org.peerquery.dispatch.Dispatcher;
@@ -115,7 +116,24 @@ public final class QueryExecutor {
         Aggregator aggregator = new Aggregator(aggregation);
         PeerCounts counts =
             fallback.hasOrigins() ? null : PeerCounts.planCounts(remaining, aggregation);
-        if (counts == null || !counts.collectCounts(execution, aggregator)) {
+        if (counts == null
+            || !counts.collectCounts(
+                execution,
+                aggregator,
+                goalPlan -> {
+                  QueryPlan codePlan =
+                      new QueryPlan(
+                          plan.joins(),
+                          Map.of(counts.join().components().getFirst().root(), goalPlan),
+                          plan.exclusions(),
+                          plan.graph());
+                  return mergeRows(
+                      execution,
+                      new ChaseFallback(codePlan, chases, deadline),
+                      codePlan,
+                      input,
+                      deadline);
+                })) {
           aggregator.addRows(
               mergeRows(execution, fallback, remaining, input, deadline),
               execution::checkAnswerDeadline);

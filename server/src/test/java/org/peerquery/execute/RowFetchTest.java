@@ -15,16 +15,19 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.dispatch.DispatchMode;
 import org.peerquery.dispatch.Dispatcher;
 import org.peerquery.dispatch.MemoryPool;
 import org.peerquery.dispatch.TestNetwork;
 import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.PeerSubquery;
+import org.peerquery.logic.Selection;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.Row;
@@ -172,6 +175,14 @@ final class RowFetchTest {
   }
 
   @Test
+  @ExpectedToFail("a stalled request for all rows keeps the permit for large queries")
+  void peerThatStallsAfterItsProbesFreesTheLargePermit() {
+    addPeers(1, 5_000);
+    executeWithStalledDispatch(1, 2_000, _ -> {}, (_, selection) -> !selection.isProbe());
+    assertThat(suspensionCount).isPositive();
+  }
+
+  @Test
   void waitForAStalledPeerEndsEarlierForWideRows() {
     addPeers(1, 0);
     rowsByPeer.put(
@@ -190,13 +201,22 @@ final class RowFetchTest {
    */
   private Answer executeWithStraggler(
       int columnCount, long timeoutMillis, LongConsumer cancelListener) {
-    Deadline queryDeadline = Deadline.afterMillis(timeoutMillis);
     network.failures.put("peer0", UnreachedReason.TIMEOUT);
+    return executeWithStalledDispatch(
+        columnCount, timeoutMillis, cancelListener, (subqueryCount, _) -> subqueryCount != 1);
+  }
+
+  private Answer executeWithStalledDispatch(
+      int columnCount,
+      long timeoutMillis,
+      LongConsumer cancelListener,
+      BiPredicate<Integer, Selection> isStalled) {
+    Deadline queryDeadline = Deadline.afterMillis(timeoutMillis);
     Dispatcher dispatcher =
         (asker, subqueries, selection, deadline, listener) -> {
           List<SubqueryResult> results =
               network.dispatchSubqueries(asker, subqueries, selection, deadline, listener).join();
-          if (subqueries.size() == 1) {
+          if (!isStalled.test(subqueries.size(), selection)) {
             return CompletableFuture.completedFuture(results);
           }
           listener.handleStragglers();

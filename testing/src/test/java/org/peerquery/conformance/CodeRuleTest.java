@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,6 +84,65 @@ final class CodeRuleTest {
     }
   }
 
+  @Test
+  void peersCountMoreRecordsThanTheRowLimitBesideCodeRows() {
+    try (LocalNetwork network =
+        createNetwork(
+            formatRules("weimar", "bonn")
+                + "INSERT INTO bonn.letter (title) SELECT name FROM weimar.language",
+            "INSERT INTO letter (title) VALUES ('A'), ('B'), ('C'), ('D'), ('E'), ('F')")) {
+      Function<Map<String, Integer>, Answer> countLetters =
+          failures ->
+              network.executeQuery(
+                  "bonn",
+                  network.parseQuery("bonn", "SELECT COUNT(*), MAX(title) FROM letter", List.of()),
+                  failures,
+                  new ExecutionLimits(4, 2, 2, 2));
+      Answer answer = countLetters.apply(Map.of());
+      assertThat(answer.rows()).hasToString("[[7, German]]");
+      assertThat(answer.isComplete()).isTrue();
+
+      answer = countLetters.apply(Map.of("weimar", 0));
+      assertThat(answer.rows()).hasToString("[[7, German]]");
+      assertThat(answer.unreached()).containsOnlyKeys("weimar");
+
+      setDepartedPeers(network, "weimar");
+      answer = countLetters.apply(Map.of());
+      assertThat(answer.rows()).hasToString("[[7, German]]");
+      assertThat(answer.isComplete()).isTrue();
+    }
+  }
+
+  @Test
+  void recordThatAPeerHasCountedIsNotCountedAgainAsACodeRow() {
+    Map<String, CaseFile.Peer> peers = new TreeMap<>();
+    for (String name : List.of("bonn", "weimar", "jena")) {
+      peers.put(
+          name,
+          new CaseFile.Peer(
+              SCHEMA + "INSERT INTO language VALUES ('de', 'German')",
+              "tables: all\ncode_tables: [language]"));
+    }
+    Map<String, String> mappings =
+        Map.of(
+            "first", "INSERT INTO weimar.letter (title, code) SELECT title, code FROM jena.letter",
+            "second",
+                "INSERT INTO bonn.letter (title, code) SELECT name, code FROM weimar.language");
+    try (LocalNetwork network =
+        new LocalNetwork(
+            new CaseFile("codes", null, new TreeMap<>(peers), new TreeMap<>(mappings), List.of())
+                .writeNetwork(directory))) {
+      setDepartedPeers(network, "weimar");
+      assertThat(
+              runQuery(
+                      network,
+                      "SELECT COUNT(g.*), MAX(l.title) FROM language g LEFT JOIN letter l ON l.code = g.code",
+                      Map.of())
+                  .rows())
+          .hasToString("[[1, German]]");
+    }
+  }
+
   private static String formatRules(String source, String target) {
     return """
       INSERT INTO %2$s.letter (title, code) SELECT title, code FROM %1$s.letter;
@@ -92,6 +152,10 @@ final class CodeRuleTest {
   }
 
   private LocalNetwork createNetwork(String mappingSql) {
+    return createNetwork(mappingSql, "INSERT INTO letter VALUES ('Ode', 'de')");
+  }
+
+  private LocalNetwork createNetwork(String mappingSql, String letterSql) {
     Map<String, CaseFile.Peer> peers =
         Map.of(
             "bonn", new CaseFile.Peer(SCHEMA, "tables: all"),
@@ -99,9 +163,7 @@ final class CodeRuleTest {
                 new CaseFile.Peer(
                     SCHEMA + "INSERT INTO language VALUES ('de', 'German')",
                     "tables: all\ncode_tables: [language]"),
-            "jena",
-                new CaseFile.Peer(
-                    SCHEMA + "INSERT INTO letter VALUES ('Ode', 'de')", "tables: all"));
+            "jena", new CaseFile.Peer(SCHEMA + letterSql, "tables: all"));
     return new LocalNetwork(
         new CaseFile(
                 "codes",

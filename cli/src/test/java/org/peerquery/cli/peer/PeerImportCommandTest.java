@@ -20,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.cli.Main;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.config.PeerConfig;
@@ -143,6 +144,18 @@ class PeerImportCommandTest {
   }
 
   @Test
+  @ExpectedToFail("a first record with a common column name as a value passes for a header")
+  void refusesAFirstRecordWithACommonColumnName() throws IOException {
+    assertThat(importText("Goethe,Notes\nSchiller,Letters\n")).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail("the shifted row has as many cells as the header")
+  void refusesAnUnquotedCommaThatFillsAShortRow() throws IOException {
+    assertThat(importText("sender,place,note\nGoethe,Weimar\nSchiller, F.,Jena\n")).isEqualTo(1);
+  }
+
+  @Test
   void refusesADateFormatWithMinutesOrDaysOfTheYear() throws IOException {
     assertThat(importText("written\n15/06/1793\n", "--date-format", "DD/mm/yyyy")).isEqualTo(1);
     assertThat(output.toString()).contains("d/M/yyyy");
@@ -184,6 +197,51 @@ class PeerImportCommandTest {
 
   static final List<AmbiguousFile> AMBIGUOUS_FILES =
       List.of(
+          new AmbiguousFile(
+              "Faust,undated\nEgmont,1790\n",
+              "line 1: `undated`",
+              "--no-header",
+              "[Faust, undated] [Egmont, 1790]"),
+          new AmbiguousFile(
+              "Faust,June 1793\nEgmont,1790-06-05\n",
+              "line 1: `June 1793`",
+              "--no-header",
+              "[Faust, June 1793] [Egmont, 1790-06-05]"),
+          new AmbiguousFile(
+              ",Faust\n1790,Egmont\n",
+              "line 1: all columns are text",
+              "--no-header",
+              "[null, Faust] [1790, Egmont]"),
+          new AmbiguousFile(
+              "Goethe,lost\nGoethe,1790\n",
+              "line 1: `Goethe`",
+              "--no-header",
+              "[Goethe, lost] [Goethe, 1790]"),
+          new AmbiguousFile(
+              "Goethe,author\nSchiller,recipient\n",
+              "line 1: all columns are text",
+              "--no-header",
+              "[Goethe, author] [Schiller, recipient]"),
+          new AmbiguousFile(
+              "Faust,no date\nEgmont,c. 1790\n",
+              "line 1: all columns are text",
+              "--no-header",
+              "[Faust, no date] [Egmont, c. 1790]"),
+          new AmbiguousFile(
+              "a,b,c,d\n1,\"Dear,x\n2,Ode\n3,Disc 12\",y\n",
+              "line 2: a quoted cell spans",
+              "--no-quoting",
+              "[1, \"Dear, x, null] [2, Ode, null, null] [3, Disc 12\", y, null]"),
+          new AmbiguousFile(
+              "a,b,c\n1,Herder\n2,Schiller, F.,\n",
+              "line 3: the row has 4 cells",
+              "--quoting",
+              "[1, Herder, null] [2, Schiller, F.]"),
+          new AmbiguousFile(
+              "id\ttitle\tplace\n1\tTo\nSchiller\tJena\n",
+              "line 3: the row may continue",
+              "--no-quoting",
+              "[1, To, null] [Schiller, Jena, null]"),
           new AmbiguousFile(
               "Faust,1793-06\nEgmont,1793-06-05\n",
               "line 1: `1793-06`",

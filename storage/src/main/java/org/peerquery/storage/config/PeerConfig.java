@@ -71,6 +71,11 @@ public record PeerConfig(
       @Nullable String user,
       @Nullable String passwordVariable,
       @Nullable String passwordFile) {
+    /** Also true for MySQL, which has the same dialect. */
+    public boolean isMariaDb() {
+      return location.startsWith("jdbc:mariadb:") || location.startsWith("jdbc:mysql:");
+    }
+
     /** Omits the URL's parameters and user information, which can hold a password. */
     @Override
     public String toString() {

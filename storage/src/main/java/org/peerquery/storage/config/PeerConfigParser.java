@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.NameCheck;
@@ -45,6 +46,10 @@ import org.yaml.snakeyaml.resolver.Resolver;
  * Reads YAML nodes, not objects: nodes have line numbers, and {@code no} or {@code 007} stays text.
  */
 final class PeerConfigParser {
+  /** Literals, quoted names and block comments. */
+  private static final Pattern QUOTED_SQL =
+      Pattern.compile("(?s)'[^']*'|\"[^\"]*\"|`[^`]*`|\\[[^]]*]|(\\$\\w*\\$).*?\\1|/\\*.*?\\*/");
+
   private static final long MAX_FILE_BYTES = 1 << 20;
   private static final int MAX_CONNECTIONS = 64;
   private static final char NO_BREAK_SPACE = '\u00A0';
@@ -136,11 +141,12 @@ final class PeerConfigParser {
     }
     boolean publishesAll =
         tables instanceof ScalarNode scalar && scalar.getValue().equalsIgnoreCase("all");
+    PeerConfig.Database database = parseDatabase(settings);
     return new PeerConfig(
         file,
-        parseDatabase(settings),
+        database,
         publishesAll ? null : readList(tables, this::readName),
-        readMap(settings.get("views"), this::readViewSql),
+        readMap(settings.get("views"), node -> readViewSql(node, database)),
         parseDeclarations(settings),
         parseLoadLimit(settings.get("load_limit")),
         parsePublishing(settings),
@@ -484,19 +490,24 @@ final class PeerConfigParser {
    * YAML joins the lines of all but a literal block, so a comment could swallow the condition that
    * hides rows.
    */
-  private String readViewSql(Node node) {
+  private String readViewSql(Node node, PeerConfig.Database database) {
     String sql = readText(node);
     ScalarStyle style = ((ScalarNode) node).getScalarStyle();
     int firstLine = node.getStartMark().getLine() + (style == ScalarStyle.FOLDED ? 1 : 0);
     int lastLine = node.getEndMark().getLine() - (node.getEndMark().getColumn() == 0 ? 1 : 0);
-    if (style != ScalarStyle.LITERAL
-        && lastLine > firstLine
-        && sql.replaceAll("'[^']*'|\"[^\"]*\"", "?").contains("--")) {
+    if (style != ScalarStyle.LITERAL && lastLine > firstLine && hasLineComment(sql, database)) {
       throw createError(
           node,
-          "YAML joins this view's lines, so its `--` comment would hide the SQL after it. Start the view with `|`, or write the comment as `/* ... */`.");
+          "YAML joins this view's lines, so its line comment would hide the SQL after it. Start the view with `|`, or write the comment as `/* ... */`.");
     }
     return sql;
+  }
+
+  /** Tests both readings of a backslash, since that depends on the database's settings. */
+  private static boolean hasLineComment(String sql, PeerConfig.Database database) {
+    return Stream.of(sql, sql.replaceAll("\\\\.", "?"))
+        .map(text -> QUOTED_SQL.matcher(text).replaceAll("?"))
+        .anyMatch(text -> text.contains("--") || (database.isMariaDb() && text.contains("#")));
   }
 
   private String readText(Node node) {

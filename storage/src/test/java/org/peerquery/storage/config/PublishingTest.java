@@ -82,6 +82,30 @@ class PublishingTest {
         .hasMessageContaining("line 2");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "# no drafts",
+        "/* the donor's wish */ -- no drafts",
+        "AS `donor's` -- no drafts",
+        "JOIN kind ON name = 'donor\\'s' -- no drafts"
+      })
+  void refusesAFoldedMariaDbViewWithALineComment(String clause) {
+    String settings =
+        "database: jdbc:mariadb://localhost/catalog\nviews:\n  letter: >-\n    SELECT title FROM item "
+            + clause
+            + "\n    WHERE state = 'public'";
+    assertThatThrownBy(() -> parseSettings(settings, Publishing.DEFAULT))
+        .hasMessageContaining("YAML joins");
+  }
+
+  @Test
+  void acceptsAFoldedPostgresViewWithAHashOperator() throws IOException {
+    String settings =
+        "database: jdbc:postgresql://localhost/catalog\nviews:\n  letter: >-\n    SELECT body #>> '{title}' AS title /* -- */\n    FROM item";
+    assertThat(parseSettings(settings, Publishing.DEFAULT)).isEqualTo(Publishing.DEFAULT);
+  }
+
   private Publishing parseSettings(String lines, Publishing defaults) throws IOException {
     Path file = Files.writeString(directory.resolve("peer.yaml"), "tables: all\n" + lines + "\n");
     return PeerConfig.loadFile(file, defaults).publishing();

@@ -35,7 +35,7 @@ final class ServerConnector {
     String url = config.database().location();
     if (url.startsWith("jdbc:postgresql:")) {
       dialect = new PostgresDialect();
-    } else if (url.startsWith("jdbc:mariadb:") || url.startsWith("jdbc:mysql:")) {
+    } else if (config.database().isMariaDb()) {
       dialect = new MariaDbDialect(url);
     } else {
       throw createConfigurationError(
