@@ -77,11 +77,15 @@ public final class DaemonThreads {
     try {
       return CompletableFuture.supplyAsync(task, builder::start);
     } catch (OutOfMemoryError e) {
-      return CompletableFuture.failedFuture(
-          new PeerQueryException(
-              ErrorCode.OVERLOADED,
-              "the operating system refused a new thread; retry later, or raise the peer's limit of processes",
-              e));
+      return CompletableFuture.failedFuture(createRefusalError(e));
     }
+  }
+
+  /** Returns the error of a request for which {@link Thread#start} has thrown {@code cause}. */
+  public static PeerQueryException createRefusalError(OutOfMemoryError cause) {
+    return new PeerQueryException(
+        ErrorCode.OVERLOADED,
+        "the operating system refused a new thread; retry later, or raise the peer's limit of processes",
+        cause);
   }
 }

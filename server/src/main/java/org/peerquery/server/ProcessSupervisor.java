@@ -1,6 +1,7 @@
 package org.peerquery.server;
 
 import java.io.PrintStream;
+import java.lang.management.ManagementFactory;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.peerquery.model.DaemonThreads;
@@ -25,6 +26,9 @@ final class ProcessSupervisor {
     ProcessSupervisor supervisor = new ProcessSupervisor();
     // The JDK starts its timer thread at the first timeout, and does not retry if that fails.
     new CompletableFuture<Boolean>().orTimeout(1, TimeUnit.MINUTES).complete(true);
+    CarrierThreads.startCarriers();
+    // Without a free file descriptor for its native library, this would fail for good.
+    var _ = ManagementFactory.getThreadMXBean();
     Runtime.getRuntime().addShutdownHook(new Thread(supervisor::runShutdown, "shutdown"));
     Thread.setDefaultUncaughtExceptionHandler(supervisor::handleFailure);
     System.setErr(new PrintStream(supervisor.log, true, System.err.charset()));

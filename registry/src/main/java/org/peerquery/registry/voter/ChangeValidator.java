@@ -1,6 +1,7 @@
 package org.peerquery.registry.voter;
 
 import java.util.List;
+import org.peerquery.model.DaemonThreads;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.GraphValidator;
 import org.peerquery.model.Manifest;
@@ -90,8 +91,10 @@ final class ChangeValidator {
           new SavedChange(
               draft.getVersion(), draft.getManifests().dataVersion(), proposal.warnings()));
     } catch (PeerQueryException e) {
-      return new Outcome(
-          state, new ChangeReply.Refused(e.getCode(), String.valueOf(e.getMessage())));
+      return createRefusedOutcome(state, e);
+    } catch (OutOfMemoryError e) {
+      // Virtual threads and parallel streams start threads. An exhausted heap ends the JVM itself.
+      return createRefusedOutcome(state, DaemonThreads.createRefusalError(e));
     } catch (RuntimeException | StackOverflowError e) {
       LOGGER.error("cannot validate a change from {}", change.getSender(), e);
       return new Outcome(
@@ -99,6 +102,11 @@ final class ChangeValidator {
           new ChangeReply.Refused(
               ErrorCode.INTERNAL_ERROR, "the leader cannot validate the change: " + e));
     }
+  }
+
+  private static Outcome createRefusedOutcome(RegistryState state, PeerQueryException error) {
+    return new Outcome(
+        state, new ChangeReply.Refused(error.getCode(), String.valueOf(error.getMessage())));
   }
 
   /**

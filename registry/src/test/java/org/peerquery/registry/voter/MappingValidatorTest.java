@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,15 +18,20 @@ import org.peerquery.lint.LintGraphValidator;
 import org.peerquery.lint.sample.RowSource;
 import org.peerquery.model.BrokenMapping;
 import org.peerquery.model.Column;
+import org.peerquery.model.Deadline;
+import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Row;
 import org.peerquery.model.Table;
 import org.peerquery.model.ValueType;
 import org.peerquery.registry.protocol.ChangeCommand;
+import org.peerquery.registry.protocol.ChangeReply;
+import org.peerquery.registry.protocol.ChangeRequest;
 import org.peerquery.registry.state.Change;
 import org.peerquery.registry.state.GraphCompiler;
 import org.peerquery.registry.state.RegistryState;
 import org.peerquery.transport.Member;
+import org.peerquery.transport.Message;
 
 /** Each way into the graph gets the refusals of a single save. */
 final class MappingValidatorTest {
@@ -116,6 +122,31 @@ final class MappingValidatorTest {
         .compileGraph(state, state.getVersion()).brokenMappings().values().stream()
             .map(BrokenMapping::problem)
             .toList();
+  }
+
+  @Test
+  void refusedThreadFailsOnlyItsChange() {
+    LintGraphValidator failingValidator =
+        new LintGraphValidator(
+            () -> {
+              throw new OutOfMemoryError("unable to create native thread");
+            },
+            (_, _) -> {});
+    ChangeCommand put =
+        new ChangeCommand.PutMappings(
+            Map.of("ab", formatCopy("a", "b", SWAPPED_PARTIES)),
+            OptionalLong.empty(),
+            true,
+            Set.of());
+    PendingChange change =
+        new PendingChange(
+            new Message("b", "b", new byte[0], Deadline.afterMillis(60_000)),
+            new ChangeRequest(1, false, put),
+            new CompletableFuture<>());
+    assertThat(new ChangeValidator(failingValidator, state).applyRequest(state, change, 0).reply())
+        .isInstanceOfSatisfying(
+            ChangeReply.Refused.class,
+            refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.OVERLOADED));
   }
 
   @Test

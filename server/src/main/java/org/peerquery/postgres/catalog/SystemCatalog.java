@@ -22,8 +22,10 @@ import org.peerquery.postgres.protocol.PostgresType;
 import org.peerquery.postgres.protocol.SqlState;
 import org.peerquery.postgres.syntax.Token;
 import org.peerquery.postgres.syntax.TokenList;
+import org.slf4j.LoggerFactory;
 import org.sqlite.ProgressHandler;
 import org.sqlite.SQLiteConnection;
+import org.sqlite.SQLiteJDBCLoader;
 import org.sqlite.core.Codes;
 
 /**
@@ -51,6 +53,17 @@ public final class SystemCatalog implements AutoCloseable {
 
   public SystemCatalog(String peer) {
     this.peer = peer;
+    loadNativeLibrary();
+  }
+
+  /** The driver tries this only once, so it must not coincide with a lack of file descriptors. */
+  private static void loadNativeLibrary() {
+    try {
+      SQLiteJDBCLoader.initialize();
+    } catch (Exception exception) {
+      LoggerFactory.getLogger(SystemCatalog.class)
+          .warn("Queries on the system catalogs will fail: {}", exception.toString());
+    }
   }
 
   /** Returns whether the query reads a system catalog. A table of {@code layout} hides one. */

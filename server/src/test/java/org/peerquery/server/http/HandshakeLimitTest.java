@@ -79,7 +79,10 @@ final class HandshakeLimitTest {
 
   @Test
   void recentConnectionIsServedAndEndsTheRefusals() {
-    limit.admitArrival(0, RESUME_NANOS);
+    for (int count = 0; count < HandshakeLimit.MIN_BACKLOG_COUNT; count++) {
+      limit.admitArrival(0, RESUME_NANOS);
+    }
+    assertThat(limit.admitArrival(0, RESUME_NANOS + MAX_WAIT_NANOS)).isFalse();
     assertThat(limit.admitArrival(2 * RESUME_NANOS, 2 * RESUME_NANOS)).isTrue();
     assertThat(limit.admitArrival(2 * RESUME_NANOS, 3 * RESUME_NANOS)).isTrue();
   }

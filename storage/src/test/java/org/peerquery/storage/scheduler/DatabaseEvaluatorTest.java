@@ -224,6 +224,11 @@ class DatabaseEvaluatorTest {
   }
 
   @Test
+  void subqueryOfManyGoalsCompletesWithRows() {
+    assertThat(runGoals(selectValue(0, "Kant"), createDistinctGoals(2_048)).rows()).isNotEmpty();
+  }
+
+  @Test
   void refusedThreadFailsOnlyTheTaskThatNeededIt() {
     FairQueue queue = createSingleWorkerQueue();
     List<Completion> completions = new CopyOnWriteArrayList<>();

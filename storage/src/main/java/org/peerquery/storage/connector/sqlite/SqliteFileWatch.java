@@ -49,6 +49,9 @@ public final class SqliteFileWatch implements StateWatch {
   private static final int BACKFILL_COUNT_OFFSET = 2 * INDEX_HEADER_BYTES;
   private static final int JOURNAL_HEADER_BYTES = 28;
 
+  /** A writer that closes can delete the WAL index between its status and its opening. */
+  private static final int MAX_INDEX_RETRY_COUNT = 16;
+
   /** A short-lived writer ends within this time, and then never meets a lock of ours. */
   private static final long WRITER_WAIT_MILLIS = 100;
 
@@ -230,7 +233,7 @@ public final class SqliteFileWatch implements StateWatch {
     FileStatus database = readDatabaseStatus();
     OpenFile opened = openFile(database);
     boolean isLocked = opened.locks != null && opened.locks.excludesReaders();
-    LogStatus log = readLogStatus(database);
+    LogStatus log = readLogStatus(database, /* retryCount= */ 0);
     Version version = previous == null ? null : previous.version();
     if (previous != null
         && version != null
@@ -349,7 +352,8 @@ public final class SqliteFileWatch implements StateWatch {
     return file;
   }
 
-  private @Nullable LogStatus readLogStatus(FileStatus database) throws IOException {
+  private @Nullable LogStatus readLogStatus(FileStatus database, int retryCount)
+      throws IOException {
     if (companions == null || !companions.databasePath.equals(database.path())) {
       companions =
           new Companions(
@@ -371,10 +375,10 @@ public final class SqliteFileWatch implements StateWatch {
           index = new RandomAccessFile(indexPath.toFile(), "r");
           indexKey = indexStatus.fileKey();
         } catch (IOException e) {
-          if (Files.exists(indexPath) && !Files.isReadable(indexPath)) {
+          if (retryCount == MAX_INDEX_RETRY_COUNT) {
             throw e;
           }
-          return readLogStatus(database);
+          return readLogStatus(database, retryCount + 1);
         }
       }
       index.seek(0);

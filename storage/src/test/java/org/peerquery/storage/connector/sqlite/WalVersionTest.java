@@ -1,7 +1,9 @@
 package org.peerquery.storage.connector.sqlite;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -72,6 +74,16 @@ class WalVersionTest {
     Jdbc.executeSql(writer, "BEGIN");
     Jdbc.executeSql(writer, UPDATE);
     assertThat(isCurrent(version)).isTrue();
+  }
+
+  /** A directory is readable and fails to open, like any file at the limit of descriptors. */
+  @Test
+  void indexThatCannotBeOpenedIsAnIoError() throws Exception {
+    Jdbc.executeSql(writer, UPDATE);
+    Path index = directory.resolve("catalog.db-shm");
+    Files.delete(index);
+    Files.createDirectory(index);
+    assertThatThrownBy(watch::readVersion).isInstanceOf(IOException.class);
   }
 
   /** After a checkpoint the log is overwritten from its start, so its size stays too. */
