@@ -80,7 +80,8 @@ public record PeerConfig(
     @Override
     public String toString() {
       return location
-          .replaceFirst("(?s)[?;&].*", "")
+          .replaceFirst("//[^/]*@", "//")
+          .replaceFirst("(?is)([?;&]|password=).*", "")
           .replaceFirst("//.*@", "//")
           .replaceFirst("(//[^/:\\[]*):(?!\\d+([/,]|$)).*", "$1");
     }

@@ -31,6 +31,8 @@ class DatabaseUrlTest {
         "postgresql://HOST/catalog&password=secret",
         "mariadb://reader:secret@127.0.0.1/catalog",
         "mariadb://reader:secret?x@127.0.0.1/catalog",
+        "mariadb://reader:a@secret&b@HOST/catalog",
+        "postgresql://HOST/catalog password=secret",
         "mariadb:HOST/catalog?password=secret",
         "mariadb://HOST/catalog?sslMode=disable;password=secret"
       })
