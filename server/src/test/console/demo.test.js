@@ -21,7 +21,12 @@ const GOETHE_SEARCH = { search: "Letters by a person", param: "Goethe, Johann Wo
 const PARTIAL_EXIT_STATUS = 3;
 const demo = new DemoNetwork();
 const browser = await launchBrowser();
-before(() => demo.startPeers());
+/** A peer that repeats a request during a slow start adds a version. */
+let firstVersion = 0;
+before(async () => {
+  await demo.startPeers();
+  firstVersion = (await demo.requestJson("GET", "/v1/network")).version;
+});
 after(() => Promise.all([browser.close(), demo.stopPeers()]));
 
 /** @param {TestContext} context @param {Record<string, string>} fragment @param {"query_token" | "admin_token"} tokenField */
@@ -63,7 +68,10 @@ test("the demo's link leads to a saved search, by keyboard", async (context) => 
   await page.locator(".fields input:focus").waitFor();
   await page.keyboard.type("wolfgang göthe");
   await page.keyboard.press("Enter");
-  await waitForText(page, /Complete answer.*8 rows.*8 archives.*version 1/);
+  await waitForText(
+    page,
+    new RegExp(`Complete answer.*8 rows.*8 archives.*version ${firstVersion}`),
+  );
   assert.deepEqual(await page.locator("nav a").allTextContents(), [
     "Search",
     "SQL",
@@ -243,12 +251,12 @@ test("an administrator edits a mapping, and a link keeps its version", async (co
   await waitForText(page, "All columns");
   await saveScreenshot(page, "mapping-check");
   await findButton(page, "Save").press("Enter");
-  await waitForText(page, "Saved in version 2");
+  await waitForText(page, `Saved in version ${firstVersion + 1}`);
 
   const reader = await openConsole(context, browser, link, demo.getPeer("bonn").query_token);
-  await waitForText(reader, /8 rows.*version 1/);
+  await waitForText(reader, new RegExp(`8 rows.*version ${firstVersion}`));
   await findButton(reader, "Use the current mappings").press("Enter");
-  await waitForText(reader, "Mappings version 2");
+  await waitForText(reader, `Mappings version ${firstVersion + 1}`);
   assert.ok(!(await readColumn(reader, 3)).includes("Vienna Music Autographs"));
 
   const { url, admin_token } = demo.getPeer("bonn");
@@ -260,14 +268,14 @@ test("an administrator edits a mapping, and a link keeps its version", async (co
   await waitForText(withoutWeimar, /[1-9] excluded/);
   await withoutWeimar.getByText("Why archives are excluded").press("Enter");
   await waitForText(withoutWeimar, /vienna.*: no mapping leads here/);
-  await page.getByText("Show version 1").press("Enter");
+  await page.getByText(`Show version ${firstVersion}`).press("Enter");
   await findButton(page, "Copy to the editor").press("Enter");
   await findButton(page, "Save").press("Enter");
-  await waitForText(page, "someone else deleted this mapping in version 3");
+  await waitForText(page, `someone else deleted this mapping in version ${firstVersion + 2}`);
   assert.equal(await editor.inputValue(), originalSql);
   await saveScreenshot(page, "mapping-conflict");
-  await findButton(page, "Replace version 3 with my text").press("Enter");
-  await waitForText(page, "Saved in version 4");
+  await findButton(page, `Replace version ${firstVersion + 2} with my text`).press("Enter");
+  await waitForText(page, `Saved in version ${firstVersion + 3}`);
 });
 
 test("a draft cannot replace a mapping, and can be saved and deleted", async (context) => {

@@ -54,33 +54,47 @@ final class StoredRowReader {
     return new ColumnRef(fromIndex, getTable(layout, select, fromIndex).columns().size());
   }
 
+  /**
+   * Reads the rows that join all records first. A body that does not join them, such as that of a
+   * letter's sender for its addressee, is restricted to the first record alone.
+   */
   void readRows(String peer, List<Select> bodies) {
-    Layout layout = graph.getLayout(peer);
+    Map<Select, Condition> unjoinedBodies = new LinkedHashMap<>();
     for (Select body : bodies) {
-      Condition filter = createRecordFilter(peer, body);
-      if (filter == null) {
-        continue;
-      }
-      List<Expression> outputs = new ArrayList<>();
-      List<TableKey> keys = new ArrayList<>();
-      for (int fromIndex = 0; fromIndex < body.from().size(); fromIndex++) {
-        Table table = getTable(layout, body, fromIndex);
-        List<String> names = new ArrayList<>();
-        for (int column :
-            collectColumns(bodies, body.from().get(fromIndex).tableIndex())
-                .headSet(table.columns().size())) {
-          outputs.add(new ColumnRef(fromIndex, column));
-          names.add(table.columns().get(column).name());
-        }
-        keys.add(new TableKey(peer, table.name(), names));
-      }
-      if (!outputs.isEmpty()) {
-        Condition where = new Condition.And(List.of(body.where(), filter));
-        evaluator
-            .apply(peer, new Select(body.from(), where, outputs, /* storedOnly= */ false))
-            .forEach(row -> addJoinedRow(keys, row));
+      List<Condition> filters = listRecordFilters(peer, body);
+      if (!filters.isEmpty()
+          && !readBody(peer, bodies, body, new Condition.And(filters))
+          && filters.size() > 1) {
+        unjoinedBodies.put(body, filters.getFirst());
       }
     }
+    unjoinedBodies.forEach((body, filter) -> readBody(peer, bodies, body, filter));
+  }
+
+  /** Returns whether {@code body} has a row that passes {@code filter}. */
+  private boolean readBody(String peer, List<Select> bodies, Select body, Condition filter) {
+    Layout layout = graph.getLayout(peer);
+    List<Expression> outputs = new ArrayList<>();
+    List<TableKey> keys = new ArrayList<>();
+    for (int fromIndex = 0; fromIndex < body.from().size(); fromIndex++) {
+      Table table = getTable(layout, body, fromIndex);
+      List<String> names = new ArrayList<>();
+      for (int column :
+          collectColumns(bodies, body.from().get(fromIndex).tableIndex())
+              .headSet(table.columns().size())) {
+        outputs.add(new ColumnRef(fromIndex, column));
+        names.add(table.columns().get(column).name());
+      }
+      keys.add(new TableKey(peer, table.name(), names));
+    }
+    if (outputs.isEmpty()) {
+      return false;
+    }
+    Condition where = new Condition.And(List.of(body.where(), filter));
+    List<Row> rows =
+        evaluator.apply(peer, new Select(body.from(), where, outputs, /* storedOnly= */ false));
+    rows.forEach(row -> addJoinedRow(keys, row));
+    return !rows.isEmpty();
   }
 
   List<Trace.StoredRows> listTables() {
@@ -142,10 +156,11 @@ final class StoredRowReader {
   }
 
   /**
-   * Restricts {@code body} to the first of the records that one of its tables can have, or returns
-   * null. A later record, such as a letter's sender, would join unrelated rows.
+   * Returns a filter for each table of the records, in their order, on the first table of {@code
+   * body} that can have its records.
    */
-  private @Nullable Condition createRecordFilter(String peer, Select body) {
+  private List<Condition> listRecordFilters(String peer, Select body) {
+    Map<String, Condition> filtersByOwner = new LinkedHashMap<>();
     Layout layout = graph.getLayout(peer);
     for (Trace.RecordName first : records) {
       for (int fromIndex = 0; fromIndex < body.from().size(); fromIndex++) {
@@ -161,19 +176,21 @@ final class StoredRowReader {
                     .allMatch(table -> table.getRecordKey().equals(table.primaryKey()));
             List<String> keys =
                 matches.stream().map(record -> record.getId().substring(prefix.length())).toList();
-            return new Condition.And(
-                List.of(
-                    new Condition.In(
-                        getRecordColumn(layout, body, fromIndex),
-                        matches.stream().<Object>map(Trace.RecordName::cell).toList()),
-                    hasOwnerKey
-                        ? createKeyFilter(owners.getFirst(), fromIndex, keys)
-                        : Condition.TRUE));
+            filtersByOwner.putIfAbsent(
+                owner.name(),
+                new Condition.And(
+                    List.of(
+                        new Condition.In(
+                            getRecordColumn(layout, body, fromIndex),
+                            matches.stream().<Object>map(Trace.RecordName::cell).toList()),
+                        hasOwnerKey
+                            ? createKeyFilter(owners.getFirst(), fromIndex, keys)
+                            : Condition.TRUE)));
           }
         }
       }
     }
-    return null;
+    return List.copyOf(filtersByOwner.values());
   }
 
   /** Lists the tables whose records the rows of a table can have, starting with itself. */
