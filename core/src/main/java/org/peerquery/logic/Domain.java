@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.DatePeriod;
+import org.peerquery.model.EvaluationMeter;
 
 /**
  * A set of cells that never includes NULL.
@@ -19,6 +20,7 @@ public record Domain(boolean allowsKeys, List<Interval> intervals, List<TextPatt
   public static final Domain NOT_NULL = new Domain(true, List.of(Interval.ALL), List.of());
   public static final Domain VALUES = new Domain(false, List.of(Interval.ALL), List.of());
   public static final Domain KEYS = new Domain(true, List.of(), List.of());
+  private static final long STEPS_PER_PATTERN_TEST = 64;
 
   public Domain {
     intervals = List.copyOf(intervals);
@@ -122,6 +124,10 @@ public record Domain(boolean allowsKeys, List<Interval> intervals, List<TextPatt
       Object value = interval.low();
       if (value == null || !interval.isPoint()) {
         return null;
+      }
+      if (!patterns.isEmpty()) {
+        // A pattern does not charge its test of a short value.
+        EvaluationMeter.chargeIfMetered(STEPS_PER_PATTERN_TEST * patterns.size(), 0);
       }
       if (matchesPatterns(value)) {
         points.add(value);

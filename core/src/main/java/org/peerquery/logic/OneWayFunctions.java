@@ -2,21 +2,15 @@ package org.peerquery.logic;
 
 import java.time.LocalDate;
 import java.util.List;
-import java.util.Locale;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.CaseConverter;
 import org.peerquery.model.EvaluationMeter;
 import org.peerquery.model.ValueFunction.OneWay;
 import org.peerquery.model.Values;
 
 /** Evaluates the irreversible functions. */
 final class OneWayFunctions {
-  private static final int CASE_CHUNK_LENGTH = 1024;
-
-  /** The lower case of a sigma depends on the letters around it. */
-  private static final int CASE_CONTEXT_LENGTH = 64;
-
   private OneWayFunctions() {}
 
   static @Nullable Object applyFunction(OneWay function, List<Object> arguments) {
@@ -27,8 +21,8 @@ final class OneWayFunctions {
       case CONCAT ->
           Values.normalizeText(
               arguments.stream().map(Values::formatValue).collect(Collectors.joining()));
-      case LOWER -> convertCase(text, part -> part.toLowerCase(Locale.ROOT), meter);
-      case UPPER -> convertCase(text, part -> part.toUpperCase(Locale.ROOT), meter);
+      case LOWER -> CaseConverter.toLowerCase(text);
+      case UPPER -> CaseConverter.toUpperCase(text);
       case YEAR ->
           arguments.getFirst() instanceof LocalDate date ? Long.valueOf(date.getYear()) : null;
       case PERIOD_YEAR -> PeriodFunctions.findYear(text);
@@ -44,31 +38,6 @@ final class OneWayFunctions {
               ? replaceAll(text, target, replacement, meter)
               : null;
     };
-  }
-
-  /**
-   * Converts a long text in chunks, because the JDK copies its whole result for each letter that
-   * expands, such as ß.
-   */
-  private static String convertCase(
-      String text, UnaryOperator<String> converter, EvaluationMeter meter) {
-    if (text.length() <= CASE_CHUNK_LENGTH) {
-      return Values.normalizeText(converter.apply(text));
-    }
-    StringBuilder result = new StringBuilder(text.length());
-    for (int start = 0; start < text.length(); start += CASE_CHUNK_LENGTH) {
-      int end = Math.min(text.length(), start + CASE_CHUNK_LENGTH);
-      String before = text.substring(Math.max(0, start - CASE_CONTEXT_LENGTH), start);
-      String after = text.substring(end, Math.min(text.length(), end + CASE_CONTEXT_LENGTH));
-      String converted = converter.apply(before + text.substring(start, end) + after);
-      meter.chargeSteps(EvaluationMeter.STEPS_PER_CONVERSION * converted.length());
-      meter.reserveText((long) result.length() + converted.length());
-      result.append(
-          converted,
-          converter.apply(before).length(),
-          converted.length() - converter.apply(after).length());
-    }
-    return Values.normalizeText(result.toString());
   }
 
   private static String trimSpaces(String text) {

@@ -2,6 +2,7 @@ package org.peerquery.model;
 
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,7 @@ public final class EvaluationMeter {
 
   private final @Nullable LongConsumer stepListener;
   private final @Nullable Deadline deadline;
+  private @Nullable Supplier<RuntimeException> failure;
   private long untimedStepCount;
   private long heldBytes;
   private long reservedBytes;
@@ -51,6 +53,13 @@ public final class EvaluationMeter {
   /** Returns a meter that throws {@code DEADLINE_EXCEEDED} soon after {@code deadline}. */
   public static EvaluationMeter ofDeadline(Deadline deadline) {
     return new EvaluationMeter(null, deadline);
+  }
+
+  /** Returns a meter that throws the result of {@code failure} soon after {@code deadline}. */
+  public static EvaluationMeter ofDeadline(Deadline deadline, Supplier<RuntimeException> failure) {
+    EvaluationMeter meter = ofDeadline(deadline);
+    meter.failure = failure;
+    return meter;
   }
 
   /** Returns the calling thread's meter, or else a new one for a single evaluation. */
@@ -89,9 +98,11 @@ public final class EvaluationMeter {
     } else if (deadline == null || deadline.isExpired()) {
       untimedStepCount += stepCount;
       if (untimedStepCount > MAX_UNTIMED_STEPS) {
-        throw new PeerQueryException(
-            deadline == null ? ErrorCode.TOO_LARGE : ErrorCode.DEADLINE_EXCEEDED,
-            "a pattern or text function takes too long; shorten the pattern or the text");
+        throw failure != null
+            ? failure.get()
+            : new PeerQueryException(
+                deadline == null ? ErrorCode.TOO_LARGE : ErrorCode.DEADLINE_EXCEEDED,
+                "a pattern or text function takes too long; shorten the pattern or the text");
       }
     }
   }

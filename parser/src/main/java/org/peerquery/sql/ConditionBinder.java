@@ -222,6 +222,13 @@ final class ConditionBinder {
       throw createUnsupported(
           call.line(), "MATCH needs a column as its first argument; write MATCH(column, 'words')");
     }
+    if (pattern.length() > SqlLimits.MAX_WORD_PATTERN_LENGTH) {
+      throw SqlErrors.createLimitExceeded(
+          call.line(),
+          "the length of the pattern of MATCH",
+          SqlLimits.MAX_WORD_PATTERN_LENGTH,
+          "search for fewer words");
+    }
     if (WordPattern.parsePattern(pattern, /* negated= */ false).words().size()
         > SqlLimits.MAX_PATTERN_WORDS) {
       throw SqlErrors.createLimitExceeded(

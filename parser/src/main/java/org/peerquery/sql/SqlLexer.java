@@ -30,9 +30,22 @@ final class SqlLexer {
    */
   static final String DOT_MASK = "\uDBFF_";
 
+  private static final class CharacterStream extends SimpleCharStream {
+    CharacterStream(String text) {
+      // StringProvider rejects empty text.
+      super(new StringProvider(text + " "), 1, 1);
+    }
+
+    /** Returns how many characters after the last token have been read, and will be read again. */
+    int getLookaheadLength() {
+      return inBuf;
+    }
+  }
+
   private final String text;
   private final CCJSqlParserTokenManager tokenManager;
-  private final SimpleCharStream characters;
+  private final CharacterStream characters;
+  private int lookaheadCount;
 
   SqlLexer(String sql) {
     if (sql.length() > SqlLimits.MAX_TEXT_LENGTH) {
@@ -49,9 +62,7 @@ final class SqlLexer {
       throw createInvalid(1, "the SQL text contains an unpaired surrogate; send valid Unicode");
     }
     text = sql.startsWith("\uFEFF") ? sql.substring(1) : sql;
-    // StringProvider rejects empty text.
-    characters =
-        new SimpleCharStream(new StringProvider(text.replace('\\', BACKSLASH_MASK) + " "), 1, 1);
+    characters = new CharacterStream(text.replace('\\', BACKSLASH_MASK));
     tokenManager = new CCJSqlParserTokenManager(characters);
   }
 
@@ -87,6 +98,14 @@ final class SqlLexer {
       token = tokenManager.getNextToken();
     } catch (TokenMgrException e) {
       throw createLexicalError();
+    }
+    lookaheadCount += characters.getLookaheadLength();
+    if (lookaheadCount > SqlLimits.MAX_LOOKAHEAD_CHARACTERS) {
+      throw createLimitExceeded(
+          token.beginLine,
+          "the number of characters searched for a closing bracket or quote",
+          SqlLimits.MAX_LOOKAHEAD_CHARACTERS,
+          "remove the unclosed one on this or an earlier line");
     }
     for (Token comment = token.specialToken; comment != null; comment = comment.specialToken) {
       if (comment.image.startsWith("--")

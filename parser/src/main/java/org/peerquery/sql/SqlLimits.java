@@ -22,6 +22,12 @@ public final class SqlLimits {
   public static final int MAX_RULES = 256;
   public static final int MAX_PATTERN_WORDS = 32;
 
+  /** One character in the pattern of MATCH can have a spelling of 18. */
+  public static final int MAX_WORD_PATTERN_LENGTH = 4096;
+
+  /** The lexer scans the rest of the text for each unclosed bracket. Valid SQL stays far below. */
+  public static final int MAX_LOOKAHEAD_CHARACTERS = 16 * MAX_TEXT_LENGTH;
+
   /** The alternatives of one rule's conditions in disjunctive normal form. */
   public static final int MAX_DISJUNCTS = 256;
 

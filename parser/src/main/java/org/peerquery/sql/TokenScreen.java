@@ -24,6 +24,7 @@ import net.sf.jsqlparser.parser.Token;
 final class TokenScreen {
   private static final Set<String> OPERATORS = Keywords.splitWords("AND OR NOT || + - * / ::");
   private static final Set<String> PUNCTUATION = Keywords.splitWords("( ) , . ? = < > <= >= <> !=");
+  private static final Set<String> VALUE_ENDINGS = Keywords.splitWords(") ? END NULL TRUE FALSE");
 
   /**
    * Separates a pattern from its escape parameter. No statement may contain a hexadecimal literal.
@@ -42,6 +43,9 @@ final class TokenScreen {
   private int namePartCount;
   private boolean isInFromClause;
 
+  /** An ESCAPE without its own LIKE counts as the operators that replace it. */
+  private boolean expectsEscape;
+
   TokenScreen(SqlStatement statement, List<Token> tokens) {
     this.statement = statement;
     for (int index = 0; index < tokens.size(); index++) {
@@ -57,6 +61,8 @@ final class TokenScreen {
         storedOnlySelects.set(selectLines.size() - 1);
       } else if (image.equals("ESCAPE")
           && Set.of("?", "(", "CAST").contains(statement.getUpperCaseImage(index + 1))) {
+        operatorCount += expectsEscape ? 0 : 2;
+        expectsEscape = false;
         // JSqlParser would read the rest of the condition as the escape character.
         for (String part : List.of("||", ESCAPE_MARKER, "||")) {
           Token replacement = SqlLexer.createToken(part);
@@ -180,6 +186,14 @@ final class TokenScreen {
     }
   }
 
+  private boolean followsValue(int index) {
+    String previous = statement.getUpperCaseImage(index - 1);
+    return VALUE_ENDINGS.contains(previous)
+        || ((index > 0 && isWord(previous))
+            ? isIdentifier(index - 1, previous)
+            : !OPERATORS.contains(previous) && !PUNCTUATION.contains(previous));
+  }
+
   private void countToken(Token token, String image, int index) {
     int line = token.beginLine;
     switch (image) {
@@ -187,8 +201,17 @@ final class TokenScreen {
       case ")" -> parenthesisDepth = Math.max(0, parenthesisDepth - 1);
       case "CASE" -> caseDepth++;
       case "END" -> caseDepth = Math.max(0, caseDepth - 1);
-      case "?" -> parameterCount++;
-      case "." -> countNamePart(line, index);
+      case "?" -> {
+        parameterCount++;
+        // JSqlParser reads a ? after a value as an operator, in time linear in the statement.
+        operatorCount += followsValue(index) ? 1 : 0;
+      }
+      case "." -> {
+        countNamePart(line, index);
+        // It nests the calls of f().g() as it does operators.
+        operatorCount += statement.getImage(index - 1).equals(")") ? 1 : 0;
+      }
+      case "LIKE", "ILIKE" -> expectsEscape = true;
       case "FROM" -> isInFromClause = true;
       case "SELECT" -> {
         selectLines.add(line);

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.peerquery.model.Condition;
 import org.peerquery.model.Condition.ComparisonOperator;
 import org.peerquery.model.ErrorCode;
@@ -375,6 +376,17 @@ class QueryParserTest {
     assertThat(queries).hasSize(3);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"[", " q'[a'", " ?", ".f()", " ESCAPE ?", " ESCAPE (?)"})
+  void refusesLongChainsBeforeTheyAreParsed(String link) {
+    assertTooLarge("SELECT a" + link.repeat(20_000) + " FROM letter");
+  }
+
+  @Test
+  void refusesALongPatternOfFewDistinctWords() {
+    assertTooLarge("SELECT title FROM letter WHERE MATCH(title, '" + "\uFDFA".repeat(5000) + "')");
+  }
+
   @Test
   void refusesTextPastTheLimits() {
     String select = "SELECT title FROM letter";
@@ -397,13 +409,15 @@ class QueryParserTest {
             select + (" UNION " + select).repeat(SqlLimits.MAX_BRANCHES),
             select + ", person".repeat(SqlLimits.MAX_TABLES),
             "SELECT *" + ", *".repeat(100) + " FROM letter")) {
-      assertThatThrownBy(() -> parseQuery(sql), "%.60s", sql)
-          .isInstanceOfSatisfying(
-              PeerQueryException.class,
-              error ->
-                  assertThat(error.getCode())
-                      .as(error.getMessage())
-                      .isEqualTo(ErrorCode.TOO_LARGE));
+      assertTooLarge(sql);
     }
+  }
+
+  private void assertTooLarge(String sql) {
+    assertThatThrownBy(() -> parseQuery(sql), "%.60s", sql)
+        .isInstanceOfSatisfying(
+            PeerQueryException.class,
+            error ->
+                assertThat(error.getCode()).as(error.getMessage()).isEqualTo(ErrorCode.TOO_LARGE));
   }
 }

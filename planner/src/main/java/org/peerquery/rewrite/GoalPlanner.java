@@ -115,10 +115,10 @@ final class GoalPlanner {
     return runUntilAborted(this::assemblePlan, this::createAbortedPlan);
   }
 
-  private static <T> T runUntilAborted(Supplier<T> work, Supplier<T> abortedResult) {
+  private <T> T runUntilAborted(Supplier<T> work, Supplier<T> abortedResult) {
 
     try {
-      return work.get();
+      return context.callMetered(work);
     } catch (WorkMeter.DeadlineException e) {
       return abortedResult.get();
     }

@@ -10,6 +10,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.keys.KeyCompiler;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.EvaluationMeter;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.model.MappingPath;
 import org.peerquery.model.Query;
@@ -63,7 +64,10 @@ public final class Planner {
         (KeyCompiler.readsRecords(query, graph.getLayout(peer)) ? recordGraphs : graphs)
             .compileGraph(graph);
     int askerIndex = compiled.getPeerIndex(peer);
-    List<JoinPlan> joins = GoalSplitter.splitQuery(query, compiled, compiled.getPeer(askerIndex));
+    List<JoinPlan> joins =
+        EvaluationMeter.ofDeadline(deadline)
+            .callMetered(
+                () -> GoalSplitter.splitQuery(query, compiled, compiled.getPeer(askerIndex)));
     Map<RootGoal, GoalPlanner.Result> results =
         planRoots(joins, compiled, QueryBudget.createPlanningDeadline(deadline), searches);
     // No peer contributes through a join with a component that no peer can supply.

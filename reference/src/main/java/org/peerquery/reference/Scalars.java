@@ -5,12 +5,12 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.CaseConverter;
 import org.peerquery.model.EvaluationMeter;
 import org.peerquery.model.Fraction;
 import org.peerquery.model.ValueFunction;
@@ -26,6 +26,11 @@ import org.peerquery.model.Values;
 final class Scalars {
   private static final int CAPITAL_I_WITH_DOT = 0x130;
   private static final int SMALL_DOTLESS_I = 0x131;
+
+  /** The memory of a list entry, and of one with a string object, in characters. */
+  private static final int EMPTY_PART_SIZE = 3;
+
+  private static final int PART_SIZE = 24;
 
   private Scalars() {}
 
@@ -83,29 +88,42 @@ final class Scalars {
    * Returns the text of each placeholder, or null unless {@code text} matches in exactly one way.
    */
   private static @Nullable List<String> parseText(List<String> segments, String text) {
-    List<List<String>> matches = listMatches(segments, text);
-    return matches.size() == 1 ? matches.getFirst() : null;
+    if (!text.startsWith(segments.getFirst()) || !text.endsWith(segments.getLast())) {
+      return null;
+    }
+    List<PrefixMatch> matches = List.of(new PrefixMatch(null, 0, segments.getFirst().length()));
+    for (String separator : segments.subList(1, segments.size() - 1)) {
+      // Whatever continues a longer prefix continues a shorter one, so two show any ambiguity.
+      matches =
+          matches.stream()
+              .flatMap(match -> extendMatch(match, text, separator))
+              .sorted(Comparator.comparingInt(PrefixMatch::segmentEnd))
+              .limit(2)
+              .toList();
+    }
+    int end = text.length() - segments.getLast().length();
+    matches = matches.stream().filter(match -> match.segmentEnd() <= end).toList();
+    if (matches.size() != 1) {
+      return null;
+    }
+    List<String> parts = new ArrayList<>();
+    int partEnd = end;
+    for (PrefixMatch match = matches.getFirst(); match != null; match = match.previous()) {
+      parts.add(text.substring(match.segmentEnd(), partEnd));
+      partEnd = match.segmentStart();
+    }
+    return parts.reversed();
   }
 
-  /** Lists the ways in which {@code text} matches, and stops once it has two. */
-  private static List<List<String>> listMatches(List<String> segments, String text) {
-    if (segments.size() == 1) {
-      return text.equals(segments.getFirst()) ? List.of(List.of()) : List.of();
-    }
-    List<List<String>> matches = new ArrayList<>();
-    if (text.startsWith(segments.getFirst())) {
-      int start = segments.getFirst().length();
-      for (int end = start; end <= text.length() && matches.size() < 2; end++) {
-        if (text.startsWith(segments.get(1), end)) {
-          for (List<String> rest :
-              listMatches(segments.subList(1, segments.size()), text.substring(end))) {
-            matches.add(
-                Stream.concat(Stream.of(text.substring(start, end)), rest.stream()).toList());
-          }
-        }
-      }
-    }
-    return matches;
+  /** A way in which a template's first segments match, with the position of the last of them. */
+  private record PrefixMatch(@Nullable PrefixMatch previous, int segmentStart, int segmentEnd) {}
+
+  /** Extends {@code match} to each of the next two occurrences of {@code separator}. */
+  private static Stream<PrefixMatch> extendMatch(PrefixMatch match, String text, String separator) {
+    int first = findSeparator(text, separator, match.segmentEnd());
+    return Stream.of(first, first < 0 ? -1 : findSeparator(text, separator, first + 1))
+        .filter(index -> index >= 0)
+        .map(index -> new PrefixMatch(match, index, index + separator.length()));
   }
 
   private static @Nullable Object calculateNumber(Arithmetic arithmetic, Object value) {
@@ -139,9 +157,9 @@ final class Scalars {
               arguments.stream().map(String.class::cast).collect(Collectors.joining()));
       case YEAR -> Long.valueOf(splitText(text, "-").getFirst());
       case PERIOD_YEAR -> Periods.findYear(text);
-      case LOWER -> Values.normalizeText(text.toLowerCase(Locale.ROOT));
-      case UPPER -> Values.normalizeText(text.toUpperCase(Locale.ROOT));
-      case TRIM -> text.replaceAll("\\A +| +\\z", "");
+      case LOWER -> CaseConverter.toLowerCase(text);
+      case UPPER -> CaseConverter.toUpperCase(text);
+      case TRIM -> text.replaceAll("\\A +|(?<! ) ++\\z", "");
       case SUBSTR ->
           takeSubstring(
               text, (Long) arguments.get(1), arguments.size() > 2 ? (Long) arguments.get(2) : null);
@@ -184,7 +202,42 @@ final class Scalars {
   }
 
   private static List<String> splitText(String text, String separator) {
-    return separator.isEmpty() ? List.of(text) : List.of(text.split(Pattern.quote(separator), -1));
+    List<String> parts = new ArrayList<>();
+    EvaluationMeter meter = EvaluationMeter.getCurrent();
+    long size = text.length();
+    int start = 0;
+    for (int end = separator.isEmpty() ? -1 : findSeparator(text, separator, 0);
+        end >= 0;
+        end = findSeparator(text, separator, start)) {
+      size += end == start ? EMPTY_PART_SIZE : PART_SIZE;
+      meter.reserveText(size);
+      parts.add(text.substring(start, end));
+      start = end + separator.length();
+    }
+    parts.add(text.substring(start));
+    return parts;
+  }
+
+  /** Returns the first index of {@code separator} from {@code start} on, or -1. */
+  private static int findSeparator(String text, String separator, int start) {
+    EvaluationMeter meter = EvaluationMeter.getCurrent();
+    long stepCount = 0;
+    for (int index = start; index + separator.length() <= text.length(); index++) {
+      int length = 0;
+      while (length < separator.length()
+          && text.charAt(index + length) == separator.charAt(length)) {
+        length++;
+      }
+      if (length == separator.length()) {
+        return index;
+      }
+      stepCount += length + 1;
+      if (stepCount >= EvaluationMeter.MIN_CHARGED_STEPS) {
+        meter.chargeSteps(stepCount);
+        stepCount = 0;
+      }
+    }
+    return -1;
   }
 
   /** Tests {@code text} against a pattern of {@code %}, {@code _} and backslash escapes. */

@@ -3,12 +3,16 @@ package org.peerquery.reference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigDecimal;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.peerquery.logic.Functions;
 import org.peerquery.logic.LikePattern;
 import org.peerquery.model.Fraction;
@@ -48,6 +52,34 @@ final class ScalarsTest {
             Scalars.applyFunction(OneWay.REPLACE, List.of("a".repeat(3000), "a", "b".repeat(3000)))
                 == null)
         .isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"TRIM, ' '", "UPPER, ß", "LOWER, İ"})
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void longTextTakesLinearTime(OneWay function, String character) {
+    assertResultsAgree(function, "a" + character.repeat(2_000_000) + "a");
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void longSeparatorTakesLinearTime() {
+    assertResultsAgree(OneWay.SPLIT_PART, "a".repeat(2_000_000), "b" + "a".repeat(1_000_000), 1L);
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void templateWithoutAMatchIsNotTriedAtEveryCombinationOfSeparators() {
+    assertResultsAgree(
+        new ValueFunction.ParseText(List.of("", " ", " ", " ", " ", " ", " ", "!"), 0),
+        "word ".repeat(300));
+  }
+
+  @Test
+  void templateOfManyPlaceholdersNeedsNoStack() {
+    assertResultsAgree(
+        new ValueFunction.ParseText(Collections.nCopies(50_000, ","), 0),
+        "," + "a,".repeat(49_999));
   }
 
   @Test

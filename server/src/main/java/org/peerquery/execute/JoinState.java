@@ -16,6 +16,7 @@ import org.peerquery.logic.Domain;
 import org.peerquery.logic.Output;
 import org.peerquery.logic.Term;
 import org.peerquery.logic.Terms;
+import org.peerquery.model.EvaluationMeter;
 import org.peerquery.model.Row;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.rewrite.JoinPlan;
@@ -186,6 +187,7 @@ final class JoinState {
    */
   boolean projectRows(SourcedRows target) {
     boolean changed = false;
+    EvaluationMeter meter = EvaluationMeter.getCurrent();
     for (Map.Entry<Row, BitSet> binding : bindings.getEntries()) {
       if (target.size() > execution.getLimits().maxRowCount()) {
         execution.markSourcesUnreached(binding.getValue(), UnreachedReason.ROW_LIMIT);
@@ -193,10 +195,16 @@ final class JoinState {
       }
       @Nullable Object[] values = binding.getKey().toList().toArray();
       @Nullable Object[] cells = new Object[join.columnCount()];
+      long heldBytes = meter.getHeldBytes();
+      int rowCount = target.size();
       for (Output output : join.outputs()) {
         cells[output.column()] = Terms.evaluateOutput(output, values);
       }
       changed |= target.addRow(new Row(cells), binding.getValue());
+      if (target.size() == rowCount) {
+        // The texts of a duplicate row are garbage.
+        meter.setHeldBytes(heldBytes);
+      }
     }
     return changed;
   }

@@ -60,6 +60,10 @@ final class QueryProtocol {
 
   /** Throws only the errors that end the session. */
   void handleMessage(FrontendMessage message) {
+    if ("QP".indexOf(message.getType()) >= 0) {
+      // A statement that was prepared and flushed has had no message that ends it.
+      session.endPausedStatement();
+    }
     session.getTimer().resumeTimer(message.getArrivalNanos());
     dispatchMessage(message);
     if ("QES".indexOf(message.getType()) >= 0) {

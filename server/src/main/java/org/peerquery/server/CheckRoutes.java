@@ -9,6 +9,7 @@ import org.peerquery.dryrun.CheckService;
 import org.peerquery.dryrun.LayoutCheck;
 import org.peerquery.lint.MappingDrafter;
 import org.peerquery.model.ErrorCode;
+import org.peerquery.model.EvaluationMeter;
 import org.peerquery.model.Layout;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.proto.LayoutProto;
@@ -61,9 +62,19 @@ final class CheckRoutes {
         peer -> registry.getLayout(peer, OptionalLong.empty(), call.createReadDeadline()).join();
     String source = call.getPathParameter("source");
     String target = call.getPathParameter("target");
+    EvaluationMeter meter =
+        EvaluationMeter.ofDeadline(
+            call.createDeadline(CHECK_TIMEOUT_MILLIS),
+            () ->
+                new PeerQueryException(
+                    ErrorCode.DEADLINE_EXCEEDED,
+                    "the draft did not finish within %d ms; retry, or publish fewer tables"
+                        .formatted(CHECK_TIMEOUT_MILLIS)));
     return ApiResponse.ofText(
-        MappingDrafter.draftMapping(
-            source, getLayout.apply(source), target, getLayout.apply(target)));
+        meter.callMetered(
+            () ->
+                MappingDrafter.draftMapping(
+                    source, getLayout.apply(source), target, getLayout.apply(target))));
   }
 
   private static ApiResponse checkLayout(ApiCall call, Registry registry, String localName) {

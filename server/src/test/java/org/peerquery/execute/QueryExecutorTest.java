@@ -45,7 +45,17 @@ final class QueryExecutorTest {
 
   @Test
   void refusesComputedColumnsThatWouldFillTheHeap() {
-    int rowCount = 300;
+    JoinPlan join = createLongTextJoin(300);
+    assertThatThrownBy(() -> executeJoins(ALL_ROWS, join)).hasMessageContaining("computed texts");
+  }
+
+  @Test
+  void duplicateComputedRowsOfAlternativesCountOnce() {
+    JoinPlan[] joins = Collections.nCopies(100, createLongTextJoin(3)).toArray(JoinPlan[]::new);
+    assertThat(executeJoins(ALL_ROWS, joins).rows().size()).isEqualTo(3);
+  }
+
+  private JoinPlan createLongTextJoin(int rowCount) {
     RootGoal root =
         network.addRoot(
             1, Map.of("bonn", createRows(rowCount, index -> createRow("row " + index))));
@@ -53,14 +63,12 @@ final class QueryExecutorTest {
         new Term.Call(
             new ValueFunction.FormatText(List.of("", "x".repeat(1_000_000))),
             List.of(new Term.Variable(0)));
-    JoinPlan join =
-        new JoinPlan(
-            1,
-            1,
-            List.of(createComponent(root, 0)),
-            List.of(),
-            List.of(new Output(0, text, List.of())));
-    assertThatThrownBy(() -> executeJoins(ALL_ROWS, join)).hasMessageContaining("computed texts");
+    return new JoinPlan(
+        1,
+        1,
+        List.of(createComponent(root, 0)),
+        List.of(),
+        List.of(new Output(0, text, List.of())));
   }
 
   @Test

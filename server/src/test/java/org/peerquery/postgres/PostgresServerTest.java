@@ -429,6 +429,60 @@ class PostgresServerTest {
   }
 
   @Test
+  void flushedStatementKeepsNoLayoutForLaterOnes() throws IOException {
+    try (Socket socket = openRawSession()) {
+      sendMessage(socket, "P", "\0" + QUERY + "\0\0");
+      socket.getOutputStream().write(new byte[] {'H', 0, 0, 0, 4});
+      assertThat(socket.getInputStream().read()).isEqualTo('1');
+      currentLayout = CompletableFuture.completedFuture(createLayout(ValueType.INTEGER));
+      sendMessage(socket, "Q", "SELECT data_type FROM information_schema.columns");
+      sendMessage(socket, "X", "");
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).contains("bigint");
+    }
+  }
+
+  @Test
+  void regularExpressionThatReadsNoCharacterIsBounded() throws SQLException {
+    for (String pattern :
+        List.of(
+            "((){20000}){20000}",
+            "(?x)((){2 0000}){2 0000}",
+            "(a*|b*)".repeat(26) + "(?!)",
+            "(?<=".repeat(7) + "(?!)" + ".{0,9})".repeat(7))) {
+      assertError(() -> readCell("SELECT 'letter' ~ '" + pattern + "'"), "0A000", "too complex");
+    }
+    assertThat(readCell("SELECT relname FROM pg_class WHERE relname ~* '^(?!pg_)(L.*T{2}.*|x)$'"))
+        .isEqualTo("letter");
+  }
+
+  @Test
+  void catalogFunctionsCheckTheLengthBeforeTheyBuildAText() throws SQLException {
+    String array = "'{" + "a,".repeat(200) + "a}'";
+    for (String call : List.of("array_to_string(%1$s, %1$s)", "replace(%1$s, 'a', %1$s)")) {
+      assertError(() -> readCell("SELECT " + call.formatted(array)), "0A000", "would exceed");
+    }
+    assertThat(readCell("SELECT trim('  a ') || trim('xybyx', 'yx') || replace('cdd', 'd', 'e')"))
+        .isEqualTo("abcee");
+    assertThat(
+            readCell(
+                "SELECT coalesce(trim('a', NULL), replace('a', 'a', NULL), replace('b', '', 'c'))"))
+        .isEqualTo("b");
+  }
+
+  @Test
+  void timeoutStopsTheFunctionsOfOneCatalogRow() throws SQLException {
+    String sql =
+        "SELECT "
+            + "trim(a, b), ".repeat(500)
+            + "1 FROM (SELECT '%s' AS a, '%sa' AS b FROM pg_class) t"
+                .formatted("a".repeat(16_000), "b".repeat(1300));
+    statement.execute("SET statement_timeout = 500");
+    var _ = catchThrowableOfType(SQLException.class, () -> readCell(sql));
+    statement.execute("SET statement_timeout = '20s'");
+    assertThat(readCell("SELECT 1")).isEqualTo("1");
+  }
+
+  @Test
   void binaryTextHasNoNul() {
     EmbeddedChannel channel = new EmbeddedChannel();
     MessageWriter writer = new MessageWriter(channel, _ -> {});

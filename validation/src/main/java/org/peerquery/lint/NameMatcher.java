@@ -11,6 +11,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Column;
 import org.peerquery.model.ColumnId;
+import org.peerquery.model.EvaluationMeter;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Table;
 import org.peerquery.model.ValueType;
@@ -69,6 +70,8 @@ final class NameMatcher {
    * Returns the column of {@code table} that matches {@code name}, preferring the exact spelling.
    */
   static @Nullable Column findColumn(Table table, String name) {
+    EvaluationMeter.chargeIfMetered(
+        (long) EvaluationMeter.MIN_CHARGED_STEPS * table.columns().size(), 0);
     return table.columns().stream()
         .filter(column -> !isPrimaryKey(table, column) && matchesName(column.name(), name))
         .min(Comparator.comparing(column -> !column.name().equalsIgnoreCase(name)))

@@ -1,14 +1,17 @@
 package org.peerquery.lint;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerquery.model.Column;
 import org.peerquery.model.ColumnId;
+import org.peerquery.model.EvaluationMeter;
 import org.peerquery.model.Layout;
 import org.peerquery.model.MappingGraph;
 import org.peerquery.model.Table;
@@ -65,6 +68,17 @@ class MappingDrafterTest {
   void quotesNamesAndDraftsASkeletonWhenNothingMatches() {
     assertThat(graph.saveMapping(draftMapping("odd", "flat"))).isEmpty();
     assertThat(graph.saveMapping(draftMapping("normal", "odd"))).isEmpty();
+  }
+
+  @Test
+  void meterOfTheCallerStopsADraft() {
+    EvaluationMeter meter =
+        EvaluationMeter.ofListener(
+            _ -> {
+              throw new CancellationException();
+            });
+    assertThatThrownBy(() -> meter.callMetered(() -> draftMapping("flat", "normal")))
+        .isInstanceOf(CancellationException.class);
   }
 
   private static Column createLocal(String name, boolean unique, String table, String column) {

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerquery.model.ColumnId;
@@ -229,6 +230,22 @@ final class SampleCheckTest {
             error ->
                 assertThat(error.message())
                     .contains("'defaults' of peer 'a'", "kind = 'postcard'"));
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void deadlineStopsTheFunctionsOfACondition() {
+    String text =
+        "UPPER(REPLACE(sender || '%s', 'x', '%s'))".formatted("x".repeat(1200), "ß".repeat(1200));
+    String condition =
+        IntStream.range(0, 90)
+            .mapToObj(index -> text + " <> '" + index + "'")
+            .collect(Collectors.joining(" AND "));
+    graph.loadMapping(formatCopy("a", "b", PARTIES, PARTIES));
+    assertThat(
+            graph.saveMapping(
+                formatCopy("b", "a", PARTIES, PARTIES).replace(";", " WHERE " + condition)))
+        .anyMatch(warning -> warning.startsWith("not checked"));
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,6 +44,10 @@ import org.peerquery.sql.TestLayouts;
  */
 final class PlannerTest {
   private static final Layout LAYOUT = TestLayouts.parseLayout("t: x, y, n integer");
+  private static final String LONG_TEXT = "a".repeat(20_000);
+
+  /** Takes 10^8 steps on {@code LONG_TEXT}. */
+  private static final String SLOW_PATTERN = "%" + "_".repeat(10_000) + "b";
 
   private final NavigableMap<String, Layout> layouts =
       new TreeMap<>(Map.of("a", LAYOUT, "b", LAYOUT, "c", LAYOUT, "d", LAYOUT));
@@ -235,12 +241,50 @@ final class PlannerTest {
   }
 
   @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void deadlineStopsThePatternTestsOfAQuery() {
+    List<@Nullable Object> params = new ArrayList<>(List.of(SLOW_PATTERN));
+    IntStream.range(0, 1000).forEach(index -> params.add(index + LONG_TEXT));
+    assertThatThrownBy(
+            () -> planWithShortDeadline("x LIKE ? AND x IN (?" + ", ?".repeat(999) + ")", params))
+        .hasMessageContaining("takes too long");
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void deadlineStopsThePatternTestsOfASearch() {
+    addMapping(
+        "b",
+        "a",
+        "(x) SELECT x FROM b.t WHERE "
+            + IntStream.range(0, 20)
+                .mapToObj(index -> "x NOT LIKE '" + SLOW_PATTERN + index + "'")
+                .collect(Collectors.joining(" AND ")));
+    addMapping(
+        "c",
+        "b",
+        IntStream.range(0, 12)
+            .mapToObj(index -> "'" + index + LONG_TEXT + "'")
+            .collect(Collectors.joining(", ", "(x) SELECT x FROM c.t WHERE x IN (", ")")));
+    assertThat(planWithShortDeadline("x IS NOT NULL", List.of()).goalPlans().values())
+        .flatExtracting(GoalPlan::unplanned)
+        .extracting(GoalPlan.UnplannedPeer::peer)
+        .contains("c");
+  }
+
+  @Test
   void refusesALongListInEachOfManyAlternatives() {
     String values =
         IntStream.range(0, 10_000).mapToObj(String::valueOf).collect(Collectors.joining(", "));
     String sql =
         "SELECT x FROM t WHERE n IN (" + values + ")" + " AND (x <> 'a' OR y <> 'b')".repeat(8);
     assertThatThrownBy(() -> planGoal(sql)).hasMessageContaining("listed values");
+  }
+
+  private QueryPlan planWithShortDeadline(String condition, List<@Nullable Object> params) {
+    String sql = "SELECT x FROM t WHERE " + condition;
+    Query query = new QueryParser().parseQuery(sql, params, "a", LAYOUT);
+    return planner.planQuery(buildGraph(), "a", query, Deadline.afterMillis(2000));
   }
 
   private void addMapping(String source, String target, String rule) {

@@ -10,6 +10,7 @@ import org.peerquery.logic.Domain;
 import org.peerquery.logic.Output;
 import org.peerquery.logic.Term;
 import org.peerquery.logic.Terms;
+import org.peerquery.model.EvaluationMeter;
 import org.peerquery.model.ValueFunction.Code;
 import org.peerquery.model.ValueFunction.CodeList;
 import org.peerquery.rewrite.term.Lists;
@@ -125,10 +126,14 @@ final class OutputCover {
     }
     Term left = Variables.renameTerm(term, _ -> 0);
     Term right = Variables.renameTerm(covered, _ -> 0);
+    EvaluationMeter meter = EvaluationMeter.getCurrent();
+    long heldBytes = meter.getHeldBytes();
     for (Object value : values) {
       @Nullable Object[] bindings = {value};
       Object expected = Terms.evaluateTerm(right, bindings);
-      if (expected != null && !expected.equals(Terms.evaluateTerm(left, bindings))) {
+      boolean differs = expected != null && !expected.equals(Terms.evaluateTerm(left, bindings));
+      meter.setHeldBytes(heldBytes);
+      if (differs) {
         return false;
       }
     }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.peerquery.logic.GoalCodec;
+import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.rewrite.factor.ColumnMap;
 import org.peerquery.rewrite.factor.Conversion;
@@ -73,6 +74,9 @@ public final class ProjectionTable {
       try {
         composed = CellComposer.composeCell(cell, unfolding.getColumns());
       } catch (PeerQueryException sizeLimit) {
+        if (sizeLimit.getCode() != ErrorCode.TOO_LARGE) {
+          throw sizeLimit;
+        }
         composed = Conversion.ALWAYS_NULL;
         isComplete = false;
       }

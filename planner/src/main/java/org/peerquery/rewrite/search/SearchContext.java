@@ -2,7 +2,9 @@ package org.peerquery.rewrite.search;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.EvaluationMeter;
 import org.peerquery.rewrite.feature.GoalContainment;
 import org.peerquery.rewrite.feature.GoalUnfolder;
 import org.peerquery.rewrite.graph.CompiledGraph;
@@ -35,6 +37,15 @@ public final class SearchContext {
   /** Returns a context for another thread. */
   SearchContext createSibling() {
     return new SearchContext(space, abortDeadline);
+  }
+
+  /**
+   * Runs {@code work} on this context's thread, so that the deadline also stops its patterns and
+   * functions.
+   */
+  public <T> T callMetered(Supplier<T> work) {
+    return EvaluationMeter.ofDeadline(abortDeadline, WorkMeter.DeadlineException::new)
+        .callMetered(work::get);
   }
 
   public SearchSpace getSpace() {

@@ -112,7 +112,13 @@ public final class WorkQueue<T> {
   }
 
   private void runHelper(SearchContext recruiter) {
-    drainTasks(recruiter.createSibling(), true);
+    SearchContext context = recruiter.createSibling();
+    var _ =
+        context.callMetered(
+            () -> {
+              drainTasks(context, true);
+              return true;
+            });
     synchronized (this) {
       helperCount--;
     }

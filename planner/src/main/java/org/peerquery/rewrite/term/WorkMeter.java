@@ -16,7 +16,7 @@ public final class WorkMeter {
   public static final class DeadlineException extends RuntimeException {
     private static final long serialVersionUID = 1L;
 
-    DeadlineException() {
+    public DeadlineException() {
       super("the deadline of the search has expired", null, false, false);
     }
   }

@@ -8,6 +8,7 @@ import org.peerquery.logic.Atom;
 import org.peerquery.logic.Goal;
 import org.peerquery.logic.Output;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.rewrite.containment.CanonicalForm;
 import org.peerquery.rewrite.containment.Containment;
@@ -35,6 +36,9 @@ public final class Workspace {
     try {
       return unfolder.unfoldGoal(goal, rules);
     } catch (PeerQueryException sizeLimit) {
+      if (sizeLimit.getCode() != ErrorCode.TOO_LARGE) {
+        throw sizeLimit;
+      }
       // The enumeration has not undone its bindings.
       unfolder = new Unfolder(meter);
       return new Unfolder.Unfolding(List.of(), /* complete= */ false);

@@ -25,7 +25,7 @@ import org.sqlite.core.Codes;
 /** Builds the read-only, in-memory SQLite database that holds one layout's system catalogs. */
 final class CatalogDatabase {
   static final int MAX_INSTRUCTION_COUNT = 100_000;
-  private static final int MAX_VALUE_BYTES = 16 << 10;
+  static final int MAX_VALUE_BYTES = 16 << 10;
 
   private static final class FunctionAdapter extends Function {
     private final CatalogFunctions functions;

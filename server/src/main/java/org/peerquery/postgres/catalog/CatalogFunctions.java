@@ -51,13 +51,20 @@ final class CatalogFunctions {
     public CharSequence subSequence(int startIndex, int endIndex) {
       return text.substring(startIndex, endIndex);
     }
+
+    @Override
+    public String toString() {
+      return text;
+    }
   }
 
   private final Layout layout;
   private final Map<String, Body> bodies = new HashMap<>();
   private Map<String, String> settings = Map.of();
   private int processId;
-  private Deadline deadline = Deadline.afterMillis(0);
+
+  /** The initial one covers the calls that fill the catalogs. */
+  private Deadline deadline = Deadline.afterMillis(Integer.MAX_VALUE);
 
   CatalogFunctions(String peer, Layout layout) {
     this.layout = layout;
@@ -95,7 +102,10 @@ final class CatalogFunctions {
     addFunctions("array_to_json", (array, _) -> convertArray(array));
     addFunctions(
         "array_to_string",
-        (array, arguments) -> String.join(String.valueOf(arguments.get(1)), splitArray(array)));
+        (array, arguments) -> joinParts(splitArray(array), String.valueOf(arguments.get(1))));
+    // SQLite's own versions take quadratic time, and it checks no deadline within one row.
+    addFunctions("trim", CatalogFunctions::trimText);
+    addFunctions("replace", this::replaceText);
     addFunctions("array_length array_upper", (array, _) -> splitArray(array).size());
     addFunctions("list_series", CatalogFunctions::listSeries);
     addFunctions("->", this::castValue);
@@ -116,6 +126,9 @@ final class CatalogFunctions {
   }
 
   @Nullable Object callFunction(String name, List<@Nullable Object> arguments) {
+    if (deadline.isExpired()) {
+      throw new CancellationException();
+    }
     Object first = arguments.isEmpty() ? "" : arguments.getFirst();
     return first == null
         ? null
@@ -130,9 +143,6 @@ final class CatalogFunctions {
     addFunctions(
         name,
         (pattern, arguments) -> {
-          if (deadline.isExpired()) {
-            throw new CancellationException();
-          }
           if (arguments.size() > 2 && !"\\".equals(arguments.get(2))) {
             throw new IllegalArgumentException("ESCAPE must be a backslash");
           }
@@ -142,7 +152,47 @@ final class CatalogFunctions {
   }
 
   private boolean containsMatch(String pattern, String text) {
-    return Pattern.compile(pattern).matcher(new TimedText(text, deadline)).find();
+    return BoundedRegex.compilePattern(pattern, text.length())
+        .matcher(new TimedText(text, deadline))
+        .find();
+  }
+
+  private static String joinParts(List<String> parts, String separator) {
+    if ((parts.size() - 1L) * separator.length() > CatalogDatabase.MAX_VALUE_BYTES) {
+      throw new IllegalArgumentException(
+          "the text would exceed " + CatalogDatabase.MAX_VALUE_BYTES + " bytes");
+    }
+    return String.join(separator, parts);
+  }
+
+  private static @Nullable String trimText(String text, List<@Nullable Object> arguments) {
+    Object trimmed = arguments.size() > 1 ? arguments.get(1) : " ";
+    if (trimmed == null) {
+      return null;
+    }
+    String characters = trimmed.toString();
+    int[] rest =
+        text.codePoints().dropWhile(codePoint -> characters.indexOf(codePoint) >= 0).toArray();
+    int length = rest.length;
+    while (length > 0 && characters.indexOf(rest[length - 1]) >= 0) {
+      length--;
+    }
+    return new String(rest, 0, length);
+  }
+
+  private @Nullable String replaceText(String text, List<@Nullable Object> arguments) {
+    Object target = arguments.get(1);
+    Object replacement = arguments.get(2);
+    if (target == null || replacement == null) {
+      return null;
+    }
+    return target.equals("")
+        ? text
+        : joinParts(
+            List.of(
+                Pattern.compile(target.toString(), Pattern.LITERAL)
+                    .split(new TimedText(text, deadline), -1)),
+            replacement.toString());
   }
 
   private @Nullable Object castValue(String text, List<@Nullable Object> arguments) {
@@ -216,13 +266,13 @@ final class CatalogFunctions {
   }
 
   /** An array is JSON, unless it comes from a literal or a parameter. */
-  private static String convertArray(String array) {
+  private String convertArray(String array) {
     return array.startsWith("[") ? array : Json.MAPPER.valueToTree(splitArray(array)).toString();
   }
 
-  private static List<String> splitArray(String array) {
+  private List<String> splitArray(String array) {
     return Pattern.compile("\"((?:[^\"\\\\]|\\\\.)*+)\"|[^,{}\\[\\]\"]+")
-        .matcher(array)
+        .matcher(new TimedText(array, deadline))
         .results()
         .map(
             element ->

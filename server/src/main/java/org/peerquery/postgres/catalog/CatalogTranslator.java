@@ -42,8 +42,8 @@ final class CatalogTranslator {
           """
           select distinct from join on using where by having union all as and or not in exists like
           case when then else over filter values between
-          abs coalesce count length max min nullif rank dense_rank replace row_number
-          string_agg substr substring sum trim""");
+          abs coalesce count length max min nullif rank dense_rank row_number
+          string_agg substr substring sum""");
 
   private final TokenList tokens;
   private final Set<String> functionNames;

@@ -63,6 +63,12 @@ public final class Session {
     layout = null;
   }
 
+  /** Like {@link #endStatement}, between two messages. */
+  public void endPausedStatement() {
+    timer.resetPausedTimer();
+    layout = null;
+  }
+
   /** {@code deallocator} closes the prepared statement of a name, or all of them for null. */
   public Statement parseStatement(TokenList tokens, Consumer<@Nullable String> deallocator) {
     String keyword = tokens.getKeyword(0);

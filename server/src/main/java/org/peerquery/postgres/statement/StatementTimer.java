@@ -26,6 +26,10 @@ public final class StatementTimer {
     startNanos = System.nanoTime();
   }
 
+  void resetPausedTimer() {
+    startNanos = pauseNanos;
+  }
+
   /** Returns the {@link System#nanoTime} from which the statement's timeout counts. */
   long getStartNanos() {
     return startNanos;

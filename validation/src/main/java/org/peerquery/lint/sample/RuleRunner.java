@@ -5,11 +5,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.keys.KeyedRule;
 import org.peerquery.model.Condition;
 import org.peerquery.model.Conditions;
+import org.peerquery.model.EvaluationMeter;
 import org.peerquery.model.Expression;
 import org.peerquery.model.Expression.ColumnRef;
 import org.peerquery.model.Expressions;
@@ -95,7 +97,17 @@ final class RuleRunner {
   boolean runRule(
       List<List<Row>> tables, Map<Object, Key> keys, Set<Fact> results, StepBudget budget) {
     Run run = new Run(tables, new Binding(loops.size(), keys), results);
-    run.runLoop(0);
+    try {
+      var _ =
+          EvaluationMeter.ofListener(_ -> budget.checkDeadline())
+              .callMetered(
+                  () -> {
+                    run.runLoop(0);
+                    return true;
+                  });
+    } catch (CancellationException timeout) {
+      return false;
+    }
     budget.addSteps(1 + run.stepCount);
     return !run.isStopped();
   }

@@ -1,5 +1,6 @@
 package org.peerquery.lint.sample;
 
+import java.util.concurrent.CancellationException;
 import org.peerquery.model.Deadline;
 
 /**
@@ -22,6 +23,14 @@ final class StepBudget {
 
   void addSteps(int stepCount) {
     remainingStepCount -= stepCount;
+  }
+
+  /** Throws once the deadline has passed, to stop a function or pattern that counts no steps. */
+  void checkDeadline() {
+    if (deadline.isExpired()) {
+      isTimedOut = true;
+      throw new CancellationException();
+    }
   }
 
   boolean isExhausted() {
