@@ -148,6 +148,9 @@ public final class Cluster implements AutoCloseable {
     Optional<Peer> known = cluster.findPeer(name);
     boolean wasRunning = known.flatMap(PeerProcesses::findProcess).isPresent();
     if (known.isEmpty()) {
+      checkNotCopied(
+          cluster,
+          cluster.peers().stream().filter(peer -> isOnHost(peer, cluster.localHost())).toList());
       joinPeer(addPeer(cluster, name));
     } else {
       checkNotCopied(cluster, List.of(known.get()));
@@ -199,17 +202,30 @@ public final class Cluster implements AutoCloseable {
    * own, unless the original runs on this host, and so holds some of its ports.
    */
   private void checkNotCopied(ClusterFile cluster, List<Peer> peers) throws IOException {
+    // A peer that starts overwrites its location, so this file records that the cluster is a copy.
+    Path markerFile = directory.root().resolve("copied");
+    if (Files.exists(markerFile) && isPortOfStoppedPeerUsed(cluster)) {
+      throw new PeerQueryException(
+          ErrorCode.INVALID_CONFIGURATION,
+          "%s is a copy of a cluster, and another process holds the port of a stopped peer. Stop the original first. If it never runs again, delete %s"
+              .formatted(directory.root(), markerFile));
+    }
     try {
       for (Peer peer : listStoppedPeers(peers)) {
         new StateLocation(directory.getPeerState(peer.name())).checkNotCopied();
       }
     } catch (PeerQueryException refusal) {
       if (!cluster.peers().stream().map(Peer::host).allMatch(PeerSettings::isLoopback)
-          || listStoppedPeers(cluster.peers()).stream()
-              .anyMatch(peer -> PortRange.findUsedPort(peer.port(), 1).isPresent())) {
+          || isPortOfStoppedPeerUsed(cluster)) {
         throw refusal;
       }
+      Files.writeString(markerFile, "");
     }
+  }
+
+  private static boolean isPortOfStoppedPeerUsed(ClusterFile cluster) {
+    return listStoppedPeers(cluster.peers()).stream()
+        .anyMatch(peer -> PortRange.findUsedPort(peer.port(), 1).isPresent());
   }
 
   private static List<Peer> listStoppedPeers(List<Peer> peers) {

@@ -195,11 +195,7 @@ class ClusterLifecycleTest {
     Path copy = directory.resolve("staging");
     Path source = Path.of(cluster.getPeer("prague").stateDir());
     Path target = Files.createDirectories(copy.resolve("peers")).resolve("prague");
-    try (Stream<Path> files = Files.walk(source)) {
-      for (Path file : files.toList()) {
-        Files.copy(file, target.resolve(source.relativize(file)));
-      }
-    }
+    CopiedClusterTest.copyTree(source, target);
     ClusterFile.readFile(cluster.getStateDirectory()).writeFile(copy);
     try {
       assertThat(runCommand("cluster", "start", "prague", "--state", copy).err())

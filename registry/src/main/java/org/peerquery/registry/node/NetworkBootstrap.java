@@ -8,6 +8,7 @@ import java.util.Objects;
 import org.peerquery.model.GraphValidator;
 import org.peerquery.model.Layout;
 import org.peerquery.registry.voter.InitialLog;
+import org.peerquery.registry.voter.ReceiptSaltFile;
 import org.peerquery.transport.Member;
 import org.peerquery.transport.Role;
 
@@ -38,6 +39,7 @@ public final class NetworkBootstrap {
     Member member = Objects.requireNonNull(log.getState().findMember(peer), peer);
     SeenVersions.deleteFile(stateDirectory);
     if (member.hasRole(Role.VOTER)) {
+      new ReceiptSaltFile(stateDirectory).createSalt();
       log.writeLog(stateDirectory);
     }
     MemberDirectory.saveDirectory(stateDirectory, log.getState().getDirectory());

@@ -1,5 +1,6 @@
 package org.peerquery.registry.voter;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -62,6 +63,7 @@ public final class Voter implements AutoCloseable {
   private final ManifestHistory manifestHistory;
   private final RollbackDetector rollbackDetector;
   private final MarkSigner signer;
+  private final ByteString receiptSalt;
   private final ExecutorService readPool =
       Tasks.createPool("registry-read", 1, MAX_QUEUED_READ_COUNT);
   private final List<Thread> threads;
@@ -93,6 +95,7 @@ public final class Voter implements AutoCloseable {
             stateDirectory,
             image -> marks.advanceMark(image.vote().term(), image.highestPosition()));
     signer = new MarkSigner(identity);
+    receiptSalt = new ReceiptSaltFile(stateDirectory).readSalt();
     manifestHistory = new ManifestHistory(stateDirectory);
     rollbackDetector = new RollbackDetector(manifestHistory);
     applied =
@@ -200,7 +203,7 @@ public final class Voter implements AutoCloseable {
   /** Compares this voter's history with a join that it has acknowledged. */
   public CompletableFuture<byte[]> handleJoinReceipt(Message request) {
     var receipt = Messages.parseMessage(RegistryProto.JoinReceipt.parser(), request.payload());
-    if (applied.isCaughtUp() && signer.verifyReceipt(receipt)) {
+    if (applied.isCaughtUp() && signer.verifyReceipt(receipt, receiptSalt)) {
       VersionStamp seen = VersionStamp.fromProto(receipt.getApplied());
       RegistryState state = applied.getState();
       rollbackDetector.checkHashes(seen, state);
@@ -252,7 +255,7 @@ public final class Voter implements AutoCloseable {
     if (reply instanceof ChangeReply.Saved) {
       encoded.setApplied(VersionStamp.fromState(applied.getState()).toProto());
       if (command instanceof ChangeCommand.Join) {
-        encoded.setJoinReceipt(signer.signReceipt(encoded.getApplied()));
+        encoded.setJoinReceipt(signer.signReceipt(encoded.getApplied(), receiptSalt));
       }
     }
     return encoded.build().toByteArray();

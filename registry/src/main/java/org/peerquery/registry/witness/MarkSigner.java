@@ -42,18 +42,20 @@ public final class MarkSigner {
         : Mark.NONE;
   }
 
-  public RegistryProto.JoinReceipt signReceipt(RegistryProto.VersionStamp applied) {
+  public RegistryProto.JoinReceipt signReceipt(
+      RegistryProto.VersionStamp applied, ByteString salt) {
     return RegistryProto.JoinReceipt.newBuilder()
         .setApplied(applied)
         .setSignature(
-            ByteString.copyFrom(computeSignature(RECEIPT_PREFIX.concat(applied.toByteString()))))
+            ByteString.copyFrom(
+                computeSignature(RECEIPT_PREFIX.concat(salt).concat(applied.toByteString()))))
         .build();
   }
 
-  /** Returns whether this key signed {@code receipt}. */
-  public boolean verifyReceipt(RegistryProto.JoinReceipt receipt) {
+  /** Returns whether this key signed {@code receipt} with {@code salt}. */
+  public boolean verifyReceipt(RegistryProto.JoinReceipt receipt, ByteString salt) {
     return MessageDigest.isEqual(
-        signReceipt(receipt.getApplied()).getSignature().toByteArray(),
+        signReceipt(receipt.getApplied(), salt).getSignature().toByteArray(),
         receipt.getSignature().toByteArray());
   }
 

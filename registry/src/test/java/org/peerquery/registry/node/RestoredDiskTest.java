@@ -231,6 +231,22 @@ class RestoredDiskTest {
     assertThat(network.confirmVersion("jena")).isEqualTo(version);
   }
 
+  @Test
+  void receiptOfAnEarlierNetworkStopsNoVoterWithTheSameKey() throws IOException {
+    joinHalle();
+    byte[] receipt = readJoinReceipt().toByteArray();
+    Path newDirectory = Files.createDirectory(directory.resolve("new"));
+    Files.copy(network.resolveKeyFile("voter"), newDirectory.resolve("voter.pem"));
+    try (RegistryNetwork founded =
+        new RegistryNetwork(newDirectory, "voter", "jena").startNodes("voter jena")) {
+      founded
+          .getTransport("jena")
+          .sendRequest("voter", Protocol.JOIN_RECEIPT, receipt, createDeadline())
+          .join();
+      assertThat(founded.readStatus("jena", "voter").join().canConfirm()).isTrue();
+    }
+  }
+
   private long joinHalle() throws IOException {
     return network.joinPeer(
         network.getNode("voter").invitePeer("halle", false, List.of(), createDeadline()).join(),

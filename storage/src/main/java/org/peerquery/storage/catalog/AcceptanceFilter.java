@@ -23,10 +23,16 @@ final class AcceptanceFilter {
   private static final Pattern WILDCARD = Pattern.compile("(?i)(?<!\\()\\*|\\btable\\b");
 
   /**
-   * Formats the pattern of a name where an operand begins, unless it is a qualifier or function.
+   * Formats the pattern of a name where an operand begins, unless it is a qualifier, a function or
+   * the type of a literal.
    */
   private static final String OPERAND =
-      "([-+/|<>=(,.]|\\b(select|where|and|or|not|on|by|case|when|then|else|having)\\b)\\s*%s(?!\\w|\\s*[.(])";
+      "([-+/|<>=(,.]|\\b(select|where|and|or|not|on|by|case|when|then|else|having)\\b)\\s*%s(?!\\w|\\s*[.('])";
+
+  /** Matches the field of EXTRACT, and the schema of a table after the keyword in group 1. */
+  private static final Pattern FIELD_OR_SCHEMA =
+      Pattern.compile(
+          "(?iU)(?<=\\bextract\\s{0,9}\\()\\s*\\w+\\s+from\\b|(?<!\\bdistinct\\s{1,99})\\b(from|join)\\s+[\\w?]+\\s*\\.");
 
   /** Formats the pattern of a name that ends an item of a list. */
   private static final String LIST_ITEM = "(?<!\\w|\\b(from|join)\\s{1,99})%s\\s*(,|\\bfrom\\b)";
@@ -98,7 +104,7 @@ final class AcceptanceFilter {
   }
 
   /** Returns whether the edit of a view from {@code previousSql} to {@code sql} names a column. */
-  private static boolean isNamedByEdit(String previousSql, String sql, String name) {
+  static boolean isNamedByEdit(String previousSql, String sql, String name) {
     if (sql.isEmpty() || sql.equals(previousSql)) {
       return false;
     }
@@ -119,7 +125,7 @@ final class AcceptanceFilter {
             .matcher(sql.replaceAll("(?<=\\w)\\\\'(?=\\w)", ""))
             .replaceAll(match -> Matcher.quoteReplacement(maskToken(match.group(), name)));
     return Pattern.compile("(?iU)" + template.formatted(Pattern.quote(name)))
-        .matcher(code)
+        .matcher(FIELD_OR_SCHEMA.matcher(code).replaceAll("$1 "))
         .results()
         .count();
   }
@@ -132,7 +138,7 @@ final class AcceptanceFilter {
     return switch (token.charAt(0)) {
       case '"', '`' ->
           token.substring(1, token.length() - 1).equalsIgnoreCase(name) ? " " + name + " " : " ? ";
-      case '\'', '$' -> " ? ";
+      case '\'', '$' -> " '' ";
       default -> " ";
     };
   }

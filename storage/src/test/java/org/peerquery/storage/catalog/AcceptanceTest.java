@@ -157,6 +157,34 @@ class AcceptanceTest {
   }
 
   @Test
+  @ExpectedToFail("the SQL of a view is not parsed, so the table of a column is unknown")
+  void columnOfAnotherTableNamesNoColumn() throws Exception {
+    String peerYaml = "tables: []\nviews:\n  v: SELECT * FROM person";
+    startCatalog(peerYaml);
+    executeSql(directory, "CREATE TABLE donor (note TEXT); ALTER TABLE person ADD note TEXT");
+    String filter = " WHERE name NOT IN (SELECT d.note FROM donor d)";
+
+    assertThat(listPublished(startCatalog(peerYaml + filter))).doesNotContain("v.note");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sent < DATE '1900-01-01'",
+        "EXTRACT(YEAR FROM sent) < 1900",
+        "sent IN (SELECT born FROM public.donor)",
+        "sent IN (SELECT born FROM place JOIN \"public\".\"donor\" USING (id))"
+      })
+  void typesDateFieldsAndQualifiedTablesNameNoColumn(String condition) {
+    String previousSql = "SELECT * FROM letter";
+    String sql = previousSql + " WHERE " + condition;
+
+    assertThat(List.of("sent", "date", "year", "donor"))
+        .filteredOn(name -> AcceptanceFilter.isNamedByEdit(previousSql, sql, name))
+        .containsExactly("sent");
+  }
+
+  @Test
   void publishesATableAgainAfterItWasDroppedAndCreated() throws Exception {
     Catalog catalog = startCatalog("tables: all");
     executeSql(directory, "DROP TABLE place");
