@@ -68,6 +68,16 @@ test("the demo passes on letters with any form of name, or none", async () => {
   ]);
 });
 
+test("a letter without an author reaches the end of the demo's cycle", async (context) => {
+  await demo.executeSql("bonn", "INSERT INTO document (title, year) VALUES ('Unsigned', 1603)");
+  const { url, query_token } = demo.getPeer("marbach");
+  const sql = "SELECT title FROM manuscript WHERE year = 1603";
+  const link = `${url}/#${new URLSearchParams({ view: "sql", sql })}`;
+  const page = await openConsole(context, browser, link, query_token);
+  await waitForText(page, "Complete answer");
+  assert.deepEqual(await readColumn(page, 0), ["Unsigned"]);
+});
+
 test("equal rows without a key are counted, listed and traced separately", async (context) => {
   await demo.executeSql(
     "jena",
@@ -91,6 +101,33 @@ test("Show rows runs its query each time", async (context) => {
     await followLink(page, "Show rows of creator");
     await waitForText(page, name);
   }
+});
+
+test("Edit as SQL runs its query each time", async (context) => {
+  const page = await openBonn(context, { search: "Letters by a person", param: "Uhland" });
+  await followLink(page, "Edit as SQL");
+  await page.getByLabel("SQL query").waitFor();
+  await waitForText(page, "Complete answer");
+  await demo.executeSql("jena", "INSERT INTO brief VALUES ('Ballad', 1604, 'Uhland', 'Jena')");
+  await followLink(page, "Search");
+  await followLink(page, "Edit as SQL");
+  await page.getByLabel("SQL query").waitFor();
+  await waitForText(page, "Complete answer");
+  assert.deepEqual(await readColumn(page, 1), ["Ballad"]);
+});
+
+test("a late error of a search leaves the focus in the edited field", async (context) => {
+  const page = await openBonn(context, {});
+  await page.getByLabel("Saved search").selectOption("Letters of a period");
+  await page.getByLabel("From year").fill("early");
+  await page.getByLabel("To year").fill("17");
+  const finishQuery = await blockRequest(page, "**/v1/query", () => page.keyboard.press("Enter"));
+  await page.keyboard.type("9");
+  await finishQuery();
+  await page.getByRole("alert").waitFor();
+  await page.keyboard.type("0");
+  assert.equal(await page.getByLabel("To year").inputValue(), "1790");
+  assert.match(await page.getByRole("alert").innerText(), /^Before your last edit: /);
 });
 
 test("typed SQL survives another run of the query at which it was typed", async (context) => {

@@ -162,6 +162,18 @@ for (const [name, sql, expectedText] of [
   });
 }
 
+test("a mapping that is reopened during its Save is marked as outdated", async (context) => {
+  const { page } = await editMapping(context, "reopened");
+  const finishSave = await blockRequest(page, "**/reopened", () =>
+    findButton(page, "Save").click(),
+  );
+  await findButton(page, "reopened").click();
+  await page.getByText("Working…").waitFor({ state: "detached" });
+  await finishSave();
+  await waitForText(page, "reopened: Saved in version");
+  await waitForText(page, "This is not the current state");
+});
+
 test("a draft is saved twice although its history request fails", async (context) => {
   const { page, editor } = await editMapping(context, "before_draft");
   await openDraft(page, "jena");

@@ -15,7 +15,7 @@ const sqlView = createSqlView(session);
 
 // A hidden view keeps its elements, so that switching views loses no input and no answer.
 const tabs = [
-  createTab("search", "Search", createSearchView(session)),
+  createTab("search", "Search", createSearchView(session, sqlView.invalidateAnswer)),
   createTab("sql", "SQL", sqlView),
   createTab("tables", "Tables", createLayoutView(session, sqlView.invalidateAnswer)),
   createTab("snapshots", "Snapshots", createSnapshotView(session)),

@@ -118,7 +118,11 @@ export function createMappingView(session) {
       session,
       mapping,
       () => refreshList().catch(showError),
-      (message) => lateOutcomeArea.append(message),
+      (message) => {
+        lateOutcomeArea.append(message);
+        // The open editor may show the mapping that the closed one has just changed.
+        editor?.refreshHistory();
+      },
     );
     editorArea.replaceChildren(editor.element);
     editor.focusText();

@@ -13,11 +13,16 @@ import {
 } from "./dom.js";
 import { formatLink, pushLink } from "./links.js";
 import { countParameters, describeSearchError } from "./parameters.js";
+import { createStaleErrorBox } from "./stale-marker.js";
 
 /** @import { Counts, Query, SavedSearch } from "./api.js" @import { Link, View } from "./links.js" */
 
-/** @param {import("./sign-in.js").Session} session @returns {View} */
-export function createSearchView(session) {
+/**
+ * @param {import("./sign-in.js").Session} session
+ * @param {() => void} onEditAsSql is called before the link to the SQL view is followed
+ * @returns {View}
+ */
+export function createSearchView(session, onEditAsSql) {
   /** @type {SavedSearch[] | undefined} */
   let searches;
   /** @type {HTMLInputElement[]} */
@@ -33,7 +38,7 @@ export function createSearchView(session) {
   });
   const selector = createElement("select", { onchange: switchSearch });
   const fields = createElement("div", { className: "fields" });
-  const sqlAnchor = createElement("a", {}, "Edit as SQL");
+  const sqlAnchor = createElement("a", { onclick: onEditAsSql }, "Edit as SQL");
   const form = createForm(
     () => {
       pushLink(getLink());
@@ -98,9 +103,11 @@ export function createSearchView(session) {
     recordEdit();
   }
 
-  /** @param {unknown} error */
-  function showError(error) {
-    errorArea.replaceChildren(createErrorBox(describeSearchError(error, inputs)));
+  /** @param {unknown} error @param {boolean} isStale whether the fields have changed since the request */
+  function showError(error, isStale = false) {
+    errorArea.replaceChildren(
+      isStale ? createStaleErrorBox(error) : createErrorBox(describeSearchError(error, inputs)),
+    );
   }
 
   /** @param {Link} link */

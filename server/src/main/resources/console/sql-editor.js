@@ -1,6 +1,7 @@
 /** A text area with line numbers that marks the line and selects the word of an error. */
 import { createElement, createErrorBox, getErrorMessage } from "./dom.js";
 import { maskLiterals } from "./parameters.js";
+import { createStaleErrorBox } from "./stale-marker.js";
 
 /** @param {string} label @param {number} rowCount */
 export function createSqlEditor(label, rowCount) {
@@ -40,7 +41,7 @@ export function createSqlEditor(label, rowCount) {
 
   /** Marks nothing, because `error` is about an earlier text. @param {unknown} error */
   function showStaleError(error) {
-    errorArea.replaceChildren(createErrorBox(`Before your last edit: ${getErrorMessage(error)}`));
+    errorArea.replaceChildren(createStaleErrorBox(error));
   }
 
   /** @param {unknown} error */

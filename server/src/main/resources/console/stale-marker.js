@@ -1,5 +1,5 @@
 /** Dims a result that no longer belongs to the form's content, and says so. */
-import { createElement } from "./dom.js";
+import { createElement, createErrorBox, getErrorMessage } from "./dom.js";
 
 const QUERY_MESSAGE = "You have changed the query. The answer below is that of the earlier one.";
 
@@ -15,4 +15,9 @@ export function createStaleMarker(resultArea) {
   }
 
   return { element, setStale, isStale: () => !element.hidden };
+}
+
+/** @param {unknown} error is about an earlier content of the form */
+export function createStaleErrorBox(error) {
+  return createErrorBox(`Before your last edit: ${getErrorMessage(error)}`);
 }
