@@ -8,5 +8,5 @@
   In a diff, the ordinal follows the packed cells (`RowPacker`). That gives each row its own hash, and 170d5c1c ignores the extra bytes. The file format is unchanged.
 - **Test:** `EqualRowsTest` (SQLite, PostgreSQL, MariaDB; MySQL was not installed), `SnapshotStoreTest.equalRowsWithoutAKeyStaySeparateRecordsInDiffsAndCopies`, and `answers.test.js`: "equal rows without a key are counted, listed and traced separately". `SnapshotStoreTest.idDependsOnRowsAndLayoutAlone` asserted that an added equal row keeps the id; that row is removed from it.
 - **Script:** none. In a mixed cluster, the new owner opened the snapshot of 170d5c1c and published, and a mirror of 170d5c1c stored that; the count was 1 until the mirror was upgraded, then 3. `peerquery reference` gave the same ids and counts as the demo. The browser tests follow the reported steps; they fail on 170d5c1c, and pass now.
-- **Cost:** A query with `COUNT` or a record function, and a trace, need up to 60 bytes for each keyless row that one scan reads. Beyond an eighth of the heap the member is `row_limit`. A publish or copy of a keyless table needs a second set of row hashes, in a temporary file. Neither was timed.
+- **Cost:** A query with `COUNT` or a record function, and a trace, need up to 60 bytes for each keyless row that one scan reads. They go to a [temporary file](bug-large-table-without-key.md). A publish or copy of a keyless table needs a second set of row hashes, in a temporary file. Neither was timed.
   A snapshot that 170d5c1c wrote lacks the further rows until the next publish. A member or mirror of 170d5c1c still counts them once. By the code, a copy that such a mirror writes from a snapshot with equal rows fails the receiver's id check.

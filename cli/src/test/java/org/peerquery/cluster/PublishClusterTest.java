@@ -119,11 +119,26 @@ final class PublishClusterTest {
   }
 
   @Test
+  void heapDoesNotLimitTheRecordsOfATableWithoutAKey() throws Exception {
+    restartWeimarWithSmallHeap();
+    SqliteFixture.executeSql(
+        resolveDatabase(),
+        """
+        WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 400000)
+        INSERT INTO letter SELECT 't' || i FROM n;
+        INSERT INTO letter VALUES ('first');
+        """);
+    publishSnapshot();
+    String sql = "SELECT title, RECORD_ID(l) FROM letter l WHERE UPPER(title) = 'FIRST'";
+    JsonNode answer =
+        cluster.getClient("bonn").postJson("/v1/query", Map.of("sql", sql, "timeout_ms", 120_000));
+    assertThat(answer.path("status").asText()).as("%s", answer).isEqualTo("complete");
+    assertThat(answer.path("rows")).hasSize(2);
+  }
+
+  @Test
   void hugeTextsArePublishedOrRefusedWithoutACrash() throws Exception {
-    cluster.stopPeer("weimar");
-    try (Cluster launcher = new Cluster(cluster.getStateDirectory(), _ -> {})) {
-      launcher.startAll(cluster.getNetwork(), null, List.of("all=-Xmx128m"));
-    }
+    restartWeimarWithSmallHeap();
     SqliteFixture.executeSql(
         resolveDatabase(),
         """
@@ -319,6 +334,13 @@ final class PublishClusterTest {
         .valueStream()
         .map(table -> table.path("name").asText())
         .toList();
+  }
+
+  private void restartWeimarWithSmallHeap() throws Exception {
+    cluster.stopPeer("weimar");
+    try (Cluster launcher = new Cluster(cluster.getStateDirectory(), _ -> {})) {
+      launcher.startAll(cluster.getNetwork(), null, List.of("all=-Xmx128m"));
+    }
   }
 
   private void restartWeimar(String settings) throws Exception {

@@ -1,9 +1,11 @@
 package org.peerquery.storage.operator;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
-import org.peerquery.storage.lookup.ByteMap;
-import org.peerquery.storage.scheduler.WorkBudget;
+import org.peerquery.storage.snapshot.OccurrenceCounter;
 
 /**
  * Numbers the equal rows without a key that the probes of one read return, one probe after another.
@@ -11,17 +13,14 @@ import org.peerquery.storage.scheduler.WorkBudget;
  * <p>Rows that are equal after conversion can differ in the stored spelling of the probed column. A
  * probe returns all rows of a spelling or none, and a later probe can return them again.
  */
-final class ProbeRowNumbering {
-  private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 8;
+final class ProbeRowNumbering implements AutoCloseable {
+  private static final Path TEMPORARY_DIRECTORY = Path.of(System.getProperty("java.io.tmpdir"));
 
   private final int probeCount;
   private int probeIndex = -1;
 
-  /**
-   * The tag of a digest is its row count. That of a digest and a spelling is the index of the first
-   * probe that returned them. Null until a row needs it.
-   */
-  private @Nullable ByteMap tags;
+  /** Null until a row needs it. */
+  private @Nullable OccurrenceCounter counter;
 
   ProbeRowNumbering(int probeCount) {
     this.probeCount = probeCount;
@@ -31,31 +30,40 @@ final class ProbeRowNumbering {
     probeIndex++;
   }
 
-  /** A row that an earlier probe has returned gets 1, and so adds no record. */
-  int assignOrdinal(byte[] digest, @Nullable Object probedCell, WorkBudget budget) {
-    if (tags == null) {
-      tags = new ByteMap();
-    }
-    if (tags.getByteCount() > MAX_BYTES) {
-      throw budget.stopAtRowLimit();
-    }
-    if (probeCount > 1 && isRepeated(tags, digest, probedCell)) {
-      return 1;
-    }
-    ByteMap.Value count = tags.findValue(digest);
-    int ordinal = count == null ? 1 : count.tag() + 1;
-    tags.putValue(digest, ordinal, ByteString.EMPTY);
-    return ordinal;
+  /**
+   * A row that an earlier probe has returned gets 1, and so adds no record.
+   *
+   * @throws UncheckedIOException if the temporary file cannot be written
+   */
+  int assignOrdinal(byte[] digest, @Nullable Object probedCell) {
+    return probeCount > 1 && isRepeated(digest, probedCell)
+        ? 1
+        : Math.toIntExact(countOccurrence(digest, ""));
   }
 
-  private boolean isRepeated(ByteMap probeIndexes, byte[] digest, @Nullable Object probedCell) {
-    String spelling = (probedCell instanceof String ? "'" : "") + probedCell;
-    byte[] key =
-        ByteString.copyFrom(digest).concat(ByteString.copyFromUtf8(spelling)).toByteArray();
-    ByteMap.Value firstProbe = probeIndexes.findValue(key);
-    if (firstProbe == null) {
-      probeIndexes.putValue(key, probeIndex, ByteString.EMPTY);
+  @Override
+  public void close() {
+    if (counter != null) {
+      counter.close();
     }
-    return firstProbe != null && firstProbe.tag() != probeIndex;
+  }
+
+  /** Returns whether all probes together have returned this spelling more often than this one. */
+  private boolean isRepeated(byte[] digest, @Nullable Object probedCell) {
+    String spelling = (probedCell instanceof String ? "'" : "=") + probedCell;
+    return countOccurrence(digest, spelling) > countOccurrence(digest, probeIndex + spelling);
+  }
+
+  private long countOccurrence(byte[] digest, String scope) {
+    try {
+      if (counter == null) {
+        counter = new OccurrenceCounter(TEMPORARY_DIRECTORY);
+      }
+      return counter.assignOrdinal(
+          ByteString.copyFrom(digest)
+              .concat(ByteString.copyFromUtf8(scope.length() + ":" + scope)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

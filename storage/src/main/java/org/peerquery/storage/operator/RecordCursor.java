@@ -1,5 +1,6 @@
 package org.peerquery.storage.operator;
 
+import java.io.UncheckedIOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -91,13 +92,18 @@ final class RecordCursor implements Cursor {
       return cells[column];
     }
     if (recordCell == null) {
-      recordCell =
-          Records.formatRecord(
-              schema.layout(),
-              table.index(),
-              table.convertRow(cells.clone()),
-              this::findRow,
-              this::assignOrdinal);
+      try {
+        recordCell =
+            Records.formatRecord(
+                schema.layout(),
+                table.index(),
+                table.convertRow(cells.clone()),
+                this::findRow,
+                this::assignOrdinal);
+      } catch (UncheckedIOException e) {
+        throw new SQLException(
+            "cannot write a temporary file in java.io.tmpdir: " + e.getMessage(), e);
+      }
     }
     return recordCell;
   }
@@ -109,7 +115,7 @@ final class RecordCursor implements Cursor {
 
   /** An ordered probe can repeat a row, and may omit rows. So it gives only the first record. */
   private int assignOrdinal(byte[] digest) {
-    return probe.isOrdered() ? 1 : numbering.assignOrdinal(digest, cells[probe.column()], budget);
+    return probe.isOrdered() ? 1 : numbering.assignOrdinal(digest, cells[probe.column()]);
   }
 
   private @Nullable Row findRow(ColumnId key, Object value) throws SQLException {

@@ -129,17 +129,18 @@ final class RowFetcher {
         ProbePlanner.planLookup(database.getColumn(tableIndex, column), column, key);
     List<Row> rows = new ArrayList<>(2);
     long bytes = 0;
-    ProbeRowNumbering numbering = new ProbeRowNumbering(probes.size());
-    for (int index = 0; index < probes.size(); index++) {
-      try (Cursor cursor = database.openCursor(tableIndex, probes.get(index), numbering)) {
-        while (cursor.advanceRow()) {
-          Row row = Objects.requireNonNull(database.readRow(cursor, tableIndex, null));
-          bytes += MemoryEstimates.estimateBytes(row);
-          if (bytes > maxBytes) {
-            return null;
-          }
-          if (key.equals(row.get(column))) {
-            rows.add(row);
+    try (ProbeRowNumbering numbering = new ProbeRowNumbering(probes.size())) {
+      for (int index = 0; index < probes.size(); index++) {
+        try (Cursor cursor = database.openCursor(tableIndex, probes.get(index), numbering)) {
+          while (cursor.advanceRow()) {
+            Row row = Objects.requireNonNull(database.readRow(cursor, tableIndex, null));
+            bytes += MemoryEstimates.estimateBytes(row);
+            if (bytes > maxBytes) {
+              return null;
+            }
+            if (key.equals(row.get(column))) {
+              rows.add(row);
+            }
           }
         }
       }

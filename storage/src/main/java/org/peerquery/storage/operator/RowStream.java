@@ -93,6 +93,12 @@ final class RowStream implements AutoCloseable {
 
   @Override
   public void close() throws SQLException {
+    try (numbering) {
+      closeCursor();
+    }
+  }
+
+  private void closeCursor() throws SQLException {
     Cursor closing = cursor;
     cursor = null;
     if (closing != null) {
@@ -113,7 +119,7 @@ final class RowStream implements AutoCloseable {
           return row;
         }
       }
-      close();
+      closeCursor();
     }
     return null;
   }

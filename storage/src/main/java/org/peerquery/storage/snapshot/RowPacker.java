@@ -2,7 +2,6 @@ package org.peerquery.storage.snapshot;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import org.peerquery.model.Records;
 import org.peerquery.model.Row;
@@ -18,48 +17,22 @@ import org.peerquery.wire.PackedValues;
  */
 final class RowPacker implements AutoCloseable {
   private final Table table;
-  private final RowHashSet hashes;
+  private final OccurrenceCounter counter;
 
   /** {@code directory} receives the temporary files. */
   RowPacker(Table table, Path directory) throws IOException {
     this.table = table;
-    hashes = new RowHashSet(directory, 0);
+    counter = new OccurrenceCounter(directory);
   }
 
   ByteString packRow(Row row) throws IOException {
     ByteString cells = PackedValues.packRow(row);
-    if (!Records.lacksKey(table, row) || hashes.markHash(RowHash.hashRow(cells))) {
-      return cells;
-    }
-    ByteString packedRow = appendOrdinal(cells, findNextOrdinal(cells));
-    hashes.addHash(RowHash.hashRow(packedRow));
-    return packedRow;
+    long ordinal = Records.lacksKey(table, row) ? counter.assignOrdinal(cells) : 1;
+    return ordinal == 1 ? cells : OccurrenceCounter.appendOrdinal(cells, ordinal);
   }
 
   @Override
   public void close() {
-    hashes.close();
-  }
-
-  /** An exponential search of the assigned ordinals, which needs no counter in the heap. */
-  private long findNextOrdinal(ByteString cells) {
-    long assigned = 1;
-    while (isAssigned(cells, 2 * assigned)) {
-      assigned *= 2;
-    }
-    for (long step = assigned / 2; step > 0; step /= 2) {
-      if (isAssigned(cells, assigned + step)) {
-        assigned += step;
-      }
-    }
-    return assigned + 1;
-  }
-
-  private boolean isAssigned(ByteString cells, long ordinal) {
-    return hashes.containsHash(RowHash.hashRow(appendOrdinal(cells, ordinal)));
-  }
-
-  private static ByteString appendOrdinal(ByteString cells, long ordinal) {
-    return cells.concat(ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(0, ordinal)));
+    counter.close();
   }
 }

@@ -78,6 +78,19 @@ class SnapshotStoreTest {
   }
 
   @Test
+  void equalRowOfTheSameRecordKeepsTheId() throws Exception {
+    Catalog catalog =
+        SqliteFixture.createCatalog(
+            directory,
+            "CREATE TABLE t (v TEXT); INSERT INTO t VALUES ('a')",
+            "tables: all\nrecords: {t: v}");
+    Snapshot first = exportSnapshot(catalog, null);
+    SqliteFixture.executeSql(directory, "INSERT INTO t VALUES ('a')");
+    assertThat(exportSnapshot(catalog, first)).isSameAs(first);
+    assertThat(exportSnapshot(catalog, null)).isSameAs(first);
+  }
+
+  @Test
   void equalRowsWithoutAKeyStaySeparateRecordsInDiffsAndCopies() throws Exception {
     Catalog catalog =
         SqliteFixture.createCatalog(directory, "CREATE TABLE t (v TEXT)", "tables: all");
