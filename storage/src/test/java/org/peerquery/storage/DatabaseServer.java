@@ -7,6 +7,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -175,21 +176,17 @@ public final class DatabaseServer implements AutoCloseable {
 
   /** PostgreSQL ignores {@code skipsGrantTables}. */
   void startProcess(boolean skipsGrantTables) throws IOException {
+    if (engine == Engine.POSTGRESQL) {
+      // ALTER SYSTEM cannot override an option of the command line.
+      Files.writeString(
+          Path.of(getDataPath(), "postgresql.conf"),
+          "timezone = 'Asia/Tokyo'\n",
+          StandardOpenOption.APPEND);
+    }
     process =
         engine == Engine.POSTGRESQL
             ? launchProgram(
-                "postgres",
-                "-D",
-                getDataPath(),
-                "-p",
-                "" + port,
-                "-h",
-                "127.0.0.1",
-                "-k",
-                "",
-                "-F",
-                "-c",
-                "timezone=Asia/Tokyo")
+                "postgres", "-D", getDataPath(), "-p", "" + port, "-h", "127.0.0.1", "-k", "", "-F")
             : launchProgram(
                 engine.serverProgram,
                 "--no-defaults",

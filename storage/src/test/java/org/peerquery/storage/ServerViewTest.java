@@ -180,6 +180,34 @@ class ServerViewTest extends ServerEngineFixture {
   }
 
   @Test
+  void openConnectionFollowsAReloadedServerTimeZone() throws Exception {
+    assumeTrue(isPostgres());
+    Catalog catalog = createCatalog("reloaded_zone", "SELECT 1", ZONE_OFFSET_VIEW);
+    Task task =
+        createTask(catalog.getLayout(), selectAll(), createGoal(List.of(createAtom(0, 0)), 0));
+    try (DatabaseEvaluator evaluator = new DatabaseEvaluator(catalog)) {
+      assertThat(formatRows(runTask(evaluator, task))).containsExactly("[9]");
+      reloadServerZone("Etc/GMT+8");
+      assertThat(formatRows(runTask(evaluator, task))).containsExactly("[-8]");
+    } finally {
+      reloadServerZone("Asia/Tokyo");
+    }
+  }
+
+  private void reloadServerZone(String zone) throws Exception {
+    String previousLoadTime = readConfigLoadTime();
+    server.executeSql("postgres", "ALTER SYSTEM SET timezone = '" + zone + "'");
+    server.executeSql("postgres", "SELECT pg_reload_conf()");
+    waitUntil("the server has reloaded", () -> !readConfigLoadTime().equals(previousLoadTime));
+  }
+
+  private String readConfigLoadTime() throws Exception {
+    try (Connection connection = server.openConnection("postgres")) {
+      return Jdbc.queryColumn(connection, "SELECT pg_conf_load_time()").getFirst();
+    }
+  }
+
+  @Test
   void vectorReadsAsNullInTablesAndViews() throws Exception {
     assumeTrue(engine == Engine.MYSQL);
     Catalog catalog =

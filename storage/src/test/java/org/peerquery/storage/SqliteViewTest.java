@@ -89,4 +89,41 @@ class SqliteViewTest {
         .hasSize(3)
         .allMatch(problem -> problem.contains("no such column: restricted"));
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'it''s open'",
+        "main.'it''s open'",
+        "letter WHERE title IN 'it''s open'",
+        "(SELECT [it's open].* FROM letter, ([it's open]))"
+      })
+  void checksAStoredViewInEachTablePosition(String fromSql) throws Exception {
+    Catalog catalog =
+        SqliteFixture.createCatalog(
+            directory,
+            """
+            CREATE TABLE letter (title TEXT, restricted INTEGER);
+            CREATE VIEW "It's open" AS SELECT title FROM letter WHERE NOT "restricted";
+            CREATE VIEW v AS SELECT title FROM %s
+            """
+                .formatted(fromSql),
+            "tables: [v]");
+    SqliteFixture.executeSql(
+        directory, "DROP TABLE letter; CREATE TABLE letter (title TEXT, is_restricted INTEGER)");
+    assertThat(catalog.refreshLayout().tables()).isEmpty();
+  }
+
+  @Test
+  void ignoresAnInvalidStoredViewThatHasTheNameOfAColumn() throws Exception {
+    Catalog catalog =
+        SqliteFixture.createCatalog(
+            directory,
+            """
+            CREATE TABLE letter (place TEXT); INSERT INTO letter VALUES ('Jena');
+            CREATE VIEW v AS SELECT place FROM letter WHERE place <> 'place'; CREATE VIEW place AS SELECT * FROM dropped
+            """,
+            "tables: [v]");
+    assertThat(SqliteFixture.scanRows(catalog, 0)).containsExactly("[Jena]");
+  }
 }

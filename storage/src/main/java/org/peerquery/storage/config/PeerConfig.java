@@ -80,8 +80,9 @@ public record PeerConfig(
     @Override
     public String toString() {
       return location
+          .replaceFirst("(?is)([?;&]\\w+=|password=).*", "")
           .replaceFirst("//[^/]*@", "//")
-          .replaceFirst("(?is)([?;&]|password=).*", "")
+          .replaceFirst("(?s)[?;&].*", "")
           .replaceFirst("//.*@", "//")
           .replaceFirst("(//[^/:\\[]*):(?!\\d+([/,]|$)).*", "$1");
     }

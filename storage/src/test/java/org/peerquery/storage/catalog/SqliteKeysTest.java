@@ -154,4 +154,18 @@ class SqliteKeysTest {
             "tables: all\ntypes: {entry.written: " + type + "}");
     assertThat(catalog.getLayout().tables().getFirst().primaryKey()).hasSize(expectedKeyLength);
   }
+
+  @Test
+  @ExpectedToFail("a text key stays the primary key when `types` makes its values equal numbers")
+  void convertedKeyStaysUnique() throws Exception {
+    Catalog catalog =
+        createCatalog(
+            directory,
+            "CREATE TABLE box (code TEXT PRIMARY KEY); INSERT INTO box VALUES ('7'), ('007')",
+            "tables: all\ntypes: {box.code: integer}");
+    assertThat(catalog)
+        .satisfiesAnyOf(
+            actual -> assertThat(actual.getLayout().tables().getFirst().primaryKey()).isEmpty(),
+            actual -> assertThat(scanRows(actual, 0)).doesNotHaveDuplicates());
+  }
 }

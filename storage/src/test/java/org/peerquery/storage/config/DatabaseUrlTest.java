@@ -27,6 +27,8 @@ class DatabaseUrlTest {
       strings = {
         "postgresql://HOST/catalog?password=secret%staple",
         "postgresql://HOST?password=secret",
+        "postgresql://HOST?password=p@secret",
+        "mariadb://HOST?user=reader&pwd=p@secret",
         "postgresql://reader:secret@127.0.0.1/catalog",
         "postgresql://HOST/catalog&password=secret",
         "mariadb://reader:secret@127.0.0.1/catalog",

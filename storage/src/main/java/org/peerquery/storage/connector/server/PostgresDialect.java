@@ -51,6 +51,9 @@ final class PostgresDialect implements Dialect {
   private static final String ROLE_SETTINGS_SQL =
       "ARRAY(SELECT setting " + ROLE_SETTINGS_CLAUSES + " ORDER BY 1)::text";
 
+  private static final String CONFIG_LOAD_TIME_SQL =
+      "(extract(epoch FROM pg_conf_load_time()) * 1000000)::int8";
+
   /**
    * Each commit changes the snapshot, which on a replica omits the transactions in progress. After
    * a crash or a restore, transaction ids can recur, but the statistics are reset or the start time
@@ -61,7 +64,9 @@ final class PostgresDialect implements Dialect {
           + " extract(epoch FROM pg_postmaster_start_time()),"
           + " extract(epoch FROM pg_stat_get_bgwriter_stat_reset_time()),"
           + " current_database(), current_user, current_setting('search_path')) END, pg_backend_pid(), "
-          + ROLE_SETTINGS_SQL;
+          + ROLE_SETTINGS_SQL
+          + ", "
+          + CONFIG_LOAD_TIME_SQL;
 
   private static final String BEGIN_SQL =
       "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY; ";
@@ -183,6 +188,9 @@ final class PostgresDialect implements Dialect {
   private String initialRoleSettings = "";
   private String timeZone = "UTC";
 
+  /** The server's latest load of its configuration, after which {@link #timeZone} was read. */
+  private long configLoadMicros;
+
   /** The server process of the latest transaction. Behind a pooler, each can have another. */
   private String processId = "0";
 
@@ -250,7 +258,9 @@ final class PostgresDialect implements Dialect {
         Jdbc.queryRows(
                 connection,
                 "SELECT current_setting('server_encoding'), EXISTS (SELECT FROM pg_collation WHERE NOT collisdeterministic)::int, pg_backend_pid(), "
-                    + ROLE_SETTINGS_SQL)
+                    + ROLE_SETTINGS_SQL
+                    + ", "
+                    + CONFIG_LOAD_TIME_SQL)
             .getFirst();
     PGConnection driverConnection = connection.unwrap(PGConnection.class);
     // A pooler announces a process id of its own.
@@ -266,11 +276,8 @@ final class PostgresDialect implements Dialect {
         serverCharset == null
             ? Storage.OTHER
             : settings[1].equals("1") ? Storage.TEXT_WITHOUT_LIKE : Storage.TEXT;
-    List<String> roleZones = Jdbc.queryColumn(connection, TIME_ZONE_SQL);
-    timeZone =
-        roleZones.isEmpty()
-            ? PostgresTimeZones.readServerZone(connection, connectionProperties)
-            : roleZones.getFirst();
+    configLoadMicros = Long.parseLong(settings[4]);
+    timeZone = readTimeZone(connection);
     processId = settings[2];
     initialRoleSettings = settings[3];
     return new Backend() {
@@ -290,6 +297,24 @@ final class PostgresDialect implements Dialect {
         driverConnection.cancelQuery();
       }
     };
+  }
+
+  private String readTimeZone(Connection connection) throws SQLException {
+    List<String> roleZones = Jdbc.queryColumn(connection, TIME_ZONE_SQL);
+    return roleZones.isEmpty()
+        ? PostgresTimeZones.readServerZone(connection, connectionProperties)
+        : roleZones.getFirst();
+  }
+
+  /** Reads the time zone again only if {@code loadMicros} shows a reload of the configuration. */
+  private boolean hasChangedTimeZone(Connection connection, long loadMicros) throws SQLException {
+    if (loadMicros > configLoadMicros) {
+      if (!readTimeZone(connection).equals(timeZone)) {
+        return true;
+      }
+      configLoadMicros = loadMicros;
+    }
+    return false;
   }
 
   /** Locks only after a replacement, so that reloads in a row cannot fail every snapshot. */
@@ -322,8 +347,9 @@ final class PostgresDialect implements Dialect {
         results.next();
         String text = results.getString(1);
         processId = results.getString(2);
-        if (!initialRoleSettings.equals(results.getString(3))) {
-          // This connection may read other tables than a new one, and must be replaced.
+        if (!initialRoleSettings.equals(results.getString(3))
+            || hasChangedTimeZone(connection, results.getLong(4))) {
+          // This connection may read other rows than a new one, and must be replaced.
           throw new Session.RewrittenException();
         }
         return text == null ? null : new ChangeToken(text, ChangeToken.Precision.SNAPSHOT);

@@ -3,10 +3,12 @@ package org.peerquery.storage.connector.sqlite;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.peerquery.storage.connector.Jdbc;
+import org.sqlite.SQLiteErrorCode;
 
 /**
  * SQLite reads an unknown name in double quotes as a string, which would make {@code NOT
@@ -17,8 +19,10 @@ final class QuotedNameChecker {
   /** A name, a keyword, a string or a comment. */
   private static final Pattern TOKEN =
       Pattern.compile(
-          "(?:\"[^\"]*+\")++|(?:`[^`]*+`)++|'[^']*+'|\\[[^]]*+]|--[^\n]*+|/\\*.*?\\*/|[\\w$\\P{ASCII}]++",
+          "(?:\"[^\"]*+\")++|(?:`[^`]*+`)++|(?:'[^']*+')++|\\[[^]]*+]|--[^\n]*+|/\\*.*?\\*/|[\\w$\\P{ASCII}]++",
           Pattern.DOTALL);
+
+  private static final String UNKNOWN_NAME = "peerquery_unknown_name";
 
   private final Connection connection;
   private final Set<String> checkedNames = new HashSet<>();
@@ -37,11 +41,7 @@ final class QuotedNameChecker {
     if (!checkedNames.add(name)) {
       return;
     }
-    for (String definition :
-        Jdbc.queryColumn(
-            connection,
-            "SELECT sql FROM sqlite_schema WHERE type = 'view' AND name = ? COLLATE NOCASE",
-            name)) {
+    for (String definition : readViewDefinitions(name)) {
       String sql =
           TOKEN
               .matcher(definition)
@@ -66,7 +66,42 @@ final class QuotedNameChecker {
 
   private void checkNamedViews(String sql) throws SQLException {
     for (Matcher token = TOKEN.matcher(sql); token.find(); ) {
-      checkStoredView(unquoteName(token.group()));
+      String name = unquoteName(token.group());
+      if (!checkedNames.contains(name)
+          && !readViewDefinitions(name).isEmpty()
+          && isTableReference(sql, token)) {
+        checkStoredView(name);
+      }
+    }
+  }
+
+  private List<String> readViewDefinitions(String name) throws SQLException {
+    return Jdbc.queryColumn(
+        connection,
+        "SELECT sql FROM sqlite_schema WHERE type = 'view' AND name = ? COLLATE NOCASE",
+        name);
+  }
+
+  /**
+   * Compiles {@code sql} with an unknown name in place of {@code token}, which may also be a column
+   * or a string.
+   */
+  private boolean isTableReference(String sql, Matcher token) throws SQLException {
+    try {
+      connection
+          .prepareStatement(
+              sql.substring(0, token.start())
+                  + " '"
+                  + UNKNOWN_NAME
+                  + "' "
+                  + sql.substring(token.end()))
+          .close();
+      return false;
+    } catch (SQLException e) {
+      if (e.getErrorCode() != SQLiteErrorCode.SQLITE_ERROR.code) {
+        throw e;
+      }
+      return String.valueOf(e.getMessage()).contains("no such table");
     }
   }
 
@@ -86,7 +121,7 @@ final class QuotedNameChecker {
   private static String unquoteName(String token) {
     String quote = token.substring(0, 1);
     return switch (quote) {
-      case "\"", "`" -> token.substring(1, token.length() - 1).replace(quote + quote, quote);
+      case "\"", "`", "'" -> token.substring(1, token.length() - 1).replace(quote + quote, quote);
       case "[" -> token.substring(1, token.length() - 1);
       default -> token;
     };
