@@ -5,5 +5,5 @@
 - **Cause.** A staged snapshot stays until a later manifest rules out its commit, and a live member sent none.
 - **Fix.** A live member that holds such a snapshot commits a manifest without one.
 - **Test.** `PublisherTest.liveMemberCommitsAManifestThatReplacesItsUncommittedSnapshot`.
-- **Script.** `retest-registry/mirror_keeps_uncommitted_first_publish.py` exits with 0, also with `--control`.
+- **Script.** `mirror_keeps_uncommitted_first_publish.py` exits with 0, also with `--control`.
 - **Cost.** One data version.

@@ -10,6 +10,6 @@ member got no copy. With 170d5c1c all 20 did.
 **Fix.** That extension counts as free for probes, and a reservation that needs it waits for the build.
 
 **Test.** `MirrorCapacityTest.reservationWaitsForTheExtensionOfAnotherOwnersBuild` failed before.
-`retest-snapshots/build_takes_other_owners_capacity.py` exited with 1 before the fix and with 0 after it, also with `--control`.
+`build_takes_other_owners_capacity.py` exited with 1 before the fix and with 0 after it, also with `--control`.
 
 **Cost.** The waiting transfer does not overlap that build.

@@ -10,6 +10,6 @@
 a mirror's report does not evict them.
 
 **Test.** `SnapshotReadsTest.publishOfTheSameSnapshotEvictsTheLookupsOfADamagedCopy` failed before.
-`retest-snapshots/cache_keeps_damaged_row.py` exited with 1 before the fix and with 0 after it, also with `--control`.
+`cache_keeps_damaged_row.py` exited with 1 before the fix and with 0 after it, also with `--control`.
 
 **Cost.** One protocol field. An unchanged publish or a change of the mirrors evicts the member's lookups; that was not timed.

@@ -5,5 +5,5 @@
 - **Cause:** It compared with the saved layouts, whereas the registry compares with those under which the mapping was last intact.
 - **Fix:** It reads those from the registry's history.
 - **Test:** `LayoutRoutesTest.checksALayoutAgainstTheSavedMeaningOfABrokenRule`.
-- **Script:** `retest-mappings/check_layout_uses_wrong_baseline.py` exited with 1, and now exits with 0, also with `--control`.
+- **Script:** `check_layout_uses_wrong_baseline.py` exited with 1, and now exits with 0, also with `--control`.
 - **Cost:** One more registry read for each mapping. No protocol changes.

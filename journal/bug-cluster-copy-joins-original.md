@@ -5,5 +5,5 @@
 - **Cause.** Only a known peer was checked for being a copy, and the original accepts the copy's admin tokens.
 - **Fix.** Before a join, the command checks all of this host's stopped peers.
 - **Test.** `CopiedClusterTest.copyJoinsNoPeerToTheRunningOriginal`.
-- **Script.** `second-core/cluster_copy_joins_original.py` exits with 0, also with `--control`.
+- **Script.** `cluster_copy_joins_original.py` exits with 0, also with `--control`.
 - **Cost.** None.

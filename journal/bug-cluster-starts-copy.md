@@ -5,5 +5,5 @@
 - **Cause.** Only the `peer` commands checked `location`.
 - **Fix.** `cluster up` and `cluster start` check it. A copy of a loopback cluster still starts if the original holds none of its ports, since it is then a network of its own.
 - **Test.** `ClusterLifecycleTest.copyOfARunningClusterDoesNotStartItsStoppedPeer`.
-- **Script.** `retest-registry/cluster_copy_answers_for_member.py` exits with 0, also with `--control`.
+- **Script.** `cluster_copy_answers_for_member.py` exits with 0, also with `--control`.
 - **Cost.** Moving a cluster with other than loopback addresses needs the deletion of each peer's `location`.

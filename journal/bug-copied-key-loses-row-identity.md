@@ -5,5 +5,5 @@
 - **Cause:** The fix for table-by-table copies replaced clause 1 by clause 4 in every mapping that copies a natural key and writes a second table.
 - **Fix:** `InheritedLinks` replaces the clause only on a path on which another column takes the key.
 - **Test:** The case `key_copy_beside_unrelated_table`.
-- **Script:** `retest-mappings/copied_key_loses_row_identity.py` exited with 1, and now exits with 0, also with `--control`.
+- **Script:** `copied_key_loses_row_identity.py` exited with 1, and now exits with 0, also with `--control`.
 - **Cost:** The planner also matches stored rows with the rules of such a path. By the code, stored rows that repeat a declared primary key are then grouped by value, as before this fix, while the reference evaluator keeps them apart.

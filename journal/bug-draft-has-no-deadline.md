@@ -5,5 +5,5 @@
 - **Cause:** The drafter compares all pairs of columns, on one of two shared workers.
 - **Fix:** It charges the thread's meter, which the route stops soon after 60 s or a disconnection.
 - **Test:** `MappingDrafterTest.meterOfTheCallerStopsADraft`. The route's 60 s have no test.
-- **Script:** `retest-clients/load/draft_time.py` only measures.
+- **Script:** `load/draft_time.py` only measures.
 - **Cost:** A longer draft gets 503.

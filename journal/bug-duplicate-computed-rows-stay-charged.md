@@ -5,5 +5,5 @@
 - **Cause:** `JoinState` kept the charge of each row, also of one that it discarded.
 - **Fix:** It releases the charge of a duplicate.
 - **Test:** `QueryExecutorTest.duplicateComputedRowsOfAlternativesCountOnce`.
-- **Script:** None shows it: `retest-clients/join_on_function_is_refused.py` reached its timeout first, as it did on the previous release.
+- **Script:** None shows it: `join_on_function_is_refused.py` reached its timeout first, as it did on the previous release.
 - **Cost:** None.

@@ -10,7 +10,7 @@ refresh suspended.
 **Fix.** The manifest has a hash of each view too.
 
 **Test.** `PublishClusterTest.editedViewsAreWithdrawnAfterTheLossOfThePublishLog` failed before.
-`retest-snapshots/lost_publish_state_keeps_edited_view.py` exited with 1 before the fix and with 0 after it, also with
+`lost_publish_state_keeps_edited_view.py` exited with 1 before the fix and with 0 after it, also with
 `--control`.
 
 **Cost.** Four bytes a table in each manifest. A voter of 170d5c1c drops them, and then only `publish.state` has the views.

@@ -5,5 +5,5 @@
 - **Cause:** The fix of [the stale layout](bug-postgres-stale-layout.md) ended a statement only at Query, Execute or Sync.
 - **Fix:** Parse and Query also start a new one, with its own layout and timer.
 - **Test:** `PostgresServerTest.flushedStatementKeepsNoLayoutForLaterOnes`.
-- **Script:** `retest-clients/postgres_flush_keeps_stale_layout.py`: exit status 0, with and without `--control`.
+- **Script:** `postgres_flush_keeps_stale_layout.py`: exit status 0, with and without `--control`.
 - **Cost:** Each Parse reads the layout.

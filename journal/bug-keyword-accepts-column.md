@@ -5,5 +5,5 @@
 - **Cause.** Each of those words stands where an operand can begin.
 - **Fix.** `AcceptanceFilter` skips the three forms.
 - **Test.** `AcceptanceTest.typesDateFieldsAndQualifiedTablesNameNoColumn`.
-- **Script.** `second-core/keyword_or_other_table_accepts_column.py` exits with 0, also with `--control`.
+- **Script.** `keyword_or_other_table_accepts_column.py` exits with 0, also with `--control`.
 - **Cost.** None.

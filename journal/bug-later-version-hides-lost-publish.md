@@ -5,5 +5,5 @@
 - **Cause.** The rollback checks ordered two states by version first. That holds only within one history.
 - **Fix.** They use `Versions.exceedsEither`, and a member keeps a stamp that has the higher data version.
 - **Test.** `RestoredDiskTest.laterVersionDoesNotHideLostDataVersion`.
-- **Script.** `retest-registry/restored_voter_hides_lost_publish.py` exits with 0, also with `--control`.
+- **Script.** `restored_voter_hides_lost_publish.py` exits with 0, also with `--control`.
 - **Cost.** None.

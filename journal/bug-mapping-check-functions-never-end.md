@@ -5,5 +5,5 @@
 - **Cause:** Checks and the chase use the reference evaluator's functions, which were quadratic or exponential. The sample check checked no deadline within a rule.
 - **Fix:** They take linear time or charge their work. Templates are parsed without recursion, still by another method than in `core`. Both implementations share `CaseConverter`. `RuleRunner` stops them at the deadline of the check.
 - **Test:** `SampleCheckTest.deadlineStopsTheFunctionsOfACondition`, and the four tests of long texts and templates in `ScalarsTest`.
-- **Script:** `retest-clients/one_request_harms_peers.py` with each `check_` and `save_` case: exit status 0, with and without `--control`.
+- **Script:** `one_request_harms_peers.py` with each `check_` and `save_` case: exit status 0, with and without `--control`.
 - **Cost:** A mapping whose check reaches its timeout is saved with a warning, as before.

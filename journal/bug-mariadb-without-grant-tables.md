@@ -5,5 +5,5 @@
 - **Cause:** Such a server refuses the `SHOW GRANTS` with which the peer notices a `REVOKE`.
 - **Fix:** That error counts as no privileges to compare.
 - **Test:** `ServerConnectionTest.readsAServerThatChecksNoPrivileges`.
-- **Script:** `retest-connectors/probe_values.py --skip-grant-tables` exits with 0.
+- **Script:** `probe_values.py --skip-grant-tables` exits with 0.
 - **Cost:** None.

@@ -5,5 +5,5 @@
 - **Cause:** That character decomposes to 18. The limit of 32 words counted distinct words, after all were built.
 - **Fix:** The length is checked first.
 - **Test:** `QueryParserTest.refusesALongPatternOfFewDistinctWords`.
-- **Script:** `retest-clients/one_request_harms_peers.py` with `match_expansion`: exit status 0, with and without `--control`.
+- **Script:** `one_request_harms_peers.py` with `match_expansion`: exit status 0, with and without `--control`.
 - **Cost:** A pattern of more than 4,096 characters gets 413.

@@ -11,7 +11,7 @@ the mirror.
 owner that cannot reach a mirror still waits for the fetch.
 
 **Test.** `PublishClusterTest.ownerThatCannotStoreItsSnapshotWithdrawsARemovedTable` failed before.
-`retest-snapshots/mirror_serves_table_that_owner_cannot_copy.py` exited with 1 before the fix and with 0 after it, also with
+`mirror_serves_table_that_owner_cannot_copy.py` exited with 1 before the fix and with 0 after it, also with
 `--control`.
 
 **Cost.** Such a member is unreached until it publishes.

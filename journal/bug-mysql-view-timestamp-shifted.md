@@ -5,5 +5,5 @@
 - **Cause:** Sessions now have the server's zone, and MySQL passes a `TIMESTAMP` through a view as a local time, which repeats when summer time ends.
 - **Fix:** The peer reads both possible times, and publishes a value only if they convert to the same one, as to a date. **Still open:** otherwise the value is NULL. `AT TIME ZONE`, a scalar subquery and a materialized view all gave the shifted time, and a session in UTC ends embargoes early.
 - **Test:** `ServerViewTest.timestampOfARepeatedLocalTimeIsNeverShifted`; `mySqlViewKeepsTheTimestampOfARepeatedLocalTime` is expected to fail.
-- **Script:** `retest-connectors/view_timestamp_shifts_in_repeated_hour.py --mysql` still exits with 1: no value is shifted, but two are missing.
+- **Script:** `view_timestamp_shifts_in_repeated_hour.py --mysql` still exits with 1: no value is shifted, but two are missing.
 - **Cost:** The timestamps of two hours a year are NULL in such views.

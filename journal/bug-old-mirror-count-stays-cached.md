@@ -5,5 +5,5 @@
 - **Cause:** A mirror of 170d5c1c gives such rows one record. By the code, a relay caches that lookup until the next publish.
 - **Fix:** The upgrade step's publish now follows the upgrade of the owner and all its mirrors. No code changed.
 - **Test:** none.
-- **Script:** `retest-console/mixed_equal_rows.py` fails in the former order. It passes with `--republish`, which publishes last, and with `--control`, which upgrades the mirror first.
+- **Script:** `mixed_equal_rows.py` fails in the former order. It passes with `--republish`, which publishes last, and with `--control`, which upgrades the mirror first.
 - **Cost:** none.

@@ -5,4 +5,4 @@
 - **Cause.** Both have the same keys and ports, and only the copy checks for the other.
 - **Fix.** None yet. Checking the ports in every cluster would refuse a start because of any unrelated listener. The check must identify the listener by its key, and allow for concurrent starts.
 - **Test.** `CopiedClusterTest.originalDoesNotStartBesideItsRunningCopy`, expected to fail.
-- **Script.** `second-core/original_starts_beside_copy.py` exits with 1, and with 0 under `--control`.
+- **Script.** `original_starts_beside_copy.py` exits with 1, and with 0 under `--control`.

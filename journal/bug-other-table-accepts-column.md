@@ -5,4 +5,4 @@
 - **Cause.** `AcceptanceFilter` matches names in the view's text, and does not know their tables.
 - **Fix.** None yet. It needs name resolution in each engine's SQL, or the removal of the documented acceptance by a filter.
 - **Test.** `AcceptanceTest.columnOfAnotherTableNamesNoColumn`, expected to fail.
-- **Script.** `second-core/keyword_or_other_table_accepts_column.py --other-table` exits with 1, and with 0 under `--control`.
+- **Script.** `keyword_or_other_table_accepts_column.py --other-table` exits with 1, and with 0 under `--control`.

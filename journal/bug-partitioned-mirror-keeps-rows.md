@@ -10,7 +10,7 @@ s later had seven files, with the withdrawn row.
 **Fix.** While a staged snapshot awaits its manifest, the mirror asks the owner for the committed one every 10 s.
 
 **Test.** `MirrorServiceTest.mirrorThatIsPartitionedFromTheVotersErasesWithdrawnRows` failed before.
-`retest-snapshots/partitioned_mirror_keeps_withdrawn_rows.py` exited with 1 before the fix and with 0 after it, also with
+`partitioned_mirror_keeps_withdrawn_rows.py` exited with 1 before the fix and with 0 after it, also with
 `--control`.
 
 **Cost.** Two protocol fields, and a probe after each staging.

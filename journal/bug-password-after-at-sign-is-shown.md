@@ -5,5 +5,5 @@
 - **Cause:** An earlier fix removed user information before the parameters, which matched up to the password's `@` in a URL without a path.
 - **Fix:** Named parameters are removed first.
 - **Test:** `DatabaseUrlTest.malformedUrlRevealsNoPassword`.
-- **Script:** `second-answers/password_after_at_sign_is_shown.py` exits with 0, also under `--control`.
+- **Script:** `password_after_at_sign_is_shown.py` exits with 0, also under `--control`.
 - **Cost:** None.

@@ -5,5 +5,5 @@
 - **Cause:** The planner had no `EvaluationMeter`, so each test had its own 2^28 steps.
 - **Fix:** Splitting a query and each thread of a search run under a meter with their deadline. The planner memoizes only `too_large` as an incomplete result.
 - **Test:** `PlannerTest.deadlineStopsThePatternTestsOfAQuery` and `deadlineStopsThePatternTestsOfASearch`.
-- **Script:** `retest-clients/one_request_harms_peers.py` with `planner_long_like`: exit status 0, with and without `--control`.
+- **Script:** `one_request_harms_peers.py` with `planner_long_like`: exit status 0, with and without `--control`.
 - **Cost:** Not measured.

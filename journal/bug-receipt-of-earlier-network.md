@@ -5,5 +5,5 @@
 - **Cause.** The founder kept its key, so it accepted that member's join receipt as proof of lost versions.
 - **Fix.** A founding voter signs its receipts with a random salt in `registry/`.
 - **Test.** `RestoredDiskTest.receiptOfAnEarlierNetworkStopsNoVoterWithTheSameKey`.
-- **Script.** `second-core/earlier_network_stops_voter.py` exits with 0, also with `--control`.
+- **Script.** `earlier_network_stops_voter.py` exits with 0, also with `--control`.
 - **Cost.** One more file at a founding voter.

@@ -5,5 +5,5 @@
 - **Cause.** It had dropped the id of the surviving publish, and its comparison of versions allows for one recovery.
 - **Fix.** `PublishLog` also keeps the last 16 decided requests. Beyond those, a repeated recovery still needs `peer publish`, as the message says: the versions alone would also fit a restored member.
 - **Test.** `PublishLogTest.knowsAnEarlierPublishAfterRepeatedRecoveries`.
-- **Script.** `retest-registry/repeated_recover_suspends_refresh.py` exits with 0, also with `--control`.
+- **Script.** `repeated_recover_suspends_refresh.py` exits with 0, also with `--control`.
 - **Cost.** A larger `publish.state`, in the same format.

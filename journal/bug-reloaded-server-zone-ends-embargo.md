@@ -5,5 +5,5 @@
 - **Cause:** A connection read the zone only at its start.
 - **Fix:** It reads the zone again when `pg_conf_load_time()` advances, and is replaced if the zone differs. A reload behind PgBouncer, which may report a cached zone, was not tested.
 - **Test:** `ServerViewTest.openConnectionFollowsAReloadedServerTimeZone`. The test server now has its zone in `postgresql.conf`, since no reload overrides the command line.
-- **Script:** `second-answers/changed_server_zone_ends_embargo.py` exits with 0, also under `--control`.
+- **Script:** `changed_server_zone_ends_embargo.py` exits with 0, also under `--control`.
 - **Cost:** One brief further connection for each open one after a reload.

@@ -5,5 +5,5 @@
 - **Cause.** The voter kept the hashes of data versions only in memory, and none for the numbers inside one log entry.
 - **Fix.** `ManifestHistory` stores the last 65,536 in `registry/data-versions`, and covers those numbers.
 - **Test.** `RestoredDiskTest.reusedDataVersionIsExposedAfterRestartUntilRecovery`, `ManifestHistoryTest`.
-- **Script.** `retest-registry/restored_voter_hides_lost_publish.py --restart` exits with 0, also with `--control`.
+- **Script.** `restored_voter_hides_lost_publish.py --restart` exits with 0, also with `--control`.
 - **Cost.** Without witnesses, a new file and one more synced write at each voter for each data version.

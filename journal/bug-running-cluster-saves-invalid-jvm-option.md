@@ -5,5 +5,5 @@
 - **Cause:** `Cluster` saves the options once every peer listens, even if no new JVM has accepted them.
 - **Fix:** Open; none was built. It needs a trial JVM for each role, with that role's default options.
 - **Test:** `ClusterJvmOptionsTest.runningClusterSavesNoInvalidOption`, expected to fail.
-- **Script:** `second-answers/running_cluster_saves_invalid_option.py` exits with 1, and with 0 under `--control`.
+- **Script:** `running_cluster_saves_invalid_option.py` exits with 1, and with 0 under `--control`.
 - **Cost:** None.

@@ -5,5 +5,5 @@
 - **Cause:** Each text column has a hidden column for each scoped key, and each of those had its own objects and name.
 - **Fix:** Equal hidden columns and their outputs share one instance.
 - **Test:** `WideLayoutTest.hiddenColumnsOfManyScopedKeysShareTheirInstances`.
-- **Script:** `retest-mappings/many_scoped_keys_exhaust_heap.py` now shows 43 MB. With 250 tables all saves and queries succeed, in 152 MB (single runs on a busy machine).
+- **Script:** `many_scoped_keys_exhaust_heap.py` now shows 43 MB. With 250 tables all saves and queries succeed, in 152 MB (single runs on a busy machine).
 - **Cost:** None. The references still grow with columns times scoped keys.

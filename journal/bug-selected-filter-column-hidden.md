@@ -10,6 +10,6 @@ published it.
 **Fix.** An edited view without a wildcard accepts all its columns. With one, a name that newly ends a list item is accepted too.
 
 **Test.** `AcceptanceTest.publishesASelectedColumnThatTheViewUsedInItsFilter` failed before.
-`retest-snapshots/selected_filter_column_stays_hidden.py` exited with 1 before the fix and with 0 after it, also with `--control`.
+`selected_filter_column_stays_hidden.py` exited with 1 before the fix and with 0 after it, also with `--control`.
 
 **Cost.** None.

@@ -3,7 +3,7 @@
 **Found by.** The model that added the file checksum.
 
 **Symptom.** After bytes of the file changed without a new modification time, a `complete` answer had 'Better to Heyne' for
-'Letter to Heyne' (the first queries of `retest-snapshots/cache_keeps_damaged_row.py`).
+'Letter to Heyne' (the first queries of `cache_keeps_damaged_row.py`).
 
 **Cause.** SQLite verifies no page, and the file's checksum needs a read of the whole file.
 

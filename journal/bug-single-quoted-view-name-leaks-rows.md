@@ -5,5 +5,5 @@
 - **Cause:** `QuotedNameChecker` took each single-quoted token for a string.
 - **Fix:** It also follows such a token if SQLite resolves it as a table.
 - **Test:** `SqliteViewTest.checksAStoredViewInEachTablePosition`.
-- **Script:** `second-answers/single_quoted_view_name_leaks_rows.py` exits with 0, also under `--control`.
+- **Script:** `single_quoted_view_name_leaks_rows.py` exits with 0, also under `--control`.
 - **Cost:** None.

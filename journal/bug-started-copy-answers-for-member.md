@@ -5,5 +5,5 @@
 - **Cause.** The copy's first start overwrote each `location`.
 - **Fix.** That start creates the file `copied`, with which each later start checks the ports of the stopped peers.
 - **Test.** `CopiedClusterTest.copyThatHasRunStartsOnlyWithoutTheOriginal`.
-- **Script.** `second-core/started_copy_answers_for_member.py` exits with 0, also with `--control`.
+- **Script.** `started_copy_answers_for_member.py` exits with 0, also with `--control`.
 - **Cost.** A copied cluster also refuses to start a peer while an unrelated process holds a stopped peer's port, until `copied` is deleted.

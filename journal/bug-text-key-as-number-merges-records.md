@@ -5,5 +5,5 @@
 - **Cause:** `SchemaBuilder.findUniquePrimaryKey` keeps a key whose conversion to a number is not injective.
 - **Fix:** Open; none was built. Dropping every such key, as for dates, would also change the layouts of members whose numbers are distinct. Leaving the key out of `types` gives 2.
 - **Test:** `SqliteKeysTest.convertedKeyStaysUnique`, expected to fail.
-- **Script:** `second-answers/converted_key_merges_records.py` exits with 1, and with 0 under `--control`.
+- **Script:** `converted_key_merges_records.py` exits with 1, and with 0 under `--control`.
 - **Cost:** None.

@@ -5,5 +5,5 @@
 - **Cause:** The fix for such keys covered only the timestamp types of servers.
 - **Fix:** It covers each key that is text unless `types` says `date` or `period`.
 - **Test:** `SqliteKeysTest.keyThatLosesItsTimeIsNoKey`.
-- **Script:** `retest-connectors/sqlite_converted_key_merges_records.py` exits with 0.
+- **Script:** `sqlite_converted_key_merges_records.py` exits with 0.
 - **Cost:** Such a table gets a new layout, unless `primary_keys` lists the key.

@@ -5,5 +5,5 @@
 - **Cause:** JSqlParser scans the rest of the text for each unclosed bracket, and `TokenScreen` did not count three forms that act as operators.
 - **Fix:** `SqlLexer` bounds the characters that it reads again. The three forms count as operators.
 - **Test:** `QueryParserTest.refusesLongChainsBeforeTheyAreParsed`.
-- **Script:** `retest-clients/one_request_harms_peers.py` with `lexer_brackets`, `call_chain` and `parser_question_marks`: exit status 0, with and without `--control`.
+- **Script:** `one_request_harms_peers.py` with `lexer_brackets`, `call_chain` and `parser_question_marks`: exit status 0, with and without `--control`.
 - **Cost:** None for valid SQL.

@@ -7,5 +7,5 @@
   Still open: the next mapping joins or copies such a column by value, and a key that is made from linked and unlinked columns groups by value. The sample check refuses a join within three mappings, but not a copy. Tracking all empty columns of a path would multiply the planner's nodes,
   and deciding each join row by row would add an OR to every join of every rule; neither was built. `references` avoids it.
 - **Test:** The cases `key_copy_with_unfilled_table` and `peer_scoped_partly_linked_column`. `InheritedLinksTest.unfilledColumnOfAnotherNameTakesNoLinkFromACopy` is expected to fail.
-- **Script:** `retest-mappings/unfilled_table_drops_inherited_link.py` exited with 1, and now exits with 0, also with `--control`. Of 400 random chains in `fuzz_chains.py`, 175 crossed rows in release 170d5c1c, 20 before this fix and the one for copied keys, and 1 after them. So did 3 of 300 further chains with stored rows at each member. All four have the open trigger.
+- **Script:** `unfilled_table_drops_inherited_link.py` exited with 1, and now exits with 0, also with `--control`. Of 400 random chains in `fuzz_chains.py`, 175 crossed rows in release 170d5c1c, 20 before this fix and the one for copied keys, and 1 after them. So did 3 of 300 further chains with stored rows at each member. All four have the open trigger.
 - **Cost:** None measured.

@@ -5,5 +5,5 @@
 - **Cause:** The check for replaced functions counted those of the whole database for every read.
 - **Fix:** They count only if a view or policy that was read depends on a user's function or operator, or a view of `peer.yaml` has the name of one.
 - **Test:** `ServerSnapshotTest.replacedFunctionInvalidatesOnlyReadsThatMayCallOne`. `catalogChangeThatLocksNoTableInvalidatesTheSnapshot` expected that refusal, so its view now calls the function that it replaces.
-- **Script:** `retest-connectors/unrelated_function_blocks_publish.py` exits with 0.
+- **Script:** `unrelated_function_blocks_publish.py` exits with 0.
 - **Cost:** None.

@@ -5,5 +5,5 @@
 - **Cause:** `QuotedNameChecker` checked each stored view that had the name of any token.
 - **Fix:** It compiles the query with an unknown name in place of the token, and checks the view only if SQLite then misses a table.
 - **Test:** `SqliteViewTest.ignoresAnInvalidStoredViewThatHasTheNameOfAColumn`.
-- **Script:** `second-answers/unrelated_view_blocks_start.py` exits with 0, also under `--control`.
+- **Script:** `unrelated_view_blocks_start.py` exits with 0, also under `--control`.
 - **Cost:** One compilation for each such token when the schema is read.

@@ -5,5 +5,5 @@
 - **Cause:** The redaction cut the URL only at `?`, `;` and `&`, and before it removed the user information.
 - **Fix:** It removes that first, and also cuts at `password=`.
 - **Test:** `DatabaseUrlTest.malformedUrlRevealsNoPassword`.
-- **Script:** `retest-connectors/url_without_jdbc_shows_password.py` exits with 0.
+- **Script:** `url_without_jdbc_shows_password.py` exits with 0.
 - **Cost:** None.

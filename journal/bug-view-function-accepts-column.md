@@ -12,7 +12,7 @@ identifier. The SQL of the three dialects is still not parsed, so a table or ali
 `AcceptanceTest.tableAfterACommaNamesNoColumn` is expected to fail.
 
 **Test.** `AcceptanceTest.functionsTablesAndLongerIdentifiersOfAViewNameNoColumn` failed before.
-`retest-snapshots/function_or_table_name_accepts_column.py` exited with 1 before the fix and with 0 after it, also with
+`function_or_table_name_accepts_column.py` exited with 1 before the fix and with 0 after it, also with
 `--control`.
 
 **Cost.** None.

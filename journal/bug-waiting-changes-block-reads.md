@@ -5,5 +5,5 @@
 - **Cause.** Reads and changes shared 16 threads.
 - **Fix.** Changes have their own pool.
 - **Test.** `OutageTest.readDoesNotWaitForChangesThatHaveNoLeader`.
-- **Script.** `retest-registry/waiting_changes_block_reads.py` exits with 0, also with `--control`.
+- **Script.** `waiting_changes_block_reads.py` exits with 0, also with `--control`.
 - **Cost.** Up to 16 more threads.

@@ -5,5 +5,5 @@
 - **Cause:** `SqliteFileWatch` took every failure to open a readable `-shm` file for a race with its deletion, and retried without a bound.
 - **Fix:** It retries 16 times, and then reports the I/O error.
 - **Test:** `WalVersionTest.indexThatCannotBeOpenedIsAnIoError`.
-- **Script:** `retest-deadlines/sweep_resource_limits.py NOFILE a` exits with 0.
+- **Script:** `sweep_resource_limits.py NOFILE a` exits with 0.
 - **Cost:** None.

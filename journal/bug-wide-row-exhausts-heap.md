@@ -8,7 +8,7 @@
 
 **Fix.** The export counts UTF-8 bytes. Reading a whole row fails as soon as its characters exceed an eighth of the heap.
 
-**Test.** `PublishClusterTest.hugeTextsArePublishedOrRefusedWithoutACrash` failed before. `retest-snapshots/wide_row_ends_peer.py`
-and `retest-snapshots/multibyte_row_ends_peer.py` exited with 1 before the fix and with 0 after it, also with `--control`.
+**Test.** `PublishClusterTest.hugeTextsArePublishedOrRefusedWithoutACrash` failed before. `wide_row_ends_peer.py`
+and `multibyte_row_ends_peer.py` exited with 1 before the fix and with 0 after it, also with `--control`.
 
 **Cost.** The limit is lower for multibyte text.
