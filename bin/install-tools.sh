@@ -73,7 +73,7 @@ install_test_tools() {
   # Debian 12 packages Node.js 18, and Debian 13 packages 20.
   has_node_20 || has_program micromamba || packages+=(nodejs npm)
   install_system_packages "${packages[@]}"
-  # Ubuntu has no firefox-esr. The tests that need one of these programs are skipped without it.
+  # Ubuntu has no firefox-esr. The tests that need one of these programs are skipped without it, except in CI.
   has_program "${FIREFOX:-firefox-esr}" || (install_system_packages firefox-esr) || true
   has_program soffice || (install_system_packages libreoffice-calc-nogui) || true
   has_program promtool || (install_system_packages prometheus) || true

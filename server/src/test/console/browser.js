@@ -10,16 +10,23 @@ import { chromium, firefox } from "playwright-core";
 const TIMEOUT_MILLIS = 60_000;
 
 /** @param {string} name */
-export function findProgram(name) {
+function findProgram(name) {
   return (process.env.PATH ?? "")
     .split(path.delimiter)
     .map((directory) => path.join(directory, name))
     .find(existsSync);
 }
 
+/** Like findProgram, but with CI set a missing program fails the test. @param {string} name */
+export function findOptionalProgram(name) {
+  const programPath = findProgram(name);
+  assert.ok(programPath || !process.env.CI, `${name} is not on PATH, and CI skips no test`);
+  return programPath;
+}
+
 /** Drives an unpatched Firefox through WebDriver BiDi. Returns undefined if none is installed. */
 export function launchFirefox() {
-  const executablePath = process.env.FIREFOX ?? findProgram("firefox-esr");
+  const executablePath = process.env.FIREFOX ?? findOptionalProgram("firefox-esr");
   return executablePath ? firefox.launch({ executablePath, channel: "moz-firefox" }) : undefined;
 }
 

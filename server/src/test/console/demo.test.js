@@ -5,7 +5,7 @@ import { after, before, test } from "node:test";
 import {
   downloadFile,
   findButton,
-  findProgram,
+  findOptionalProgram,
   launchBrowser,
   openConsole,
   readColumn,
@@ -183,7 +183,7 @@ test("stored text stays text, and 64-bit integers stay exact", async (context) =
   );
   assert.equal(text.slice(1), await downloadByCommand("csv", sql, param));
 
-  const skip = !findProgram("soffice") && "soffice is not on PATH";
+  const skip = !findOptionalProgram("soffice") && "soffice is not on PATH";
   await context.test("LibreOffice Calc evaluates no cell of the download", { skip }, async () => {
     // The added line shows that the import evaluates formulas.
     const csv = `${text}=2+2\r\n`;

@@ -2,6 +2,7 @@ package org.peerquery.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -60,12 +61,17 @@ final class CauseVerifier {
 
   /** Returns why {@code publish} at {@code peer} may have failed, or null. */
   @Nullable String findPublishCause(Operation publish, String peer) {
-    return writesByPeer.getOrDefault(peer, List.of()).stream()
+    if (writesByPeer.getOrDefault(peer, List.of()).stream()
+        .anyMatch(
+            write ->
+                !(write.request() instanceof Request.LetterWrite) && overlaps(write, publish, 0))) {
+      return "concurrent maintenance or change of the layout";
+    }
+    // A publish needs the leader, and a query does not.
+    return listRecentFaults(publish).stream()
             .anyMatch(
-                write ->
-                    !(write.request() instanceof Request.LetterWrite)
-                        && overlaps(write, publish, 0))
-        ? "concurrent maintenance or change of the layout"
+                fault -> !Collections.disjoint(fault.peers(), fault.roles().possibleLeaders()))
+        ? "fault at the leader"
         : findOutageCause(publish, peer);
   }
 
@@ -82,11 +88,11 @@ final class CauseVerifier {
           >= roles.voters().size()) {
         return "faults at half of the voters";
       }
-      if (fault.peers().stream().anyMatch(roles.coordinators()::contains)) {
-        return "fault at a coordinator";
-      }
-      if (fault.peers().stream().anyMatch(roles.possibleLeaders()::contains)) {
-        return "fault at the leader";
+      // A query goes to a second coordinator, but to no third.
+      long affectedCoordinatorCount =
+          roles.coordinators().stream().filter(affectedPeers::contains).count();
+      if (affectedCoordinatorCount >= Math.clamp(roles.coordinators().size(), 1, 2)) {
+        return "faults at two coordinators or the only one";
       }
     }
     return roleChanges.stream().anyMatch(change -> overlaps(change, query, recoveryMicros))
@@ -134,15 +140,10 @@ final class CauseVerifier {
       return null;
     }
     for (Operation write : writesByPeer.getOrDefault(peer, List.of())) {
-      if (overlaps(write, query, 0)) {
-        if (write.request() instanceof Request.Maintain maintain
-            && maintain.kind() != LetterDatabase.Maintenance.RENUMBER) {
-          return "concurrent " + maintain.kind();
-        }
-        // A peer that cannot hold one state for all rounds of a join must be reported.
-        if (ask.sql().contains(" JOIN ")) {
-          return "concurrent write during a join";
-        }
+      if (overlaps(write, query, 0)
+          && write.request() instanceof Request.Maintain maintain
+          && maintain.kind() != LetterDatabase.Maintenance.RENUMBER) {
+        return "concurrent " + maintain.kind();
       }
     }
     return null;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerquery.cluster.RoleCounts;
@@ -13,13 +14,24 @@ import org.peerquery.reference.NetworkDirectory;
 import org.peerquery.storage.DatabaseServer;
 import org.peerquery.storage.DatabaseServer.Engine;
 
-/** Records real processes under seeded faults, with all roles and all engines. */
+/**
+ * Records real processes under seeded faults, with all roles and all engines. The load of other
+ * tests would be an unrecorded fault, so bin/check runs this class after them.
+ */
+@Tag("exclusive")
 class RecordedRunTest {
   private static final long SEED = 1;
 
-  /** Cold JVMs on two shared cores meet no deadline, so only a hang counts as late. */
+  /** With fewer cores, the peers' cold JVMs overload the machine, which no history records. */
+  private static final int MIN_CORE_COUNT_FOR_CAUSES = 16;
+
+  /** The defaults of {@code history verify}, with the clock skew of one host. */
   private static final Verifier.Tolerances TOLERANCES =
-      new Verifier.Tolerances(Duration.ofMillis(1), Duration.ofSeconds(10), Duration.ZERO, true);
+      new Verifier.Tolerances(
+          Duration.ofMillis(1),
+          Duration.ofMillis(250),
+          Duration.ofSeconds(2),
+          Runtime.getRuntime().availableProcessors() < MIN_CORE_COUNT_FOR_CAUSES);
 
   @Test
   void keepsAllPromisesUnderFaults(@TempDir Path directory) throws Exception {
@@ -89,6 +101,7 @@ class RecordedRunTest {
       Auditor.auditCluster(state, history);
     }
     Verifier.Report report = Verifier.verifyHistory(history, TOLERANCES);
+    System.out.println("seed " + SEED + ": " + report.counts());
     assertThat(report.violations()).isEmpty();
     assertThat(report.counts())
         .containsKeys("Answer from the snapshot of one known publish", "Publish status 200");

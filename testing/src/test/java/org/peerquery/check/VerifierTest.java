@@ -177,7 +177,7 @@ class VerifierTest {
 
   @Test
   void catchesLateRefusal() throws IOException {
-    addFault(2500, 2600, "leader");
+    addFault(2500, 2600, "p00");
     addQuery(3000, 5300, 503, "{}");
     assertViolation(4, "after 2300 ms");
   }
@@ -224,18 +224,45 @@ class VerifierTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"p00", "leader", "coordinator", "voter1 voter2"})
+  @ValueSource(strings = {"p00", "coordinator1 coordinator2", "voter1 voter2"})
   void acceptsRefusalWithCause(String peers) throws IOException {
     List.of(peers.split(" ", -1)).forEach(peer -> addFault(2500, 2600, peer));
     addQuery(3000, 3010, 503, "{}");
     assertThat(listViolations()).isEmpty();
   }
 
-  @Test
-  void catchesRefusalWhileMostVotersRun() throws IOException {
-    addFault(2500, 4000, "voter1");
+  @ParameterizedTest
+  @ValueSource(strings = {"voter1", "leader", "coordinator1"})
+  void catchesRefusalWhileMostVotersAndACoordinatorRun(String peer) throws IOException {
+    addFault(2500, 4000, peer);
     addQuery(3000, 3010, 429, "{}");
     assertViolation(4, "Refusal without a cause");
+  }
+
+  @Test
+  void acceptsFailedPublishAfterAFaultAtTheLeader() throws IOException {
+    addOperation(3000, 3100, new Request.Publish("p01"), 503, "{}");
+    assertViolation(4, "Failed publish without a cause");
+    addFault(2500, 2600, "leader");
+    assertThat(listViolations()).isEmpty();
+  }
+
+  @Test
+  void catchesDatabaseErrorOfAJoinBesideAWrite() throws IOException {
+    addOperation(3000, 3100, new Request.Delete(LETTER), 200, "{}");
+    String sql =
+        CheckNetwork.QUERIES.stream()
+            .filter(query -> query.contains(" JOIN "))
+            .findFirst()
+            .orElseThrow();
+    addOperation(
+        3000,
+        3010,
+        new Request.Ask("p00", sql, "sender 0", null, 2000, true),
+        200,
+        "{'status': 'partial', 'version': 2, 'covered': [%s], 'unreached': [{'peer': 'p01', 'reason': 'database_error', 'paths': [['%s']]}]}"
+            .formatted(SELF, MAPPING));
+    assertViolation(4, "Unreached peer without a cause: p01");
   }
 
   @Test
@@ -438,7 +465,9 @@ class VerifierTest {
   private static Request createFault(String kind, String peer) {
     Request.Roles roles =
         new Request.Roles(
-            List.of("leader", "voter1", "voter2"), List.of("leader"), List.of("coordinator"));
+            List.of("leader", "voter1", "voter2"),
+            List.of("leader"),
+            List.of("coordinator1", "coordinator2"));
     return new Request.Fault(kind, List.of(peer), roles);
   }
 
