@@ -153,6 +153,21 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Object"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/confirmations/{id}:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    post:
+      summary: >-
+        Continues a change that was sent with the header `Confirm-Change: true` and got 202 with this id. Send it within 10 s,
+        and only while you still wait for the change. An error without the header `Change-Result` leaves the outcome unknown.
+      x-access: admin
+      responses:
+        "200":
+          description: The response of the change.
+          content: {application/json: {schema: {type: object}}}
+        "202":
+          description: The change needs another confirmation.
+          content: {application/json: {schema: {type: object, required: [confirmation], properties: {confirmation: {type: string}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/mappings:
     patch:
       summary: Saves and deletes several mappings whose target is this peer in one version, with the checks of a single save.

@@ -209,9 +209,16 @@ export class ApiClient {
     return JSON.parse(await this.#requestText(path, options));
   }
 
-  /** @param {string} path @param {RequestOptions} options */
+  /**
+   * Confirms a change whenever the peer asks, so that a delayed one cannot undo a later one.
+   * @param {string} path @param {RequestOptions} options @returns {Promise<string>}
+   */
   async #requestText(path, { timeoutMillis = READ_TIMEOUT_MILLIS, ...options } = {}) {
-    const headers = { ...options.headers, Authorization: `Bearer ${this.#token}` };
+    const headers = {
+      ...options.headers,
+      Authorization: `Bearer ${this.#token}`,
+      "Confirm-Change": "true",
+    };
     const signal = AbortSignal.any([this.#signal, options.signal].filter((source) => !!source));
     const { response, text } = await fetchText(
       path,
@@ -223,6 +230,10 @@ export class ApiClient {
         "The archive's server did not respond. Check your connection and try again.",
       );
     });
+    if (response.status === 202) {
+      const id = encodeURIComponent(JSON.parse(text).confirmation);
+      return this.#requestText(`v1/confirmations/${id}`, { method: "POST", timeoutMillis });
+    }
     if (response.ok) return text;
     // An error of a reverse proxy is not JSON.
     const isJson = response.headers.get("Content-Type") === "application/json";

@@ -28,6 +28,7 @@ import org.peerquery.model.PeerQueryException;
 public final class PeerClient implements AutoCloseable {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(11);
   private static final int MAX_PORT = 65_535;
+  private static final int CONFIRMATION_STATUS = 202;
 
   private final HttpClient httpClient;
   private final String url;
@@ -109,12 +110,46 @@ public final class PeerClient implements AutoCloseable {
     return response.body();
   }
 
-  /** Returns the response whatever its status. {@code headers} alternates names and values. */
+  /**
+   * Returns the response whatever its status. {@code headers} alternates names and values. A change
+   * is confirmed whenever the peer asks, so it cannot undo one that starts after this call has
+   * ended.
+   */
   public HttpResponse<String> sendRequest(
       String method, String path, String body, String... headers) throws IOException {
+    HttpResponse<String> response = sendOnce(method, path, body, headers);
+    while (response.statusCode() == CONFIRMATION_STATUS) {
+      response =
+          sendConfirmation(Json.MAPPER.readTree(response.body()).path("confirmation").asText());
+    }
+    return response;
+  }
+
+  /** An earlier attempt may have saved the change, so a refused confirmation leaves that open. */
+  private HttpResponse<String> sendConfirmation(String id) throws IOException {
+    try {
+      HttpResponse<String> response =
+          sendOnce("POST", "/v1/confirmations/" + encodeSegment(id), "");
+      if (response.statusCode() >= 400
+          && response.headers().firstValue("Change-Result").isEmpty()) {
+        throw decodeError(response);
+      }
+      return response;
+    } catch (PeerQueryException exception) {
+      throw new PeerQueryException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "the change may or may not be saved, and repeating it is harmless: "
+              + exception.getMessage(),
+          exception);
+    }
+  }
+
+  private HttpResponse<String> sendOnce(String method, String path, String body, String... headers)
+      throws IOException {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(url + path))
             .header("Authorization", "Bearer " + token)
+            .header("Confirm-Change", "true")
             .method(method, HttpRequest.BodyPublishers.ofString(body));
     if (headers.length > 0) {
       request.headers(headers);

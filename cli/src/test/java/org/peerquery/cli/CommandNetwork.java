@@ -176,15 +176,15 @@ final class CommandNetwork implements AutoCloseable {
         .withTimeout(Duration.ofMillis(2 * QUERY_TIMEOUT_MILLIS));
   }
 
-  private String getUrl(String peer) {
+  String getUrl(String peer) {
     return "http://127.0.0.1:" + (getPort(peer) + 1);
   }
 
-  private String readToken(String peer) throws IOException {
+  String readToken(String peer) throws IOException {
     return new StateDirectory(resolveFile(peer, "state")).readTokens().adminToken();
   }
 
-  private static CommandResult runWords(String words, Object... arguments) {
+  static CommandResult runWords(String words, Object... arguments) {
     return runCommand(Stream.concat(Stream.of(words.split(" ")), Stream.of(arguments)).toArray());
   }
 }

@@ -13,14 +13,47 @@ public final class Deadline {
   private final long expiryNanos;
   private final CompletableFuture<@Nullable Void> cancellation = new CompletableFuture<>();
 
-  private Deadline(long startNanos, long expiryNanos) {
+  private final @Nullable CallerCheck callerCheck;
+
+  /** Asks a remote caller whether it still waits for the result. It must not block. */
+  public interface CallerCheck {
+    /** Completes with false if the caller has given up. */
+    CompletableFuture<Boolean> confirmWaiting();
+  }
+
+  private Deadline(long startNanos, long expiryNanos, @Nullable CallerCheck callerCheck) {
+    this.callerCheck = callerCheck;
     this.startNanos = startNanos;
     this.expiryNanos = expiryNanos;
   }
 
   public static Deadline afterMillis(long timeoutMillis) {
     long nowNanos = System.nanoTime();
-    return new Deadline(nowNanos, nowNanos + TimeUnit.MILLISECONDS.toNanos(timeoutMillis));
+    return new Deadline(nowNanos, nowNanos + TimeUnit.MILLISECONDS.toNanos(timeoutMillis), null);
+  }
+
+  /** Returns the deadline of a remote caller's request that arrived at {@code arrivalNanos}. */
+  public static Deadline createForCaller(
+      long arrivalNanos, long timeoutMillis, CallerCheck callerCheck) {
+    return new Deadline(
+        arrivalNanos, arrivalNanos + TimeUnit.MILLISECONDS.toNanos(timeoutMillis), callerCheck);
+  }
+
+  /**
+   * Completes once the caller is known to have waited at some time after this call, or else once
+   * this deadline is cancelled because the caller has given up. Calls must not overlap.
+   */
+  public CompletableFuture<?> confirmCaller() {
+    return callerCheck == null
+        ? CompletableFuture.completedFuture(true)
+        : callerCheck
+            .confirmWaiting()
+            .whenComplete(
+                (isWaiting, failure) -> {
+                  if (failure != null || !isWaiting) {
+                    cancel();
+                  }
+                });
   }
 
   /**
@@ -28,7 +61,8 @@ public final class Deadline {
    */
   public Deadline shortenBy(long marginMillis) {
     Deadline shortened =
-        new Deadline(startNanos, expiryNanos - TimeUnit.MILLISECONDS.toNanos(marginMillis));
+        new Deadline(
+            startNanos, expiryNanos - TimeUnit.MILLISECONDS.toNanos(marginMillis), callerCheck);
     addCancelListener(shortened::cancel);
     return shortened;
   }

@@ -14,6 +14,7 @@ import org.peerquery.model.PeerQueryException;
 import org.peerquery.server.http.Access;
 import org.peerquery.server.http.ApiCall;
 import org.peerquery.server.http.ApiResponse;
+import org.peerquery.server.http.LocalFence;
 import org.peerquery.server.http.Routes;
 import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.catalog.LostValues;
@@ -37,7 +38,7 @@ final class LayoutRoutes {
 
   void addRoutes(Routes routes) {
     routes.addRoute("GET", "/v1/layout/status", Access.QUERY, this::startScan);
-    routes.addWorkerRoute("POST", "/v1/layout/accept", Access.ADMIN, this::acceptLayout);
+    routes.addFencedRoute("POST", "/v1/layout/accept", new LocalFence(), this::acceptLayout);
   }
 
   /** A scan has its own thread, since it can last an hour. */

@@ -157,6 +157,7 @@ public final class Peer implements AutoCloseable {
       QueryRoutes.addRoutes(routes, settings.name(), router);
       GraphRoutes.addRoutes(
           routes, registry, removed -> hasLeft |= removed.equals(settings.name()));
+      routes.addConfirmationRoute();
       MembershipRoutes.addRoutes(routes, registry);
       addressKeeper.addRoutes(routes);
       SnapshotRoutes.addRoutes(routes, registry);

@@ -11,6 +11,7 @@ import org.peerquery.publish.PublishStatus;
 import org.peerquery.publish.Publisher;
 import org.peerquery.server.http.Access;
 import org.peerquery.server.http.ApiResponse;
+import org.peerquery.server.http.LocalFence;
 import org.peerquery.server.http.Routes;
 import org.peerquery.storage.snapshot.Snapshot;
 
@@ -19,10 +20,10 @@ final class PublishRoutes {
   private PublishRoutes() {}
 
   static void addRoutes(Routes routes, Publisher publisher) {
-    routes.addRoute(
+    routes.addFencedRoute(
         "POST",
         "/v1/publish",
-        Access.ADMIN,
+        new LocalFence(),
         _ -> publisher.requestPublish().thenApply(PublishRoutes::encodeReceipt));
     routes.addRoute(
         "GET",

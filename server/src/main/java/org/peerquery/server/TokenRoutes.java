@@ -2,11 +2,13 @@ package org.peerquery.server;
 
 import static org.peerquery.server.JsonArrays.writeObjects;
 
+import java.util.concurrent.CompletableFuture;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.server.http.Access;
 import org.peerquery.server.http.ApiCall;
 import org.peerquery.server.http.ApiResponse;
+import org.peerquery.server.http.LocalFence;
 import org.peerquery.server.http.PersonalTokens;
 import org.peerquery.server.http.Routes;
 
@@ -16,15 +18,21 @@ final class TokenRoutes {
 
   static void addRoutes(Routes routes, PersonalTokens tokens) {
     routes.addBlockingRoute("GET", "/v1/tokens", Access.ADMIN, call -> listTokens(tokens));
-    routes.addBlockingRoute("POST", "/v1/tokens", Access.ADMIN, call -> createToken(tokens, call));
-    routes.addBlockingRoute(
+    LocalFence fence = new LocalFence();
+    routes.addFencedRoute(
+        "POST",
+        "/v1/tokens",
+        fence,
+        call -> CompletableFuture.completedFuture(createToken(tokens, call)));
+    routes.addFencedRoute(
         "DELETE",
         "/v1/tokens/{name}",
-        Access.ADMIN,
+        fence,
         call -> {
           String name = call.getPathParameter("name");
           tokens.revokeToken(name);
-          return ApiResponse.ofFields(200, json -> json.writeStringField("name", name));
+          return CompletableFuture.completedFuture(
+              ApiResponse.ofFields(200, json -> json.writeStringField("name", name)));
         });
   }
 

@@ -83,6 +83,6 @@ class PublicSearchRoutesTest {
             new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, uri),
             Client.ANONYMOUS,
             routes)
-        .callHandler(System.nanoTime(), 0, new CompletableFuture<>());
+        .callHandler(System.nanoTime(), 0, new CompletableFuture<>(), CompletableFuture::new);
   }
 }

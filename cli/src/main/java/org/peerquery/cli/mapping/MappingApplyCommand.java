@@ -28,6 +28,8 @@ final class MappingApplyCommand extends MappingDirectoryCommand {
 
   @Override
   protected int callPeer(PeerClient client) throws IOException {
+    // An empty change voids the delayed ones, which could alter a mapping that this command skips.
+    client.requestJson("PATCH", "/v1/mappings", "{}");
     SavedMappings saved = SavedMappings.fetchMappings(client, peer);
     ObjectNode patch = Json.MAPPER.createObjectNode();
     for (Difference difference : listDifferences(saved)) {

@@ -40,6 +40,9 @@ final class ChangeSender {
   /** A change waits this long for a leader before it checks whether the voters can elect one. */
   private static final long OUTAGE_CHECK_MILLIS = 2_000;
 
+  /** A change whose caller is silent for this long no longer delays the later ones. */
+  private static final long SILENT_CALLER_MILLIS = 1_000;
+
   private final Transport transport;
   private final MemberDirectory directory;
   private final Function<Deadline, CompletableFuture<?>> quorumCheck;
@@ -82,7 +85,7 @@ final class ChangeSender {
       runningChanges.add(change);
     }
     try {
-      return sendWithRetries(command, predecessors, deadline);
+      return sendWithRetries(command, change, predecessors, deadline);
     } finally {
       synchronized (this) {
         runningChanges.remove(change);
@@ -92,7 +95,10 @@ final class ChangeSender {
   }
 
   private ChangeReply.Saved sendWithRetries(
-      ChangeCommand command, CompletableFuture<?> predecessors, Deadline deadline) {
+      ChangeCommand command,
+      RunningChange change,
+      CompletableFuture<?> predecessors,
+      Deadline deadline) {
     long requestId = new SecureRandom().nextLong();
     Deadline checkDeadline = Deadline.afterMillis(OUTAGE_CHECK_MILLIS);
     CompletableFuture<?> check = CompletableFuture.completedFuture(true);
@@ -124,7 +130,7 @@ final class ChangeSender {
               seenVersions.getStamp());
       List<Member> candidates = directory.getDirectory().listVoters();
       Member voter = leader != null ? leader : candidates.get(voterIndex++ % candidates.size());
-      switch (sendAttempt(voter, request, deadline)) {
+      switch (sendAttempt(voter, request, change, deadline)) {
         case ChangeReply.Saved saved -> {
           lastLeader = voter;
           Tasks.awaitCompletion(seenVersions.getPendingWrite(), deadline.getRemainingMillis());
@@ -159,13 +165,31 @@ final class ChangeSender {
   }
 
   /** A leader of release 0.2.0 issues no token, and saves the first message. */
-  private ChangeReply sendAttempt(Member voter, ChangeRequest request, Deadline deadline) {
+  private ChangeReply sendAttempt(
+      Member voter, ChangeRequest request, RunningChange change, Deadline deadline) {
     ChangeReply reply = sendOnce(voter, request.encodeRequest(), deadline);
     return reply instanceof ChangeReply.Retry retry
             && retry.fencingToken() != ChangeRequest.NO_TOKEN
-            && !deadline.isExpired()
+            && confirmCaller(change, deadline)
         ? sendOnce(voter, request.replaceToken(retry.fencingToken()).encodeRequest(), deadline)
         : reply;
+  }
+
+  /**
+   * Returns whether the caller still waits. If so, the token that was issued before this call is
+   * lower than that of any change that starts after the caller has given up.
+   */
+  private static boolean confirmCaller(RunningChange change, Deadline deadline) {
+    if (deadline.isExpired()) {
+      return false;
+    }
+    CompletableFuture<?> confirmation = deadline.confirmCaller();
+    if (!Tasks.awaitCompletion(
+        confirmation, Math.min(SILENT_CALLER_MILLIS, deadline.getRemainingMillis()))) {
+      change.completion.complete(true);
+    }
+    return Tasks.awaitCompletion(confirmation, deadline.getRemainingMillis())
+        && !deadline.isExpired();
   }
 
   private ChangeReply sendOnce(Member voter, byte[] payload, Deadline deadline) {

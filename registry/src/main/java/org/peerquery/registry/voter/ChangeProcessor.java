@@ -233,7 +233,7 @@ final class ChangeProcessor {
           new ChangeReply.Retry(
               draft.findMember(leadership.getLeaderName()),
               false,
-              "a later change or an election has voided the request's token"));
+              "a concurrent change or an election has voided the request's token"));
     }
     return prepareValidator().applyRequest(draft, change, System.currentTimeMillis());
   }

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Deadline;
 import org.peerquery.registry.protocol.ChangeCommand;
 import org.peerquery.registry.state.Change;
 import org.peerquery.registry.state.RegistryState;
@@ -17,6 +19,15 @@ final class FencingTokens {
   /** Keys that share a slot cost a concurrent request one more attempt. */
   private static final int SLOT_COUNT = 1 << 14;
 
+  /** Covers a sender's longest pause between attempts, and the round trips of its next one. */
+  private static final long RESERVATION_MILLIS = 3_000;
+
+  /**
+   * Holds slots for the next attempt of a request whose token was voided, so that it cannot starve.
+   */
+  private record Reservation(long requestId, Deadline expiry) {}
+
+  private final @Nullable Reservation[] reservationBySlot = new Reservation[SLOT_COUNT];
   private final long[] acceptedTokenBySlot = new long[SLOT_COUNT];
   private long nextToken = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE / 2);
   private long firstTokenOfTerm = nextToken;
@@ -35,21 +46,50 @@ final class FencingTokens {
    * its keys.
    */
   boolean acceptChange(PendingChange change, int term, RegistryState state) {
-    int[] slots =
-        listKeys(change, state).stream()
-            .mapToInt(key -> Math.floorMod(key.hashCode(), SLOT_COUNT))
-            .toArray();
+    int[] slots = listKeys(change, state).stream().mapToInt(FencingTokens::getSlot).toArray();
+    int barrierSlot = getSlot(new Change.Key(Change.Kind.REQUEST, change.getSender()));
     long token = change.request().fencingToken().orElseThrow();
+    long requestId = change.request().requestId();
     synchronized (this) {
       if (term != currentTerm
           || token < firstTokenOfTerm
           || token >= nextToken
-          || Arrays.stream(slots).anyMatch(slot -> acceptedTokenBySlot[slot] > token)) {
+          || (editsMappings(change.getCommand()) && acceptedTokenBySlot[barrierSlot] > token)
+          || Arrays.stream(slots).anyMatch(slot -> isReservedForOther(slot, requestId))) {
         return false;
       }
-      Arrays.stream(slots).forEach(slot -> acceptedTokenBySlot[slot] = token);
+      if (Arrays.stream(slots).anyMatch(slot -> acceptedTokenBySlot[slot] > token)) {
+        Reservation reservation =
+            new Reservation(requestId, Deadline.afterMillis(RESERVATION_MILLIS));
+        Arrays.stream(slots).forEach(slot -> reservationBySlot[slot] = reservation);
+        return false;
+      }
+      for (int slot : slots) {
+        acceptedTokenBySlot[slot] = token;
+        reservationBySlot[slot] = null;
+      }
+      if (slots.length == 0) {
+        // An edit that names no mapping voids its sender's earlier edits of all mappings.
+        acceptedTokenBySlot[barrierSlot] = token;
+      }
       return true;
     }
+  }
+
+  private boolean isReservedForOther(int slot, long requestId) {
+    Reservation reservation = reservationBySlot[slot];
+    return reservation != null
+        && reservation.requestId() != requestId
+        && !reservation.expiry().isExpired();
+  }
+
+  private static boolean editsMappings(ChangeCommand command) {
+    return command instanceof ChangeCommand.PutMappings
+        || command instanceof ChangeCommand.DeleteMapping;
+  }
+
+  private static int getSlot(Change.Key key) {
+    return Math.floorMod(key.hashCode(), SLOT_COUNT);
   }
 
   /** A removal also changes the mappings from and to its member. */

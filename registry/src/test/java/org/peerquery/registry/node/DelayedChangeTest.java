@@ -116,6 +116,56 @@ class DelayedChangeTest {
         ErrorCode.NOT_FOUND);
   }
 
+  @Test
+  void suspensionIsSavedAlthoughAnEditFollowsEachOfItsTokens() throws IOException {
+    AtomicInteger messageCount = new AtomicInteger();
+    ChangeSender sender =
+        network.createSender(
+            "bonn",
+            _ -> {
+              if (messageCount.getAndIncrement() % 2 == COMMITTING_MESSAGE_INDEX) {
+                // The edit ends within a round trip of the distant sender, or is refused.
+                int editIndex = messageCount.get();
+                network
+                    .getNode("jena")
+                    .putMapping(
+                        "bonn_to_jena",
+                        RegistryNetwork.createSql("bonn", "jena", "'" + editIndex + "'"),
+                        NO_VERSION,
+                        Deadline.afterMillis(1_000))
+                    .handle((_, _) -> true)
+                    .join();
+              }
+              return null;
+            });
+    sender.sendChange(new ChangeCommand.SuspendMapping("bonn_to_jena", "wrong"), createDeadline());
+    assertThat(
+            network
+                .getNode("jena")
+                .listNetwork(NO_VERSION, createDeadline())
+                .join()
+                .suspendedMappings())
+        .hasSize(1);
+  }
+
+  @Test
+  void silentCallerNeitherSavesNorBlocksALaterEdit() {
+    CompletableFuture<Boolean> prompt = new CompletableFuture<>();
+    CompletableFuture<Boolean> confirmation = new CompletableFuture<>();
+    Deadline deadline =
+        Deadline.createForCaller(
+            System.nanoTime(),
+            600_000,
+            () -> prompt.complete(true) ? confirmation : CompletableFuture.completedFuture(false));
+    CompletableFuture<?> deletion =
+        network.getNode("jena").deleteMapping("bonn_to_jena", NO_VERSION, deadline);
+    CompletableFuture.anyOf(prompt, deletion).join();
+    long version = network.putEdit("bonn", "jena", 1);
+    confirmation.complete(true);
+    assertFails(deletion, ErrorCode.UNAVAILABLE);
+    assertThat(network.confirmVersion("voter")).isEqualTo(version);
+  }
+
   /** Returns the message that would have saved {@code command}, after its sender has given up. */
   private byte[] withholdRequest(String member, ChangeCommand command) throws IOException {
     Deadline deadline = createDeadline();

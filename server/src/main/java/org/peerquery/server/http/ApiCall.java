@@ -27,6 +27,7 @@ import org.peerquery.model.PeerQueryException;
  * @param arrivalNanos the {@link System#nanoTime} at which the request's last byte arrived
  * @param transferNanos how long the TLS handshake and the upload took before that
  * @param disconnection completes if the client disconnects before the response is written
+ * @param callerCheck finds out whether the client still waits for a change
  */
 @SuppressWarnings(
     "ArrayRecordComponent") // The body is passed on without a copy and never compared.
@@ -38,7 +39,8 @@ public record ApiCall(
     byte[] body,
     long arrivalNanos,
     long transferNanos,
-    CompletableFuture<Boolean> disconnection) {
+    CompletableFuture<Boolean> disconnection,
+    Deadline.CallerCheck callerCheck) {
   private static final long READ_TIMEOUT_MILLIS = 5000;
   private static final long CHANGE_TIMEOUT_MILLIS = 30_000;
 
@@ -117,7 +119,10 @@ public record ApiCall(
 
   /** Returns a deadline that a disconnect of the client cancels. */
   public Deadline createDeadline(long timeoutMillis) {
-    Deadline deadline = Deadline.afterMillis(timeoutMillis);
+    return cancelOnDisconnection(Deadline.afterMillis(timeoutMillis));
+  }
+
+  private Deadline cancelOnDisconnection(Deadline deadline) {
     var _ = disconnection.thenRun(deadline::cancel);
     return deadline;
   }
@@ -129,7 +134,8 @@ public record ApiCall(
 
   /** Returns the deadline of a change in the registry, which may have to outlast an election. */
   public Deadline createChangeDeadline() {
-    return createDeadline(CHANGE_TIMEOUT_MILLIS);
+    return cancelOnDisconnection(
+        Deadline.createForCaller(arrivalNanos, CHANGE_TIMEOUT_MILLIS, callerCheck));
   }
 
   private static OptionalLong parseVersion(String description, @Nullable String text) {

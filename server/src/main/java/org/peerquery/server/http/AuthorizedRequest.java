@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 
@@ -21,13 +23,19 @@ public final class AuthorizedRequest {
   static final int MAX_BODY_BYTES = 4 << 20;
 
   private final Routes.Match match;
+  private final ClientConfirmations confirmations;
   private final Client client;
   private final QueryStringDecoder uri;
   private final HttpHeaders headers;
   private final ByteArrayOutputStream body = new ByteArrayOutputStream();
 
   private AuthorizedRequest(
-      Routes.Match match, Client client, QueryStringDecoder uri, HttpHeaders headers) {
+      Routes.Match match,
+      Client client,
+      QueryStringDecoder uri,
+      HttpHeaders headers,
+      ClientConfirmations confirmations) {
+    this.confirmations = confirmations;
     this.match = match;
     this.client = client;
     this.uri = uri;
@@ -63,7 +71,7 @@ public final class AuthorizedRequest {
                   + " requires this peer's admin token, not a query token");
     }
     checkBodySize(access, HttpUtil.getContentLength(request, 0L));
-    return new AuthorizedRequest(match, client, uri, request.headers());
+    return new AuthorizedRequest(match, client, uri, request.headers(), routes.getConfirmations());
   }
 
   /** Refuses the request if {@code byteCount} more bytes make its body too long. */
@@ -88,19 +96,31 @@ public final class AuthorizedRequest {
     return match.route().access() == Access.ADMIN && !match.route().method().equals("GET");
   }
 
+  /** {@code connectionCheck} stands in for the confirmations of a client that offers none. */
   public CompletableFuture<ApiResponse> callHandler(
-      long arrivalNanos, long transferNanos, CompletableFuture<Boolean> disconnection) {
-    ApiCall call =
-        new ApiCall(
-            client,
-            match.pathParameters(),
-            uri,
-            headers,
-            body.toByteArray(),
-            arrivalNanos,
-            transferNanos,
-            disconnection);
-    return match.route().handler().handleCall(call);
+      long arrivalNanos,
+      long transferNanos,
+      CompletableFuture<Boolean> disconnection,
+      Deadline.CallerCheck connectionCheck) {
+    Function<Deadline.CallerCheck, CompletableFuture<ApiResponse>> handler =
+        callerCheck ->
+            match
+                .route()
+                .handler()
+                .handleCall(
+                    new ApiCall(
+                        client,
+                        match.pathParameters(),
+                        uri,
+                        headers,
+                        body.toByteArray(),
+                        arrivalNanos,
+                        transferNanos,
+                        disconnection,
+                        callerCheck));
+    return mayChangeState() && "true".equals(headers.get(ClientConfirmations.REQUEST_HEADER))
+        ? confirmations.startCall(handler)
+        : handler.apply(connectionCheck);
   }
 
   /** Each character of {@code target} is one byte of the request line. */

@@ -226,7 +226,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             .callHandler(
                 exchange.arrivalNanos + uploadNanos,
                 exchange.handshakeNanos + uploadNanos,
-                exchange.disconnection)
+                exchange.disconnection,
+                () -> checkConnection(context))
             .whenComplete(
                 (response, failure) -> {
                   if (exchange.disconnection.isDone()) {
@@ -239,6 +240,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                     context.executor().execute(() -> completeExchange(context, exchange, outcome));
                   }
                 });
+  }
+
+  /** Asks the kernel, since after a pause the client's FIN can still be unread. */
+  private static CompletableFuture<Boolean> checkConnection(ChannelHandlerContext context) {
+    return CompletableFuture.supplyAsync(
+        () -> context.channel().isActive() && !TcpState.isClosedByClient(context.channel()),
+        context.executor());
   }
 
   private void completeExchange(

@@ -35,6 +35,25 @@ public final class Routes {
   /** Other tokens cannot delay or refuse the admin token's requests, such as their revocation. */
   private final Executor adminWorkers = createWorkers();
 
+  private final ClientConfirmations confirmations = new ClientConfirmations();
+
+  /** Adds the route at which clients confirm that they still wait for a change. */
+  public void addConfirmationRoute() {
+    addRoute(
+        "POST",
+        ClientConfirmations.PATH_PREFIX + "{id}",
+        Access.ADMIN,
+        confirmations::handleConfirmation);
+  }
+
+  /**
+   * Adds an admin route that changes this peer's own state. Its handler starts on a worker, and
+   * never after that of a later request behind the same {@code fence}.
+   */
+  public void addFencedRoute(String method, String pattern, LocalFence fence, Handler handler) {
+    addRoute(method, pattern, Access.ADMIN, call -> fence.runChange(call, handler, adminWorkers));
+  }
+
   public void addRoute(String method, String pattern, Access access, Handler handler) {
     routes.add(new Route(method, pattern, access, handler));
   }
@@ -63,6 +82,10 @@ public final class Routes {
 
   public List<Route> listRoutes() {
     return List.copyOf(routes);
+  }
+
+  ClientConfirmations getConfirmations() {
+    return confirmations;
   }
 
   /** Throws {@code NOT_FOUND} or {@code METHOD_NOT_ALLOWED} if no route matches. */
