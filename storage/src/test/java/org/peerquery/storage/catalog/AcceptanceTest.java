@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.storage.config.PeerConfig;
 
 class AcceptanceTest {
@@ -137,17 +136,18 @@ class AcceptanceTest {
   }
 
   @Test
-  void publishesANewColumnThatTheFilterOfAViewNames() throws Exception {
+  void hidesANewColumnThatOnlyTheFilterOfAViewNames() throws Exception {
     String peerYaml = "tables: []\nviews:\n  v: SELECT * FROM person";
     startCatalog(peerYaml);
     executeSql(directory, "ALTER TABLE person ADD year INTEGER");
 
     assertThat(listPublished(startCatalog(peerYaml + " WHERE \"year\" < 1900")))
+        .containsExactly("v.name");
+    assertThat(listPublished(startCatalog(peerYaml + "\nshared: [v.year]")))
         .containsExactly("v.name", "v.year");
   }
 
   @Test
-  @ExpectedToFail("the SQL of a view is not parsed, so a table after a comma counts as a column")
   void tableAfterACommaNamesNoColumn() throws Exception {
     String peerYaml = "tables: []\nviews:\n  v: SELECT p.* FROM person p";
     startCatalog(peerYaml);
@@ -157,7 +157,6 @@ class AcceptanceTest {
   }
 
   @Test
-  @ExpectedToFail("the SQL of a view is not parsed, so the table of a column is unknown")
   void columnOfAnotherTableNamesNoColumn() throws Exception {
     String peerYaml = "tables: []\nviews:\n  v: SELECT * FROM person";
     startCatalog(peerYaml);
@@ -176,12 +175,50 @@ class AcceptanceTest {
         "sent IN (SELECT born FROM place JOIN \"public\".\"donor\" USING (id))"
       })
   void typesDateFieldsAndQualifiedTablesNameNoColumn(String condition) {
-    String previousSql = "SELECT * FROM letter";
-    String sql = previousSql + " WHERE " + condition;
+    String sql = "SELECT * FROM letter WHERE " + condition;
 
-    assertThat(List.of("sent", "date", "year", "donor"))
-        .filteredOn(name -> AcceptanceFilter.isNamedByEdit(previousSql, sql, name))
-        .containsExactly("sent");
+    assertThat(SelectList.findNamedColumns(sql, List.of("sent", "date", "year", "donor")))
+        .isEmpty();
+  }
+
+  @Test
+  void selectedColumnOfAnotherTableAcceptsNoColumnOfAWildcard() throws Exception {
+    String peerYaml = "tables: []\nviews:\n  v: SELECT p.*%s FROM person p, donor d";
+    executeSql(directory, "CREATE TABLE donor (note TEXT)");
+    startCatalog(peerYaml.formatted(""));
+    executeSql(directory, "ALTER TABLE person ADD note TEXT");
+
+    assertThat(listPublished(startCatalog(peerYaml.formatted(", d.note"))))
+        .containsExactly("v.name");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT DISTINCT d.note, p.* FROM person p, donor d",
+        "SELECT *, coalesce(a, 'it''s, b') AS \"Note\" FROM person",
+        "SELECT price * 2 AS `note` FROM person",
+        "-- The public rows\nSELECT name, /* new */ note FROM (SELECT * FROM person) p"
+      })
+  void itemOfTheOutermostSelectListNamesItsColumn(String sql) {
+    assertThat(SelectList.findNamedColumns(sql, List.of("a", "note"))).containsExactly("note");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * FROM (SELECT id, note, 1 FROM donor) d",
+        "SELECT *, coalesce(a, note, b) AS c, a + d.note, note AS e FROM person",
+        "SELECT * FROM person ORDER BY id, note, name",
+        "WITH d AS (SELECT 1, note FROM donor) SELECT * FROM person",
+        "SELECT *, 'a\\', note, \\'' AS c FROM person",
+        "SELECT *, $$, note, $$ AS c, ARRAY[a, note, b] FROM person",
+        "SELECT * #, note,\nFROM person",
+        "SELECT * --, note,\nFROM person",
+        "SELECT * /* /* nested */, note, */ FROM person"
+      })
+  void otherTextNamesNoColumn(String sql) {
+    assertThat(SelectList.findNamedColumns(sql, List.of("note"))).isEmpty();
   }
 
   @Test
