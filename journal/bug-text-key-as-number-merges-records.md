@@ -1,9 +1,9 @@
-# A text key that is published as a number merges records
+# A text key that was published as a number merged records
 
 - **Found by:** a model testing the follow-up fixes.
-- **How it showed:** Store `'7'` and `'007'` in `box (code TEXT PRIMARY KEY)`, and set `types: {box.code: integer}`. `SELECT COUNT(*) FROM box` is a `complete` 1, and both rows have one `RECORD_ID`. So do `'1962.1'` and `'1962.10'` under `decimal`.
-- **Cause:** `SchemaBuilder.findUniquePrimaryKey` keeps a key whose conversion to a number is not injective.
-- **Fix:** Open; none was built. Dropping every such key, as for dates, would also change the layouts of members whose numbers are distinct. Leaving the key out of `types` gives 2.
-- **Test:** `SqliteKeysTest.convertedKeyStaysUnique`, expected to fail.
-- **Script:** `converted_key_merges_records.py` exits with 1, and with 0 under `--control`.
-- **Cost:** None.
+- **How it showed:** Store `'7'` and `'007'` in `box (code TEXT PRIMARY KEY)`, and set `types: {box.code: integer}`. `SELECT COUNT(*) FROM box` was a `complete` 1, and both rows had one `RECORD_ID`.
+- **Cause:** `SchemaBuilder.findUniquePrimaryKey` kept a key whose conversion to a number is not injective.
+- **Fix:** A text key with any other type is no primary key, unless `primary_keys` lists it. Keeping it while the numbers are distinct would need a scan after each commit. A key that SQLite declares without a type needs `types`, and usually holds only numbers. It counts as text if it holds any when the peer reads the schema.
+- **Test:** `SqliteKeysTest.convertedKeyStaysUnique` and `untypedKeyThatHoldsTextIsNoKeyOfNumbers` failed before.
+- **Script:** `connectors/catalog_keys_and_views.py number_key` exited with 1 before the fix, and with 0 after it.
+- **Cost:** Such a table gets a new layout and other record ids, even if its numbers are distinct.

@@ -25,6 +25,12 @@ public final class ColumnPublisher {
   private final Set<TableColumn> respelledColumns = new HashSet<>();
   private final Set<String> publishedNames = new HashSet<>();
 
+  /** The columns that are not unique, and that each foreign key compares by a collation. */
+  private final Set<TableColumn> nonuniqueParents = new HashSet<>();
+
+  /** Those {@code nonuniqueParents} whose equal values are all read in their first spelling. */
+  private final Set<TableColumn> unifiedColumns = new HashSet<>();
+
   /** The columns whose foreign key is being followed, which ends a cycle of foreign keys. */
   private final Set<TableColumn> activeColumns = new HashSet<>();
 
@@ -38,6 +44,7 @@ public final class ColumnPublisher {
       throws SQLException {
     this.reader = reader;
     this.settings = settings;
+    Set<TableColumn> exactParents = new HashSet<>();
     for (StoredTable table : published) {
       publishedNames.add(table.name());
       for (TableColumn column : table.listColumns()) {
@@ -45,8 +52,15 @@ public final class ColumnPublisher {
         if (parent != null) {
           referencedColumns.add(parent);
         }
+        for (List<Settings.KeyPart> parts : settings.listForeignKeys(column)) {
+          TableColumn key = parts.getFirst().parent();
+          if (parts.size() == 1 && key.column().indexed() && !key.column().unique()) {
+            (reader.findCollation(column, key) != null ? nonuniqueParents : exactParents).add(key);
+          }
+        }
       }
     }
+    nonuniqueParents.removeAll(exactParents);
   }
 
   public PublishedTable publishTable(int tableIndex, StoredTable table, List<TableColumn> columns)
@@ -77,6 +91,10 @@ public final class ColumnPublisher {
       if (respelled == null) {
         respelled = readParentSpelling(column, published, parts);
       }
+    }
+    if (respelled == null && nonuniqueParents.contains(column)) {
+      respelled =
+          readParentSpelling(column, published, List.of(new Settings.KeyPart(column, column)));
     }
     activeColumns.remove(column);
     return respelled != null ? respelled : published;
@@ -127,7 +145,8 @@ public final class ColumnPublisher {
 
   /**
    * Returns {@code child} read as the referenced row spells it, or null if the spellings cannot
-   * differ. A value that references no row, or several spellings, keeps its own.
+   * differ. A value that references no row keeps its own. If {@code child} is its own parent, its
+   * equal values all get the spelling that sorts first.
    */
   private @Nullable PublishedColumn readParentSpelling(
       TableColumn child, PublishedColumn published, List<Settings.KeyPart> declaredParts)
@@ -148,7 +167,8 @@ public final class ColumnPublisher {
     boolean isReplaced = !parent.equals(visibleParent);
     PublishedColumn publishedParent =
         isReplaced ? publishStoredSpelling(parent) : publishColumn(parent);
-    boolean isParentRespelled = !isReplaced && respelledColumns.contains(parent);
+    boolean isParentRespelled =
+        !isReplaced && !child.equals(parent) && respelledColumns.contains(parent);
     if (collation == null && !isParentRespelled) {
       return null;
     }
@@ -167,16 +187,27 @@ public final class ColumnPublisher {
                       ? partCollation.operandSql()
                       : reader.quoteIdentifier(part.child().column().name())));
     }
+    if (child.equals(parent)) {
+      unifiedColumns.add(child);
+    }
+    boolean takesFirstSpelling = parts.size() == 1 && unifiedColumns.contains(parent);
     // The derived table hides the parent's column names, so the child's need no qualifier.
-    String readSql =
-        "coalesce((SELECT CASE count(DISTINCT %s) WHEN 1 THEN min(peerquery_value) END FROM (SELECT %s, %s AS peerquery_value FROM %s) AS peerquery_parent WHERE %s), %s)"
+    String rowsSql =
+        "(SELECT %s, %s AS peerquery_value FROM %s) AS peerquery_parent WHERE %s"
             .formatted(
-                reader.formatExactText("peerquery_value"),
                 keys,
-                publishedParent.stored().readSql(),
+                (takesFirstSpelling ? publishStoredSpelling(parent) : publishedParent)
+                    .stored()
+                    .readSql(),
                 parent.table().fromSql(),
-                conditions,
-                published.stored().readSql());
+                conditions);
+    String exactSql = reader.formatExactText("peerquery_value");
+    String spellingSql =
+        takesFirstSpelling
+            ? "SELECT peerquery_value FROM %s ORDER BY %s LIMIT 1".formatted(rowsSql, exactSql)
+            : "SELECT CASE count(DISTINCT %s) WHEN 1 THEN min(peerquery_value) END FROM %s"
+                .formatted(exactSql, rowsSql);
+    String readSql = "coalesce((%s), %s)".formatted(spellingSql, published.stored().readSql());
     respelledColumns.add(child);
     digestsBySourceSql.put(parent.table().fromSql(), reader.getTableDigest(parent.table()));
     readsVolatileParent |= reader.isVolatile(parent.table());

@@ -116,6 +116,7 @@ final class SchemaBuilder {
 
   private Table createTable(Settings settings, StoredTable table, PublishedTable publishedTable)
       throws SQLException {
+    List<String> primaryKey = findUniquePrimaryKey(settings, table);
     List<Column> columns = new ArrayList<>();
     for (TableColumn column : getPublishedColumns(table)) {
       PublishedColumn publishedColumn = publishedTable.columns().get(columns.size());
@@ -126,6 +127,10 @@ final class SchemaBuilder {
         List<TableColumn> siblings = listScopedReferences(settings, parent);
         peerScoped |= siblings.size() > 1 && siblings.indexOf(column) == 0;
         parent = siblings.indexOf(column) > 0 ? siblings.getFirst() : null;
+      }
+      if (parent == null && primaryKey.isEmpty() && isDeclaredNaturalKey(settings, column)) {
+        // A referenced column is a natural key without being unique, also for peers of 0.2.0.
+        parent = column;
       }
       columns.add(
           new Column(
@@ -140,7 +145,6 @@ final class SchemaBuilder {
               settings.defaults.get(column)));
     }
     List<String> names = columns.stream().map(Column::name).toList();
-    List<String> primaryKey = findUniquePrimaryKey(settings, table);
     return new Table(
         table.name(),
         columns,
@@ -152,18 +156,27 @@ final class SchemaBuilder {
         settings.links.get(table));
   }
 
+  private static boolean isDeclaredNaturalKey(Settings settings, TableColumn column)
+      throws SQLException {
+    return settings.getPrimaryKey(column.table()).equals(List.of(column.column().name()))
+        && canLinkNaturalKey(settings, column);
+  }
+
+  /**
+   * Different texts can convert to one value, as {@code 7} and {@code 007} or two times of a day
+   * do.
+   */
   private List<String> findUniquePrimaryKey(Settings settings, StoredTable table)
       throws SQLException {
-    boolean dropsTimeOfKey =
-        table.listColumns().stream()
-            .anyMatch(
-                column ->
-                    table.primaryKey().contains(column.column().name())
-                        && column.column().type() == ValueType.TEXT
-                        && (settings.types.get(column) == ValueType.DATE
-                            || settings.types.get(column) == ValueType.PERIOD));
+    boolean convertsTextOfKey = false;
+    for (TableColumn column : table.listColumns()) {
+      convertsTextOfKey |=
+          table.primaryKey().contains(column.column().name())
+              && settings.types.getOrDefault(column, ValueType.TEXT) != ValueType.TEXT
+              && reader.holdsText(column);
+    }
     return !settings.primaryKeys.containsKey(table)
-            && (dropsTimeOfKey || reader.hasInheritingTables(table))
+            && (convertsTextOfKey || reader.hasInheritingTables(table))
         ? List.of()
         : settings.getPrimaryKey(table);
   }
@@ -315,6 +328,7 @@ final class SchemaBuilder {
       if (id != null
           && isPublished(column)
           && !layout.isNaturalKey(id)
+          && !isDeclaredNaturalKey(settings, column)
           && !(canLinkNaturalKey(settings, column) && isReferenced(settings, column))) {
         reportError(
             entry.getValue(),

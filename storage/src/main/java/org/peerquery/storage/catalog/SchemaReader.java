@@ -71,6 +71,11 @@ public interface SchemaReader {
     return false;
   }
 
+  /** Returns whether {@code column} is declared as text, or has no type and stores some now. */
+  default boolean holdsText(TableColumn column) throws SQLException {
+    return column.column().type() == ValueType.TEXT;
+  }
+
   /** Returns whether row-level security filters the rows that the database user reads. */
   default boolean hasRowSecurity(String name) throws SQLException {
     return false;

@@ -11,7 +11,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.peerquery.keys.KeyLinks;
+import org.peerquery.model.ColumnId;
+import org.peerquery.model.Layout;
 
 class SqliteKeysTest {
   @TempDir Path directory;
@@ -111,7 +113,6 @@ class SqliteKeysTest {
   }
 
   @Test
-  @ExpectedToFail("a foreign key has one value, which cannot equal two spellings of its parent")
   void joinsAParentValueThatHasSeveralSpellings() throws Exception {
     assertJoinsRepeatedParent("sta");
   }
@@ -156,7 +157,6 @@ class SqliteKeysTest {
   }
 
   @Test
-  @ExpectedToFail("a text key stays the primary key when `types` makes its values equal numbers")
   void convertedKeyStaysUnique() throws Exception {
     Catalog catalog =
         createCatalog(
@@ -167,5 +167,41 @@ class SqliteKeysTest {
         .satisfiesAnyOf(
             actual -> assertThat(actual.getLayout().tables().getFirst().primaryKey()).isEmpty(),
             actual -> assertThat(scanRows(actual, 0)).doesNotHaveDuplicates());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      quoteCharacter = '"',
+      value = {"8, 1", "'007', 0"})
+  void untypedKeyThatHoldsTextIsNoKeyOfNumbers(String secondKey, int expectedKeyLength)
+      throws Exception {
+    Catalog catalog =
+        createCatalog(
+            directory,
+            "CREATE TABLE box (code PRIMARY KEY); INSERT INTO box VALUES (7), (" + secondKey + ")",
+            "tables: all\ntypes: {box.code: integer}");
+    assertThat(catalog.getLayout().tables().getFirst().primaryKey()).hasSize(expectedKeyLength);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'', date",
+    "'', period",
+    "'', integer",
+    "'', boolean",
+    "REFERENCES volume, date",
+  })
+  void convertedKeyKeepsItsPeerScope(String reference, String type) throws Exception {
+    Layout layout =
+        createCatalog(
+                directory,
+                "CREATE TABLE entry (code TEXT PRIMARY KEY %s); CREATE TABLE volume (code DATE PRIMARY KEY)"
+                    .formatted(reference),
+                "tables: all\nshared: [volume.code]\npeer_scoped: [entry.code]\ntypes: {entry.code: %s}"
+                    .formatted(type))
+            .getLayout();
+    assertThat(layout.tables().getFirst().primaryKey()).isEmpty();
+    assertThat(KeyLinks.collectDeclaredLinks(layout).retainPeerScoped(layout).getColumns())
+        .contains(new ColumnId(0, 0));
   }
 }

@@ -145,6 +145,18 @@ final class SqliteSchemaReader implements SchemaReader {
     return new StoredTable(name, view, fromSql, columns, primaryKey, foreignKeys, List.of());
   }
 
+  /** Text sorts after numbers and before blobs, so an index finds it. */
+  @Override
+  public boolean holdsText(TableColumn column) throws SQLException {
+    if (column.column().type() != null) {
+      return SchemaReader.super.holdsText(column);
+    }
+    String sql =
+        "SELECT 1 FROM %1$s WHERE %2$s >= '' AND %2$s < x'' LIMIT 1"
+            .formatted(column.table().fromSql(), column.column().probeSql());
+    return !Jdbc.queryRows(connection, sql).isEmpty();
+  }
+
   /** A column with text affinity is probed by ranges of text, which hold no blob. */
   @Override
   public StoredColumn describeKey(TableColumn key, ValueType publishedType) {
