@@ -7,3 +7,10 @@
 - **Test:** `SqlitePresenceTest.logIsAppliedAfterACheckpointDuringTheRead`; `copyDuringALockedReadHasTheLastCommit` is expected to fail.
 - **Script:** `connectors/known_k19_sqlite_log_stays_behind.py` exits with 0, with and without `--control`.
 - **Cost:** None.
+
+## Why the copy during a read cannot be fixed
+
+For the copy to be current, the application's close must overwrite the pages that the peer is still reading. SQLite tells no other process
+before it does, so the peer cannot save them first, and must discard its read. That is what its reads without a lock do. It takes a lock only
+where they cannot finish: a publish or a scan that lasts longer than the gap between two commits would start again forever. Only a private copy
+of the file would serve both, and making one is again such a read.

@@ -3,7 +3,7 @@
 - **Found by:** a model testing snapshots.
 - **How it showed:** 503 "writers interrupted the export 6 times", with only InnoDB tables.
 - **Cause:** The export read all tables again after its transaction, so any commit invalidated it.
-- **Fix:** The statement that takes the transaction's snapshot also sums the tables that may lack transactions. Their scans must have those checksums. **Still open:** a live subquery does not know its reads in advance, so a join with such a view still fails under steady writes to the rows that it reads.
-- **Test:** `ServerExportTest.storedViewIsExportedWhileItsTableIsWritten`; `ServerSnapshotTest.joinWithAStoredViewSurvivesACommit` is expected to fail.
+- **Fix:** The statement that takes the transaction's snapshot also sums the tables that may lack transactions. Their scans must have those checksums. A live subquery does not know its reads in advance, and needed [another fix](bug-stored-view-join-fails-under-writes.md).
+- **Test:** `ServerExportTest.storedViewIsExportedWhileItsTableIsWritten`.
 - **Script:** `snapshots/mariadb_stored_view_blocks_publish.py` exits with 0, with and without `--control`.
 - **Cost:** None.

@@ -16,7 +16,10 @@ final class DroppingProxy implements AutoCloseable {
   private final List<Socket> serverSockets = new CopyOnWriteArrayList<>();
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
 
-  DroppingProxy(int serverPort) throws IOException {
+  private volatile int serverPort;
+
+  DroppingProxy(int initialServerPort) throws IOException {
+    serverPort = initialServerPort;
     var _ =
         executor.submit(
             () -> {
@@ -35,6 +38,11 @@ final class DroppingProxy implements AutoCloseable {
     destination.setTcpNoDelay(true);
     var _ =
         executor.submit(() -> source.getInputStream().transferTo(destination.getOutputStream()));
+  }
+
+  /** Applies to new connections. */
+  void setServerPort(int port) {
+    serverPort = port;
   }
 
   int getPort() {

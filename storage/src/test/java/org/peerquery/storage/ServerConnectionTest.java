@@ -23,6 +23,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.peerquery.storage.DatabaseServer.Engine;
 import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.catalog.TableScan;
 import org.peerquery.storage.connector.Cursor;
 import org.peerquery.storage.connector.Jdbc;
 import org.peerquery.storage.connector.Probe;
@@ -75,6 +76,30 @@ class ServerConnectionTest extends ServerEngineFixture {
       session.close();
     }
     assertThat(slowScan.get()).containsExactly("[Ode]");
+  }
+
+  @Test
+  void slowStatementSurvivesACheckThatReachesAnotherServer() throws Exception {
+    try (DatabaseServer otherServer = DatabaseServer.startServer(engine);
+        DroppingProxy balancer = new DroppingProxy(server.getPort())) {
+      otherServer.createDatabase("balanced", LETTER);
+      Catalog catalog =
+          SqliteFixture.openCatalog(
+              directory,
+              server
+                      .createDatabase("balanced", LETTER)
+                      .replace(":" + server.getPort(), ":" + balancer.getPort())
+                  + "tables: []\nviews:\n  v: SELECT title FROM letter WHERE "
+                  + (isPostgres() ? "pg_sleep(12)::text = ''" : "sleep(12) = 0"));
+      List<Object> titles = new ArrayList<>();
+      try (Session session = Catalog.createSession(catalog.getConfig())) {
+        session.beginSnapshot(() -> false);
+        balancer.setServerPort(otherServer.getPort());
+        TableScan.scanCells(
+            session, catalog.getSchema().tables().getFirst(), cells -> titles.add(cells[0]));
+      }
+      assertThat(titles).containsExactly("Ode");
+    }
   }
 
   @Test

@@ -265,6 +265,18 @@ class ServerProbeTest extends ServerEngineFixture {
   }
 
   @Test
+  void ofAViewThatGroupsEqualTextSeparately() throws Exception {
+    assumeFalse(isPostgres());
+    server.createDatabase(
+        "ignorable",
+        """
+        CREATE TABLE t (v VARCHAR(40) COLLATE utf8mb4_unicode_ci); INSERT INTO t VALUES ('a'), ('a \u0653');
+        CREATE VIEW grouped AS SELECT v FROM t GROUP BY v
+        """);
+    checkPointProbes("ignorable", "tables: all");
+  }
+
+  @Test
   void ofComputedDecimals() throws Exception {
     server.createDatabase("computed", "SELECT 1");
     try (Connection connection = server.openConnection("computed")) {

@@ -17,7 +17,9 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -342,6 +344,20 @@ class ServerSnapshotTest extends ServerEngineFixture {
     assertThat(undetectedSqls).containsExactly(insertion);
   }
 
+  @Test
+  void replacedFunctionOfACastInvalidatesAViewOfPeerYaml() throws Exception {
+    assumeTrue(isPostgres());
+    String functionSql = "CREATE OR REPLACE FUNCTION rank_form(form) RETURNS int RETURN ";
+    Catalog catalog =
+        createCatalog(
+            "cast_function",
+            "CREATE TYPE form AS ENUM ('note'); CREATE TABLE letter (kind form);"
+                + functionSql
+                + "1; CREATE CAST (form AS int) WITH FUNCTION rank_form",
+            "tables: []\nviews: {v: SELECT CAST(kind AS int) AS n FROM letter}");
+    assertThat(isValidAcross(catalog, "cast_function", functionSql + "2")).isFalse();
+  }
+
   @ParameterizedTest
   @CsvSource({"letter, true", "plain_view, true", "calling_view, false", "guarded, false"})
   void replacedFunctionInvalidatesOnlyReadsThatMayCallOne(String table, boolean isValid)
@@ -434,12 +450,54 @@ class ServerSnapshotTest extends ServerEngineFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      "a stored view is validated by reading it again, which each commit to its rows defeats")
   void joinWithAStoredViewSurvivesACommit() throws Exception {
     assumeFalse(isPostgres());
     Catalog catalog = createCatalog("written", TABLES.formatted(""), PUBLISHED);
     assertThat(isValidAcross(catalog, "written", "UPDATE letter SET title = 'edited'")).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"InnoDB, true", "MyISAM, false", "MEMORY, false", "Aria, false"})
+  void engineBehindAStoredViewOrFunctionDecidesWhetherACommitInvalidates(
+      String engineName, boolean expectedValidity) throws Exception {
+    assumeTrue(engineName.equals("Aria") ? engine == Engine.MARIADB : !isPostgres());
+    for (String view : List.of("stored_view", "function_view")) {
+      String database = view + "_" + engineName;
+      Catalog catalog =
+          createCatalog(
+              database,
+              TABLES.formatted("")
+                  + """
+                  ALTER TABLE letter ENGINE = %s;
+                  CREATE FUNCTION get_title() RETURNS VARCHAR(30) READS SQL DATA RETURN (SELECT max(title) FROM letter);
+                  CREATE VIEW function_view AS SELECT get_title() AS title FROM person
+                  """
+                      .formatted(engineName),
+              "tables: [person, " + view + "]");
+      try (Session session = Catalog.createSession(catalog.getConfig())) {
+        List<PublishedTable> tables =
+            catalog.resolveSchema(session, session.beginSnapshot(() -> false)).tables();
+        session.prepareTables(tables);
+        Set<Object> titles = new HashSet<>();
+        for (String title : List.of("edited", "edited again")) {
+          for (PublishedTable table : tables) {
+            TableScan.scanCells(session, table, cells -> titles.add(cells[cells.length - 1]));
+          }
+          server.executeSql(database, "UPDATE letter SET title = '" + title + "'");
+        }
+        assertThat(session.validateSnapshot()).as(view).isEqualTo(expectedValidity);
+        assertThat(titles.contains("edited")).as(view).isNotEqualTo(expectedValidity);
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail("a MyISAM table is validated by reading it again, which each write to it defeats")
+  void joinWithATableWithoutTransactionsSurvivesAWrite() throws Exception {
+    assumeFalse(isPostgres());
+    Catalog catalog = createCatalog("overwritten", TABLES.formatted("ENGINE = MyISAM"), PUBLISHED);
+    assertThat(isValidAcross(catalog, "overwritten", "UPDATE letter SET title = 'edited'"))
+        .isTrue();
   }
 
   @Test

@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.WordPattern;
 import org.peerquery.model.UnreachedReason;
@@ -104,6 +105,23 @@ class ServerTokenTest extends ServerEngineFixture {
       Jdbc.executeSql(writer, "COMMIT");
       assertThat(formatRows(runTask(evaluator, absent))).containsExactly("[Schiller]");
       assertThat(readStateId(evaluator, present)).isNotEqualTo(stateId);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("a change token names no table, so each commit on the server drops all filters")
+  void filterSurvivesACommitInAnotherDatabase() throws Exception {
+    assumeFalse(engine == Engine.MYSQL);
+    server.createDatabase("unrelated", PERSON);
+    Catalog catalog = createCatalog("unchanged", PERSON, "tables: all");
+    Task absent = createLookup(catalog, 0, "Schiller");
+    try (DatabaseEvaluator evaluator = new DatabaseEvaluator(catalog)) {
+      waitForFilter(evaluator, absent);
+      server.executeSql("unrelated", "INSERT INTO person VALUES ('Herder')");
+      long cachedCount = evaluator.getCounters().getTotal(Counter.CACHED_SUBQUERIES);
+      assertThat(formatRows(runTask(evaluator, absent))).isEmpty();
+      assertThat(evaluator.getCounters().getTotal(Counter.CACHED_SUBQUERIES))
+          .isGreaterThan(cachedCount);
     }
   }
 

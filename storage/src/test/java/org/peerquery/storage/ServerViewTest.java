@@ -35,6 +35,8 @@ import org.peerquery.storage.scheduler.SubqueryEvaluator.Task;
 
 /** A view has the rows that its definition gives on the server, under any condition. */
 class ServerViewTest extends ServerEngineFixture {
+  private static final String COMPUTED_TIMESTAMP_SQL =
+      "SELECT coalesce(taken, taken) AS taken, taken AS day FROM t";
   private static final String ZONE_OFFSET_VIEW =
       "tables: []\nviews:\n  v: SELECT extract(timezone_hour FROM now()) AS offset_hours";
 
@@ -194,6 +196,26 @@ class ServerViewTest extends ServerEngineFixture {
     }
   }
 
+  @Test
+  void connectionBehindAPoolerFollowsAReloadedServerTimeZone() throws Exception {
+    assumeTrue(isPostgres());
+    server.createDatabase("pooled_zone", "SELECT 1");
+    Catalog catalog =
+        SqliteFixture.openCatalog(
+            directory,
+            "database: %s\ndatabase_user: postgres\n".formatted(server.startPooler("pooled_zone"))
+                + ZONE_OFFSET_VIEW);
+    Task task =
+        createTask(catalog.getLayout(), selectAll(), createGoal(List.of(createAtom(0, 0)), 0));
+    try (DatabaseEvaluator evaluator = new DatabaseEvaluator(catalog)) {
+      assertThat(formatRows(runTask(evaluator, task))).containsExactly("[9]");
+      reloadServerZone("Etc/GMT+8");
+      assertThat(formatRows(runTask(evaluator, task))).containsExactly("[-8]");
+    } finally {
+      reloadServerZone("Asia/Tokyo");
+    }
+  }
+
   private void reloadServerZone(String zone) throws Exception {
     String previousLoadTime = readConfigLoadTime();
     server.executeSql("postgres", "ALTER SYSTEM SET timezone = '" + zone + "'");
@@ -225,20 +247,50 @@ class ServerViewTest extends ServerEngineFixture {
     assertThat(scanViewOfRepeatedTimes("repeated"))
         .containsExactly(
             "[2023-10-28 23:59:59, 2023-10-28]",
-            engine == Engine.MYSQL ? "[null, 2023-10-29]" : "[2023-10-29 00:30:00.5, 2023-10-29]",
-            engine == Engine.MYSQL ? "[null, 2023-10-29]" : "[2023-10-29 01:30:00, 2023-10-29]",
+            "[2023-10-29 00:30:00.5, 2023-10-29]",
+            "[2023-10-29 01:30:00, 2023-10-29]",
             "[2023-10-29 02:00:00, 2023-10-29]");
   }
 
   @Test
-  @ExpectedToFail("MySQL passes a TIMESTAMP through a view as a local time, which is ambiguous")
   void mySqlViewKeepsTheTimestampOfARepeatedLocalTime() throws Exception {
     assumeTrue(engine == Engine.MYSQL);
     assertThat(scanViewOfRepeatedTimes("ambiguous"))
         .contains("[2023-10-29 00:30:00.5, 2023-10-29]");
   }
 
+  @Test
+  void renamedTimestampOfAnAliasedTableKeepsARepeatedLocalTime() throws Exception {
+    assumeFalse(isPostgres());
+    assertThat(
+            scanViewOfRepeatedTimes("aliased", "SELECT x.taken AS day, x.taken AS other FROM t x"))
+        .contains("[2023-10-29, 2023-10-29 00:30:00.5]", "[2023-10-29, 2023-10-29 01:30:00]");
+  }
+
+  @Test
+  void computedTimestampOfARepeatedLocalTimeIsNeverShifted() throws Exception {
+    assumeFalse(isPostgres());
+    assertThat(scanViewOfRepeatedTimes("never_shifted", COMPUTED_TIMESTAMP_SQL))
+        .containsExactly(
+            "[2023-10-28 23:59:59, 2023-10-28]",
+            engine == Engine.MYSQL ? "[null, 2023-10-29]" : "[2023-10-29 00:30:00.5, 2023-10-29]",
+            engine == Engine.MYSQL ? "[null, 2023-10-29]" : "[2023-10-29 01:30:00, 2023-10-29]",
+            "[2023-10-29 02:00:00, 2023-10-29]");
+  }
+
+  @Test
+  @ExpectedToFail("MySQL computes a TIMESTAMP as a local time, and names no table that stores it")
+  void mySqlViewKeepsAComputedTimestampOfARepeatedLocalTime() throws Exception {
+    assumeTrue(engine == Engine.MYSQL);
+    assertThat(scanViewOfRepeatedTimes("computed_time", COMPUTED_TIMESTAMP_SQL))
+        .contains("[2023-10-29 00:30:00.5, 2023-10-29]");
+  }
+
   private List<String> scanViewOfRepeatedTimes(String database) throws Exception {
+    return scanViewOfRepeatedTimes(database, "SELECT taken, taken AS day FROM t");
+  }
+
+  private List<String> scanViewOfRepeatedTimes(String database, String viewSql) throws Exception {
     try {
       Catalog catalog =
           createCatalog(
@@ -250,7 +302,7 @@ class ServerViewTest extends ServerEngineFixture {
               SET GLOBAL time_zone = 'Seasonal'; SET time_zone = '+00:00'; CREATE TABLE t (taken TIMESTAMP(2) NULL);
               INSERT INTO t VALUES ('2023-10-28 23:59:59'), ('2023-10-29 00:30:00.5'), ('2023-10-29 01:30:00'), ('2023-10-29 02:00:00')
               """,
-              "tables: all\nviews: {v: 'SELECT taken, taken AS day FROM t'}\ntypes: {v.day: date}");
+              "tables: all\nviews: {v: '%s'}\ntypes: {v.day: date}".formatted(viewSql));
       assertThat(SqliteFixture.scanRows(catalog, 0))
           .contains("[2023-10-29 00:30:00.5]", "[2023-10-29 01:30:00]");
       return SqliteFixture.scanRows(catalog, 1);

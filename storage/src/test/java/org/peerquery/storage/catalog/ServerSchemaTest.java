@@ -83,6 +83,23 @@ class ServerSchemaTest {
       assertThat(catalog.countInvalidValues(0, Long.MAX_VALUE)).containsExactly(1);
     }
 
+    void assertJoinsSeveralSpellings(String setupSql, String type) throws Exception {
+      String sql =
+          """
+          CREATE TABLE child (name VARCHAR(9), code %1$s); CREATE TABLE parent (name VARCHAR(9), code %1$s);
+          CREATE INDEX child_code ON child (code); CREATE INDEX parent_code ON parent (code);
+          INSERT INTO child VALUES ('a', 'sta'); INSERT INTO parent VALUES ('p', 'sta'), ('q', 'StA'), ('r', 'other')
+          """
+              .formatted(type);
+      assertJoinedRows(
+          openCatalog(
+              directory,
+              createDatabase(setupSql + sql)
+                  + "tables: all\nreferences: {child.code: parent.code}"),
+          "[a, p, StA]",
+          "[a, q, StA]");
+    }
+
     @Test
     void readsKeysInTheOrderOfTheirColumns() throws Exception {
       Catalog catalog =
@@ -142,6 +159,11 @@ class ServerSchemaTest {
       super(Engine.MARIADB);
     }
 
+    @Test
+    void joinsAParentValueThatHasSeveralSpellings() throws Exception {
+      assertJoinsSeveralSpellings("", "VARCHAR(9) COLLATE utf8mb4_general_ci");
+    }
+
     @ParameterizedTest
     @CsvSource({
       "cp1250, 3fe4, ?ä, 81",
@@ -158,6 +180,18 @@ class ServerSchemaTest {
           "SET sql_mode = ''; CREATE TABLE t (a VARCHAR(9) CHARACTER SET %s); INSERT INTO t VALUES (x'%s'), (x'4a%s'), (NULL), ('')"
               .formatted(characterSet, validBytes, invalidBytes);
       assertInvalidTextIsNull(createDatabase(sql), expectedText);
+    }
+
+    @Test
+    void publishesTablesBesideAnAriaTable() throws Exception {
+      Catalog catalog =
+          openCatalog(
+              directory,
+              createDatabase(
+                      "CREATE TABLE a (n INTEGER) ENGINE = Aria; CREATE TABLE b (n INTEGER); INSERT INTO a VALUES (1)")
+                  + "tables: all");
+      assertThat(catalog.getLayout().tables()).hasSize(2);
+      assertThat(scanRows(catalog, 0)).containsExactly("[1]");
     }
 
     @Test
@@ -266,6 +300,11 @@ class ServerSchemaTest {
           "CREATE TABLE t (a TEXT); INSERT INTO t VALUES (convert_from('\\x%2$s', '%1$s')), (convert_from('\\x4a%3$s', '%1$s')), (NULL), ('')"
               .formatted(encoding, validBytes, invalidBytes));
       assertInvalidTextIsNull(server.formatSettings(database), expectedText);
+    }
+
+    @Test
+    void joinsAParentValueThatHasSeveralSpellings() throws Exception {
+      assertJoinsSeveralSpellings("CREATE EXTENSION citext;", "citext");
     }
 
     @Test

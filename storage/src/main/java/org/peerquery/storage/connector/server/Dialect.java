@@ -66,8 +66,14 @@ sealed interface Dialect permits PostgresDialect, MariaDbDialect {
    */
   boolean locksBeforeSnapshot();
 
-  /** Keeps {@code tables} from being replaced until the transaction ends. */
-  default void lockTables(Connection connection, List<PublishedTable> tables) throws SQLException {}
+  /**
+   * Keeps {@code tables} from being replaced until the transaction ends, and returns whether its
+   * statements see one state of them all.
+   */
+  default boolean lockTables(Connection connection, List<PublishedTable> tables)
+      throws SQLException {
+    return true;
+  }
 
   /**
    * Returns whether one of the {@code tables} that the transaction has read was replaced after its
@@ -81,6 +87,11 @@ sealed interface Dialect permits PostgresDialect, MariaDbDialect {
   /** Returns whether the statements of a transaction are known to see one state of a table. */
   default boolean hasSnapshots(PublishedTable table) {
     return true;
+  }
+
+  /** Returns whether a transaction refuses every further statement after an error. */
+  default boolean abortsTransactionOnError() {
+    return false;
   }
 
   /** Returns the most rows that the driver may hold at a time. */

@@ -11,6 +11,7 @@ import org.peerquery.storage.connector.Jdbc;
 final class MariaDbBackend implements Dialect.Backend {
   private final Dialect.ConnectionFactory factory;
   private final String[] idAndHost;
+  private final ServerAddress address;
 
   /** The id for {@code KILL}. A proxy announces one of its own, and translates it. */
   private final long threadId;
@@ -22,15 +23,21 @@ final class MariaDbBackend implements Dialect.Backend {
                 connection,
                 "SELECT connection_id(), (SELECT host FROM information_schema.processlist WHERE id = connection_id())")
             .getFirst();
+    address = ServerAddress.readAddress(connection, "SELECT concat_ws(' ', @@hostname, @@port)");
     threadId = connection.unwrap(org.mariadb.jdbc.Connection.class).getThreadId();
   }
 
   @Override
   public boolean isStatementRunning() throws SQLException {
     try (Connection other = factory.openConnection()) {
-      return hasProcess(
-          other,
-          "command <> 'Sleep' AND coalesce(state, '') NOT IN ('Writing to net', 'Sending to client')");
+      boolean isRunning =
+          hasProcess(
+              other,
+              "command <> 'Sleep' AND coalesce(state, '') NOT IN ('Writing to net', 'Sending to client')");
+      if (!isRunning) {
+        address.requireSameServer(other);
+      }
+      return isRunning;
     }
   }
 

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Properties;
 import java.util.Set;
-import java.util.StringJoiner;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -22,7 +21,6 @@ import org.mariadb.jdbc.Driver;
 import org.mariadb.jdbc.client.DataType;
 import org.peerquery.model.IndexUse;
 import org.peerquery.model.ValueType;
-import org.peerquery.storage.catalog.PublishedColumn;
 import org.peerquery.storage.catalog.PublishedTable;
 import org.peerquery.storage.catalog.SchemaReader;
 import org.peerquery.storage.catalog.Storage;
@@ -87,6 +85,7 @@ final class MariaDbDialect implements Dialect {
   private long initialGrantsHash;
 
   private boolean hasToken;
+  private boolean tracksTransactions;
 
   /** Tests whether the optimizer ignores an index, which the servers spell differently. */
   private String ignoredIndexSql = "FALSE";
@@ -178,6 +177,7 @@ final class MariaDbDialect implements Dialect {
         indexFields.contains("IGNORED")
             ? "ignored = 'YES'"
             : indexFields.contains("IS_VISIBLE") ? "is_visible = 'NO'" : "FALSE";
+    tracksTransactions = MariaDbTransactionState.enableTracking(connection);
     // Galera's threads apply the commits of other nodes without counting as running.
     hasToken =
         TOKEN_VERSION.matcher(connection.getMetaData().getDatabaseProductVersion()).matches()
@@ -260,19 +260,25 @@ final class MariaDbDialect implements Dialect {
 
   /** A statement locks all its tables, and those of its views, before it reads any. */
   @Override
-  public void lockTables(Connection connection, List<PublishedTable> tables) throws SQLException {
+  public boolean lockTables(Connection connection, List<PublishedTable> tables)
+      throws SQLException {
     List<String> sourceSqls =
         tables.stream()
             .flatMap(table -> table.digestsBySourceSql().keySet().stream())
             .distinct()
             .toList();
-    if (sourceSqls.size() > 1) {
-      Jdbc.executeSql(
+    List<String> selects =
+        sourceSqls.stream().map(sql -> "(SELECT 1 FROM " + sql + " LIMIT 0)").toList();
+    boolean hasSnapshots = tables.stream().allMatch(this::hasSnapshots);
+    if (!hasSnapshots && tracksTransactions) {
+      return MariaDbTransactionState.readsOnlyTransactionalTables(
           connection,
-          sourceSqls.stream()
-              .map(sql -> "(SELECT 1 FROM " + sql + " LIMIT 0)")
-              .collect(Collectors.joining(" UNION ALL ")));
+          "SELECT coalesce(" + String.join(", ", selects) + ", 0) INTO @peerquery_unused");
     }
+    if (selects.size() > 1) {
+      Jdbc.executeSql(connection, String.join(" UNION ALL ", selects));
+    }
+    return hasSnapshots;
   }
 
   /**
@@ -431,35 +437,17 @@ final class MariaDbDialect implements Dialect {
                     .equals("TIMESTAMP");
         described.add(
             readsLocalTime
-                ? compared.withReadSql(Storage.TIMESTAMP, formatPossibleTimes(column), true)
+                ? compared.withReadSql(
+                    Storage.TIMESTAMP,
+                    MySqlViewTimestamps.formatReadSql(connection, this, fromSql, column),
+                    true)
                 : compared);
       }
     }
     return described;
   }
 
-  /**
-   * MySQL passes a {@code TIMESTAMP} through a view as a local time. One that repeats when the
-   * clocks are set back is read as both of its times in UTC.
-   */
-  private String formatPossibleTimes(StoredColumn column) {
-    String secondsSql = "unix_timestamp(" + quoteIdentifier(column.name()) + ")";
-    String shiftSql =
-        "(172800 - timestampdiff(SECOND, from_unixtime(%1$s - 86400), from_unixtime(%1$s + 86400)))"
-            .formatted(secondsSql);
-    StringJoiner times =
-        new StringJoiner(", ", "concat_ws('" + PublishedColumn.TIME_SEPARATOR + "', ", ")")
-            .add(column.readSql());
-    for (String operator : List.of(" - ", " + ")) {
-      String otherSql = "(" + secondsSql + operator + "nullif(" + shiftSql + ", 0))";
-      times.add(
-          "IF(from_unixtime(%s) = from_unixtime(%s), %s, NULL)"
-              .formatted(otherSql, secondsSql, formatUtcTime(otherSql)));
-    }
-    return "IF(%s > 0, %s, %s)".formatted(shiftSql, times, column.readSql());
-  }
-
-  private static String formatUtcTime(String secondsSql) {
+  static String formatUtcTime(String secondsSql) {
     return "CAST(TIMESTAMP '1970-01-01 00:00:00' + INTERVAL " + secondsSql + " SECOND AS CHAR)";
   }
 
@@ -617,14 +605,17 @@ final class MariaDbDialect implements Dialect {
 
   /**
    * MariaDB reduces a list of keys that are equal under the collation to its first, and truncates
-   * that to the length of the index. With a NULL in the list, it looks up each spelling.
+   * that to the length of the index. With a NULL in the list, it looks up each spelling. MySQL
+   * takes a single key for a constant, and then merges rows that a view's scan groups separately.
    *
    * <p>The error value of an ENUM reads as empty text, but its index does not find it as such.
    */
   @Override
   public String formatClauses(PublishedTable table, Probe probe) {
     String clauses = Dialect.super.formatClauses(table, probe);
-    if (probe.parameters().size() > 1 && probe.parameters().getFirst() instanceof String) {
+    int keyCount = probe.kind() == Probe.Kind.KEYS ? probe.parameters().size() : 0;
+    if (keyCount > (table.isVolatile() ? 0 : 1)
+        && probe.parameters().getFirst() instanceof String) {
       clauses = clauses.replaceFirst("\\)$", ", NULL)");
     }
     return probe.kind() == Probe.Kind.KEYS && probe.parameters().stream().anyMatch(""::equals)

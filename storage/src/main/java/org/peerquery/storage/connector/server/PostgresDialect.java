@@ -100,7 +100,8 @@ final class PostgresDialect implements Dialect {
    * the relations that the transaction has locked, the tables of views included, whose catalog
    * entries are missing in the snapshot or were deleted by a later commit. A table that begins to
    * inherit changes only in its columns. Enum values and functions take no lock. So all enum values
-   * count, and all functions if a locked view, a policy or the SQL in both parameters may call one.
+   * count, and all functions if a locked view, a policy or the SQL in all parameters may call one,
+   * which any SQL can through a cast.
    */
   private static final String REPLACED_RELATIONS_SQL =
       """
@@ -116,7 +117,8 @@ final class PostgresDialect implements Dialect {
             SELECT FROM locked c, LATERAL (SELECT tableoid, oid FROM pg_rewrite WHERE ev_class = c.oid UNION ALL SELECT tableoid, oid FROM pg_policy WHERE polrelid = c.oid) AS caller (classid, objid)
               JOIN pg_depend USING (classid, objid) WHERE refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass)
             UNION ALL SELECT FROM pg_proc WHERE oid >= 16384 AND strpos(lower(?::text COLLATE "C"), lower(proname)) > 0
-            UNION ALL SELECT FROM pg_operator WHERE oid >= 16384 AND strpos(?::text, oprname) > 0)) AS entry,
+            UNION ALL SELECT FROM pg_operator WHERE oid >= 16384 AND strpos(?::text, oprname) > 0
+            UNION ALL SELECT FROM pg_cast WHERE castfunc >= 16384 AND ?::text <> '')) AS entry,
         txid_snapshot_xmin(txid_current_snapshot()) AS s (oldest), LATERAL (SELECT (deleter::text::int8 - s.oldest) & 4294967295) AS wrapped (distance)
       WHERE CASE WHEN deleter::text <> '0' AND distance < 2147483648 THEN txid_status(s.oldest + distance) = 'committed' END
       """
@@ -153,6 +155,18 @@ final class PostgresDialect implements Dialect {
       "SELECT substr(setting, 10) "
           + ROLE_SETTINGS_CLAUSES
           + " AND setting LIKE 'TimeZone=%' ORDER BY setrole DESC, setdatabase DESC LIMIT 1";
+
+  /**
+   * The server's time zone, unless the driver's parameters reached the session's login, as the
+   * source of its DateStyle shows. A pooler logs in without them, and tells its clients the zone of
+   * its first login for as long as it runs.
+   */
+  private static final String POOLED_TIME_ZONE_SQL =
+      "SELECT reset_val FROM pg_settings WHERE name = 'TimeZone' AND pg_backend_pid() <> ?::int"
+          + " AND NOT EXISTS (SELECT FROM pg_settings WHERE name = 'DateStyle' AND source = 'client')";
+
+  private static final String SERVER_ADDRESS_SQL =
+      "SELECT concat_ws(' ', inet_server_addr(), inet_server_port())";
 
   /** The names of the types, collations and columns under which different text can be equal. */
   private static final String INEXACT_NAMES_SQL =
@@ -280,15 +294,21 @@ final class PostgresDialect implements Dialect {
     timeZone = readTimeZone(connection);
     processId = settings[2];
     initialRoleSettings = settings[3];
+    ServerAddress address = ServerAddress.readAddress(connection, SERVER_ADDRESS_SQL);
     return new Backend() {
       @Override
       public boolean isStatementRunning() throws SQLException {
         try (Connection other = factory.openConnection()) {
-          return !Jdbc.queryRows(
-                  other,
-                  "SELECT 1 FROM pg_stat_activity WHERE pid = ?::int AND usename = session_user AND wait_event_type IS DISTINCT FROM 'Client' AND pid <> pg_backend_pid()",
-                  processId)
-              .isEmpty();
+          boolean isRunning =
+              !Jdbc.queryRows(
+                      other,
+                      "SELECT 1 FROM pg_stat_activity WHERE pid = ?::int AND usename = session_user AND wait_event_type IS DISTINCT FROM 'Client' AND pid <> pg_backend_pid()",
+                      processId)
+                  .isEmpty();
+          if (!isRunning) {
+            address.requireSameServer(other);
+          }
+          return isRunning;
         }
       }
 
@@ -300,10 +320,15 @@ final class PostgresDialect implements Dialect {
   }
 
   private String readTimeZone(Connection connection) throws SQLException {
-    List<String> roleZones = Jdbc.queryColumn(connection, TIME_ZONE_SQL);
-    return roleZones.isEmpty()
+    List<String> zones = Jdbc.queryColumn(connection, TIME_ZONE_SQL);
+    if (zones.isEmpty()) {
+      int announcedProcessId = connection.unwrap(PGConnection.class).getBackendPID();
+      zones =
+          Jdbc.queryColumn(connection, POOLED_TIME_ZONE_SQL, String.valueOf(announcedProcessId));
+    }
+    return zones.isEmpty()
         ? PostgresTimeZones.readServerZone(connection, connectionProperties)
-        : roleZones.getFirst();
+        : zones.getFirst();
   }
 
   /** Reads the time zone again only if {@code loadMicros} shows a reload of the configuration. */
@@ -376,7 +401,7 @@ final class PostgresDialect implements Dialect {
             .flatMap(table -> table.digestsBySourceSql().keySet().stream())
             .filter(sql -> sql.startsWith("("))
             .collect(Collectors.joining());
-    if (Jdbc.queryRows(connection, REPLACED_RELATIONS_SQL, viewSql, viewSql).isEmpty()) {
+    if (Jdbc.queryRows(connection, REPLACED_RELATIONS_SQL, viewSql, viewSql, viewSql).isEmpty()) {
       return false;
     }
     contendedTables = Jdbc.queryColumn(connection, LOCKED_TABLES_SQL);
@@ -386,6 +411,11 @@ final class PostgresDialect implements Dialect {
   @Override
   public boolean isCausedByWriter(SQLException failure) {
     return WRITER_ERROR_STATES.contains(Objects.requireNonNullElse(failure.getSQLState(), ""));
+  }
+
+  @Override
+  public boolean abortsTransactionOnError() {
+    return true;
   }
 
   @Override

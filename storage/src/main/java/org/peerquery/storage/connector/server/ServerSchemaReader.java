@@ -175,14 +175,16 @@ final class ServerSchemaReader implements SchemaReader {
   /** {@code indexes} are the rows of {@link Dialect#getIndexesSql}. */
   private StoredTable describeRelation(
       String name, String fromSql, boolean isView, List<String[]> indexes) throws SQLException {
-    // PostgreSQL refuses every further statement of a transaction that had an error.
-    Savepoint savepoint = connection.setSavepoint();
+    // MariaDB refuses a savepoint once the transaction has opened an Aria table.
+    Savepoint savepoint = dialect.abortsTransactionOnError() ? connection.setSavepoint() : null;
     try {
       StoredTable table = readRelation(name, fromSql, isView, indexes);
-      connection.releaseSavepoint(savepoint);
+      if (savepoint != null) {
+        connection.releaseSavepoint(savepoint);
+      }
       return table;
     } catch (SQLException e) {
-      if (!dialect.isCausedByWriter(e) && !connection.isClosed()) {
+      if (savepoint != null && !dialect.isCausedByWriter(e) && !connection.isClosed()) {
         connection.rollback(savepoint);
       }
       // The connection's id would make each repetition a new problem.

@@ -260,8 +260,8 @@ public final class ServerSession implements Session {
     boolean needsChecksums = tables.size() > 1 && !tables.stream().allMatch(dialect::hasSnapshots);
     isReadingRows &= !needsChecksums;
     prepareTables(tables);
-    if (needsChecksums) {
-      Objects.requireNonNull(readSet).readInitialChecksums(tables, dialect, this::prepareStatement);
+    if (needsChecksums && readSet != null) {
+      readSet.readInitialChecksums(tables, dialect, this::prepareStatement);
     }
   }
 
@@ -277,9 +277,10 @@ public final class ServerSession implements Session {
     boolean hasNewTable = !checkedTables.containsAll(tables);
     if (!isReadingRows || (hasNewTable && dialect.locksBeforeSnapshot())) {
       restartTransaction();
-      lockTables(tables, () -> dialect.lockTables(getConnection(), tables));
+      lockTables(
+          tables,
+          () -> readSet = dialect.lockTables(getConnection(), tables) ? null : new ReadSet());
       isReadingRows = true;
-      readSet = tables.stream().allMatch(dialect::hasSnapshots) ? null : new ReadSet();
     }
     if (dialect.locksBeforeSnapshot()) {
       for (PublishedTable table : tables) {
