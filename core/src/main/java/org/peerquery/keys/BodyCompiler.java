@@ -1,6 +1,8 @@
 package org.peerquery.keys;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.keys.KeyedLayout.Kind;
 import org.peerquery.model.ColumnId;
@@ -17,6 +19,9 @@ final class BodyCompiler {
   private final KeyLinks links;
   private final boolean readsUnion;
 
+  /** The entries of {@code select}, followed by those of {@link #addOptionalEntry}. */
+  private final List<Select.From> entries = new ArrayList<>();
+
   /**
    * Creates the compiler for {@code select}, which reads the union of all paths if {@code
    * readsUnion}, and otherwise one path whose last mapping has {@code pathLinks}.
@@ -26,21 +31,35 @@ final class BodyCompiler {
     this.layout = layout;
     this.links = readsUnion ? layout.getScopedLinks() : pathLinks;
     this.readsUnion = readsUnion;
+    entries.addAll(select.from());
   }
 
   Select compileSelect() {
-    return select.storedOnly()
-        ? select
-        : new Select(
-            select.from().stream()
-                .map(
-                    from ->
-                        new Select.From(
-                            from.tableIndex(), from.optional(), compileCondition(from.on())))
-                .toList(),
-            compileCondition(select.where()),
-            select.outputs(),
-            false);
+    if (select.storedOnly()) {
+      return select;
+    }
+    List<Select.From> compiled = new ArrayList<>(entries);
+    for (int index = 0; index < select.from().size(); index++) {
+      Select.From from = entries.get(index);
+      compiled.set(
+          index, new Select.From(from.tableIndex(), from.optional(), compileCondition(from.on())));
+    }
+    return new Select(compiled, compileCondition(select.where()), select.outputs(), false);
+  }
+
+  /** Returns whether the select reads derived rows, and those of a single path. */
+  boolean readsDerivedPath() {
+    return !readsUnion && !select.storedOnly();
+  }
+
+  /**
+   * Appends a {@code LEFT JOIN} that compares published values alone, and returns its {@code FROM}
+   * index, which is also the argument of {@code createCondition}.
+   */
+  int addOptionalEntry(int tableIndex, IntFunction<Condition> createCondition) {
+    int fromIndex = entries.size();
+    entries.add(new Select.From(tableIndex, true, createCondition.apply(fromIndex)));
+    return fromIndex;
   }
 
   /** Returns the first column of the set that links {@code column} to a natural key, or null. */
@@ -61,7 +80,7 @@ final class BodyCompiler {
   }
 
   private ColumnId getColumnId(ColumnRef column) {
-    return new ColumnId(select.from().get(column.fromIndex()).tableIndex(), column.columnIndex());
+    return new ColumnId(entries.get(column.fromIndex()).tableIndex(), column.columnIndex());
   }
 
   private Condition compileCondition(Condition condition) {

@@ -1,13 +1,12 @@
 package org.peerquery.keys;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ColumnId;
 import org.peerquery.model.Expression;
 import org.peerquery.model.Expression.ColumnRef;
@@ -18,7 +17,8 @@ import org.peerquery.model.Mapping;
 /**
  * The keys and links of a mapping on one path. If it copies a natural key and, by the same
  * reversible function, a column that is linked to that key at the source, then the copies are
- * linked too. A table-by-table copy so keeps rows apart without foreign keys.
+ * linked too. A table-by-table copy so keeps rows apart without foreign keys. A column that also
+ * gets other values is linked as well, and {@link KeyVariants} lets those join by value.
  */
 record InheritedLinks(List<MappingKey> keys, KeyLinks targetLinks) {
   /** {@code sourceLinks} are those of the previous mapping on the path. */
@@ -33,7 +33,10 @@ record InheritedLinks(List<MappingKey> keys, KeyLinks targetLinks) {
                   || (key.getClause() == KeyClause.PRIMARY_KEY
                       && key.getUses().stream().map(KeyUse::getTargetColumn).distinct().count()
                           == 1));
-      Expression signature = canInherit ? findSignature(key.getUses(), sourceLinks) : null;
+      Expression signature =
+          canInherit
+              ? collectSignatures(key.getUses(), sourceLinks).stream().findFirst().orElse(null)
+              : null;
       if (signature == null) {
         keys.add(key);
       } else {
@@ -42,25 +45,15 @@ record InheritedLinks(List<MappingKey> keys, KeyLinks targetLinks) {
     }
     KeyLinks links = KeyLinks.of(mapping, targetLayout);
     if (!copiedKeys.isEmpty()) {
-      List<KeyUse> mixedUses = new ArrayList<>();
       for (List<KeyUse> uses : groupUnlinkedOutputs(mapping, links, targetLayout)) {
-        if (copiedKeys.computeIfPresent(
-                findSignature(uses, sourceLinks), (_, key) -> key.addUses(uses))
-            == null) {
-          mixedUses.addAll(uses);
-        }
+        collectSignatures(uses, sourceLinks).stream()
+            .filter(copiedKeys::containsKey)
+            .findFirst()
+            .ifPresent(
+                signature -> copiedKeys.computeIfPresent(signature, (_, key) -> key.addUses(uses)));
       }
       for (MappingKey key : copiedKeys.values()) {
         links = links.linkColumns(key.getUses().stream().map(KeyUse::getTargetColumn).toList());
-      }
-      // A column that also gets unlinked rows has no link. A join on a peer_scoped key decides row
-      // by row, so the other rows keep their key.
-      Set<ColumnId> scopedColumns = links.retainPeerScoped(targetLayout).getColumns();
-      for (KeyUse use : mixedUses) {
-        copiedKeys.computeIfPresent(
-            findSignature(List.of(use), sourceLinks),
-            (_, key) ->
-                scopedColumns.contains(key.getFirstColumn()) ? key.addUses(List.of(use)) : key);
       }
       keys.addAll(copiedKeys.values());
       links =
@@ -70,13 +63,15 @@ record InheritedLinks(List<MappingKey> keys, KeyLinks targetLinks) {
     return new InheritedLinks(keys, links);
   }
 
-  /** Groups by column the outputs other than NULL for the shared columns outside {@code links}. */
+  /** Groups by column the values other than NULL for the shared columns outside {@code links}. */
   private static List<List<KeyUse>> groupUnlinkedOutputs(
       Mapping mapping, KeyLinks links, Layout targetLayout) {
     Map<ColumnId, List<KeyUse>> usesByColumn = new LinkedHashMap<>();
     for (KeyUse use : KeyUse.listOutputs(mapping)) {
       ColumnId column = use.getTargetColumn();
-      if (links.findRepresentative(column) == null && KeyLinks.isLinkable(targetLayout, column)) {
+      if (!use.isMakeKey()
+          && links.findRepresentative(column) == null
+          && KeyLinks.isLinkable(targetLayout, column)) {
         usesByColumn.computeIfAbsent(column, _ -> new ArrayList<>()).add(use);
       }
     }
@@ -84,19 +79,18 @@ record InheritedLinks(List<MappingKey> keys, KeyLinks targetLinks) {
   }
 
   /**
-   * Returns the reversible value that all {@code uses} write, with each column replaced by the
-   * first of its set in {@code sourceLinks}. Returns null if they differ, or read an unlinked
-   * column.
+   * Lists the reversible values that {@code uses} write from linked columns alone, with each column
+   * replaced by the first of its set in {@code sourceLinks}.
    */
-  private static @Nullable Expression findSignature(List<KeyUse> uses, KeyLinks sourceLinks) {
-    Set<Expression> signatures = new HashSet<>();
+  private static Set<Expression> collectSignatures(List<KeyUse> uses, KeyLinks sourceLinks) {
+    Set<Expression> signatures = new LinkedHashSet<>();
     for (KeyUse use : uses) {
       List<ColumnId> columns = use.listSourceColumns();
       if (use.isMakeKey()
           || columns.isEmpty()
           || !sourceLinks.getColumns().containsAll(columns)
           || !KeyVariants.isReversible(use.getOutput())) {
-        return null;
+        continue;
       }
       signatures.add(
           Expressions.mapLeaves(
@@ -111,6 +105,6 @@ record InheritedLinks(List<MappingKey> keys, KeyLinks targetLinks) {
                 return new ColumnRef(first.tableIndex(), first.columnIndex());
               }));
     }
-    return signatures.size() == 1 ? signatures.iterator().next() : null;
+    return signatures;
   }
 }

@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ColumnId;
+import org.peerquery.model.Condition;
 import org.peerquery.model.Expression;
 import org.peerquery.model.Expression.ColumnRef;
 import org.peerquery.model.Expressions;
@@ -32,6 +33,12 @@ final class KeyVariants {
   /** Whether every use reads the same natural keys of the source, and so keeps their rows apart. */
   private final boolean inheritsKeys;
 
+  /**
+   * The first use of each group that reads a natural key of the source, if the groups differ in
+   * those keys. Otherwise empty.
+   */
+  private final List<KeyUse> linkedUses;
+
   KeyVariants(
       MappingKey key,
       Layout targetLayout,
@@ -43,6 +50,21 @@ final class KeyVariants {
     this.tracksRecords = tracksRecords;
     inheritsKeys =
         key.getGroups().stream().map(group -> listLinks(group.getFirst())).distinct().count() == 1;
+    linkedUses = inheritsKeys || key.getClause() != KeyClause.VALUE ? List.of() : listLinkedUses();
+  }
+
+  private List<KeyUse> listLinkedUses() {
+    List<KeyUse> uses =
+        KeyUse.groupBySignature(
+                key.getUses().stream().filter(use -> bodies.apply(use).readsDerivedPath()).toList())
+            .stream()
+            .map(List::getFirst)
+            .filter(use -> !listLinks(use).isEmpty())
+            .toList();
+    return uses.stream()
+            .allMatch(use -> Expressions.listFromIndexes(listLinkedArguments(use)).size() == 1)
+        ? uses
+        : List.of();
   }
 
   /** Returns the use that writes the lookup row of {@code group}, or null under another clause. */
@@ -54,22 +76,87 @@ final class KeyVariants {
 
   /** Lists the variants of {@code use}, in one order for all uses with {@code lookupParent}. */
   List<Variant> listVariants(KeyUse use, @Nullable KeyUse lookupParent) {
+    if (!linkedUses.isEmpty() && bodies.apply(use).readsDerivedPath()) {
+      return listMixedKeys(use).stream().map(each -> new Variant(each, List.of(), false)).toList();
+    }
     List<Expression> arguments = listArguments(use);
     return lookupParent == null
         ? List.of(new Variant(new Expression.MakeKey(key.getLabel(), arguments), List.of(), false))
         : listLookupVariants(use, lookupParent, arguments);
   }
 
-  private List<Expression> listArguments(KeyUse use) {
-    List<Expression> arguments = new ArrayList<>(use.getArguments());
-    if (key.getClause() == KeyClause.LOOKUP || key.getClause() == KeyClause.VALUE) {
-      if (inheritsKeys) {
-        for (ColumnRef column : listLinkedColumns(use)) {
-          arguments.add(bodies.apply(use).getHiddenColumn(KeyedLayout.Kind.KEY, column));
-        }
-      }
-      return arguments;
+  /**
+   * Lists the keys of {@code use} where the uses differ in their links. Two uses with equal links
+   * meet only on equal hidden keys, and any other two by value. There is a label for each of {@link
+   * #linkedUses}. A use with other links gets the hidden keys for it from the source rows with its
+   * value, by a join that this method adds to its rule.
+   */
+  private List<Expression.MakeKey> listMixedKeys(KeyUse use) {
+    List<ColumnId> links = listLinks(use);
+    List<List<ColumnId>> linksByLabel = linkedUses.stream().map(this::listLinks).toList();
+    List<Expression.MakeKey> ownKeys = new ArrayList<>();
+    List<Expression.MakeKey> joinedKeys = new ArrayList<>();
+    if (links.isEmpty()) {
+      ownKeys.add(new Expression.MakeKey(key.getLabel(), use.getArguments()));
     }
+    for (int index = 0; index < linkedUses.size(); index++) {
+      String label = key.getLabel() + "#link" + index;
+      List<ColumnId> labelLinks = linksByLabel.get(index);
+      if (labelLinks.equals(links)) {
+        ownKeys.add(new Expression.MakeKey(label, appendHiddenKeys(use, listLinkedColumns(use))));
+      } else if (links.isEmpty()
+          || linksByLabel.indexOf(labelLinks) < linksByLabel.indexOf(links)) {
+        joinedKeys.add(
+            new Expression.MakeKey(
+                label, appendHiddenKeys(use, joinLinkedRow(use, linkedUses.get(index)))));
+      }
+    }
+    ownKeys.addAll(joinedKeys);
+    return ownKeys;
+  }
+
+  /**
+   * Joins to the rule of {@code use} the rows from which {@code linked} makes equal linked
+   * arguments. Returns the linked columns of the new entry.
+   */
+  private List<ColumnRef> joinLinkedRow(KeyUse use, KeyUse linked) {
+    List<ColumnRef> columns = listLinkedColumns(linked);
+    List<Expression> linkedArguments = listLinkedArguments(linked);
+    int fromIndex =
+        bodies
+            .apply(use)
+            .addOptionalEntry(
+                linked.getTableIndex(columns.getFirst().fromIndex()),
+                entry -> {
+                  List<Condition> conditions = new ArrayList<>();
+                  for (int index = 0; index < linked.getArguments().size(); index++) {
+                    Expression argument = linked.getArguments().get(index);
+                    if (linkedArguments.contains(argument)) {
+                      conditions.add(
+                          new Condition.Equal(
+                              Expressions.renameEntries(argument, _ -> entry),
+                              use.getArguments().get(index)));
+                    }
+                  }
+                  return new Condition.And(conditions);
+                });
+    return columns.stream().map(column -> new ColumnRef(fromIndex, column.columnIndex())).toList();
+  }
+
+  /** Returns the arguments of {@code use}, followed by the hidden keys of {@code columns}. */
+  private List<Expression> appendHiddenKeys(KeyUse use, List<ColumnRef> columns) {
+    List<Expression> arguments = new ArrayList<>(use.getArguments());
+    for (ColumnRef column : columns) {
+      arguments.add(bodies.apply(use).getHiddenColumn(KeyedLayout.Kind.KEY, column));
+    }
+    return arguments;
+  }
+
+  private List<Expression> listArguments(KeyUse use) {
+    if (key.getClause() == KeyClause.LOOKUP || key.getClause() == KeyClause.VALUE) {
+      return appendHiddenKeys(use, inheritsKeys ? listLinkedColumns(use) : List.of());
+    }
+    List<Expression> arguments = new ArrayList<>(use.getArguments());
     // The row determines an argument that all uses share. Under clause 2 a visible key keeps it, to
     // be NULL where it is.
     if (key.getClause() == KeyClause.PRIMARY_KEY || !use.isMakeKey()) {
@@ -97,9 +184,19 @@ final class KeyVariants {
   /** Lists the columns of source natural keys that {@code use} reads bare or reversibly. */
   private List<ColumnRef> listLinkedColumns(KeyUse use) {
     return use.getArguments().stream()
-        .filter(KeyVariants::isReversible)
-        .flatMap(argument -> Expressions.listColumns(List.of(argument)).stream())
+        .flatMap(argument -> listLinkedColumns(use, argument).stream())
+        .toList();
+  }
+
+  private List<ColumnRef> listLinkedColumns(KeyUse use, Expression argument) {
+    return Expressions.listColumns(isReversible(argument) ? List.of(argument) : List.of()).stream()
         .filter(column -> bodies.apply(use).findLink(column) != null)
+        .toList();
+  }
+
+  private List<Expression> listLinkedArguments(KeyUse use) {
+    return use.getArguments().stream()
+        .filter(argument -> !listLinkedColumns(use, argument).isEmpty())
         .toList();
   }
 

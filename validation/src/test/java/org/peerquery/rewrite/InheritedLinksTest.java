@@ -8,7 +8,6 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.keys.KeyCompiler;
 import org.peerquery.keys.KeyLinks;
 import org.peerquery.logic.PeerSubquery;
@@ -47,7 +46,6 @@ final class InheritedLinksTest {
   }
 
   @Test
-  @ExpectedToFail("the links of a path do not say which other columns are NULL on it")
   void unfilledColumnOfAnotherNameTakesNoLinkFromACopy() {
     Layout layout =
         TestLayouts.parseKeyedLayout(
