@@ -8,3 +8,6 @@
 - **Test:** `KeyCheckTest.warnsOfARuleThatGivesLettersTheRecordOfTheirSender`.
 - **Script:** None.
 - **Cost:** None.
+- **Why the count is right:** `COUNT(*)` counts records, not rows, and the contract gives a derived row without a record key the record "of the rule's first table". These rows have one record, the sender's.
+  The case `record_of_the_first_table` has this count and both remedies, and the independent evaluator gives the same three counts. A refusal would also hit a correct rule with the same join,
+  such as one that lists each person's letters and is meant to count persons.
