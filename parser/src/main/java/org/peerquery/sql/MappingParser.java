@@ -383,6 +383,6 @@ public final class MappingParser {
 
   /** A checkout can change a file's line endings, also within a literal. */
   private static SqlLexer createLexer(String sql) {
-    return new SqlLexer(sql.replace("\r\n", "\n"));
+    return new SqlLexer(sql.replace("\r\n", "\n").replace('\r', '\n'));
   }
 }

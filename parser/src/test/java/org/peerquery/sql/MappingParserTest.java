@@ -47,6 +47,7 @@ class MappingParserTest {
   void lineEndingsDoNotChangeALiteral() {
     String sql = COPY + " WHERE l.title = 'two\nlines'";
     assertThat(parseMapping(sql.replace("\n", "\r\n"))).isEqualTo(parseMapping(sql));
+    assertThat(parseMapping(sql.replace("\n", "\r"))).isEqualTo(parseMapping(sql));
   }
 
   @Test
