@@ -118,6 +118,13 @@ public final class Functions {
                 || (cast.from() == ValueType.INTEGER && cast.to() == ValueType.DECIMAL)));
   }
 
+  /** Returns whether {@code arithmetic} maps some terminating decimal to a {@link Fraction}. */
+  static boolean canYieldFraction(Arithmetic arithmetic) {
+    return arithmetic.resultType() == ValueType.DECIMAL
+        && ((arithmetic.operator() == ArithmeticOperator.DIVIDE && arithmetic.operandFirst())
+            || evaluateArithmetic(arithmetic, 1L) instanceof Fraction);
+  }
+
   private static @Nullable Object lookUpCode(CodeList codeList, Object input) {
     for (int codeIndex = 0; codeIndex < codeList.codes().size(); codeIndex++) {
       Code code = codeList.codes().get(codeIndex);

@@ -1,6 +1,7 @@
 package org.peerquery.logic;
 
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.ValueFunction;
 import org.peerquery.proto.SubqueryProto.Expressions.Kind;
 
 /**
@@ -45,6 +46,22 @@ public record MergedSubquery(
   /** Returns the term of the expression {@code output}, without its guards. */
   public int getOutputTerm(int output) {
     return expressions[output].kind == Kind.GUARDED ? expressions[output].arguments[0] : output;
+  }
+
+  /** Returns false only if no goal fills {@code column} with a repeating quotient. */
+  public boolean canYieldFraction(int column) {
+    for (Part part : parts) {
+      // A fraction passes only through functions with one argument, and through guards.
+      for (int index = part.findOutput(column); index >= 0; ) {
+        Expression expression = expressions[index];
+        if (expression.operand instanceof ValueFunction.Arithmetic arithmetic
+            && Functions.canYieldFraction(arithmetic)) {
+          return true;
+        }
+        index = expression.arguments.length == 0 ? -1 : expression.arguments[0];
+      }
+    }
+    return false;
   }
 
   /** Returns a goal that has the same rows as the one that was merged. */

@@ -7,7 +7,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.GoalCodec;
 import org.peerquery.logic.Output;
+import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.RowOrder;
 import org.peerquery.logic.Term;
 import org.peerquery.model.Fraction;
@@ -64,10 +66,10 @@ record PageOrder(
   }
 
   /**
-   * Returns whether a component row after {@code lastRow} could yield an answer row before {@code
-   * answerRow}.
+   * Returns whether a row of {@code subquery} after {@code lastRow} could yield an answer row
+   * before {@code answerRow}.
    */
-  boolean canPrecede(Row lastRow, Row answerRow) {
+  boolean canPrecede(PeerSubquery subquery, Row lastRow, Row answerRow) {
     @Nullable Object[] bound = answerRow.toList().toArray();
     for (int column : leadingColumns) {
       Output output = JoinState.findOutput(join, column);
@@ -83,20 +85,32 @@ record PageOrder(
                         "leading column " + column + " is a function call");
               };
     }
+    int order = answerOrder.compare(new Row(bound), answerRow);
+    if (order < 0 || (order == 0 && leadingColumns.size() < join.columnCount())) {
+      return true;
+    }
     for (int column : leadingColumns) {
       Object answerCell = answerRow.get(column);
+      // Peers sort exact values, and the answer rounded ones. Later rows can round to the same
+      // value and have smaller cells after it.
+      if (bound[column] instanceof Number exact
+          && answerCell instanceof Number rounded
+          && Fraction.mayRoundEqually(exact, rounded)
+          && (!exact.equals(rounded) || canYieldFraction(subquery, column))) {
+        return true;
+      }
       if (!Objects.equals(bound[column], answerCell)) {
-        // Peers sort exact values, and the answer rounded ones. Later rows can round to the same
-        // value and have smaller cells after it.
-        if (bound[column] instanceof Number exact
-            && answerCell instanceof Number rounded
-            && Fraction.mayRoundEqually(exact, rounded)) {
-          return true;
-        }
         break;
       }
     }
-    int order = answerOrder.compare(new Row(bound), answerRow);
-    return order < 0 || (order == 0 && leadingColumns.size() < join.columnCount());
+    return false;
+  }
+
+  private boolean canYieldFraction(PeerSubquery subquery, int answerColumn) {
+    Output output = JoinState.findOutput(join, answerColumn);
+    return output != null
+        && output.term() instanceof Term.Variable(int variable)
+        && GoalCodec.decodeMergedSubquery(subquery.subquery())
+            .canYieldFraction(component.variables().indexOf(variable));
   }
 }

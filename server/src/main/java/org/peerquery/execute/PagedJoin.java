@@ -66,7 +66,9 @@ final class PagedJoin {
    */
   @Nullable CompletableFuture<Void> fetchNextPages(@Nullable Row lastNeededRow) {
     Predicate<Cursor> isBehind =
-        cursor -> lastNeededRow == null || order.canPrecede(cursor.lastRow(), lastNeededRow);
+        cursor ->
+            lastNeededRow == null
+                || order.canPrecede(cursor.subquery(), cursor.lastRow(), lastNeededRow);
     List<Cursor> behind =
         cursors.stream()
             .filter(isBehind)

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,6 +49,40 @@ final class RandomPageTest {
     }
     assertThat(runner.getCount(CaseRunner.Counter.COMPLETE))
         .isGreaterThan(runner.getCount(CaseRunner.Counter.QUERY) / 2);
+  }
+
+  /** The last row's quotient repeats, and is shown as the 1 that the others have exactly. */
+  @Test
+  void fractionThatRoundsToATerminatingQuotientIsSortedByTheNextColumn() {
+    String rows =
+        """
+        CREATE TABLE letter (title TEXT, width INTEGER);
+        WITH RECURSIVE number(n) AS (SELECT 100 UNION ALL SELECT n + 1 FROM number WHERE n < 400)
+        INSERT INTO letter SELECT 'b' || n, 300000000000000000 FROM number;
+        INSERT INTO letter VALUES ('a', 300000000000000001);
+        """;
+    CaseFile caseFile =
+        new CaseFile(
+            "pages",
+            null,
+            new TreeMap<>(
+                Map.of(
+                    "a", new CaseFile.Peer(SCHEMA, "tables: all"),
+                    "b", new CaseFile.Peer(rows, "tables: all"))),
+            new TreeMap<>(
+                Map.of(
+                    "b",
+                    "INSERT INTO a.letter (title, width) SELECT title, width / 300000000000000000.0 FROM b.letter")),
+            List.of(
+                new CaseFile.CaseQuery(
+                    "a",
+                    "SELECT width, title FROM letter ORDER BY 1 LIMIT 2",
+                    List.of(),
+                    List.of(),
+                    null,
+                    null)));
+    assertThat(new CaseRunner(directory, () -> new Planner()::planQuery).runCase(caseFile))
+        .isNull();
   }
 
   private static CaseFile generateCase(Choices choices, String select) {
