@@ -41,7 +41,7 @@ record LetterRow(
   private static final Pattern GND_URI = Pattern.compile("d-nb\\.info/gnd/([0-9X-]+)");
   private static final Pattern PARTIAL_DATE = Pattern.compile("\\d{4}(-(0[1-9]|1[0-2]))?");
 
-  /** A name of one word has no forename, so the members that split names cannot pass it on. */
+  /** A name of one word has no forename. */
   record Person(@Nullable String surname, @Nullable String forename, @Nullable String gnd) {
     /**
      * Splits "Surname, Forename" at its first comma, and any other name at its last space before
