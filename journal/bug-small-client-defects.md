@@ -7,4 +7,4 @@
 - **Test:** `PostgresServerTest.errorUndoesTheSettingsOfItsImplicitTransaction`, `returnsANumberWithTheMostDigits` and `backendPidIsThatOfTheCancelKey`; `ClientCommandTest.truncatedJsonIsAnError` and `sqlCanStartWithAComment`.
 - **Script:** None; each test reproduced its defect.
 - **Cost:** `query --format json` scans the response once.
-- **Left:** SQLite still evaluates queries without a table (`queriesWithoutATableHavePostgresOperators` is expected to fail). Four reports were judged from the code, and kept: the JVM cannot tell U+FFFD in an argument from an invalid byte, so it needs a JSON escape in `--params`; malformed `--params` exits with 1, which the help allows; JDBC's `setDate` on a text column sends untyped text, which cannot be told from a search for that text; and node-postgres's `Date` is a timestamp, which is refused with an error.
+- **Left:** The operators of queries without a table have [their own fix](bug-postgres-operators.md). Four reports were judged from the code, and kept: the JVM cannot tell U+FFFD in an argument from an invalid byte, so it needs a JSON escape in `--params`; malformed `--params` exits with 1, which the help allows; JDBC's `setDate` on a text column sends untyped text, which cannot be told from a search for that text; and node-postgres's `Date` is a timestamp, which is refused with an error.

@@ -38,11 +38,14 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.peerquery.coordinate.QueryRequest;
 import org.peerquery.coordinate.QueryResponse;
 import org.peerquery.coordinate.admission.ClientQuota;
@@ -533,11 +536,49 @@ class PostgresServerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "SQLite evaluates queries without a published table, so 1/0 is NULL and a comparison is 1 or 0")
   void queriesWithoutATableHavePostgresOperators() throws SQLException {
     assertThat(readCell("SELECT 1 < 2")).isEqualTo("t");
     assertError(() -> readCell("SELECT 1/0"), "22012", "division by zero");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          1 > 2 AS less; f
+          NOT (1 = 1); f
+          ((2 IN (1, 2))); t
+          NULL IS NULL; t
+          'a' || 'b' LIKE 'a%'; t
+          (SELECT count(*) > 0 FROM pg_class); t
+          't'::boolean; t
+          CAST('f' AS bool); f
+          coalesce(NULL, 1 = 1); t
+          pg_is_in_recovery(); f
+          CASE WHEN 1 < 2 THEN true END; t
+          CASE WHEN 1 < 2 THEN 1 END; 1
+          (1 < 2)::int; 1
+          NULL = 1;
+          7 / 2; 3
+          7 / -2.0 + 1; -2.5
+          12 / 2 / 3 * 5; 10
+          7 % abs(-4); 3
+          8 / '2'::int; 4
+          8 / CASE WHEN true THEN 4 ELSE 0 END; 2
+          CASE WHEN false THEN 1 / 0 ELSE 2 END; 2
+          1 / NULL;
+          """)
+  void expressionWithoutATableHasItsPostgresValue(String expression, @Nullable String expected)
+      throws SQLException {
+    assertThat(readCell("SELECT " + expression)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1 % 0", "1 / (2 - 2)", "1.5 / -0.0", "1 / '0'::int"})
+  void divisionByZeroIsAnError(String expression) {
+    assertError(() -> readCell("SELECT " + expression), "22012", "division by zero");
   }
 
   private Socket openRawSession() throws IOException {

@@ -1,5 +1,6 @@
 package org.peerquery.postgres.catalog;
 
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -24,6 +25,13 @@ import org.peerquery.postgres.syntax.Token;
 /** PostgreSQL's functions and operators on one layout's catalogs. Not thread-safe. */
 final class CatalogFunctions {
   static final int FIRST_TABLE_OID = 16_384;
+  static final String DIVISOR_FUNCTION = "check_divisor";
+  static final String DIVISION_BY_ZERO = "division by zero";
+  static final Set<String> PREDICATE_NAMES =
+      CatalogTranslator.splitWords(
+          """
+          pg_table_is_visible pg_type_is_visible pg_collation_is_visible pg_is_in_recovery
+          has_table_privilege has_schema_privilege has_database_privilege""");
   private static final long CLASS_CATALOG_OID = 1259;
   private static final int MAX_SERIES_LENGTH = 1000;
 
@@ -108,6 +116,7 @@ final class CatalogFunctions {
     addFunctions("replace", this::replaceText);
     addFunctions("array_length array_upper", (array, _) -> splitArray(array).size());
     addFunctions("list_series", CatalogFunctions::listSeries);
+    addFunctions(DIVISOR_FUNCTION, CatalogFunctions::checkDivisor);
     addFunctions("->", this::castValue);
     addOperator("like", (pattern, text) -> new LikePattern(pattern, false, false).matches(text));
     addOperator("glob", (pattern, text) -> new LikePattern(pattern, true, false).matches(text));
@@ -155,6 +164,14 @@ final class CatalogFunctions {
     return BoundedRegex.compilePattern(pattern, text.length())
         .matcher(new TimedText(text, deadline))
         .find();
+  }
+
+  /** SQLite's division by zero gives NULL. */
+  private static @Nullable Object checkDivisor(String text, List<@Nullable Object> arguments) {
+    if (new BigDecimal(text.strip()).signum() == 0) {
+      throw new ArithmeticException(DIVISION_BY_ZERO);
+    }
+    return arguments.getFirst();
   }
 
   private static String joinParts(List<String> parts, String separator) {

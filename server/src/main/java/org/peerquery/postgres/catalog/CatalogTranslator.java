@@ -127,6 +127,7 @@ final class CatalogTranslator {
     return switch (keyword) {
       case "(" -> appendGroup(index, "(", ")", sql);
       case "[" -> appendGroup(index, "->> (", " - 1)", sql);
+      case "/", "%" -> appendDivision(index, sql);
       case "collate" -> index + 2;
       case "::" -> appendCast(index + 1, sql);
       default -> {
@@ -134,6 +135,17 @@ final class CatalogTranslator {
         yield index + 1;
       }
     };
+  }
+
+  private int appendDivision(int index, StringBuilder sql) {
+    int endIndex = tokens.skipOperand(index + 1);
+    sql.append(
+        "%s %s(%s)"
+            .formatted(
+                tokens.getKeyword(index),
+                CatalogFunctions.DIVISOR_FUNCTION,
+                translateRange(index + 1, endIndex)));
+    return endIndex;
   }
 
   /** Appends {@code function(...) [WITH ORDINALITY] [AS] alias [(column [, ordinality])]}. */

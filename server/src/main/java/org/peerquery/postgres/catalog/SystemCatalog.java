@@ -5,6 +5,7 @@ import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -164,6 +165,9 @@ public final class SystemCatalog implements AutoCloseable {
       if (exception.getErrorCode() == Codes.SQLITE_NOMEM) {
         throw createLimitExceeded(CatalogDatabase.MAX_INSTRUCTION_COUNT + " instructions");
       }
+      if (String.valueOf(exception.getMessage()).contains(CatalogFunctions.DIVISION_BY_ZERO)) {
+        throw SqlState.DIVISION_BY_ZERO.createError(CatalogFunctions.DIVISION_BY_ZERO);
+      }
       throw deadline.isExpired()
           ? createLimitExceeded(TIMEOUT_MILLIS + " ms")
           : createUnsupported(
@@ -186,12 +190,15 @@ public final class SystemCatalog implements AutoCloseable {
   private static CatalogResult readResult(ResultSet results, TokenList tokens) throws SQLException {
     boolean hasRow = results.next();
     ResultSetMetaData metadata = results.getMetaData();
+    BitSet booleanColumns = BooleanColumns.findColumns(tokens, metadata.getColumnCount());
     List<Field> fields = new ArrayList<>();
     for (int number = 1; number <= metadata.getColumnCount(); number++) {
       fields.add(
           new Field(
               getFieldName(metadata.getColumnLabel(number), tokens),
-              switch (metadata.getColumnTypeName(number)) {
+              switch (booleanColumns.get(number - 1)
+                  ? "BOOL"
+                  : metadata.getColumnTypeName(number)) {
                 case "BOOL" -> PostgresType.BOOL;
                 case "INT", "INTEGER" -> PostgresType.INT8;
                 default -> PostgresType.TEXT;

@@ -56,6 +56,39 @@ public record TokenList(String sql, List<Token> tokens) {
     return indexes;
   }
 
+  /**
+   * Returns the index after the operand at {@code index}: a literal, name, call, group or {@code
+   * CASE}, with its signs, casts and subscripts.
+   */
+  public int skipOperand(int index) {
+    int nextIndex = index;
+    while (hasKeywords(nextIndex, "-") || hasKeywords(nextIndex, "+")) {
+      nextIndex++;
+    }
+    nextIndex = skipGroupOrCase(nextIndex);
+    while (true) {
+      switch (getKeyword(nextIndex)) {
+        case ".", "::" -> nextIndex += 2;
+        case "(", "[" -> nextIndex = skipGroup(nextIndex);
+        case "filter", "over" -> nextIndex++;
+        default -> {
+          return Math.min(nextIndex, tokens.size());
+        }
+      }
+    }
+  }
+
+  /** Like {@link #skipGroup}, but {@code CASE ... END} is a group too. */
+  public int skipGroupOrCase(int index) {
+    int depth = 0;
+    int nextIndex = index;
+    do {
+      depth += hasKeywords(nextIndex, "case") ? 1 : hasKeywords(nextIndex, "end") ? -1 : 0;
+      nextIndex = skipGroup(nextIndex);
+    } while (depth > 0 && nextIndex < tokens.size());
+    return nextIndex;
+  }
+
   /** Returns the index after the token at {@code index}, or after the group that it opens. */
   public int skipGroup(int index) {
     int depth = 0;
