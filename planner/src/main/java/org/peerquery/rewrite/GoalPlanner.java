@@ -125,18 +125,25 @@ final class GoalPlanner {
   }
 
   private Result createAbortedPlan() {
+    return createTimedOutPlan(graph, root, search.getRecursions(), search.getStatistics());
+  }
+
+  /** Returns the plan that has no rows and lists every peer that could contribute one. */
+  static Result createTimedOutPlan(
+      CompiledGraph graph,
+      RootGoal root,
+      List<Recursion> recursions,
+      GoalPlan.Statistics statistics) {
     PlanGaps planGaps = new PlanGaps(graph);
     planGaps.addGap(
-        graph.getPeerIndex(root.peer()),
-        MappingPath.Empty.INSTANCE,
-        UnreachedReason.REWRITING_LIMIT);
+        graph.getPeerIndex(root.peer()), MappingPath.Empty.INSTANCE, UnreachedReason.TIMEOUT);
     GoalPlan plan =
         new GoalPlan(
             List.of(),
             List.of(),
             planGaps.listUnplannedPeers(),
-            planGaps.listWarnings(search.getRecursions(), /* timedOut= */ true),
-            search.getStatistics());
+            planGaps.listWarnings(recursions, /* timedOut= */ true),
+            statistics);
     return new Result(plan, List.of(), /* timedOut= */ true, null);
   }
 
@@ -160,7 +167,10 @@ final class GoalPlanner {
     for (SubqueryBuilder builder : builders.values()) {
       Rewriting incomplete = builder.getIncompleteRewriting();
       if (incomplete != null && isMember(builder.getPeerName())) {
-        planGaps.addPeer(incomplete.getNode().getPeerIndex(), incomplete.getPath());
+        planGaps.addPeer(
+            incomplete.getNode().getPeerIndex(),
+            incomplete.getPath(),
+            builder.getIncompleteReason());
       }
     }
     GoalPlan plan =
@@ -288,7 +298,7 @@ final class GoalPlanner {
   private void addKeptGoals(int peerIndex, SubqueryBuilder builder, SearchContext threadContext) {
     Rewriting shortest = search.findShortestRewriting(peerIndex, threadContext);
     if (shortest != null && search.isCutOff()) {
-      builder.skipRewriting(shortest);
+      builder.skipRewriting(shortest, UnreachedReason.TIMEOUT);
     } else if (shortest != null) {
       // A superseded goal adds no row, but can spare an equivalent one its longer path.
       List<Rewriting> rewritings =

@@ -33,15 +33,29 @@ final class PlanGaps {
     gaps.add(new Gap(peerIndex, path, reason));
   }
 
-  /** Adds a peer whose subquery exceeds a limit. */
-  void addPeer(int peerIndex, MappingPath path) {
-    singlePeers.add(new Gap(peerIndex, path, UnreachedReason.REWRITING_LIMIT));
+  /** Adds a peer whose subquery is incomplete. */
+  void addPeer(int peerIndex, MappingPath path, UnreachedReason reason) {
+    singlePeers.add(new Gap(peerIndex, path, reason));
   }
 
-  /** Returns each member at or behind a gap, with a shortest path through one. */
+  /**
+   * Returns each member at or behind a gap, with a shortest path through one. A gap that more time
+   * would not close takes precedence over a timeout.
+   */
   List<GoalPlan.UnplannedPeer> listUnplannedPeers() {
     Map<Integer, GoalPlan.UnplannedPeer> unplanned = new LinkedHashMap<>();
-    for (ArrayDeque<Gap> pending = new ArrayDeque<>(gaps); !pending.isEmpty(); ) {
+    addUpstreamPeers(
+        gaps.stream().filter(gap -> gap.reason() != UnreachedReason.TIMEOUT).toList(), unplanned);
+    addUpstreamPeers(gaps, unplanned);
+    singlePeers.forEach(gap -> unplanned.putIfAbsent(gap.peerIndex(), describePeer(gap)));
+    return unplanned.values().stream()
+        .filter(each -> !graph.getGraph().departedPeers().contains(each.peer()))
+        .toList();
+  }
+
+  private void addUpstreamPeers(
+      List<Gap> firstGaps, Map<Integer, GoalPlan.UnplannedPeer> unplanned) {
+    for (ArrayDeque<Gap> pending = new ArrayDeque<>(firstGaps); !pending.isEmpty(); ) {
       Gap gap = pending.removeFirst();
       if (unplanned.putIfAbsent(gap.peerIndex(), describePeer(gap)) == null) {
         for (CompiledGraph.Edge edge : graph.listIncomingEdges(gap.peerIndex())) {
@@ -52,10 +66,6 @@ final class PlanGaps {
         }
       }
     }
-    singlePeers.forEach(gap -> unplanned.putIfAbsent(gap.peerIndex(), describePeer(gap)));
-    return unplanned.values().stream()
-        .filter(each -> !graph.getGraph().departedPeers().contains(each.peer()))
-        .toList();
   }
 
   List<String> listWarnings(List<Recursion> recursions, boolean timedOut) {

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -245,7 +244,7 @@ final class CycleEnumerationTest {
                   reference,
                   query.peer(),
                   network.parseQuery(query.peer(), query.sql(), query.params()))
-              .findViolation(answers.get(index), Set.of());
+              .findViolation(answers.get(index), network.getPlanningTimeouts());
       if (violation != null) {
         return violation;
       }
