@@ -27,6 +27,9 @@ public final class QueryBudget {
   private static final long MIN_HEDGE_DELAY_MILLIS = 300;
   private static final long MAX_HEDGE_DELAY_MILLIS = 1_000;
 
+  /** A query with more time left waits for a member that is stalled or silent. */
+  private static final long MAX_SHORT_TIMEOUT_MILLIS = 10_000;
+
   private QueryBudget() {}
 
   /**
@@ -117,6 +120,16 @@ public final class QueryBudget {
   /** Returns how long a replica has for a request for many rows before the next is asked too. */
   public static long computeLargeHedgeDelayMillis(Deadline round) {
     return round.getRemainingMillis() / 3;
+  }
+
+  /** Returns whether a round has so much time left that it waits for a stalled member. */
+  public static boolean waitsForSlowPeers(Deadline round) {
+    return round.getRemainingMillis() > MAX_SHORT_TIMEOUT_MILLIS;
+  }
+
+  /** Returns for how long a member may have been suspected of silence before its subquery fails. */
+  public static long computeMaxSilenceMillis(Deadline round) {
+    return waitsForSlowPeers(round) ? round.getRemainingMillis() / 8 : 0;
   }
 
   /** Returns the longest that a relay may hold results while it waits for a slow peer. */

@@ -77,6 +77,7 @@ public final class EventLoops {
                   binding.cause().getMessage()),
           binding.cause());
     }
+    EventLoopStalls.watchEventLoops(bootstrap.config().group());
     return binding.channel();
   }
 

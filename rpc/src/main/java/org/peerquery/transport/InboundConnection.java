@@ -1,7 +1,6 @@
 package org.peerquery.transport;
 
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.epoll.EpollSocketChannel;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -231,15 +230,28 @@ final class InboundConnection extends Connection {
         senderFingerprint,
         frame.payload(),
         Deadline.afterMillis(
-            frame.timeoutMillis()
-                - (frame.kind() == Frame.Kind.REQUEST ? measureSocketWaitMillis() : 0)));
+            frame.kind() == Frame.Kind.REQUEST
+                ? subtractSocketWait(frame.timeoutMillis())
+                : frame.timeoutMillis()));
   }
 
-  /** Returns a lower bound of the time since the kernel received the frame that is being read. */
-  private long measureSocketWaitMillis() {
-    return getChannel() instanceof EpollSocketChannel socket && socket.isOpen()
-        ? Math.max(0, socket.tcpInfo().lastDataRecv() - MAX_KERNEL_TICK_MILLIS)
-        : 0;
+  /**
+   * Returns what the wait in the socket has left of {@code timeoutMillis}. The request may have
+   * arrived at any time of a stall before the connection's latest data, so that uncertain part
+   * takes at most half of the rest. The sender's own timer ends a request that waited longer.
+   */
+  private long subtractSocketWait(long timeoutMillis) {
+    if (!getChannel().isOpen()) {
+      return timeoutMillis;
+    }
+    long latestNanos = TcpState.getArrivalNanos(getChannel());
+    long certainMillis =
+        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - latestNanos) - MAX_KERNEL_TICK_MILLIS;
+    long uncertainMillis =
+        TimeUnit.NANOSECONDS.toMillis(
+            latestNanos - EventLoopStalls.getEarliestArrivalNanos(latestNanos));
+    long remainingMillis = timeoutMillis - Math.max(0, certainMillis);
+    return remainingMillis - Math.min(uncertainMillis, remainingMillis / 2);
   }
 
   private void startRequest(Frame frame, Acceptor.@Nullable Handler handler) {

@@ -243,6 +243,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
     return link != null && link.isSuspected();
   }
 
+  /** Returns for how long {@code peer} has been suspected, or else 0. Call it on the event loop. */
+  public long getSuspectedMillis(String peer) {
+    return getLink(peer).getSuspectedMillis();
+  }
+
   @Override
   public void connectPeer(String peer) {
     executeTask(() -> getLink(peer).ensureConnection());

@@ -35,6 +35,7 @@ final class PeerLink {
   private @Nullable String lastGateway;
   private boolean isKeptConnected;
   private boolean isProbeScheduled;
+  private long suspicionStartNanos;
   private volatile @Nullable CloseReason suspicion;
   private volatile long lastUseNanos = System.nanoTime() - PROBE_PERIOD_NANOS;
 
@@ -76,6 +77,13 @@ final class PeerLink {
     }
     lastUseNanos = System.nanoTime();
     return true;
+  }
+
+  /** Returns for how long the peer has been suspected without interruption, or else 0. */
+  long getSuspectedMillis() {
+    return suspicion == null
+        ? 0
+        : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - suspicionStartNanos);
   }
 
   /** Returns the connection for a message, or null if the message must fail at once. */
@@ -156,6 +164,7 @@ final class PeerLink {
   private void suspectPeer(CloseReason reason) {
     if (suspicion == null) {
       context.meter().recordSuspicion();
+      suspicionStartNanos = System.nanoTime();
     }
     if (reason == CloseReason.SILENT && suspicion != reason) {
       LOGGER.info("peer {} is silent", peer);

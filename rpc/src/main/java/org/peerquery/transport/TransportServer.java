@@ -68,6 +68,7 @@ final class TransportServer {
           binding.cause());
     }
     serverChannels.add(binding.channel());
+    EventLoopStalls.watchEventLoops(context.eventLoop());
     InetSocketAddress address = (InetSocketAddress) binding.channel().localAddress();
     InetAddress localHost =
         address.getAddress().isAnyLocalAddress()

@@ -29,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
@@ -212,7 +211,6 @@ class NettyTransportTest {
   }
 
   @Test
-  @ExpectedToFail("the kernel reports only when the latest data of a connection arrived")
   void waitInTheSocketCountsAlthoughALaterFrameHasArrived() throws Exception {
     sendRequest(bonn, "jena", JOIN).join();
     checkTimeoutAfterPause(() -> bonn.getTransport().sendMessage("jena", NOTICE, PAYLOAD));
@@ -228,6 +226,17 @@ class NettyTransportTest {
     lastAction.run();
     bonn.getTransport().getEventLoop().submit(jena::resumeEventLoop).sync();
     assertThat(received.take().deadline().getRemainingMillis()).isLessThan(27_200);
+  }
+
+  @Test
+  void requestAtTheEndOfAStallLongerThanItsTimeoutKeepsHalfOfIt() throws Exception {
+    sendRequest(bonn, "jena", JOIN).join();
+    jena.pauseEventLoop();
+    Thread.sleep(7_000);
+    MessageType type = new MessageType(HOLD.code(), "unwatched hold", false);
+    var _ = bonn.getTransport().sendRequest("jena", type, PAYLOAD, Deadline.afterMillis(6_000));
+    bonn.getTransport().getEventLoop().submit(jena::resumeEventLoop).sync();
+    assertThat(received.take().deadline().getRemainingMillis()).isGreaterThan(1_000);
   }
 
   @Test

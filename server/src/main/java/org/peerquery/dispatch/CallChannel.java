@@ -7,7 +7,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Deadline;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.proto.DispatchProto;
 import org.peerquery.transport.MessageStream;
@@ -24,12 +26,22 @@ abstract class CallChannel implements MessageStream.Listener {
   /** Slow calls also leave messages unanswered, so they delay others by at most these intervals. */
   private static final int MAX_SKIPPED_FLUSHES = 2;
 
+  private static final long SILENCE_RETRY_MILLIS = 50;
+
   /** One request. It is written when it is sent, so it carries the time that remains then. */
   abstract static class Call {
     private long id;
     private boolean wasRetried;
 
+    /** Set when the call first meets a silent destination. */
+    private @Nullable Deadline silenceDeadline;
+
     abstract boolean isExpired();
+
+    /** Returns for how long the destination may have been suspected before this call fails. */
+    long computeMaxSilenceMillis() {
+      return 0;
+    }
 
     /** Sets all fields but the id. */
     abstract void writeRequest(DispatchProto.Call.Builder request, StreamDictionary dictionary);
@@ -61,6 +73,7 @@ abstract class CallChannel implements MessageStream.Listener {
 
   private int skippedFlushCount;
   private long lastCallId;
+  private boolean isRetryScheduled;
 
   CallChannel(
       NettyTransport transport, String destination, MessageType type, int maxUnansweredMessages) {
@@ -126,6 +139,8 @@ abstract class CallChannel implements MessageStream.Listener {
       // A reset may only mean that the peer restarted long ago. Reads are safe to repeat.
       if (reason == MessageStream.CloseReason.RESET && !call.wasRetried) {
         call.wasRetried = true;
+        queuedCalls.add(call);
+      } else if (reason == MessageStream.CloseReason.SILENT && waitsForSilentPeer(call)) {
         queuedCalls.add(call);
       } else {
         failedCalls.add(call);
@@ -193,12 +208,43 @@ abstract class CallChannel implements MessageStream.Listener {
       }
       stream.sendData(encodeMessage());
     }
-    for (Call call = queuedCalls.poll(); call != null; call = queuedCalls.poll()) {
-      call.handleFailure(stream == null ? UnreachedReason.TIMEOUT : UnreachedReason.OVERLOADED);
-    }
     if (stream == null) {
-      handleDisconnection();
+      failOrRetryCalls();
+    } else {
+      for (Call call = queuedCalls.poll(); call != null; call = queuedCalls.poll()) {
+        call.handleFailure(UnreachedReason.OVERLOADED);
+      }
     }
+  }
+
+  /** Fails the queued calls that do not wait for a silent destination, and retries the others. */
+  private void failOrRetryCalls() {
+    List<Call> failedCalls = new ArrayList<>();
+    queuedCalls.removeIf(call -> !waitsForSilentPeer(call) && failedCalls.add(call));
+    failedCalls.forEach(call -> call.handleFailure(UnreachedReason.TIMEOUT));
+    if (stream == null && queuedCalls.isEmpty()) {
+      handleDisconnection();
+    } else if (!isRetryScheduled && !transport.getEventLoop().isShuttingDown()) {
+      isRetryScheduled = true;
+      var _ =
+          transport
+              .getEventLoop()
+              .schedule(this::retryCalls, SILENCE_RETRY_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void retryCalls() {
+    isRetryScheduled = false;
+    flushCalls();
+  }
+
+  private boolean waitsForSilentPeer(Call call) {
+    if (call.silenceDeadline == null) {
+      call.silenceDeadline =
+          Deadline.afterMillis(
+              call.computeMaxSilenceMillis() - transport.getSuspectedMillis(destination));
+    }
+    return !call.silenceDeadline.isExpired();
   }
 
   private byte[] encodeMessage() {

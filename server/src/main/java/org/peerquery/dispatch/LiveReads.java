@@ -8,6 +8,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.SubqueryResult;
+import org.peerquery.model.QueryBudget;
+import org.peerquery.model.UnreachedReason;
 import org.peerquery.proto.DispatchProto.Call.Priority;
 import org.peerquery.storage.summary.DataSummary;
 
@@ -120,7 +122,11 @@ final class LiveReads {
         subqueries.get(index).peer(),
         startNanos,
         observation -> {
-          if (observation.failure() != null) {
+          if (observation.failure() == UnreachedReason.TIMEOUT
+              && QueryBudget.waitsForSlowPeers(dispatch.header().deadline())) {
+            // A check fails as soon as its peer is silent, but a subquery waits.
+            sendPlainRequest(index);
+          } else if (observation.failure() != null) {
             collector.setResult(index, SubqueryResult.ofFailure(observation.failure()));
           } else if (observation.summaryId() == prediction.summary.getId()) {
             collector.setResult(index, prediction.result);
@@ -131,10 +137,13 @@ final class LiveReads {
   }
 
   private void resendSubquery(int index, DataSummary outdated) {
-    if (collector.isFinished()) {
-      return;
+    if (!collector.isFinished()) {
+      dispatch.summaries().markOutdated(subqueries.get(index).peer(), outdated);
+      sendPlainRequest(index);
     }
-    dispatch.summaries().markOutdated(subqueries.get(index).peer(), outdated);
+  }
+
+  private void sendPlainRequest(int index) {
     var _ =
         CompletableFuture.supplyAsync(() -> createPlainRequest(index), Thread::startVirtualThread)
             .thenAcceptAsync(request -> sendRequests(List.of(request), Priority.URGENT), eventLoop);

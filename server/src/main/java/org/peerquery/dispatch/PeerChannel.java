@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.QueryBudget;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.proto.DispatchProto;
 import org.peerquery.transport.NettyTransport;
@@ -133,6 +134,11 @@ final class PeerChannel extends CallChannel {
     @Override
     boolean isExpired() {
       return header.deadline().isExpired();
+    }
+
+    @Override
+    long computeMaxSilenceMillis() {
+      return QueryBudget.computeMaxSilenceMillis(header.deadline());
     }
 
     @Override

@@ -47,6 +47,9 @@ final class Execution {
   /** A database that fails after this long has probably waited for a lock, and would wait again. */
   private static final long MIN_SLOW_FAILURE_MILLIS = 50;
 
+  /** A request for all rows that straggles for this long has probably stalled. */
+  private static final long MIN_STALL_MILLIS = 400;
+
   /** A query that holds or requests more rows than this is large. */
   private static final int MAX_SMALL_ROW_COUNT = 20_000;
 
@@ -163,10 +166,10 @@ final class Execution {
             tasks.isEmpty() && stragglingDispatches.size() == timeoutActions.size();
         boolean awaitsStalledProbes = awaitsStragglers && fullDispatchCount == 0;
         permit.setSuspended(awaitsStragglers);
-        if (awaitsStalledProbes) {
-          permit.suspendLargePermit();
+        Runnable task = awaitsStragglers ? pollOrSuspendLargePermit(awaitsStalledProbes) : null;
+        if (task == null) {
+          task = tasks.poll(computeWaitMillis(awaitsStalledProbes), TimeUnit.MILLISECONDS);
         }
-        Runnable task = tasks.poll(computeWaitMillis(awaitsStalledProbes), TimeUnit.MILLISECONDS);
         if (task != null) {
           task.run();
         } else if (deadline.isExpired()) {
@@ -184,6 +187,20 @@ final class Execution {
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
+  }
+
+  /** Returns the next task, or frees the large permit and returns null if the stragglers stall. */
+  private @Nullable Runnable pollOrSuspendLargePermit(boolean awaitsStalledProbes)
+      throws InterruptedException {
+    long waitMillis =
+        awaitsStalledProbes
+            ? 0
+            : Math.min(MIN_STALL_MILLIS, computeWaitMillis(false) - GRACE_MILLIS);
+    Runnable task = tasks.poll(waitMillis, TimeUnit.MILLISECONDS);
+    if (task == null) {
+      permit.suspendLargePermit();
+    }
+    return task;
   }
 
   /**

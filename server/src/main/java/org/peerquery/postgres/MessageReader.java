@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.postgres.protocol.FrontendMessage;
 import org.peerquery.postgres.protocol.PostgresException;
 import org.peerquery.postgres.protocol.SqlState;
+import org.peerquery.transport.EventLoopStalls;
 import org.peerquery.transport.TcpState;
 import org.slf4j.LoggerFactory;
 
@@ -144,8 +145,32 @@ final class MessageReader extends ByteToMessageDecoder {
     if (queue.size() >= MAX_QUEUED_COUNT) {
       channel.config().setAutoRead(false);
     }
-    FrontendMessage message = new FrontendMessage(type, body, TcpState.getArrivalNanos(channel));
+    long latestNanos = TcpState.getArrivalNanos(channel);
+    long earliestNanos = EventLoopStalls.getEarliestArrivalNanos(latestNanos);
+    FrontendMessage message =
+        new FrontendMessage(
+            type,
+            body,
+            earliestNanos != latestNanos && hasLaterStatement(type, input)
+                ? earliestNanos
+                : latestNanos);
     queue.add(() -> message);
+  }
+
+  /**
+   * Returns whether {@code input}, which follows a message of {@code type}, has data beyond the
+   * next Query, Sync or Flush. The kernel then reports the arrival of that data.
+   */
+  private static boolean hasLaterStatement(char type, ByteBuf input) {
+    long index = input.readerIndex();
+    for (char last = type; "QSH".indexOf(last) < 0; ) {
+      if (input.writerIndex() - index <= Integer.BYTES) {
+        return false;
+      }
+      last = (char) input.getUnsignedByte((int) index);
+      index += 1 + input.getUnsignedInt((int) index + 1);
+    }
+    return index < input.writerIndex();
   }
 
   private void negotiateEncryption(@Nullable SslContext context) {

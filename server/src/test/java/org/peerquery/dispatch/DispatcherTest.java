@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.Selection.SharedSnapshot;
@@ -328,7 +327,6 @@ class DispatcherTest {
   }
 
   @Test
-  @ExpectedToFail("the silence limit does not grow with the time that the query has left")
   void peerThatGetsNoCpuForAMomentIsCoveredWithinALongDeadline() {
     try (TestNetwork network = new TestNetwork(DispatchMode.DIRECT, 0)) {
       network.getPeer(5).pauseEventLoop();
@@ -337,6 +335,27 @@ class DispatcherTest {
       waitUntil("the query or the pause has ended", () -> query.isDone() || pause.isExpired());
       network.getPeer(5).resumeEventLoop();
       assertThat(listFailures(query.join())).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void pausedPeerDelaysOnlyLongQueriesAndOnlyAtFirst(DispatchMode mode) {
+    try (TestNetwork network = new TestNetwork(mode, RELAY_COUNT)) {
+      assertThat(dispatchEcho(network)).isEmpty();
+      network.getPeer(5).pauseEventLoop();
+      var longQuery = network.dispatchCommands(peer -> "echo", 1, Deadline.afterMillis(240_000));
+      // The first waits for an eighth of its timeout. By then the peer is too long silent for the
+      // others.
+      for (long timeoutMillis : new long[] {32_000, 24_000, 9_000}) {
+        Deadline deadline = Deadline.afterMillis(timeoutMillis);
+        assertThat(listFailures(network.dispatchCommands(peer -> "echo", 1, deadline).join()))
+            .isEqualTo(Map.of(5, UnreachedReason.TIMEOUT));
+        assertThat(timeoutMillis - deadline.getRemainingMillis())
+            .isLessThan(timeoutMillis == 32_000 ? 16_000 : 2_900);
+      }
+      network.getPeer(5).resumeEventLoop();
+      assertThat(listFailures(longQuery.join())).isEmpty();
     }
   }
 

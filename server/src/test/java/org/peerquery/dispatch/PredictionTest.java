@@ -6,6 +6,8 @@ import static org.peerquery.storage.Subqueries.findSummary;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -96,6 +98,15 @@ class PredictionTest {
     assertThat(findName("Herder", deadline.shortenBy(1))).isEqualTo(SubqueryResult.EMPTY);
     assertThat(findName("Herder").failure()).isEqualTo(UnreachedReason.TIMEOUT);
     network.getPeer(PEER_INDEX).resumeEventLoop();
+  }
+
+  @Test
+  void peerThatMissesACheckIsCoveredWithinALongDeadline() throws Exception {
+    startNetwork(TABLES_ONLY);
+    network.getPeer(PEER_INDEX).pauseEventLoop();
+    CompletableFuture.delayedExecutor(3, TimeUnit.SECONDS)
+        .execute(network.getPeer(PEER_INDEX)::resumeEventLoop);
+    assertThat(findName("Herder", Deadline.afterMillis(240_000))).isEqualTo(SubqueryResult.EMPTY);
   }
 
   @Test

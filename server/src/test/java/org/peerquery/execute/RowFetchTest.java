@@ -20,7 +20,6 @@ import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.dispatch.DispatchMode;
 import org.peerquery.dispatch.Dispatcher;
 import org.peerquery.dispatch.MemoryPool;
@@ -175,7 +174,6 @@ final class RowFetchTest {
   }
 
   @Test
-  @ExpectedToFail("a stalled request for all rows keeps the permit for large queries")
   void peerThatStallsAfterItsProbesFreesTheLargePermit() {
     addPeers(1, 5_000);
     executeWithStalledDispatch(1, 2_000, _ -> {}, (_, selection) -> !selection.isProbe());

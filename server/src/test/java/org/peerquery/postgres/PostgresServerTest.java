@@ -383,6 +383,20 @@ class PostgresServerTest {
 
   @Test
   void timeoutCountsFromTheArrivalInTheKernel() throws Exception {
+    assertThat(measureSocketWaitNanos(300, new byte[0])).isPositive();
+  }
+
+  @Test
+  void pipelinedStatementDoesNotRestartTheTimeoutOfAnUnreadOne() throws Exception {
+    assertThat(measureSocketWaitNanos(3_000, new byte[] {'Q'}))
+        .isGreaterThan(TimeUnit.MILLISECONDS.toNanos(2_000));
+  }
+
+  /**
+   * Blocks the event loop for {@code pauseMillis} after a query, and then sends {@code laterData}.
+   * Returns by how much the query's start precedes the end of the pause.
+   */
+  private long measureSocketWaitNanos(long pauseMillis, byte[] laterData) throws Exception {
     assumeTrue(Epoll.isAvailable());
     setAnswer(PARTIAL_ANSWER);
     try (Socket socket = openRawSession()) {
@@ -395,10 +409,12 @@ class PostgresServerTest {
           });
       blocking.join();
       sendMessage(socket, "Q", QUERY);
-      waitUntil("the query is several clock ticks old", Deadline.afterMillis(300)::isExpired);
+      waitUntil(
+          "the query is several clock ticks old", Deadline.afterMillis(pauseMillis)::isExpired);
+      socket.getOutputStream().write(laterData);
       long resumptionNanos = System.nanoTime();
       resumption.complete(true);
-      assertThat(requests.take().arrivalNanos() - resumptionNanos).isNegative();
+      return resumptionNanos - requests.take().arrivalNanos();
     }
   }
 

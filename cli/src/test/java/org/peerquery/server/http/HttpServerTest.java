@@ -28,7 +28,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.client.PeerClient;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.Json;
@@ -234,7 +233,6 @@ class HttpServerTest {
   }
 
   @Test
-  @ExpectedToFail("the kernel reports only when the latest data of a connection arrived")
   void pipelinedRequestDoesNotRestartTheTimeoutOfAnUnreadOne() throws Exception {
     assumeTrue(Epoll.isAvailable());
     requestHeldResponse(HEADERS, ApiResponse.ofText("warm"));
@@ -244,6 +242,20 @@ class HttpServerTest {
     socket.getOutputStream().write('G');
     resumption.release();
     assertThat(takeCallAgeMillis()).isGreaterThan(2_800);
+  }
+
+  @Test
+  void singleRequestIsNotChargedForTheStallBeforeItsArrival() throws Exception {
+    assumeTrue(Epoll.isAvailable());
+    requestHeldResponse(HEADERS, ApiResponse.ofText("warm"));
+    Semaphore resumption = pauseEventLoop();
+    Thread.sleep(1_500);
+    long sendNanos = System.nanoTime();
+    sendBytes("GET /held" + HEADERS + "Content-Length: 2\r\n\r\n{}");
+    resumption.release();
+    ApiCall call = heldCalls.take().call();
+    assertThat(call.getBodyText()).isEqualTo("{}");
+    assertThat(TimeUnit.NANOSECONDS.toMillis(sendNanos - call.arrivalNanos())).isLessThan(100);
   }
 
   @Test

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.coordinate.admission.ClientQuota;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.transport.EventLoopStalls;
 import org.peerquery.transport.TcpState;
 import org.slf4j.LoggerFactory;
 
@@ -72,6 +73,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final Authenticator authenticator;
   private final HttpCounters counters;
   private final HandshakeTimer handshakeTimer;
+  private final PipeliningDetector pipelining;
   private final BooleanSupplier isDraining;
   private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>(2);
   private @Nullable Upload upload;
@@ -84,11 +86,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       Authenticator authenticator,
       HttpCounters counters,
       HandshakeTimer handshakeTimer,
+      PipeliningDetector pipelining,
       BooleanSupplier isDraining) {
     this.routes = routes;
     this.authenticator = authenticator;
     this.counters = counters;
     this.handshakeTimer = handshakeTimer;
+    this.pipelining = pipelining;
     this.isDraining = isDraining;
   }
 
@@ -216,15 +220,20 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private void dispatchCall(ChannelHandlerContext context, Upload finished) {
     Exchange exchange = finished.exchange();
     exchange.mayChangeState = finished.request().mayChangeState();
-    long uploadNanos =
+    long endNanos =
         exchange.bodyByteCount == 0
-            ? 0
-            : Math.max(0, TcpState.getArrivalNanos(context.channel()) - exchange.uploadStartNanos);
+            ? exchange.arrivalNanos
+            : TcpState.getArrivalNanos(context.channel());
+    if (pipelining.hasLaterData()) {
+      // The kernel reports the arrival of that later data.
+      endNanos = EventLoopStalls.getEarliestArrivalNanos(endNanos);
+    }
+    long uploadNanos = Math.max(0, endNanos - exchange.uploadStartNanos);
     var _ =
         finished
             .request()
             .callHandler(
-                exchange.arrivalNanos + uploadNanos,
+                exchange.arrivalNanos + Math.min(uploadNanos, endNanos - exchange.arrivalNanos),
                 exchange.handshakeNanos + uploadNanos,
                 exchange.disconnection,
                 () -> checkConnection(context))

@@ -70,6 +70,7 @@ public final class HttpServer implements AutoCloseable {
                     counters.connections.addConnection(channel);
                     connections.add(channel);
                     HandshakeTimer handshakeTimer = new HandshakeTimer();
+                    PipeliningDetector pipelining = new PipeliningDetector();
                     if (tlsContext != null) {
                       SslHandler tlsHandler = tlsContext.newHandler(channel.alloc());
                       channel
@@ -81,9 +82,15 @@ public final class HttpServer implements AutoCloseable {
                         .addLast(
                             new IdleStateHandler(
                                 true, 0, 0, HttpConnection.IDLE_INTERVAL_SECONDS, TimeUnit.SECONDS),
+                            pipelining,
                             new HttpServerCodec(),
                             new HttpConnection(
-                                routes, authenticator, counters, handshakeTimer, () -> isDraining));
+                                routes,
+                                authenticator,
+                                counters,
+                                handshakeTimer,
+                                pipelining,
+                                () -> isDraining));
                   }
                 });
     loadClasses(routes, authenticator);
@@ -96,7 +103,12 @@ public final class HttpServer implements AutoCloseable {
         new EmbeddedChannel(
             new HttpServerCodec(),
             new HttpConnection(
-                routes, authenticator, new HttpCounters(), new HandshakeTimer(), () -> false));
+                routes,
+                authenticator,
+                new HttpCounters(),
+                new HandshakeTimer(),
+                new PipeliningDetector(),
+                () -> false));
     channel.writeInbound(
         Unpooled.copiedBuffer(
             "POST /v1/query HTTP/1.1\r\nContent-Length: 2\r\n\r\n{}", StandardCharsets.US_ASCII));

@@ -7,6 +7,7 @@ import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.QueryBudget;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.proto.SubqueryProto;
 import org.peerquery.storage.summary.DataSummary;
@@ -47,7 +48,6 @@ public interface SubqueryEvaluator {
       Selection selection,
       Deadline deadline,
       boolean reportsLookups) {
-    private static final long MAX_SHORTENED_TIMEOUT_MILLIS = 10_000;
 
     public Task(
         long id, String asker, EncodedSubquery subquery, Selection selection, Deadline deadline) {
@@ -56,7 +56,7 @@ public interface SubqueryEvaluator {
 
     /** Returns whether the query has so much time left that it waits for a stalled member. */
     public boolean waitsForSlowPeers() {
-      return deadline.getRemainingMillis() > MAX_SHORTENED_TIMEOUT_MILLIS;
+      return QueryBudget.waitsForSlowPeers(deadline);
     }
   }
 
