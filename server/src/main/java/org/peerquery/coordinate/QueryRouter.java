@@ -141,7 +141,7 @@ public final class QueryRouter implements QueryService, AutoCloseable {
                 }
               });
       ranking.recordQuery();
-      if (!forwarder.forwardQuery(call, deadline, response)) {
+      if (!forwarder.forwardQuery(call, deadline, createOutcome(call, deadline, response))) {
         isLimited.set(true);
         throw new PeerQueryException(
             ErrorCode.OVERLOADED,
@@ -152,6 +152,28 @@ public final class QueryRouter implements QueryService, AutoCloseable {
       response.completeExceptionally(e);
     }
     return response;
+  }
+
+  /**
+   * Returns the future for the forwarder, whose result or diagnosed failure {@code response} gets.
+   */
+  private CompletableFuture<QueryResponse> createOutcome(
+      QueryCall call, Deadline deadline, CompletableFuture<QueryResponse> response) {
+    long initialMillis = deadline.getRemainingMillis();
+    CompletableFuture<QueryResponse> outcome = new CompletableFuture<>();
+    deadline.addCancelListener(() -> outcome.cancel(false));
+    var _ =
+        outcome.whenComplete(
+            (written, failure) -> {
+              if (failure == null) {
+                response.complete(written);
+              } else {
+                response.completeExceptionally(
+                    FailureDiagnosis.diagnoseFailure(
+                        failure, call.body().timeoutMillis(), initialMillis, backoff));
+              }
+            });
+    return outcome;
   }
 
   @Override

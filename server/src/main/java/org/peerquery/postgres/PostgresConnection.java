@@ -5,16 +5,26 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import org.peerquery.model.DaemonThreads;
 import org.peerquery.postgres.protocol.FrontendMessage;
 import org.peerquery.postgres.protocol.MessageWriter;
 import org.peerquery.postgres.protocol.SqlState;
 import org.peerquery.postgres.statement.StatementTimer;
 
-/** One client's connection, from its startup message to its end. It runs on a virtual thread. */
+/** One client's connection, from its startup message to its end. It waits on a virtual thread. */
 final class PostgresConnection implements Runnable {
   private static final int PROTOCOL_VERSION = 3 << 16;
   private static final int CANCEL_REQUEST_CODE = 80_877_102;
   private static final String PROTOCOL_OPTION_PREFIX = "_pq_.";
+
+  /** Has a thread for each session that is handling a message. */
+  private static final Executor WORKERS =
+      Executors.newCachedThreadPool(
+          DaemonThreads.createReplaceableBuilder().name("postgres-worker-", 0).factory());
 
   private final Channel channel;
   private final MessageReader reader;
@@ -108,7 +118,26 @@ final class PostgresConnection implements Runnable {
     for (FrontendMessage message = reader.takeMessage();
         message.getType() != 'X';
         message = reader.takeMessage()) {
+      handleOnWorker(protocol, message);
+    }
+  }
+
+  /**
+   * The JDK does not preempt a virtual thread, so a few long statements would stop all others, and
+   * the peer's other virtual threads. Without a new thread, the message runs here all the same.
+   */
+  private static void handleOnWorker(QueryProtocol protocol, FrontendMessage message) {
+    CompletableFuture<?> completion;
+    try {
+      completion = CompletableFuture.runAsync(() -> protocol.handleMessage(message), WORKERS);
+    } catch (OutOfMemoryError _) {
       protocol.handleMessage(message);
+      return;
+    }
+    try {
+      completion.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
   }
 }

@@ -32,7 +32,10 @@ final class CheckRoutes {
     routes.addBlockingRoute(
         "POST", "/v1/layout/check", Access.ADMIN, call -> checkLayout(call, registry, localName));
     routes.addBlockingRoute(
-        "GET", "/v1/drafts/{source}/{target}", Access.QUERY, call -> draftMapping(call, registry));
+        "GET",
+        "/v1/drafts/{source}/{target}",
+        Access.QUERY,
+        call -> draftMapping(call, registry, CHECK_TIMEOUT_MILLIS));
     routes.addRoute(
         "POST",
         "/v1/mappings/{name}/check",
@@ -57,19 +60,19 @@ final class CheckRoutes {
                 .thenApply(CheckRoutes::createJsonResponse));
   }
 
-  private static ApiResponse draftMapping(ApiCall call, Registry registry) {
+  static ApiResponse draftMapping(ApiCall call, Registry registry, long timeoutMillis) {
     Function<String, Layout> getLayout =
         peer -> registry.getLayout(peer, OptionalLong.empty(), call.createReadDeadline()).join();
     String source = call.getPathParameter("source");
     String target = call.getPathParameter("target");
     EvaluationMeter meter =
         EvaluationMeter.ofDeadline(
-            call.createDeadline(CHECK_TIMEOUT_MILLIS),
+            call.createDeadline(timeoutMillis),
             () ->
                 new PeerQueryException(
                     ErrorCode.DEADLINE_EXCEEDED,
                     "the draft did not finish within %d ms; retry, or publish fewer tables"
-                        .formatted(CHECK_TIMEOUT_MILLIS)));
+                        .formatted(timeoutMillis)));
     return ApiResponse.ofText(
         meter.callMetered(
             () ->

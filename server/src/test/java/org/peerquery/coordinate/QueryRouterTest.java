@@ -123,10 +123,41 @@ final class QueryRouterTest {
   void versionThatIsConfirmedTooLateGivesARefusalInsteadOfTimeouts() {
     asker.graphs.latestGraph = FakeGraphSource.GRAPHS.getFirst();
     asker.graphs.confirmation = new CompletableFuture<>();
+    byte[] body = BODY.getBytes(StandardCharsets.UTF_8);
+    QueryRequest request =
+        new QueryRequest(QueryRequest.Kind.QUERY, "bonn", body, System.nanoTime(), false);
+    Deadline deadline = Deadline.afterMillis(1_000);
+    var reply =
+        asker
+            .router
+            .getCoordinator()
+            .submitQuery(new QueryCall(1, request, QueryBody.parseBody(body)), false, deadline);
+    waitUntil("under 400 ms are left", () -> deadline.getRemainingMillis() < 400);
+    asker.graphs.confirmation.complete(2L);
+    assertThat(reply.handle((_, failure) -> QueryRouter.getErrorCode(failure)).join())
+        .isEqualTo(ErrorCode.VERSION_UNCONFIRMED);
+  }
+
+  @Test
+  void slowUploadIsNotBlamedOnTheVoters() {
+    asker.graphs.latestGraph = FakeGraphSource.GRAPHS.getFirst();
+    asker.graphs.confirmation = new CompletableFuture<>();
     CompletableFuture<QueryResponse> response =
         submitBody(BODY.replace("60000", "2000"), TimeUnit.MILLISECONDS.toNanos(1_350));
     asker.graphs.confirmation.complete(2L);
-    assertFailure(response, ErrorCode.VERSION_UNCONFIRMED);
+    assertFailure(response, ErrorCode.DEADLINE_EXCEEDED);
+  }
+
+  @Test
+  void manyConcurrentMissesOfTheDeadlineAreAnOverload() {
+    asker.graphs.confirmation = new CompletableFuture<>();
+    List<CompletableFuture<ErrorCode>> codes =
+        Stream.generate(() -> submitBody(BODY.replace("60000", "3000")))
+            .limit(200)
+            .map(response -> response.handle((_, failure) -> QueryRouter.getErrorCode(failure)))
+            .toList();
+    assertThat(codes.stream().map(CompletableFuture::join).filter(ErrorCode.OVERLOADED::equals))
+        .hasSizeGreaterThan(codes.size() / 2);
   }
 
   @Test
@@ -218,9 +249,17 @@ final class QueryRouterTest {
       waitUntil("the query is dispatched", () -> !node.deadlines.isEmpty());
       node.stopNode();
     }
-    assertFailure(response, ErrorCode.OUTCOME_UNKNOWN);
+    assertFailure(response, ErrorCode.UNAVAILABLE);
     assertThat(standIn.deadlines).isEmpty();
     assertThat(requestAnswer(BODY).path("rows")).hasSize(2);
+  }
+
+  @Test
+  void queryOfASilentCoordinatorHasNoUnknownOutcome() throws Exception {
+    List<Node> ranked = startCoordinators();
+    requestAnswer(BODY);
+    ranked.getFirst().peer.pauseEventLoop();
+    assertFailure(submitBody(BODY + " ".repeat(70_000)), ErrorCode.UNAVAILABLE);
   }
 
   @Test

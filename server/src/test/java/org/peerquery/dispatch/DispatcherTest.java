@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.Selection.SharedSnapshot;
@@ -356,6 +357,25 @@ class DispatcherTest {
       }
       network.getPeer(5).resumeEventLoop();
       assertThat(listFailures(longQuery.join())).isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("the results from one relay to one coordinator are one ordered stream")
+  void largeResultOnASlowLinkDelaysNoOtherQuery() throws Exception {
+    try (TestNetwork network = new TestNetwork(DispatchMode.AUTO, 1);
+        SlowLink link = new SlowLink(network.getPeer(1).getPort())) {
+      network.redirectRelay(1, link.getPort());
+      waitUntil(
+          "the relay answers through the link",
+          () -> dispatchEcho(network).isEmpty() && link.getReplyByteCount() > 0);
+      String largeCommand = "x".repeat(8_000_000);
+      var _ =
+          network.dispatchCommands(peer -> peer == 5 ? largeCommand : "empty", 1, createDeadline());
+      waitUntil("the large result is in transit", () -> link.getReplyByteCount() > 100_000);
+      Deadline limit = Deadline.afterMillis(500);
+      assertThat(dispatchEcho(network)).isEmpty();
+      assertThat(limit.isExpired()).as("the small query took over 500 ms").isFalse();
     }
   }
 

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
@@ -17,6 +18,7 @@ import org.peerquery.model.Deadline;
 import org.peerquery.model.MappingPath;
 import org.peerquery.security.Identity;
 import org.peerquery.storage.scheduler.SubqueryEvaluator;
+import org.peerquery.transport.Member;
 import org.peerquery.transport.MessageStream;
 import org.peerquery.transport.NettyTransport;
 import org.peerquery.transport.Role;
@@ -55,6 +57,18 @@ public final class TestNetwork implements AutoCloseable {
   /** Lets the peer at {@code index} evaluate a snapshot of {@code owner}. */
   void addSnapshot(int index, String owner, long snapshotId, SubqueryEvaluator snapshot) {
     snapshots.put(List.of("p" + index, owner, snapshotId), snapshot);
+  }
+
+  /** Makes the other peers reach the relay at {@code index} through {@code proxyPort}. */
+  void redirectRelay(int index, int proxyPort) {
+    Identity identity = peers[index].getIdentity();
+    addressBook.putMember(
+        new Member(
+            identity.getName(),
+            "127.0.0.1",
+            proxyPort,
+            Set.of(Role.RELAY),
+            identity.getFingerprint()));
   }
 
   void restartPeer(int index) {

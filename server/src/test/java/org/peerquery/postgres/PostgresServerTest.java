@@ -82,6 +82,7 @@ class PostgresServerTest {
   private volatile CompletableFuture<QueryResponse> response = new CompletableFuture<>();
   private volatile CompletableFuture<Layout> currentLayout =
       CompletableFuture.completedFuture(createLayout(ValueType.TEXT));
+  private volatile Thread sessionThread;
   private PostgresServer server;
   private Connection connection;
   private Statement statement;
@@ -92,6 +93,7 @@ class PostgresServerTest {
         new Backend(
             "bonn",
             (request, _) -> {
+              sessionThread = Thread.currentThread();
               requests.add(request);
               return response;
             },
@@ -416,6 +418,15 @@ class PostgresServerTest {
       resumption.complete(true);
       return resumptionNanos - requests.take().arrivalNanos();
     }
+  }
+
+  /** The JDK does not preempt a virtual thread, and a peer has at most four carriers. */
+  @Test
+  void statementOccupiesNoCarrierThread() throws SQLException {
+    setAnswer(PARTIAL_ANSWER);
+    statement.execute("SET peerquery.allow_partial = on");
+    assertThat(readCell(QUERY)).isEqualTo("Ode");
+    assertThat(sessionThread.isVirtual()).isFalse();
   }
 
   @Test

@@ -1,15 +1,19 @@
 package org.peerquery.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,6 +26,8 @@ import org.peerquery.logic.Term;
 import org.peerquery.logic.TextPattern;
 import org.peerquery.logic.WordPattern;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.EvaluationMeter;
+import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.model.ValueFunction;
 import org.peerquery.model.ValueFunction.OneWay;
@@ -116,7 +122,6 @@ class EvaluationLimitsTest {
   }
 
   @Test
-  @ExpectedToFail("a member's queue for subqueries of under 10 ms is first in, first out")
   void clientsTakeTurnsWithQuickSubqueries() throws Exception {
     createTexts(1, 2);
     BlockingQueue<String> servedAskers = new LinkedBlockingQueue<>();
@@ -136,6 +141,60 @@ class EvaluationLimitsTest {
       assertThat(List.of(servedAskers.take(), servedAskers.take(), servedAskers.take()))
           .contains("other");
     }
+  }
+
+  @Test
+  void clientsOfOneBatchTakeTurnsBehindABacklog() throws Exception {
+    createTexts(1, 2);
+    BlockingQueue<Long> servedIds = new LinkedBlockingQueue<>();
+    CompletableFuture<Boolean> submission = new CompletableFuture<>();
+    Task template = createTask(List.of(), List.of(BODY));
+    LongFunction<Task> createOwnTask =
+        id ->
+            new Task(
+                id,
+                id < 0 ? "other" : "busy",
+                template.subquery(),
+                template.selection(),
+                template.deadline());
+    try (DatabaseEvaluator evaluator = new DatabaseEvaluator(catalog)) {
+      for (long id = 0; id <= 20; id++) {
+        evaluator.submitBatch(
+            id < 20
+                ? List.of(createOwnTask.apply(id))
+                : List.of(createOwnTask.apply(id), createOwnTask.apply(-1)),
+            completions -> {
+              submission.join();
+              completions.forEach(completion -> servedIds.add(completion.taskId()));
+            });
+      }
+      submission.complete(true);
+      List<Long> ids = new ArrayList<>();
+      while (ids.size() < 22) {
+        ids.add(servedIds.take());
+      }
+      assertThat(ids).doesNotHaveDuplicates();
+      assertThat(ids.indexOf(-1L)).isBetween(0, 10);
+    }
+  }
+
+  @Test
+  void memoryThatOtherQueriesHoldIsAnOverload() throws Exception {
+    createTexts(1, 2_000_000);
+    List<Term> terms = List.of(new Term.Call(OneWay.CONCAT, List.of(BODY, BODY)));
+    EvaluationMeter other = EvaluationMeter.ofListener(_ -> {});
+    SubqueryResult result =
+        other.callMetered(
+            () -> {
+              assertThatThrownBy(
+                      () ->
+                          LongStream.iterate(0, length -> length + 4096)
+                              .forEach(other::reserveText))
+                  .isInstanceOf(PeerQueryException.class);
+              return selectTerms(terms);
+            });
+    assertThat(result.failure()).isEqualTo(UnreachedReason.OVERLOADED);
+    assertThat(selectTerms(terms).failure()).isNull();
   }
 
   private void createTexts(int rowCount, int length) throws Exception {

@@ -48,6 +48,7 @@ class HttpServerTest {
   private final BlockingQueue<HeldCall> heldCalls = new LinkedBlockingQueue<>();
   private final CompletableFuture<ApiResponse> blockedResponse = new CompletableFuture<>();
   private final List<Socket> sockets = new ArrayList<>();
+  private final Routes routes = new Routes();
   private volatile boolean isRevoked;
   private HttpServer server;
   private String url;
@@ -55,7 +56,6 @@ class HttpServerTest {
 
   @BeforeEach
   void startServer() throws IOException {
-    Routes routes = new Routes();
     routes.addBlockingRoute(
         "PUT",
         "/echo/{name}",
@@ -269,6 +269,31 @@ class HttpServerTest {
     resumption.release();
     assertThat(readAll(sockets.getFirst())).startsWith("HTTP/1.1 200");
     assertThat(readAll(sockets.getLast())).startsWith("HTTP/1.1 429").contains("\"overloaded\"");
+  }
+
+  @Test
+  void backlogOfConnectionsRefusesNoReadinessProbe() throws Exception {
+    assumeTrue(Epoll.isAvailable());
+    Semaphore resumption = pauseEventLoop();
+    for (int index = 0; index < MAX_CONNECTIONS; index++) {
+      sendBytes("GET /slow HTTP/1.1\r\nConnection: close\r\n\r\n");
+    }
+    Socket refused = sockets.getLast();
+    Socket probe = sendBytes("GET /ready HTTP/1.1\r\nConnection: close\r\n\r\n");
+    TimeUnit.NANOSECONDS.sleep(2 * HandshakeLimit.MAX_WAIT_NANOS);
+    resumption.release();
+    assertThat(readAll(refused)).startsWith("HTTP/1.1 429");
+    assertThat(readAll(probe)).startsWith("HTTP/1.1 200").endsWith("ready");
+  }
+
+  @Test
+  void blockingRouteGets429WhileThreadsAreRefused() throws Exception {
+    String request = "GET /parameter HTTP/1.1\r\nConnection: close\r\n\r\n";
+    // No operating system provides a stack of this size.
+    routes.threadBuilder.stackSize(1L << 60);
+    assertThat(readAll(sendBytes(request))).startsWith("HTTP/1.1 429").contains("new thread");
+    routes.threadBuilder.stackSize(0);
+    assertThat(readAll(sendBytes(request))).startsWith("HTTP/1.1 200");
   }
 
   private long takeCallAgeMillis() throws InterruptedException {

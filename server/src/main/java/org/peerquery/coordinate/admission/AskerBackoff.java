@@ -1,5 +1,6 @@
 package org.peerquery.coordinate.admission;
 
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +24,15 @@ public final class AskerBackoff {
 
   /** One pause of this process also makes it read requests late. */
   private static final int LATE_READ_ACTIVE_COUNT = 32;
+
+  /** So many missed deadlines within the period, with so many queries in progress, are overload. */
+  private static final int MIN_MISS_COUNT = 8;
+
+  private static final int MIN_CONGESTED_COUNT = 16;
+  private static final long MISS_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** The times of the last {@link #MIN_MISS_COUNT} missed deadlines, oldest first. */
+  private final ArrayDeque<Long> missNanos = new ArrayDeque<>();
 
   private final LongSupplier nanoClock;
   private final Map<Long, Integer> activeCountsByClient = new HashMap<>();
@@ -63,6 +73,21 @@ public final class AskerBackoff {
     if (!isBackingOff()) {
       startBackoff(LATE_READ_ACTIVE_COUNT);
     }
+  }
+
+  /**
+   * Records that a query in progress got no answer by its deadline, and returns whether that counts
+   * as a refusal. A slow member gives partial answers instead, so many misses mean overload.
+   */
+  public synchronized boolean recordMissedDeadline() {
+    long nowNanos = nanoClock.getAsLong();
+    missNanos.addLast(nowNanos);
+    if (missNanos.size() > MIN_MISS_COUNT) {
+      missNanos.removeFirst();
+    }
+    return missNanos.size() == MIN_MISS_COUNT
+        && nowNanos - missNanos.getFirst() < MISS_PERIOD_NANOS
+        && activeCount >= MIN_CONGESTED_COUNT;
   }
 
   private void startBackoff(int limit) {

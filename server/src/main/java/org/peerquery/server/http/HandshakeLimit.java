@@ -1,5 +1,7 @@
 package org.peerquery.server.http;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -8,6 +10,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.transport.TcpState;
@@ -37,6 +40,14 @@ final class HandshakeLimit extends ChannelInboundHandlerAdapter {
 
   private static final int MAX_DISCARDED_BYTES = 16 << 10;
 
+  private static final Pattern PROBE_PREFIX = Pattern.compile("(GET|HEAD) /(ready|health)[ ?]");
+  private static final int PROBE_PREFIX_BYTES = 16;
+
+  /** Probes need no token, so only this many pass a backlog. */
+  private static final int MAX_PROBES_PER_PERIOD = 16;
+
+  private static final long PROBE_PERIOD_MILLIS = 1_000;
+
   private final boolean usesTls;
   private final ByteBuffer refusal = encodeRefusal();
   private final ByteBuffer discardBuffer = ByteBuffer.allocateDirect(MAX_DISCARDED_BYTES);
@@ -45,6 +56,8 @@ final class HandshakeLimit extends ChannelInboundHandlerAdapter {
   private Deadline slowPeriod = Deadline.afterMillis(SLOW_PERIOD_MILLIS);
   private long behindSinceNanos;
   private long lastAcceptNanos;
+  private Deadline probePeriod = Deadline.afterMillis(0);
+  private long probeCount;
 
   HandshakeLimit(boolean usesTls) {
     this.usesTls = usesTls;
@@ -54,11 +67,13 @@ final class HandshakeLimit extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object accepted) {
     Channel connection = (Channel) accepted;
-    if (!admitArrival(TcpState.getArrivalNanos(connection), System.nanoTime())
-        || (usesTls && TcpState.isClosedByClient(connection))) {
-      if (!usesTls && connection instanceof EpollSocketChannel socket) {
-        writeRefusal(socket);
-      }
+    boolean isAdmitted =
+        admitArrival(TcpState.getArrivalNanos(connection), System.nanoTime())
+            && !(usesTls && TcpState.isClosedByClient(connection));
+    if (!isAdmitted && !usesTls && connection instanceof EpollSocketChannel socket) {
+      isAdmitted = admitProbeOrWriteRefusal(socket);
+    }
+    if (!isAdmitted) {
       // It has no event loop yet, which an ordinary close needs.
       connection.unsafe().closeForcibly();
       return;
@@ -91,15 +106,48 @@ final class HandshakeLimit extends ChannelInboundHandlerAdapter {
     return ++lateCount <= MIN_BACKLOG_COUNT || nowNanos - behindSinceNanos < MAX_WAIT_NANOS;
   }
 
-  /** Bypasses the pipeline, whose cost is what the refusal saves. */
-  private void writeRefusal(EpollSocketChannel socket) {
+  /**
+   * Returns true for a health probe, whose refusal would make a supervisor remove or restart a peer
+   * that still answers. A refusal bypasses the pipeline, whose cost is what it saves.
+   */
+  private boolean admitProbeOrWriteRefusal(EpollSocketChannel socket) {
     try {
       // Closing a socket with unread data would reset it.
-      socket.fd().read(discardBuffer, 0, discardBuffer.capacity());
+      int length = socket.fd().read(discardBuffer, 0, discardBuffer.capacity());
+      ByteBuffer request = discardBuffer.slice(0, Math.max(0, length));
+      if (isProbe(request) && reserveProbe()) {
+        socket.pipeline().addLast(createReplayHandler(request));
+        return true;
+      }
       socket.fd().write(refusal, 0, refusal.capacity());
     } catch (IOException _) {
       // The client has closed the connection.
     }
+    return false;
+  }
+
+  private static boolean isProbe(ByteBuffer request) {
+    ByteBuffer start = request.slice(0, Math.min(request.limit(), PROBE_PREFIX_BYTES));
+    return PROBE_PREFIX.matcher(StandardCharsets.ISO_8859_1.decode(start)).lookingAt();
+  }
+
+  private boolean reserveProbe() {
+    if (probePeriod.isExpired()) {
+      probePeriod = Deadline.afterMillis(PROBE_PERIOD_MILLIS);
+      probeCount = 0;
+    }
+    return ++probeCount <= MAX_PROBES_PER_PERIOD;
+  }
+
+  /** Returns a handler that passes on a copy of {@code request} before the socket's other data. */
+  private static ChannelInboundHandlerAdapter createReplayHandler(ByteBuffer request) {
+    ByteBuf copy = Unpooled.copiedBuffer(request);
+    return new ChannelInboundHandlerAdapter() {
+      @Override
+      public void channelActive(ChannelHandlerContext context) {
+        context.fireChannelActive().fireChannelRead(copy).fireChannelReadComplete();
+      }
+    };
   }
 
   private static ByteBuffer encodeRefusal() {

@@ -9,8 +9,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.DaemonThreads;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 
@@ -28,6 +30,8 @@ public final class Routes {
   public record Route(String method, String pattern, Access access, Handler handler) {}
 
   record Match(Route route, Map<String, String> pathParameters) {}
+
+  final Thread.Builder.OfPlatform threadBuilder = Thread.ofPlatform().name("http-worker").daemon();
 
   private final List<Route> routes = new ArrayList<>();
   private final Executor workers = createWorkers();
@@ -128,7 +132,7 @@ public final class Routes {
   }
 
   /** The threads exist only while they have work. */
-  private static Executor createWorkers() {
+  private Executor createWorkers() {
     ThreadPoolExecutor executor =
         new ThreadPoolExecutor(
             WORKER_COUNT,
@@ -136,13 +140,31 @@ public final class Routes {
             10,
             TimeUnit.SECONDS,
             new ArrayBlockingQueue<>(WORKER_QUEUE_CAPACITY),
-            Thread.ofPlatform().name("http-worker-", 0).daemon().factory(),
+            threadBuilder::unstarted,
             (task, _) -> {
               throw new PeerQueryException(
                   ErrorCode.OVERLOADED,
                   WORKER_QUEUE_CAPACITY + " long-running requests are already queued; retry later");
             });
     executor.allowCoreThreadTimeOut(true);
-    return executor;
+    return task -> executeTask(executor, task);
+  }
+
+  /** Either runs {@code task} or throws {@code OVERLOADED}. */
+  private static void executeTask(Executor executor, Runnable task) {
+    // The executor can queue a task before it fails to start a thread.
+    AtomicBoolean isClaimed = new AtomicBoolean();
+    try {
+      executor.execute(
+          () -> {
+            if (!isClaimed.getAndSet(true)) {
+              task.run();
+            }
+          });
+    } catch (OutOfMemoryError e) {
+      if (!isClaimed.getAndSet(true)) {
+        throw DaemonThreads.createRefusalError(e);
+      }
+    }
   }
 }

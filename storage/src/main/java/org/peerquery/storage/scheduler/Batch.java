@@ -1,8 +1,10 @@
 package org.peerquery.storage.scheduler;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.storage.scheduler.SubqueryEvaluator.Completion;
@@ -21,6 +23,23 @@ record Batch(
     long arrivalNanos) {
   static Batch ofTasks(List<Task> tasks, Consumer<List<Completion>> listener) {
     return new Batch(tasks, listener, List.of(), System.nanoTime());
+  }
+
+  /** Returns one batch for each asker. The first has the early completions. */
+  List<Batch> splitByAsker() {
+    List<Batch> parts = new ArrayList<>();
+    for (List<Task> ownTasks :
+        tasks.stream()
+            .collect(Collectors.groupingBy(Task::asker, LinkedHashMap::new, Collectors.toList()))
+            .values()) {
+      parts.add(
+          new Batch(
+              ownTasks,
+              listener,
+              parts.isEmpty() ? earlyCompletions : new ArrayList<>(),
+              arrivalNanos));
+    }
+    return parts;
   }
 
   /** A failing listener must not end the thread that all tasks depend on. */

@@ -2,9 +2,8 @@ package org.peerquery.storage.scheduler;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +16,8 @@ import org.peerquery.storage.summary.VersionedCache;
 
 /**
  * Runs each batch on one snapshot, and passes a task that uses up its time slice to the next queue.
- * While idle, it polls the schema and the version of the database. Thread-safe.
+ * A batch that finds others waiting is split by client, and the clients take turns. While idle, it
+ * polls the schema and the version of the database. Thread-safe.
  *
  * <p>No task runs in the caller's thread. That is an event loop, whose pongs and timers must not
  * wait for a disk, a long value or class loading.
@@ -48,8 +48,10 @@ public final class BatchQueue {
   private final FairQueue slicedQueue;
   private final @Nullable VersionedCache cache;
 
-  private final ConcurrentLinkedQueue<Batch> queue = new ConcurrentLinkedQueue<>();
-  private final AtomicInteger queuedTaskCount = new AtomicInteger();
+  /** Its monitor guards it and {@code queuedTaskCount}. */
+  private final ClientQueue<Batch> queue = new ClientQueue<>();
+
+  private int queuedTaskCount;
   private final Thread thread;
 
   /** Guards {@code worker} and {@code overrunNanos}. */
@@ -94,19 +96,30 @@ public final class BatchQueue {
   }
 
   void submitBatch(Batch batch) {
-    List<Task> tasks = batch.tasks();
-    Batch oldest = queue.peek();
-
-    if (oldest != null
-        && (queuedTaskCount.get() + tasks.size() > MAX_QUEUED_TASKS
-            || batch.arrivalNanos() - oldest.arrivalNanos() > MAX_QUEUE_DELAY_NANOS)) {
-      counters.addCount(Counter.REFUSALS, tasks.size());
-      batch.failTasks(UnreachedReason.OVERLOADED);
-      return;
+    List<Batch> refused = new ArrayList<>(0);
+    synchronized (queue) {
+      if (queue.isEmpty()) {
+        enqueueBatch(batch);
+      } else {
+        Set<String> lateClients =
+            queue.findClients(
+                oldest -> batch.arrivalNanos() - oldest.arrivalNanos() > MAX_QUEUE_DELAY_NANOS);
+        for (Batch part : batch.splitByAsker()) {
+          // The backlog of a single client keeps no other out, since they take turns.
+          if (queuedTaskCount + part.tasks().size() > MAX_QUEUED_TASKS
+              || lateClients.size() > 1
+              || lateClients.contains(part.tasks().getFirst().asker())) {
+            refused.add(part);
+          } else {
+            enqueueBatch(part);
+          }
+        }
+      }
     }
-
-    queuedTaskCount.addAndGet(batch.tasks().size());
-    queue.add(batch);
+    for (Batch part : refused) {
+      counters.addCount(Counter.REFUSALS, part.tasks().size());
+      part.failTasks(UnreachedReason.OVERLOADED);
+    }
     if (closed) {
       failQueuedBatches();
     } else {
@@ -231,12 +244,20 @@ public final class BatchQueue {
     }
   }
 
+  private void enqueueBatch(Batch batch) {
+    queuedTaskCount += batch.tasks().size();
+    queue.addElement(batch.tasks().getFirst().asker(), batch);
+  }
+
   private @Nullable Batch pollBatch() {
-    Batch batch = queue.poll();
-    if (batch != null) {
-      queuedTaskCount.addAndGet(-batch.tasks().size());
+    synchronized (queue) {
+      if (queue.isEmpty()) {
+        return null;
+      }
+      Batch batch = queue.removeNext();
+      queuedTaskCount -= batch.tasks().size();
+      return batch;
     }
-    return batch;
   }
 
   private void failQueuedBatches() {

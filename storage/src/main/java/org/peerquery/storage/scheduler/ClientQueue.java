@@ -5,9 +5,11 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
-/** The waiting work of one asking peer, whose clients take turns. Not thread-safe. */
+/** The waiting work of some clients, which take turns. Not thread-safe. */
 final class ClientQueue<T> {
   private final LinkedHashMap<String, ArrayDeque<T>> queuesByClient = new LinkedHashMap<>();
 
@@ -26,6 +28,14 @@ final class ClientQueue<T> {
   /** Returns whether the oldest element of some client satisfies {@code predicate}. */
   boolean testOldest(Predicate<T> predicate) {
     return queuesByClient.values().stream().map(ArrayDeque::getFirst).anyMatch(predicate);
+  }
+
+  /** Returns the clients whose oldest element satisfies {@code predicate}. */
+  Set<String> findClients(Predicate<T> predicate) {
+    return queuesByClient.entrySet().stream()
+        .filter(entry -> predicate.test(entry.getValue().getFirst()))
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
   }
 
   void addElement(String client, T element) {
