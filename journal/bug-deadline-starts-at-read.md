@@ -8,4 +8,4 @@
 - **Script:** `deadlines/known_k15_coordinator_deadline_starts_at_read.py` exits with 0, with and without `--control`.
 - **Cost:** One system call for each request.
 
-**Open:** a later frame on the same connection hides the wait before it, so a busy asking peer can still get that timely 503; see `NettyTransportTest.waitInTheSocketCountsAlthoughALaterFrameHasArrived`.
+A later frame on the same connection [still hid the wait](bug-later-data-hides-socket-wait.md).

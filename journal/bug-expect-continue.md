@@ -8,4 +8,4 @@
 - **Script:** `deadlines/known_k35_expect_continue_restarts_timeout.py` exits with 0, with and without `--control`.
 - **Cost:** None.
 
-**Open:** the kernel reports only when the latest data of a connection arrived. A pipelined request therefore restarts the timeout of an unread one; see `HttpServerTest.pipelinedRequestDoesNotRestartTheTimeoutOfAnUnreadOne`.
+A pipelined request [had the same effect](bug-later-data-hides-socket-wait.md).

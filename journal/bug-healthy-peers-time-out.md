@@ -8,6 +8,6 @@
 - **Script:** None.
 - **Cost:** One uncontended lock for each result.
 
-**Open:** a peer whose event loop gets no CPU for the silence limit is listed as `timeout`, however long the deadline; see `DispatcherTest.peerThatGetsNoCpuForAMomentIsCoveredWithinALongDeadline`. It looks like a paused peer, which may delay a query by only about 500 ms.
+A peer whose event loop got no CPU for the silence limit [was another cause](bug-brief-silence-in-long-query.md).
 
 A relay that returns from a partition suspects its peers until its next connection attempt, for up to 1 s. That is the documented limit, and was not changed.

@@ -53,7 +53,8 @@ class CheckRoutesTest {
             new byte[0],
             System.nanoTime(),
             0,
-            disconnection);
+            disconnection,
+            CompletableFuture::new);
     assertThatThrownBy(() -> CheckRoutes.draftMapping(call, registry, timeoutMillis))
         .isInstanceOf(PeerQueryException.class)
         .hasFieldOrPropertyWithValue("code", ErrorCode.DEADLINE_EXCEEDED)
