@@ -6,4 +6,4 @@
 - **Fix:** The route has the checks of `PUT`. `cluster up` sends `first_load=true`, which the leader honours only for new names at a target that has no mapping.
 - **Test:** `RefusalClusterTest.checkAndSaveRefuseASwapAlikeAndAMemberThatIsDownBlocksNoSave`, `MappingValidatorTest.onlyTheFirstLoadOfATargetSkipsTheRefusals`.
 - **Script:** None.
-- **Cost:** A program that posts such a mapping now gets 400. The leader cannot tell `cluster up` from an administrator who sends that parameter with a member's first mappings.
+- **Cost:** A program that posts such a mapping now gets 400. A [later fix](bug-first-load-skips-refusals.md) limits the parameter to the files of `cluster init`.

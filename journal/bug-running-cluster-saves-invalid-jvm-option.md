@@ -1,9 +1,9 @@
-# `cluster up` saves an invalid JVM option while all peers run
+# `cluster up` saved an invalid JVM option while all peers ran
 
 - **Found by:** a model testing the follow-up fixes.
-- **How it showed:** On a running cluster, `cluster up --jvm-option all=-XX:+Bogus` succeeds. After a peer is killed, `cluster start` fails with `Unrecognized VM option`.
-- **Cause:** `Cluster` saves the options once every peer listens, even if no new JVM has accepted them.
-- **Fix:** Open; none was built. It needs a trial JVM for each role, with that role's default options.
-- **Test:** `ClusterJvmOptionsTest.runningClusterSavesNoInvalidOption`, expected to fail.
-- **Script:** `running_cluster_saves_invalid_option.py` exits with 1, and with 0 under `--control`.
-- **Cost:** None.
+- **How it showed:** On a running cluster, `cluster up --jvm-option all=-XX:+Bogus` succeeded. After a peer was killed, `cluster start` failed with `Unrecognized VM option`.
+- **Cause:** `Cluster` saved the options once every peer listened, even if no new JVM had accepted them.
+- **Fix:** For each role of a running peer whose options change, a JVM starts with that role's whole command line and `--dry-run` (`TrialJvm`). Other roles are not tried: `all=-Xmx128m` suits a small cluster, but no coordinator.
+- **Test:** `ClusterJvmOptionsTest.runningClusterSavesNoInvalidOption`.
+- **Script:** `running_cluster_saves_invalid_option.py`.
+- **Cost:** Up to five JVM starts when the options change. Not timed.

@@ -186,7 +186,7 @@ paths:
       parameters:
         - name: first_load
           in: query
-          description: Sent by `cluster up`. If the peer has no mapping yet, the mappings are loaded as written, with only the check for unbounded cycles.
+          description: Sent by `cluster up`. If the peer has no mapping yet, and these are unchanged files that `cluster init` could not save, they get only the check for unbounded cycles.
           schema: {type: boolean}
       requestBody:
         required: true

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -98,6 +99,12 @@ public final class Cluster implements AutoCloseable {
       CacheTrainer.tryTraining(cache, log);
     }
     PeerLauncher launcher = new PeerLauncher(cache, cluster.listPeerOptions());
+    if (!jvmOptions.equals(saved.jvmOptions())) {
+      launcher.checkChangedOptions(
+          listRunningProfiles(cluster, localPeers),
+          saved.listPeerOptions(),
+          directory.root().resolve("jvm-trial"));
+    }
     Deadline deadline = Deadline.afterMillis(START_TIMEOUT_MILLIS);
     Map<String, Peer> started = new ConcurrentHashMap<>();
     // An interrupted command must leave no process that "cluster down" cannot find.
@@ -221,6 +228,25 @@ public final class Cluster implements AutoCloseable {
       }
       Files.writeString(markerFile, "");
     }
+    checkNoCopyRuns(cluster);
+  }
+
+  /** Refuses to start beside a process that has the port and the identity of a stopped peer. */
+  private void checkNoCopyRuns(ClusterFile cluster) throws IOException {
+    for (Peer peer : listStoppedPeers(cluster.peers())) {
+      if (isOnHost(peer, cluster.localHost())
+          && PortRange.findUsedPort(peer.port(), 1).isPresent()
+          // A paused copy does not answer, and another user's files cannot be read.
+          && (PeerProcesses.isKeyInUse(directory.getCredentials(peer.name()).getIdentityFile())
+              || client.fetchPhase(peer) != null)
+          // A concurrent command may have started the peer meanwhile.
+          && !listStoppedPeers(PeerProcesses.locateProcesses(directory, List.of(peer))).isEmpty()) {
+        throw new PeerQueryException(
+            ErrorCode.INVALID_CONFIGURATION,
+            "a copy of peer '%s' runs at %s, from a directory outside %s; stop that copy first"
+                .formatted(peer.name(), peer.url(), directory.root()));
+      }
+    }
   }
 
   private static boolean isPortOfStoppedPeerUsed(ClusterFile cluster) {
@@ -276,6 +302,21 @@ public final class Cluster implements AutoCloseable {
       log.accept("peer '" + peer.name() + "' was not started, because " + file + " does not exist");
     }
     return exists;
+  }
+
+  /** Lists the profiles with which the running ones of {@code peers} would start again. */
+  private Set<JvmProfile> listRunningProfiles(ClusterFile cluster, List<Peer> peers)
+      throws IOException {
+    Set<JvmProfile> profiles = EnumSet.noneOf(JvmProfile.class);
+    for (Peer peer : peers) {
+      Path state = directory.getPeerState(peer.name()).path();
+      if (PeerProcesses.findProcess(peer).isPresent() && MemberDirectory.isStoredIn(state)) {
+        profiles.add(
+            PeerLauncher.selectProfile(
+                peer.name(), MemberDirectory.loadDirectory(state), getConfigFile(cluster, peer)));
+      }
+    }
+    return profiles;
   }
 
   private static Path getConfigFile(ClusterFile cluster, Peer peer) {

@@ -133,11 +133,15 @@ public final class ClusterInitializer {
                   .replaceOffer(
                       config == null ? Offer.NONE : Offer.fromSettings(config.volunteering()));
             });
-    NetworkBootstrap bootstrap =
-        NetworkBootstrap.createNetwork(
-            new LintGraphValidator(), members, layouts, layouts.isEmpty() ? Map.of() : mappings);
     Map<String, Map<String, String>> pendingMappings =
         groupByTarget(layouts.isEmpty() ? mappings : Map.of());
+    NetworkBootstrap bootstrap =
+        NetworkBootstrap.createNetwork(
+            new LintGraphValidator(),
+            members,
+            layouts,
+            layouts.isEmpty() ? Map.of() : mappings,
+            pendingMappings);
 
     // Nothing is written above, so a refused command can be repeated.
     writeCertificates(hosts);

@@ -49,21 +49,17 @@ public final class PeerLauncher {
     }
   }
 
+  static JvmProfile selectProfile(String name, AddressBook members, Path configFile) {
+    Set<Role> roles = new HashSet<>(getRoles(name, members));
+    roles.addAll(readOfferedRoles(configFile));
+    return JvmProfile.selectProfile(roles, members.listMembers());
+  }
+
   /** The class path is in the environment, which keeps the command short enough to read back. */
   public ProcessBuilder createProcessBuilder(
       String name, AddressBook members, StateDirectory state, Path configFile) {
-    Set<Role> roles = new HashSet<>(getRoles(name, members));
-    roles.addAll(readOfferedRoles(configFile));
-    JvmProfile profile = JvmProfile.selectProfile(roles, members.listMembers());
-    List<String> extras = profile.selectExtraOptions(extraOptions);
-    List<String> command = new ArrayList<>(List.of(getJavaExecutable()));
-    command.addAll(JvmProfile.COMMON_OPTIONS);
-    command.addAll(profile.listOptions(Parallel.CORE_COUNT));
-    command.addAll(nativeLibraryOptions);
-    if (extras.stream().noneMatch(option -> option.startsWith("-XX:AOT"))) {
-      command.addAll(cache.listAotOptions(profile));
-    }
-    command.addAll(extras);
+    JvmProfile profile = selectProfile(name, members, configFile);
+    List<String> command = createJvmCommand(profile, profile.selectExtraOptions(extraOptions));
     command.addAll(
         List.of(
             PeerMain.class.getName(),
@@ -74,5 +70,40 @@ public final class PeerLauncher {
     // By default glibc gives each thread an arena, and each arena retains its freed memory.
     builder.environment().put("MALLOC_ARENA_MAX", profile == JvmProfile.ORDINARY ? "1" : "2");
     return builder;
+  }
+
+  /**
+   * Has a trial JVM accept the options of each of {@code profiles}, unless they are in {@code
+   * savedOptions}.
+   */
+  void checkChangedOptions(Set<JvmProfile> profiles, List<String> savedOptions, Path trialDirectory)
+      throws IOException, InterruptedException {
+    for (JvmProfile profile : profiles) {
+      List<String> saved = profile.selectExtraOptions(savedOptions);
+      List<String> extras = new ArrayList<>(profile.selectExtraOptions(extraOptions));
+      if (extras.isEmpty() || extras.equals(saved)) {
+        continue;
+      }
+      // An agent's port or a log file can be in use by a running peer.
+      extras.removeIf(
+          option -> saved.contains(option) && option.matches("-(D|agent|javaagent|Xlog|Xrun).*"));
+      List<String> command = createJvmCommand(profile, extras);
+      command.addAll(List.of("--dry-run", PeerMain.class.getName()));
+      ProcessBuilder builder = new ProcessBuilder(command);
+      builder.environment().put("CLASSPATH", RuntimeCache.getClassPath());
+      TrialJvm.checkStart(builder, extras, trialDirectory);
+    }
+  }
+
+  private List<String> createJvmCommand(JvmProfile profile, List<String> extras) {
+    List<String> command = new ArrayList<>(List.of(getJavaExecutable()));
+    command.addAll(JvmProfile.COMMON_OPTIONS);
+    command.addAll(profile.listOptions(Parallel.CORE_COUNT));
+    command.addAll(nativeLibraryOptions);
+    if (extras.stream().noneMatch(option -> option.startsWith("-XX:AOT"))) {
+      command.addAll(cache.listAotOptions(profile));
+    }
+    command.addAll(extras);
+    return command;
   }
 }

@@ -20,6 +20,7 @@ import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.server.PeerMain;
+import org.peerquery.server.StateDirectory;
 
 /**
  * Starts, finds and stops the processes of a cluster, which outlive the command that starts them.
@@ -102,6 +103,24 @@ public final class PeerProcesses {
       }
     }
     return List.copyOf(located.values());
+  }
+
+  /** Returns whether a peer on this host runs with the key in {@code identityFile}. */
+  static boolean isKeyInUse(Path identityFile) {
+    return ProcessHandle.allProcesses()
+        .map(PeerProcesses::findStateArgument)
+        .filter(Objects::nonNull)
+        .anyMatch(
+            state ->
+                hasSameContent(identityFile, new StateDirectory(Path.of(state)).getIdentityFile()));
+  }
+
+  private static boolean hasSameContent(Path first, Path second) {
+    try {
+      return Files.mismatch(first, second) == -1;
+    } catch (IOException missingOrForbidden) {
+      return false;
+    }
   }
 
   private static @Nullable String findStateArgument(ProcessHandle process) {

@@ -22,6 +22,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.peerquery.server.StateDirectory;
+import org.peerquery.server.StateLocation;
 
 /** Members that others cannot reach, and copies of a member's state directory. */
 class AddressCommandTest {
@@ -91,7 +93,7 @@ class AddressCommandTest {
   @ValueSource(strings = {"--host 127.0.0.1", "--gateway bonn"})
   void copyOfARunningMemberNeitherStartsNorJoins(String addressOption) throws Exception {
     checkSuccess(network.createState("gotha", joinCommand + addressOption));
-    copyState();
+    cloneState();
     startAndLink("gotha");
     String refusal = "another process with the key of peer gotha runs at";
     Process copy = network.startPeer("copy");
@@ -105,7 +107,7 @@ class AddressCommandTest {
   @Test
   void copyWithAnOutdatedDirectoryDoesNotReplaceTheAddress() throws Exception {
     checkSuccess(network.createState("gotha", joinCommand + "--host 127.0.0.1"));
-    copyState();
+    cloneState();
     appendSettings("gotha", "gateways=bonn\n");
     startAndLink("gotha");
     network.startPeer("copy");
@@ -118,7 +120,7 @@ class AddressCommandTest {
   @ValueSource(strings = {"--host 127.0.0.1", "--gateway bonn"})
   void pausedMemberRegainsItsAddressFromARunningCopy(String addressOption) throws Exception {
     checkSuccess(network.createState("gotha", joinCommand + addressOption));
-    copyState();
+    cloneState();
     startAndLink("gotha");
     network.sendSignal("gotha", "STOP");
     network.startPeer("copy");
@@ -148,8 +150,7 @@ class AddressCommandTest {
     checkSuccess(network.callPeer("bonn", "peer role grant voter gotha"));
     checkSuccess(network.callPeer("bonn", "peer role grant voter jena"));
     network.sendSignal("gotha", "STOP");
-    copyState();
-    Files.deleteIfExists(network.resolveFile("copy", "state/location"));
+    cloneState();
     network.startPeer("copy");
     network.waitUntilReady("copy");
     // Without jena, an acknowledged change is in the log of gotha's process.
@@ -189,7 +190,7 @@ class AddressCommandTest {
   @Test
   void pausedMemberRestoresTheLayoutThatACopyWithItsAddressSaved() throws Exception {
     checkSuccess(network.createState("gotha", joinCommand + "--host 127.0.0.1"));
-    copyState();
+    cloneState();
     startAndLink("gotha");
     appendSettings(
         "copy",
@@ -208,7 +209,7 @@ class AddressCommandTest {
   @Test
   void copyWithTheAddressOfARunningMemberSavesNothing() throws Exception {
     checkSuccess(network.createState("gotha", joinCommand + "--host 127.0.0.1"));
-    copyState();
+    cloneState();
     // The copy's own probe misses the original, since its directory has the earlier port.
     int port = network.getPort("moved");
     appendSettings("gotha", "port=" + port + "\n");
@@ -231,15 +232,47 @@ class AddressCommandTest {
   }
 
   @Test
-  @ExpectedToFail("without a location that differs, nothing tells a copy from a move")
   void copyWithoutLocationDoesNotAnswerForAStoppedMember() throws Exception {
     checkSuccess(network.createState("gotha", joinCommand + "--host 127.0.0.1"));
     copyState();
+    checkCopyExits();
+  }
+
+  @Test
+  void copyFromBeforeTheUpgradeIsRefusedUntilItsOperatorDeletesTheLocationFile() throws Exception {
+    checkSuccess(network.createState("gotha", joinCommand + "--host 127.0.0.1"));
+    cloneState();
+    Files.deleteIfExists(network.resolveFile("copy", "state/location.written"));
+    checkCopyExits();
+    checkCopyExits();
+    Files.delete(network.resolveFile("copy", "state/location"));
+    network.startPeer("copy");
+    network.waitUntilReady("copy");
+  }
+
+  @Test
+  @ExpectedToFail("a clone of a machine cannot be told from that machine at a new address")
+  void cloneOfAMachineDoesNotAnswerForAStoppedMember() throws Exception {
+    checkSuccess(network.createState("gotha", joinCommand + "--host 127.0.0.1"));
+    copyState();
+    // On a clone, the file matches the host name, the machine id and the path.
+    new StateLocation(new StateDirectory(network.resolveFile("copy", "state"))).saveLocation();
+    checkCopyExits();
+  }
+
+  private void checkCopyExits() throws IOException {
     Process copy = network.startPeer("copy");
     waitUntil(
         "the copy has exited or is ready",
         () -> !copy.isAlive() || network.readLog("copy").contains("is ready"));
     assertThat(copy.isAlive()).isFalse();
+    assertThat(network.readLog("copy")).contains("may be a copy");
+  }
+
+  /** Makes a copy that its location does not expose. */
+  private void cloneState() throws IOException {
+    copyState();
+    Files.deleteIfExists(network.resolveFile("copy", "state/location"));
   }
 
   private void startAndLink(String peer) throws IOException {

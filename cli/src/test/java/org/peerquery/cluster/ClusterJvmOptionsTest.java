@@ -9,7 +9,6 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.TestPorts;
 import org.peerquery.storage.connector.Jdbc;
 
@@ -17,7 +16,6 @@ class ClusterJvmOptionsTest {
   @TempDir Path directory;
 
   @Test
-  @ExpectedToFail("no JVM checks the options of a `cluster up` that starts no peer")
   void runningClusterSavesNoInvalidOption() throws Exception {
     Path state = directory.resolve("state");
     Path network = directory.resolve("network");
@@ -41,6 +39,13 @@ class ClusterJvmOptionsTest {
           .contains("is up");
       runCommand("cluster", "up", network, "--state", state, "--jvm-option", "all=-XX:Misspelled");
       assertThat(ClusterFile.readFile(state).jvmOptions()).isEmpty();
+      // This heap is below the initial size that the peer's role gives it.
+      assertThat(
+              runCommand("cluster", "up", network, "--state", state, "--jvm-option", "all=-Xmx16m")
+                  .err())
+          .contains("-Xmx16m");
+      runCommand("cluster", "up", network, "--state", state, "--jvm-option", "all=-Xmx400m");
+      assertThat(ClusterFile.readFile(state).jvmOptions()).containsExactly("all=-Xmx400m");
     } finally {
       runCommand("cluster", "down", "--state", state);
     }

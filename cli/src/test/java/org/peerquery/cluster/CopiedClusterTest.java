@@ -11,7 +11,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.cli.CommandResult;
 
 /** Each test begins with a stopped loopback cluster and a copy of its state directory. */
@@ -62,11 +61,24 @@ class CopiedClusterTest {
   }
 
   @Test
-  @ExpectedToFail("the original does not check who holds the ports of its stopped peers")
   void originalDoesNotStartBesideItsRunningCopy() {
     startPeer("prague", copy);
 
     assertThat(startPeer("bonn", original.getStateDirectory()).exitStatus()).isNotZero();
+  }
+
+  @Test
+  void originalDoesNotStartBesideItsPausedCopy() throws IOException {
+    startPeer("prague", copy);
+    ProcessHandle process =
+        PeerProcesses.findProcess(ClusterFile.readFile(copy).getPeer("prague")).orElseThrow();
+    PeerProcesses.sendSignal(process, "STOP");
+    try {
+      assertThat(startPeer("bonn", original.getStateDirectory()).err())
+          .contains("a copy of peer 'prague'");
+    } finally {
+      PeerProcesses.sendSignal(process, "CONT");
+    }
   }
 
   static void copyTree(Path source, Path target) throws IOException {

@@ -42,6 +42,10 @@ final class RegistryPublisher {
   private CompletableFuture<SavedChange> nextPublication = new CompletableFuture<>();
   private @Nullable Layout sentLayout;
   private boolean isPublishing;
+
+  /** Whether a call of {@link #publishChanges} came after the running attempt had begun. */
+  private boolean hasPendingNotice;
+
   private long retryMillis = MIN_RETRY_MILLIS;
   private volatile @Nullable ErrorCode lastErrorCode;
 
@@ -70,7 +74,11 @@ final class RegistryPublisher {
 
   /** Saves the address and the newest layout, and retries until that succeeds. */
   void publishChanges() {
-    executor.execute(this::startPublishing);
+    executor.execute(
+        () -> {
+          hasPendingNotice = true;
+          startPublishing();
+        });
   }
 
   /** Like {@link #publishChanges}, and completes once the newest layout is saved. */
@@ -92,6 +100,7 @@ final class RegistryPublisher {
   }
 
   private void sendChanges() {
+    hasPendingNotice = false;
     Deadline deadline = Deadline.afterMillis(CHANGE_TIMEOUT_MILLIS);
     var _ =
         addressKeeper
@@ -129,6 +138,9 @@ final class RegistryPublisher {
                   } else {
                     nextPublication.complete(change);
                     nextPublication = new CompletableFuture<>();
+                    if (hasPendingNotice) {
+                      startPublishing();
+                    }
                   }
                 },
                 executor);

@@ -9,12 +9,14 @@ import java.util.List;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.security.Secrets;
+import org.peerquery.transport.Address;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Tells a copy of a state directory from the original. The file {@code location} has three lines:
- * the machine, the path and the inode of the directory when a peer last started in it.
+ * the machine, the path and the inode of the directory when it was written or a peer last started
+ * in it.
  */
 public record StateLocation(StateDirectory state) {
   private static final Logger LOGGER = LoggerFactory.getLogger(StateLocation.class);
@@ -43,9 +45,27 @@ public record StateLocation(StateDirectory state) {
     }
   }
 
+  /**
+   * Throws if the directory has never had a location, as under release 0.2.0, and its address was
+   * changed. A copy looks like that. The refusal lasts until the operator deletes the file.
+   */
+  public void checkFirstAddress(Address savedAddress, Address address) throws IOException {
+    if (!savedAddress.equals(address)
+        && !Files.exists(getFile())
+        && !Files.exists(getMarkerFile())) {
+      Secrets.writeSecretFile(
+          getFile(), "the address " + savedAddress + "\nan unknown directory\nnone\n");
+      Secrets.writeSecretFile(getMarkerFile(), "");
+      checkNotCopied();
+    }
+  }
+
   /** A failure is only logged, since a peer starts on a full disk too. */
-  void saveLocation() {
+  public void saveLocation() {
     try {
+      if (!Files.exists(getMarkerFile())) {
+        Secrets.writeSecretFile(getMarkerFile(), "");
+      }
       Secrets.writeSecretFile(getFile(), String.join("\n", describeLocation()) + "\n");
     } catch (IOException e) {
       LOGGER.warn("Cannot write {}: {}", getFile(), e.toString());
@@ -61,6 +81,11 @@ public record StateLocation(StateDirectory state) {
 
   private Path getFile() {
     return state.path().resolve("location");
+  }
+
+  /** Tells a {@code location} that the operator has deleted from one that was never written. */
+  private Path getMarkerFile() {
+    return state.path().resolve("location.written");
   }
 
   private List<String> describeLocation() throws IOException {

@@ -13,6 +13,7 @@ import org.peerquery.registry.node.NetworkBootstrap;
 import org.peerquery.security.Identity;
 import org.peerquery.server.PeerSettings;
 import org.peerquery.server.StateDirectory;
+import org.peerquery.server.StateLocation;
 import org.peerquery.transport.Member;
 import org.peerquery.transport.Role;
 import picocli.CommandLine.Command;
@@ -48,6 +49,7 @@ final class PeerCreateCommand extends ReportingCommand {
             identity.getFingerprint());
     NetworkBootstrap.createNetwork(new LintGraphValidator(), List.of(founder), Map.of(), Map.of())
         .writeState(name, state.path());
+    new StateLocation(state).saveLocation();
     getOut()
         .println(
             "created a network with the member "

@@ -64,6 +64,7 @@ final class PeerJoinCommand extends ReportingCommand {
         NetworkJoiner.joinWithKeyFile(
             text, state.getIdentityFile(), settings.address(), settings.proxy(), state.path());
     state.writeSettings(settings);
+    new StateLocation(state).saveLocation();
     getOut()
         .println(
             "joined as "

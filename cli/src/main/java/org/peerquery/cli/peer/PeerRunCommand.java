@@ -9,6 +9,7 @@ import org.peerquery.cluster.RuntimeCache;
 import org.peerquery.registry.node.MemberDirectory;
 import org.peerquery.server.StateDirectory;
 import org.peerquery.server.StateLocation;
+import org.peerquery.transport.Member;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -37,11 +38,15 @@ final class PeerRunCommand extends ReportingCommand {
   public Integer call() throws IOException {
     StateDirectory state = new StateDirectory(stateDirectory);
     String name = state.readSettings().name();
-    new StateLocation(state).checkNotCopied();
+    StateLocation location = new StateLocation(state);
+    location.checkNotCopied();
+    MemberDirectory members = MemberDirectory.loadDirectory(state.path());
+    Member saved = members.findSavedMember(name);
+    if (saved != null) {
+      location.checkFirstAddress(saved.address(), state.readSettings().address());
+    }
     PeerLauncher launcher =
         new PeerLauncher(new RuntimeCache(state.path().resolve("cache")), jvmOptions.listEntries());
-    throw ProcessImage.replaceWith(
-        launcher.createProcessBuilder(
-            name, MemberDirectory.loadDirectory(state.path()), state, configFile));
+    throw ProcessImage.replaceWith(launcher.createProcessBuilder(name, members, state, configFile));
   }
 }

@@ -30,8 +30,22 @@ public final class NetworkBootstrap {
       List<Member> members,
       Map<String, Layout> layouts,
       Map<String, String> sqlByMapping) {
+    return createNetwork(graphValidator, members, layouts, sqlByMapping, Map.of());
+  }
+
+  /**
+   * The targets may later save exactly {@code deferredMappingsByTarget} with the checks of version
+   * 1.
+   */
+  public static NetworkBootstrap createNetwork(
+      GraphValidator graphValidator,
+      List<Member> members,
+      Map<String, Layout> layouts,
+      Map<String, String> sqlByMapping,
+      Map<String, Map<String, String>> deferredMappingsByTarget) {
     return new NetworkBootstrap(
-        InitialLog.createForNewNetwork(graphValidator, members, layouts, sqlByMapping));
+        InitialLog.createForNewNetwork(
+            graphValidator, members, layouts, sqlByMapping, deferredMappingsByTarget));
   }
 
   /** Writes the member directory, and the log if {@code peer} is a voter. Thread-safe. */

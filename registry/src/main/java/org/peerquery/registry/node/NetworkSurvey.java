@@ -1,9 +1,11 @@
 package org.peerquery.registry.node;
 
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.proto.RegistryProto;
@@ -30,6 +32,7 @@ final class NetworkSurvey {
   private final Transport transport;
   private final MemberDirectory directory;
   private final ContactLog contacts;
+  private final JoinReceiptSender receiptSender;
   private @Nullable CompletableFuture<NetworkStatus> runningRead;
   private volatile @Nullable NetworkStatus lastStatus;
   private volatile Deadline nextRefresh = Deadline.afterMillis(0);
@@ -38,6 +41,7 @@ final class NetworkSurvey {
     this.transport = transport;
     this.directory = directory;
     this.contacts = contacts;
+    receiptSender = new JoinReceiptSender(transport, directory.getStateDirectory());
   }
 
   @Nullable NetworkStatus findLastStatus() {
@@ -46,7 +50,22 @@ final class NetworkSurvey {
 
   void refreshIfDue() {
     if (nextRefresh.isExpired()) {
-      readStatus();
+      sendReceipt(readStatus());
+    }
+  }
+
+  /**
+   * A founder on a disk from before all joins refuses every member and polls none, so it seems to
+   * be down. One such member at a time gets the receipt, which bounds the connection attempts.
+   */
+  private void sendReceipt(NetworkStatus status) {
+    List<NetworkStatus.MemberStatus> downMembers =
+        status.members().stream()
+            .filter(member -> member.liveness() == NetworkStatus.Liveness.DOWN)
+            .toList();
+    if (!downMembers.isEmpty()) {
+      receiptSender.sendReceipt(
+          downMembers.get(ThreadLocalRandom.current().nextInt(downMembers.size())).member().name());
     }
   }
 

@@ -62,6 +62,7 @@ public final class RegistryNode implements Registry, AutoCloseable {
   private final GraphFollower graphFollower;
   private final DirectoryFollower directoryFollower;
   private final GraphLoader graphLoader;
+  private final QuorumReader quorumReader;
   private final VersionConfirmer confirmer;
   private final Watcher watcher;
   private final RegistryService service;
@@ -98,7 +99,7 @@ public final class RegistryNode implements Registry, AutoCloseable {
     seenVersions = new SeenVersions(directory);
     graphFollower = new GraphFollower(transport);
     directoryFollower = new DirectoryFollower(directory, transport, timer, this::applyRoles);
-    QuorumReader quorumReader =
+    quorumReader =
         new QuorumReader(
             transport,
             timer,
@@ -454,7 +455,9 @@ public final class RegistryNode implements Registry, AutoCloseable {
         changePool,
         () -> {
           SavedChange saved = sender.sendChange(command, deadline).change();
-          recordVersions(new Versions(saved.version(), saved.dataVersion()));
+          Versions versions = new Versions(saved.version(), saved.dataVersion());
+          recordVersions(versions);
+          quorumReader.recordMajorityVersions(versions);
           suspectedMappings.dropNotices(command);
           return saved;
         });

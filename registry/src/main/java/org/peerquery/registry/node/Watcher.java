@@ -44,7 +44,7 @@ final class Watcher implements AutoCloseable {
   private final GraphFollower follower;
   private final LocalManifests localManifests;
   private final SeenVersions seenVersions;
-  private final List<byte[]> joinReceipts;
+  private final JoinReceiptSender receiptSender;
   private final VoterFinder finder;
   private final List<Runnable> ownVersionListeners = new CopyOnWriteArrayList<>();
   private final Function<QuorumReader.Reply, CompletableFuture<?>> replyHandler;
@@ -74,7 +74,7 @@ final class Watcher implements AutoCloseable {
     this.follower = follower;
     this.localManifests = localManifests;
     this.seenVersions = seenVersions;
-    joinReceipts = new JoinReceiptFile(directory.getStateDirectory()).readReceipts();
+    receiptSender = new JoinReceiptSender(transport, directory.getStateDirectory());
     finder = new VoterFinder(transport, directory);
     this.replyHandler = replyHandler;
   }
@@ -122,11 +122,7 @@ final class Watcher implements AutoCloseable {
       refusingVoters.clear();
     } else if (failure != null && Tasks.convertFailure(failure).getCode() == ErrorCode.FORBIDDEN) {
       refusingVoters.add(voter);
-      for (byte[] receipt : joinReceipts) {
-        var _ =
-            transport.sendRequest(
-                voter, Protocol.JOIN_RECEIPT, receipt, Deadline.afterMillis(REPLY_MARGIN_MILLIS));
-      }
+      receiptSender.sendReceipt(voter);
     }
     lockedOut = new Configuration(0, otherVoters).isMajorityIn(refusingVoters);
   }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.Versions;
 import org.peerquery.transport.Transport;
 
 /**
@@ -50,6 +51,11 @@ public final class QuorumReader {
   private final Consumer<Reply> replyListener;
   private final AtomicReference<Configuration> newestConfiguration =
       new AtomicReference<>(Configuration.UNKNOWN);
+
+  /** A majority has applied these, so any later one reaches them unless a voter was reverted. */
+  private final AtomicReference<Versions> majorityVersions =
+      new AtomicReference<>(new Versions(0, 0));
+
   private volatile List<String> fastestVoters = List.of();
 
   /** Until it expires, an outage is known and reads skip the grace period. */
@@ -98,6 +104,12 @@ public final class QuorumReader {
         .thenApply(NodeStatus::decodeStatus);
   }
 
+  /** Records that a majority has applied {@code versions}. No later read returns older ones. */
+  public void recordMajorityVersions(Versions versions) {
+    majorityVersions.accumulateAndGet(
+        versions, (known, other) -> other.isNewerThan(known) ? other : known);
+  }
+
   public static PeerQueryException createUnconfirmedError() {
     return new PeerQueryException(
         ErrorCode.VERSION_UNCONFIRMED,
@@ -108,6 +120,7 @@ public final class QuorumReader {
     final CompletableFuture<Reply> result = new CompletableFuture<>();
     private final Predicate<NodeStatus> condition;
     private final Deadline deadline;
+    private final Versions minVersions = majorityVersions.get();
     private final Set<String> askedVoters = ConcurrentHashMap.newKeySet();
     private final Map<String, Reply> acceptedReplies = new ConcurrentHashMap<>();
 
@@ -205,13 +218,17 @@ public final class QuorumReader {
       acceptedReplies.put(reply.voter(), reply);
       Map<String, Reply> replies = new HashMap<>(acceptedReplies);
       Configuration configuration = newestConfiguration.get();
-      if (!result.isDone() && configuration.isMajorityIn(replies.keySet())) {
+      Comparator<Reply> byVersions =
+          Comparator.comparing(accepted -> accepted.status().getVersions());
+      Reply newest = Collections.max(replies.values(), byVersions);
+      if (!result.isDone()
+          && configuration.isMajorityIn(replies.keySet())
+          && !minVersions.isNewerThan(newest.status().getVersions())) {
         knownOutage.cancel();
         fastestVoters = configuration.voters().stream().filter(replies::containsKey).toList();
-        result.complete(
-            Collections.max(
-                replies.values(),
-                Comparator.comparing(accepted -> accepted.status().getVersions())));
+        recordMajorityVersions(
+            Collections.min(replies.values(), byVersions).status().getVersions());
+        result.complete(newest);
       }
     }
   }

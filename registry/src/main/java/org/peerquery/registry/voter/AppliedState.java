@@ -55,6 +55,10 @@ final class AppliedState {
     }
   }
 
+  void markBehind() {
+    caughtUp = false;
+  }
+
   void markCaughtUp() {
     caughtUp = true;
   }

@@ -54,7 +54,8 @@ public final class InitialLog {
       GraphValidator graphValidator,
       List<Member> members,
       Map<String, Layout> layouts,
-      Map<String, String> sqlByMapping) {
+      Map<String, String> sqlByMapping,
+      Map<String, Map<String, String>> deferredMappingsByTarget) {
     long nowMillis = System.currentTimeMillis();
     List<Revision> revisions = new ArrayList<>();
     Set<String> names = new HashSet<>();
@@ -89,6 +90,11 @@ public final class InitialLog {
       revisions.add(
           Revision.createInitial(((Change.MappingChange) change).target(), nowMillis, change));
     }
+    deferredMappingsByTarget.forEach(
+        (target, mappings) ->
+            mappings.forEach(
+                (name, sql) ->
+                    revisions.add(DeferredMappings.createRevision(target, nowMillis, name, sql))));
     RegistryState state = RegistryState.createInitial(1, revisions);
     ChangeValidator.checkSize(RegistryState.EMPTY, state);
     return new InitialLog(state, 1, 1, 0);

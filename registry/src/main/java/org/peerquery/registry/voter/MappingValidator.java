@@ -130,10 +130,20 @@ final class MappingValidator {
         .sum();
   }
 
-  /** Returns whether {@code changes} give {@code author} its first mappings, or repeat that. */
+  /**
+   * Returns whether {@code changes} give {@code author} its first mappings, as the network was
+   * created with them, or repeat that.
+   */
   private static boolean isFirstLoad(RegistryState state, String author, List<Change> changes) {
     return changes.isEmpty()
-        || (changes.stream().allMatch(change -> state.findLastRevision(change.getKey()) == null)
+        || (changes.stream()
+                .allMatch(
+                    change ->
+                        state.findLastRevision(change.getKey()) == null
+                            && change instanceof Change.MappingChange mapping
+                            && mapping.sql() != null
+                            && DeferredMappings.isDeferred(
+                                state, author, mapping.name(), mapping.sql()))
             && state.listRevisionsInForce(state.getVersion()).stream()
                 .noneMatch(
                     revision ->

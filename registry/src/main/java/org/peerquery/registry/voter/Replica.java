@@ -21,6 +21,7 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
@@ -131,11 +132,12 @@ final class Replica implements StateMachine {
    * Runs the node until it is stopped, is removed from the group, or fails to write its log.
    *
    * @param stallListener runs repeatedly while the node's thread is blocked, as by a stalled disk
+   * @param hasOldLog ends the node once it returns true
    */
-  void runUntilTerminated(Runnable stallListener) {
+  void runUntilTerminated(Runnable stallListener, BooleanSupplier hasOldLog) {
     try {
       var _ = node.start();
-      while (!Tasks.awaitCompletion(termination, STALL_CHECK_MILLIS)) {
+      while (!Tasks.awaitCompletion(termination, STALL_CHECK_MILLIS) && !hasOldLog.getAsBoolean()) {
         if (Thread.currentThread().isInterrupted()) {
           throw Tasks.createStoppedError();
         }

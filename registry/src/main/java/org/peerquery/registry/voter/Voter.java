@@ -20,6 +20,7 @@ import org.peerquery.proto.RegistryProto;
 import org.peerquery.registry.protocol.ChangeCommand;
 import org.peerquery.registry.protocol.ChangeReply;
 import org.peerquery.registry.protocol.ChangeRequest;
+import org.peerquery.registry.protocol.LogPosition;
 import org.peerquery.registry.protocol.NodeStatus;
 import org.peerquery.registry.protocol.QuorumReader;
 import org.peerquery.registry.protocol.StateReads;
@@ -71,6 +72,9 @@ public final class Voter implements AutoCloseable {
   private volatile String problem = "";
   private volatile boolean hasWitnesses;
 
+  /** Whether a witness holds a mark beyond the log, as after a revert with the process's memory. */
+  private volatile boolean hasOldLog;
+
   /**
    * Loads the log in {@code stateDirectory}, if there is one.
    *
@@ -89,7 +93,8 @@ public final class Voter implements AutoCloseable {
     this.transport = transport;
     this.quorumReader = quorumReader;
     this.directories = directories;
-    marks = new MarkRegister(stateDirectory, identity, transport, directories);
+    marks =
+        new MarkRegister(stateDirectory, identity, transport, directories, this::checkMarkPosition);
     store =
         new LogStore(
             stateDirectory,
@@ -119,7 +124,9 @@ public final class Voter implements AutoCloseable {
             Thread.ofPlatform()
                 .daemon()
                 .name("registry-witnesses")
-                .unstarted(new WitnessRefresher(marks, directories, () -> replica != null)),
+                .unstarted(
+                    new WitnessRefresher(
+                        marks, directories, () -> replica != null, () -> findLeader() != null)),
             Thread.ofPlatform()
                 .daemon()
                 .name("registry-changes")
@@ -167,7 +174,7 @@ public final class Voter implements AutoCloseable {
   public NodeStatus getStatus() {
     String rollback = rollbackDetector.findProblem();
     // The flag is read first, since it vouches only for values read after it was set.
-    boolean canConfirm = applied.isCaughtUp() && rollback == null;
+    boolean canConfirm = !hasOldLog && applied.isCaughtUp() && rollback == null;
     RegistryState state = applied.getState();
     LogImage image = store.findImage();
     return new NodeStatus(
@@ -278,11 +285,15 @@ public final class Voter implements AutoCloseable {
       long delayMillis = RESTART_DELAY_MILLIS;
       try {
         Replica started = new Replica(recovery.recoverLog(), store, applied, transport);
+        if (hasOldLog) {
+          applied.markBehind();
+          hasOldLog = false;
+        }
         LOGGER.info("recovered the registry's log up to {}", store.getImage().getLastPosition());
         offerCommittedState();
         replica = started;
         problem = "";
-        started.runUntilTerminated(processor::redirectPendingChanges);
+        started.runUntilTerminated(processor::redirectPendingChanges, () -> hasOldLog);
         if (started.lacksEntries()) {
           recovery.markLogIncomplete();
         }
@@ -301,6 +312,13 @@ public final class Voter implements AutoCloseable {
         marks.closeRegister();
       }
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(delayMillis));
+    }
+  }
+
+  private void checkMarkPosition(LogPosition position) {
+    LogImage image = store.findImage();
+    if (image != null && position.compareTo(image.highestPosition()) > 0) {
+      hasOldLog = true;
     }
   }
 

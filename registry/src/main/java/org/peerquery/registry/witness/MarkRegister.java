@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.peerquery.model.PeerQueryException;
@@ -42,6 +43,7 @@ public final class MarkRegister {
   private final Supplier<Directory> directories;
   private final MarkSigner signer;
   private final MarkClient client;
+  private final Consumer<LogPosition> positionListener;
 
   /** The newest mark that any member may hold. */
   private Mark mark = Mark.NONE;
@@ -51,11 +53,14 @@ public final class MarkRegister {
 
   private boolean isOpen;
 
+  /** {@code positionListener} receives the position of the marks that members return. */
   public MarkRegister(
       Path stateDirectory,
       Identity identity,
       Transport transport,
-      Supplier<Directory> directories) {
+      Supplier<Directory> directories,
+      Consumer<LogPosition> positionListener) {
+    this.positionListener = positionListener;
     policyFile = DurableFiles.resolveRegistryDirectory(stateDirectory).resolve("witnesses");
     localName = identity.getName();
     this.directories = directories;
@@ -89,6 +94,7 @@ public final class MarkRegister {
       nextMembers = new HashSet<>(merged.policy().listHolders());
       nextMembers.removeAll(askedMembers);
     }
+    positionListener.accept(merged.position());
     return new MarkReading(merged, seenVersions);
   }
 
@@ -131,7 +137,11 @@ public final class MarkRegister {
       return changeGroup(WitnessGroup.NONE);
     }
     List<String> candidates = selector.listCandidates();
-    Set<String> runningMembers = client.readMarks(candidates).keySet();
+    Map<String, WitnessProto.MarkReply> replies = client.readMarks(candidates);
+    replies
+        .values()
+        .forEach(reply -> positionListener.accept(signer.verifyMark(reply.getMark()).position()));
+    Set<String> runningMembers = replies.keySet();
     WitnessGroup group = selector.selectGroup(runningMembers);
     if (!group.hasWitnessQuorum(runningMembers) || !group.hasVoterMajority(runningMembers)) {
       resendMark();

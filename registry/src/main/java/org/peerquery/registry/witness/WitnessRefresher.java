@@ -12,10 +12,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Refreshes a voter's witnesses after each change of the members, and at least once a minute, until
- * its thread is interrupted.
+ * its thread is interrupted. It also reads the voter's mark when that loses its leader, which would
+ * otherwise have exposed a log that was reverted with the process.
  */
 public record WitnessRefresher(
-    MarkRegister marks, Supplier<Directory> directories, BooleanSupplier isRunning)
+    MarkRegister marks,
+    Supplier<Directory> directories,
+    BooleanSupplier isRunning,
+    BooleanSupplier hasLeader)
     implements Runnable {
   private static final Logger LOGGER = LoggerFactory.getLogger(WitnessRefresher.class);
   private static final long MIN_INTERVAL_MILLIS = 500;
@@ -26,7 +30,13 @@ public record WitnessRefresher(
     long directoryVersion = 0;
     long intervalMillis = 0;
     Deadline nextRefresh = Deadline.afterMillis(0);
+    boolean hadLeader = false;
     while (!Thread.currentThread().isInterrupted()) {
+      boolean knowsLeader = hasLeader.getAsBoolean();
+      if (hadLeader && !knowsLeader && MarkRegister.supportsWitnesses(directories.get())) {
+        readMarks();
+      }
+      hadLeader = knowsLeader;
       if (!isRunning.getAsBoolean() || directoryVersion != directories.get().version()) {
         directoryVersion = directories.get().version();
         intervalMillis = MIN_INTERVAL_MILLIS;
@@ -40,6 +50,14 @@ public record WitnessRefresher(
         nextRefresh = Deadline.afterMillis(intervalMillis);
       }
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(MIN_INTERVAL_MILLIS));
+    }
+  }
+
+  private void readMarks() {
+    try {
+      var _ = marks.readMarks();
+    } catch (IOException | RuntimeException e) {
+      LOGGER.debug("cannot read this voter's mark", e);
     }
   }
 

@@ -15,10 +15,12 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.peerquery.model.Deadline;
 import org.peerquery.model.Manifest;
 import org.peerquery.model.MirrorSet;
 import org.peerquery.proto.RegistryProto;
 import org.peerquery.registry.protocol.Protocol;
+import org.peerquery.registry.protocol.Tasks;
 import org.peerquery.registry.state.RecordFile;
 import org.peerquery.security.Identity;
 import org.peerquery.transport.Role;
@@ -244,6 +246,34 @@ class RestoredDiskTest {
           .sendRequest("voter", Protocol.JOIN_RECEIPT, receipt, createDeadline())
           .join();
       assertThat(founded.readStatus("jena", "voter").join().canConfirm()).isTrue();
+    }
+  }
+
+  @Test
+  void founderRestoredFromBeforeAllJoinsStopsAlthoughNoMemberPollsIt() throws IOException {
+    try (RegistryNetwork founded =
+        new RegistryNetwork(Files.createDirectory(directory.resolve("new")), "founder", "")) {
+      founded.backUpState("founder");
+      RegistryNode founder = founded.startNodes("founder").getNode("founder");
+      founded.joinPeer(
+          founder.invitePeer("halle", false, List.of(), createDeadline()).join(),
+          Identity.generateIdentity("halle"));
+      RegistryNode halle = founded.startNodes("halle").getNode("halle");
+      founder.setRole("halle", Role.VOTER, true, createDeadline()).join();
+      halle.setRole("founder", Role.VOTER, false, createDeadline()).join();
+      founded.stopNodes("founder");
+      founded.restoreState("founder");
+      founded.startNodes("founder");
+      // The founder counts as down 50 s after its last poll.
+      Deadline deadline = Deadline.afterMillis(150_000);
+      while (!founded
+          .readStatus("founder", "founder")
+          .join()
+          .problem()
+          .contains("peer 'halle' has seen")) {
+        assertThat(deadline.isExpired()).as("the founder never got the receipt").isFalse();
+        Tasks.sleepMillis(100);
+      }
     }
   }
 

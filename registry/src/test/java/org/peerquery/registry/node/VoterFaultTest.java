@@ -324,47 +324,70 @@ class VoterFaultTest {
   @ExpectedToFail("a voter that is reverted with its memory cannot tell that from a pause")
   void voterRevertedWithItsMemoryConfirmsNoOldVersion() throws IOException {
     try (RegistryNetwork network = new RegistryNetwork(directory, "a b c", "")) {
-      network.backUpState("c");
-      network.startNodes("b c");
-      long version;
-      Set<List<String>> cutLinks = ConcurrentHashMap.newKeySet();
-      try (RunningNode first =
-          RunningNode.startNode(network.resolveKeyFile("a"), network.resolveState("a"), cutLinks)) {
-        long sharedVersion = network.putEdit("a", "b", 0);
-        List.of("a", "b", "c").forEach(voter -> network.awaitVersion("b", voter, sharedVersion));
-        // The isolated node of c holds the saved memory, and a second node runs until the revert.
-        network.getCutLinks().addAll(List.of(List.of("c", "a"), List.of("c", "b")));
-        int port = RegistryNetwork.findFreePort();
-        try (RunningNode later =
-            RunningNode.startNode(
-                network.resolveKeyFile("c"),
-                directory.resolve("c.backup"),
-                cutLinks,
-                OptionalInt.of(port))) {
-          later
-              .registry()
-              .publishAddress(new Address(RegistryNetwork.HOST, port), null, createDeadline())
-              .join();
-          waitUntil("the later node votes", () -> later.registry().getStatus().leader() != null);
-          cutLinks.addAll(List.of(List.of("a", "b"), List.of("c", "b")));
-          network.getCutLinks().addAll(List.of(List.of("b", "a"), List.of("b", "c")));
-          version =
-              first
-                  .registry()
-                  .putMapping(
-                      "b_to_a",
-                      RegistryNetwork.createSql("b", "a", "l.title"),
-                      RegistryNetwork.NO_VERSION,
-                      createDeadline())
-                  .join()
-                  .version();
-        }
-      }
-      network.getCutLinks().clear();
+      long version = saveChangeAndRevertVoter(network, false);
       for (Deadline deadline = createDeadline(); !deadline.isExpired(); ) {
         assertThat(network.getNode("c").confirmVersion(deadline).exceptionally(_ -> version).join())
             .isGreaterThanOrEqualTo(version);
       }
     }
+  }
+
+  @Test
+  void witnessesStopAVoterThatIsRevertedWithItsMemory() throws IOException {
+    String members = "m1 m2 m3 m4 m5 m6 m7 m8 m9";
+    try (RegistryNetwork network =
+        new RegistryNetwork(directory, "a b c", members).startNodes(members)) {
+      saveChangeAndRevertVoter(network, true);
+      waitUntil("c does not confirm", () -> !network.readStatus("c", "c").join().canConfirm());
+    }
+  }
+
+  /** Returns the version that only a, which has stopped, and c before its revert have stored. */
+  private long saveChangeAndRevertVoter(RegistryNetwork network, boolean hasWitnesses)
+      throws IOException {
+    network.backUpState("c");
+    network.startNodes("b c");
+    long version;
+    Set<List<String>> cutLinks = ConcurrentHashMap.newKeySet();
+    try (RunningNode first =
+        RunningNode.startNode(network.resolveKeyFile("a"), network.resolveState("a"), cutLinks)) {
+      long sharedVersion = network.putEdit("a", "b", 0);
+      List.of("a", "b", "c").forEach(voter -> network.awaitVersion("b", voter, sharedVersion));
+      if (hasWitnesses) {
+        List.of("a", "b", "c").forEach(network::awaitWitnesses);
+        network
+            .listWitnesses("c")
+            .forEach(witness -> network.getCutLinks().add(List.of("c", witness)));
+      }
+      // The isolated node of c holds the saved memory, and a second node runs until the revert.
+      network.getCutLinks().addAll(List.of(List.of("c", "a"), List.of("c", "b")));
+      int port = RegistryNetwork.findFreePort();
+      try (RunningNode later =
+          RunningNode.startNode(
+              network.resolveKeyFile("c"),
+              directory.resolve("c.backup"),
+              cutLinks,
+              OptionalInt.of(port))) {
+        later
+            .registry()
+            .publishAddress(new Address(RegistryNetwork.HOST, port), null, createDeadline())
+            .join();
+        waitUntil("the later node votes", () -> later.registry().getStatus().leader() != null);
+        cutLinks.addAll(List.of(List.of("a", "b"), List.of("c", "b")));
+        network.getCutLinks().addAll(List.of(List.of("b", "a"), List.of("b", "c")));
+        version =
+            first
+                .registry()
+                .putMapping(
+                    "b_to_a",
+                    RegistryNetwork.createSql("b", "a", "l.title"),
+                    RegistryNetwork.NO_VERSION,
+                    createDeadline())
+                .join()
+                .version();
+      }
+    }
+    network.getCutLinks().clear();
+    return version;
   }
 }

@@ -79,6 +79,7 @@ class LogStoreTest {
             new LintGraphValidator(),
             List.of(new Member("bonn", "localhost", 1, Set.of(Role.VOTER), "key")),
             Map.of(),
+            Map.of(),
             Map.of())
         .writeLog(directory);
     LogStore store = new LogStore(directory);

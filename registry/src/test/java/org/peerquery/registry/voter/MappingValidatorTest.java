@@ -30,6 +30,7 @@ import org.peerquery.registry.protocol.ChangeRequest;
 import org.peerquery.registry.state.Change;
 import org.peerquery.registry.state.GraphCompiler;
 import org.peerquery.registry.state.RegistryState;
+import org.peerquery.registry.state.Revision;
 import org.peerquery.transport.Member;
 import org.peerquery.transport.Message;
 
@@ -189,6 +190,19 @@ final class MappingValidatorTest {
     var load =
         new ChangeCommand.PutMappings(
             Map.of("ba", formatCopy("b", "a", SWAPPED_PARTIES)), OptionalLong.empty(), false);
+    assertThatThrownBy(() -> validator.validatePut(state, "a", load))
+        .hasMessageContaining("round_trip");
+    List<Revision> revisions = new ArrayList<>();
+    state
+        .listRevisionsInForce(state.getVersion())
+        .forEach(revision -> revisions.add(Revision.createInitial("a", 0, revision.change())));
+    revisions.add(DeferredMappings.createRevision("a", 0, "ba", load.sqlByName().get("ba")));
+    state = RegistryState.createInitial(1, revisions);
+    var editedLoad =
+        new ChangeCommand.PutMappings(
+            Map.of("ba", load.sqlByName().get("ba") + " "), OptionalLong.empty(), false);
+    assertThatThrownBy(() -> validator.validatePut(state, "a", editedLoad))
+        .hasMessageContaining("round_trip");
     assertThat(validator.validatePut(state, "a", load).changes()).hasSize(1);
     applyMappings("a", Map.of("ba", formatCopy("b", "a", PARTIES)));
     assertThatThrownBy(() -> validator.validatePut(state, "a", load))

@@ -62,14 +62,14 @@ class ReplicaElectionTest {
         Stream.of("a", "b", "c", "d", "e")
             .map(name -> new Member(name, "127.0.0.1", 1, Set.of(Role.VOTER), "00".repeat(32)))
             .toList();
-    InitialLog.createForNewNetwork(new LintGraphValidator(), voters, Map.of(), Map.of())
+    InitialLog.createForNewNetwork(new LintGraphValidator(), voters, Map.of(), Map.of(), Map.of())
         .writeLog(directory);
     try (LogStore store = new LogStore(directory)) {
       store.replaceImage(store.getImage());
       replica =
           new Replica(CANDIDATE, store, new AppliedState(_ -> {}, (_, _) -> {}), createTransport());
       try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
-        Future<?> run = thread.submit(() -> replica.runUntilTerminated(() -> {}));
+        Future<?> run = thread.submit(() -> replica.runUntilTerminated(() -> {}, () -> false));
         try {
           check.call();
         } finally {

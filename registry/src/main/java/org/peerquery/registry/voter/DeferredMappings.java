@@ -1,0 +1,45 @@
+package org.peerquery.registry.voter;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import org.peerquery.registry.state.Change;
+import org.peerquery.registry.state.RegistryState;
+import org.peerquery.registry.state.Revision;
+
+/**
+ * The files of a new network that version 1 cannot hold, because no layout is known yet. That
+ * version has a request record for each instead, whose id is the digest of its name and text.
+ */
+final class DeferredMappings {
+  private DeferredMappings() {}
+
+  static Revision createRevision(String target, long savedAtMillis, String name, String sql) {
+    Revision initial =
+        Revision.createInitial(target, savedAtMillis, new Change.RequestRecord(null, ""));
+    return new Revision(
+        initial.version(),
+        target,
+        savedAtMillis,
+        computeDigest(name, sql),
+        initial.change(),
+        initial.versionHash());
+  }
+
+  static boolean isDeferred(RegistryState state, String target, String name, String sql) {
+    Revision record = state.findRequest(target, computeDigest(name, sql));
+    return record != null && record.version() == 1;
+  }
+
+  private static long computeDigest(String name, String sql) {
+    try {
+      return ByteBuffer.wrap(
+              MessageDigest.getInstance("SHA-256")
+                  .digest((name + "\n" + sql).getBytes(StandardCharsets.UTF_8)))
+          .getLong();
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}
