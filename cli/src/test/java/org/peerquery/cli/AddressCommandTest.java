@@ -89,6 +89,29 @@ class AddressCommandTest {
         .contains("warning: peer 'jena' was the last gateway of peer 'gotha'");
   }
 
+  @Test
+  void leavingGatewayHandsTheVoterRoleToNoMemberBehindIt() throws IOException {
+    Files.writeString(
+        network.resolveFile("gotha", "peer.yaml"), "tables: [item]\nvolunteer: [voter]\n");
+    checkSuccess(network.createState("gotha", joinCommand + "--gateway bonn"));
+    startAndLink("gotha");
+    assertThat(network.callPeer("bonn", "peer leave bonn --mappings delete").exitStatus())
+        .isNotZero();
+    checkSuccess(network.callPeer("bonn", "peer role grant voter gotha"));
+    assertThat(network.callPeer("bonn", "peer leave bonn --mappings delete").err())
+        .contains("last gateway of the voters gotha");
+    checkSuccess(network.callPeer("bonn", "peer role revoke voter gotha"));
+
+    network.createCatalog("jena");
+    checkSuccess(
+        network.createState(
+            "jena", "join " + network.invitePeer("bonn", "jena") + " --host 127.0.0.1"));
+    network.startPeer("jena");
+    network.waitUntilReady("jena");
+    checkSuccess(network.callPeer("bonn", "peer leave bonn --mappings delete"));
+    assertThat(network.callPeer("jena", "peer list").out()).containsPattern("jena .*voter");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"--host 127.0.0.1", "--gateway bonn"})
   void copyOfARunningMemberNeitherStartsNorJoins(String addressOption) throws Exception {

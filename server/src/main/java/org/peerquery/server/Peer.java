@@ -29,6 +29,7 @@ import org.peerquery.postgres.PostgresServer;
 import org.peerquery.postgres.statement.Backend;
 import org.peerquery.publish.LiveEvaluator;
 import org.peerquery.publish.Publisher;
+import org.peerquery.registry.RegistryStatus;
 import org.peerquery.registry.node.MemberDirectory;
 import org.peerquery.registry.node.RegistryNode;
 import org.peerquery.security.Identity;
@@ -58,6 +59,7 @@ public final class Peer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Peer.class);
   private static final long GRAPH_TIMEOUT_MILLIS = 30_000;
   private static final long WARM_UP_TIMEOUT_SECONDS = 30;
+  private static final long RECOVERY_POLL_MILLIS = 100;
 
   /** Closed from the last to the first, so that each outlives its users. */
   private final ArrayDeque<AutoCloseable> components = new ArrayDeque<>();
@@ -288,7 +290,7 @@ public final class Peer implements AutoCloseable {
             .whenComplete(
                 (_, failure) -> {
                   if (failure == null) {
-                    warmUp(router);
+                    warmUp(router, eventLoops);
                   } else if (!eventLoops.isShuttingDown()) {
                     LOGGER.warn(
                         "Loading the mapping graph failed, and is retried: {}", failure.toString());
@@ -299,7 +301,7 @@ public final class Peer implements AutoCloseable {
                 });
   }
 
-  private void warmUp(QueryRouter router) {
+  private void warmUp(QueryRouter router, EventLoopGroup eventLoops) {
     var _ =
         router
             .warmUp()
@@ -312,9 +314,23 @@ public final class Peer implements AutoCloseable {
                         "The warm-up did not finish, so the first queries may be slow: {}",
                         failure.toString());
                   }
-                  phase = PeerPhase.READY;
-                  LOGGER.info("Peer {} is ready at {}", settings.name(), settings.getUrl());
+                  markReadyAfterRecovery(eventLoops);
                 });
+  }
+
+  /** A rolling restart stops the next voter once this one is ready, so it must count by then. */
+  private void markReadyAfterRecovery(EventLoopGroup eventLoops) {
+    if (registry.getStatus().voterState() != RegistryStatus.VoterState.RECOVERING) {
+      phase = PeerPhase.READY;
+      LOGGER.info("Peer {} is ready at {}", settings.name(), settings.getUrl());
+    } else if (!eventLoops.isShuttingDown()) {
+      phase = PeerPhase.WAITING_FOR_REGISTRY;
+      var _ =
+          eventLoops.schedule(
+              () -> markReadyAfterRecovery(eventLoops),
+              RECOVERY_POLL_MILLIS,
+              TimeUnit.MILLISECONDS);
+    }
   }
 
   private EventLoopGroup addEventLoops(int threadCount) {

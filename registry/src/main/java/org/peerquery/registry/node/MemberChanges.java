@@ -82,7 +82,7 @@ final class MemberChanges {
         reads.listNetwork(OptionalLong.empty(), deadline).checkRemovable(name);
         AddressValidator.checkNotLastGateway(directory.getDirectory(), name);
       }
-      replacement = addReplacementVoter(deadline);
+      replacement = addReplacementVoter(name, deadline);
     }
     try {
       return sender.sendChange(new ChangeCommand.RemoveMember(name, mode), deadline).change();
@@ -105,17 +105,21 @@ final class MemberChanges {
   }
 
   /**
-   * Prefers approved volunteers, then other volunteers, then coordinators, which already have the
-   * memory for the whole graph. Returns the new voter, or null if no candidate can serve.
+   * Prefers members with an inbound port. Of those, it prefers approved volunteers, then other
+   * volunteers, then coordinators, which already have the memory for the whole graph. Returns the
+   * new voter, or null if no candidate can serve.
    */
-  private @Nullable String addReplacementVoter(Deadline deadline) {
+  private @Nullable String addReplacementVoter(String leavingName, Deadline deadline) {
     List<Member> candidates =
         directory.listMembers().stream()
             .filter(member -> !member.hasRole(Role.VOTER))
+            .filter(
+                member ->
+                    !AddressValidator.isLastGateway(directory.getDirectory(), leavingName, member))
             .sorted(
-                Comparator.comparing((Member member) -> !member.isEligible(Role.VOTER))
+                Comparator.comparing((Member member) -> member.address().usesGateways())
+                    .thenComparing(member -> !member.isEligible(Role.VOTER))
                     .thenComparing(member -> !member.offer().roles().contains(Role.VOTER))
-                    .thenComparing(member -> member.address().usesGateways())
                     .thenComparing(member -> !member.hasRole(Role.COORDINATOR)))
             .limit(MAX_CANDIDATE_COUNT)
             .toList();

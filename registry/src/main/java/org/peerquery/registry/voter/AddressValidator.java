@@ -61,7 +61,24 @@ public final class AddressValidator {
     }
   }
 
-  private static boolean isLastGateway(Directory directory, String peer, Member member) {
+  /** Refuses a removal of {@code peer} that would cut off the majority of the other voters. */
+  static void checkVotersStayReachable(Directory directory, String peer) {
+    List<Member> voters =
+        directory.listVoters().stream().filter(voter -> !voter.name().equals(peer)).toList();
+    List<String> dependents =
+        voters.stream()
+            .filter(voter -> isLastGateway(directory, peer, voter))
+            .map(Member::name)
+            .toList();
+    if (!dependents.isEmpty() && 2 * dependents.size() >= voters.size()) {
+      throw new PeerQueryException(
+          ErrorCode.SPLITS_NETWORK,
+          "peer '%s' is the last gateway of the voters %s, without which no majority remains; first give them another gateway, or replace them"
+              .formatted(peer, String.join(", ", dependents)));
+    }
+  }
+
+  public static boolean isLastGateway(Directory directory, String peer, Member member) {
     return member.address().gateways().contains(peer)
         && member.address().gateways().stream()
             .filter(gateway -> canBeGateway(directory, gateway))

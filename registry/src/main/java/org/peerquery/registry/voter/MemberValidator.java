@@ -183,6 +183,7 @@ final class MemberValidator {
       return Proposal.NO_CHANGE;
     }
     checkNotLastVoter(state, getMember(state, peer));
+    AddressValidator.checkVotersStayReachable(state.getDirectory(), peer);
     if (mode == RemovalMode.DELETE_UNLESS_NEEDED) {
       AddressValidator.checkNotLastGateway(state.getDirectory(), peer);
     }
