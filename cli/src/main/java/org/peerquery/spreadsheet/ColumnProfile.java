@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.DatePeriod;
@@ -24,6 +25,8 @@ final class ColumnProfile {
   private static final Pattern SCIENTIFIC_NOTATION =
       Pattern.compile("-?\\d([.,]\\d+)?[Ee][+-]\\d+");
 
+  private static final Pattern ZERO_FRACTION = Pattern.compile("-?\\d+[.,](00?)");
+
   private record Cell(long line, String text) {
     String formatExcerpt() {
       return "`%s` on line %d".formatted(text.lines().findFirst().orElse(""), line);
@@ -38,6 +41,10 @@ final class ColumnProfile {
   private final Map<List<CellFormat>, Cell> disagreements = new HashMap<>();
   private final Map<CellFormat, Cell> possibleIdentifiers = new HashMap<>();
   private int maxLength;
+
+  /** The number of zeros in the first fraction that has no other digit, or 0. */
+  private int zeroFractionLength;
+
   private boolean hasOnlyPeriods = true;
   private boolean hasDay;
   private @Nullable Cell firstRejected;
@@ -84,6 +91,7 @@ final class ColumnProfile {
     if (formats.isEmpty()) {
       return;
     }
+    recordZeroFraction(cell);
     List<Object> values = new ArrayList<>();
     for (Iterator<CellFormat> iterator = formats.iterator(); iterator.hasNext(); ) {
       CellFormat format = iterator.next();
@@ -104,6 +112,22 @@ final class ColumnProfile {
     }
     if (formats.isEmpty()) {
       firstRejected = cell;
+    }
+  }
+
+  /** A program writes whole numbers in one way, so 1962.0 beside 1962.00 may be two identifiers. */
+  private void recordZeroFraction(Cell cell) {
+    if (declaredType != null || !cell.text().endsWith("0")) {
+      return;
+    }
+    Matcher number = ZERO_FRACTION.matcher(cell.text());
+    if (!number.matches()) {
+      return;
+    }
+    if (zeroFractionLength == 0) {
+      zeroFractionLength = number.group(1).length();
+    } else if (zeroFractionLength != number.group(1).length()) {
+      formats.forEach(format -> possibleIdentifiers.putIfAbsent(format, cell));
     }
   }
 

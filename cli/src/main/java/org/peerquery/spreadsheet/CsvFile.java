@@ -98,6 +98,7 @@ final class CsvFile {
       throws IOException, SQLException {
     NavigableMap<Integer, Long> linesByFieldCount = new TreeMap<>();
     AtomicInteger previousFieldCount = new AtomicInteger();
+    PaddingCheck padding = new PaddingCheck(header);
     parser.parseRows(
         delimiter,
         header.line(),
@@ -110,9 +111,17 @@ final class CsvFile {
           checkColumns(row);
           checkFieldCount(row, linesByFieldCount);
           checkContinuation(row, previousFieldCount.getAndSet(row.fieldCount()));
+          padding.addRow(row);
           return visitor.visitRow(row);
         },
         progress);
+    CsvRow shifted = padding.findShiftedRow();
+    if (shifted != null && options.quoting() == null && (delimiter == ',' || delimiter == ';')) {
+      throw createError(
+          shifted.line(),
+          "a cell starts with a space, so the %s before it may be part of the text. Quote cells that contain %1$s, or pass --quoting if they are quoted already."
+              .formatted(formatDelimiter(delimiter)));
+    }
   }
 
   PeerQueryException createError(long line, String message) {

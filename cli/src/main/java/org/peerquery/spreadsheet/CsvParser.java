@@ -42,14 +42,21 @@ final class CsvParser {
   /** Records the quoted cells of the current row, since a parsed record no longer shows them. */
   private static final class QuoteObserver implements FieldModifier {
     private final List<String> quotedCells = new ArrayList<>();
+    private int paddedCellCount;
 
     @Override
     public String modify(long rowLine, int column, boolean isQuoted, String cell) {
       if (column == 0) {
         quotedCells.clear();
+        paddedCellCount = 0;
       }
       if (isQuoted) {
         quotedCells.add(cell);
+      } else if (column > 0
+          && cell.length() > 1
+          && cell.charAt(0) == ' '
+          && Character.isLetter(cell.codePointAt(1))) {
+        paddedCellCount++;
       }
       return cell;
     }
@@ -160,7 +167,11 @@ final class CsvParser {
     }
     long line = record.getStartingLineNumber();
     return new CsvRow(
-        skippedLineCount + line, cells, record.getFieldCount(), List.copyOf(quotes.quotedCells));
+        skippedLineCount + line,
+        cells,
+        record.getFieldCount(),
+        List.copyOf(quotes.quotedCells),
+        quotes.paddedCellCount);
   }
 
   private String cleanCell(String cell) {

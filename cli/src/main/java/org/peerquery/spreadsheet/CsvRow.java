@@ -8,8 +8,10 @@ import java.util.List;
  * @param cells stripped, and without the trailing empty ones
  * @param fieldCount includes the trailing empty cells
  * @param quotedCells the unstripped text between each pair of enclosing quotes
+ * @param paddedCellCount the unquoted cells after the first that start with a space and a letter
  */
-record CsvRow(long line, List<String> cells, int fieldCount, List<String> quotedCells) {
+record CsvRow(
+    long line, List<String> cells, int fieldCount, List<String> quotedCells, int paddedCellCount) {
   boolean hasQuotedCell() {
     return !quotedCells.isEmpty();
   }

@@ -53,24 +53,26 @@ final class HeaderCheck {
 
   /**
    * Refuses a header without a common name or a style of its own, unless it has text above a typed
-   * column, and no cell that looks like a value.
+   * column, and no cell that looks like a value. One common name does not outweigh a cell that
+   * recurs in its column.
    */
   static void checkHeader(CsvFile file, List<ColumnProfile> profiles, List<CellFormat> formats) {
     CsvRow header = file.getHeader();
-    if (hasCommonName(header, profiles) || hasNameStyle(header, profiles, formats)) {
+    long commonNameCount = countCommonNames(header, profiles);
+    if (commonNameCount > 1 || hasNameStyle(header, profiles, formats)) {
       return;
     }
     boolean namesTypedColumn = false;
     for (int column = 0; column < profiles.size(); column++) {
       String name = header.getCell(column);
       boolean isTyped = formats.get(column).type() != ValueType.TEXT;
-      if ((isTyped && PLACEHOLDER.test(name))
+      if ((commonNameCount == 0 && isTyped && PLACEHOLDER.test(name))
           || profiles.get(column).listSampleCells().contains(name)) {
         throw createRecordError(file, name, "looks like a value of its column");
       }
       namesTypedColumn |= isTyped && !name.isEmpty();
     }
-    if (namesTypedColumn) {
+    if (commonNameCount == 1 || namesTypedColumn) {
       return;
     }
     throw file.createError(
@@ -80,13 +82,14 @@ final class HeaderCheck {
   }
 
   /** A column of roles or genres has common names as its values too. */
-  private static boolean hasCommonName(CsvRow header, List<ColumnProfile> profiles) {
+  private static long countCommonNames(CsvRow header, List<ColumnProfile> profiles) {
     Predicate<String> isName = COMMON_COLUMN_NAME.and(PLACEHOLDER.negate());
     return IntStream.range(0, profiles.size())
-        .anyMatch(
+        .filter(
             column ->
                 isName.test(header.getCell(column))
-                    && profiles.get(column).listSampleCells().stream().noneMatch(isName));
+                    && profiles.get(column).listSampleCells().stream().noneMatch(isName))
+        .count();
   }
 
   private static boolean hasNameStyle(

@@ -150,9 +150,30 @@ class PeerImportCommandTest {
   }
 
   @Test
-  @ExpectedToFail("the shifted row has as many cells as the header")
   void refusesAnUnquotedCommaThatFillsAShortRow() throws IOException {
     assertThat(importText("sender,place,note\nGoethe,Weimar\nSchiller, F.,Jena\n")).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail("the bytes are also those of a valid file with the place `F.`")
+  void refusesAnUnquotedCommaWithoutASpaceThatFillsAShortRow() throws IOException {
+    assertThat(importText("sender,place,note\nGoethe,Weimar\nSchiller,F.,Jena\n")).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sender, place, note\nGoethe, Weimar\nSchiller, Jena, lost\n",
+        "sender,place,note\nGoethe, Weimar, kept\nSchiller, Jena, lost\n",
+        "sender,place,note\nGoethe,Weimar,\nSchiller, Jena,lost\n",
+        "sender,place,note\nGoethe,Weimar\n\"Schiller, F.\", \"Jena\",lost\n",
+        "sender,pages,note\nGoethe, 2,kept\nSchiller, 3\n",
+        "Poet,Notes\nSchiller,Letters\n",
+        "Title,Date,Signed\nOde,1790,Signed\n",
+        "title,price\nOde,2.00\nMap,5\nPlan,7.00\n"
+      })
+  void ordinaryFileNeedsNoOption(String text) throws IOException {
+    assertThat(importText(text)).as(output::toString).isZero();
   }
 
   @Test
@@ -197,6 +218,21 @@ class PeerImportCommandTest {
 
   static final List<AmbiguousFile> AMBIGUOUS_FILES =
       List.of(
+          new AmbiguousFile(
+              "Goethe,Notes\nGoethe,Letters\n",
+              "line 1: `Goethe`",
+              "--no-header",
+              "[Goethe, Notes] [Goethe, Letters]"),
+          new AmbiguousFile(
+              "sender,place,note\nSchiller, F.,Jena\nHerder, J.,Riga\n",
+              "line 2: a cell starts with a space",
+              "--quoting",
+              "[Schiller, F., Jena] [Herder, J., Riga]"),
+          new AmbiguousFile(
+              "a\n1962.0\n1962.1\n1962.00\n",
+              "line 4: `1962.00`",
+              "--type my_letters.a=text",
+              "[1962.0] [1962.1] [1962.00]"),
           new AmbiguousFile(
               "Faust,undated\nEgmont,1790\n",
               "line 1: `undated`",
