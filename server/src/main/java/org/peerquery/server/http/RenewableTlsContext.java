@@ -11,16 +11,22 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
+import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.function.Predicate;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLSessionContext;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
+import javax.security.auth.x500.X500Principal;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
@@ -45,6 +51,10 @@ public final class RenewableTlsContext extends SslContext {
   private final ExecutorService checkPool = Tasks.createPool("certificate-check", 1, 1);
   private List<Map<String, Object>> loadedAttributes;
   private volatile SslContext current;
+
+  /** Empty while the generated certificate is in use. */
+  private List<X509Certificate> currentChain = List.of();
+
   private CompletableFuture<?> lastCheck = CompletableFuture.completedFuture(true);
   private Deadline nextCheck = Deadline.afterMillis(0);
 
@@ -137,7 +147,7 @@ public final class RenewableTlsContext extends SslContext {
     }
   }
 
-  private static SslContext loadFiles(Path chainFile, Path keyFile) {
+  private SslContext loadFiles(Path chainFile, Path keyFile) {
     try {
       byte[] pem = Files.readAllBytes(chainFile);
       X509Certificate[] chain = toX509Certificates(new ByteArrayInputStream(pem));
@@ -153,7 +163,10 @@ public final class RenewableTlsContext extends SslContext {
               .generatePrivate(
                   new PKCS8EncodedKeySpec(toPrivateKey(keyFile.toFile(), null).getEncoded()));
       checkKeyPair(key, chain[0]);
-      return SslContextBuilder.forServer(key, chain).build();
+      checkIntermediates(List.of(chain));
+      SslContext context = SslContextBuilder.forServer(key, chain).build();
+      currentChain = List.of(chain);
+      return context;
     } catch (GeneralSecurityException | IOException | IllegalArgumentException exception) {
       throw new PeerQueryException(
           ErrorCode.INVALID_CONFIGURATION,
@@ -164,6 +177,35 @@ public final class RenewableTlsContext extends SslContext {
               + keyFile,
           exception);
     }
+  }
+
+  /**
+   * A file that is cut between two certificates is valid PEM. It shows only by having fewer
+   * intermediate certificates than {@link #currentChain}, and ending below no known root.
+   */
+  private void checkIntermediates(List<X509Certificate> chain) throws GeneralSecurityException {
+    X500Principal issuer = chain.getLast().getIssuerX500Principal();
+    if (chain.size()
+            >= currentChain.stream()
+                .filter(Predicate.not(RenewableTlsContext::isSelfIssued))
+                .count()
+        || isSelfIssued(chain.getLast())
+        || issuer.equals(currentChain.getLast().getIssuerX500Principal())) {
+      return;
+    }
+    TrustManagerFactory factory =
+        TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    factory.init((KeyStore) null);
+    if (Arrays.stream(((X509TrustManager) factory.getTrustManagers()[0]).getAcceptedIssuers())
+        .noneMatch(root -> root.getSubjectX500Principal().equals(issuer))) {
+      throw new GeneralSecurityException(
+          "the chain is shorter than the one in use, and may be truncated: append the certificate of "
+              + issuer);
+    }
+  }
+
+  private static boolean isSelfIssued(X509Certificate certificate) {
+    return certificate.getIssuerX500Principal().equals(certificate.getSubjectX500Principal());
   }
 
   /**

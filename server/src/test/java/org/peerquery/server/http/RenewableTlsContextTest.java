@@ -1,16 +1,46 @@
 package org.peerquery.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.peerquery.Polling.waitUntil;
 
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import javax.net.ssl.SSLSessionContext;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.peerquery.security.CertificateChains;
+import org.peerquery.security.Identity;
 
 final class RenewableTlsContextTest {
+  @Test
+  void chainThatIsCutAfterItsFirstCertificateReplacesNoCompleteOne(@TempDir Path directory)
+      throws Exception {
+    Path chainFile = directory.resolve("chain.pem");
+    Path keyFile = directory.resolve("key.pem");
+    List<Identity> chain = CertificateChains.createChain();
+    Identity leaf = chain.getFirst();
+
+    String intermediate = chain.getLast().formatCertificate();
+    leaf.saveFile(keyFile);
+    Files.writeString(chainFile, leaf.formatCertificate() + intermediate);
+    SslContext context =
+        new RenewableTlsContext(chainFile, keyFile, () -> SslContextBuilder.forClient().build());
+    SSLSessionContext initial = context.sessionContext();
+
+    Files.writeString(chainFile, leaf.formatCertificate());
+    for (int attempt = 0; attempt < 3; attempt++) {
+      Thread.sleep(RenewableTlsContext.CHECK_INTERVAL_MILLIS);
+      assertThat(context.sessionContext()).isSameAs(initial);
+    }
+
+    Files.writeString(chainFile, leaf.formatCertificate() + intermediate);
+    waitUntil("the complete chain is in use", () -> !context.sessionContext().equals(initial));
+  }
+
   @Test
   @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void stalledReadOfTheCertificateDoesNotBlockAConnection(@TempDir Path directory)
