@@ -7,6 +7,7 @@ import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.Layout;
 import org.peerquery.model.Manifests;
 
 /** Carries subqueries to their peers and the replies back. The route is independent of mappings. */
@@ -60,6 +61,11 @@ public interface Dispatcher {
    * the snapshot that its manifest names, and every other peer live.
    */
   default Dispatcher pinManifests(Manifests manifests) {
+    return this;
+  }
+
+  /** Returns the dispatcher that knows the {@code layouts} of one query's peers, by name. */
+  default Dispatcher pinLayouts(Map<String, Layout> layouts) {
     return this;
   }
 

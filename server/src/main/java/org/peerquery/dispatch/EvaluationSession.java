@@ -65,7 +65,7 @@ final class EvaluationSession extends CallSession {
     SubqueryEvaluator source =
         target.snapshotOwner().isEmpty()
             ? evaluator
-            : snapshots.findSnapshot(target.snapshotOwner(), target.summaryId());
+            : snapshots.findSnapshot(target.getOwner(), target.summaryId());
     if (source == null) {
       handleCompletions(SubqueryEvaluator.Completion.failTasks(tasks, UnreachedReason.UNREACHABLE));
     } else {

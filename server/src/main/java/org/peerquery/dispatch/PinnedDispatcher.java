@@ -19,7 +19,8 @@ import org.peerquery.model.UnreachedReason;
 public record PinnedDispatcher(Dispatcher delegate, Map<String, UnreachedReason> unreadablePeers)
     implements Dispatcher {
   public static Dispatcher pinView(Dispatcher dispatcher, NetworkView view) {
-    Dispatcher pinned = dispatcher.pinManifests(view.manifests());
+    Dispatcher pinned =
+        dispatcher.pinManifests(view.manifests()).pinLayouts(view.graph().layouts());
     return view.unreadablePeers().isEmpty()
         ? pinned
         : new PinnedDispatcher(pinned, view.unreadablePeers());

@@ -8,6 +8,7 @@ import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.Selection;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.Layout;
 import org.peerquery.model.Manifest;
 import org.peerquery.model.Manifests;
 import org.peerquery.storage.summary.RequestScreen;
@@ -18,6 +19,7 @@ import org.peerquery.storage.summary.RequestScreen;
  *
  * @param manifests says which peers are read by {@link SnapshotReads}; the others are read by
  *     {@link LiveReads}
+ * @param layouts those that the subqueries are for, by peer
  */
 record ScreeningDispatcher(
     EventLoop eventLoop,
@@ -26,7 +28,8 @@ record ScreeningDispatcher(
     SummaryChecker checker,
     ReplicaSelector replicas,
     DispatchCounters counters,
-    Manifests manifests)
+    Manifests manifests,
+    Map<String, Layout> layouts)
     implements Dispatcher {
 
   ScreeningDispatcher(
@@ -38,14 +41,21 @@ record ScreeningDispatcher(
         new SummaryChecker(eventLoop, router),
         new ReplicaSelector(),
         counters,
-        Manifests.EMPTY);
+        Manifests.EMPTY,
+        Map.of());
   }
 
   @Override
   public Dispatcher pinManifests(Manifests pinned) {
     summaries.offerManifests(pinned);
     return new ScreeningDispatcher(
-        eventLoop, router, summaries, checker, replicas, counters, pinned);
+        eventLoop, router, summaries, checker, replicas, counters, pinned, layouts);
+  }
+
+  @Override
+  public Dispatcher pinLayouts(Map<String, Layout> pinned) {
+    return new ScreeningDispatcher(
+        eventLoop, router, summaries, checker, replicas, counters, manifests, pinned);
   }
 
   @Override
@@ -81,7 +91,7 @@ record ScreeningDispatcher(
     counters.planned.add(subqueries.size());
     dispatch.assembleWidePlan(subqueries);
     LiveReads liveReads = new LiveReads(dispatch, subqueries, checker, eventLoop);
-    SnapshotReads snapshotReads = new SnapshotReads(dispatch, replicas);
+    SnapshotReads snapshotReads = new SnapshotReads(dispatch, replicas, layouts);
     for (int index = 0; index < subqueries.size() && !deadline.isExpired(); index++) {
       Manifest manifest = manifests.findSnapshotManifest(subqueries.get(index).peer());
       if (manifest == null) {

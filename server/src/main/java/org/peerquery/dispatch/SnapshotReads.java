@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.SubqueryResult;
+import org.peerquery.model.Layout;
 import org.peerquery.model.Manifest;
 import org.peerquery.model.QueryBudget;
 import org.peerquery.model.UnreachedReason;
@@ -60,10 +61,12 @@ final class SnapshotReads {
 
   private final Dispatch dispatch;
   private final ReplicaSelector replicas;
+  private final Map<String, Layout> layouts;
   private final ResultCollector collector;
   private final List<Read> reads = new ArrayList<>();
 
-  SnapshotReads(Dispatch dispatch, ReplicaSelector replicas) {
+  SnapshotReads(Dispatch dispatch, ReplicaSelector replicas, Map<String, Layout> layouts) {
+    this.layouts = layouts;
     this.dispatch = dispatch;
     this.replicas = replicas;
     this.collector = dispatch.collector();
@@ -133,9 +136,13 @@ final class SnapshotReads {
     for (Read read : sent) {
       String replica = replicas.selectReplica(read.manifest, read.askedReplicas, sentNanos);
       read.askedReplicas.add(replica);
-      targets.add(
+      Target target =
           read.target.redirectToSnapshot(
-              replica, read.manifest.snapshotId(), read.manifest.revision()));
+              replica, read.manifest.snapshotId(), read.manifest.revision());
+      targets.add(
+          !replica.equals(read.target.peer()) && needsCurrentRelease(read.target)
+              ? target.requireCurrentRelease()
+              : target);
     }
     dispatch.sendTargets(
         targets,
@@ -145,6 +152,13 @@ final class SnapshotReads {
             replicas.recordLatency(System.nanoTime() - sentNanos);
           }
         });
+  }
+
+  private boolean needsCurrentRelease(Target target) {
+    Layout layout = layouts.get(target.peer());
+    return layout != null
+        && OldMirrorScreen.needsCurrentRelease(
+            Objects.requireNonNull(target.subquery()), dispatch.selection(), layout);
   }
 
   /** Returns whether {@code replica} has supplied the result. */

@@ -23,13 +23,35 @@ record Target(
     long summaryId,
     String snapshotOwner,
     long manifestRevision) {
+  /**
+   * After a {@code snapshotOwner}, it makes a mirror of release 0.2.0 report that it has no such
+   * snapshot. A relay of that release drops unknown fields, and an unknown revision would close the
+   * stream of other queries.
+   */
+  private static final String CURRENT_RELEASE_SUFFIX = "/1";
+
   static Target ofCheck(String peer) {
     return new Target(peer, null, null, 0, "", 0);
   }
 
   /** Returns the member whose rows this reads. */
   String getOwner() {
-    return snapshotOwner.isEmpty() ? peer : snapshotOwner;
+    return snapshotOwner.isEmpty()
+        ? peer
+        : snapshotOwner.endsWith(CURRENT_RELEASE_SUFFIX)
+            ? snapshotOwner.substring(0, snapshotOwner.length() - CURRENT_RELEASE_SUFFIX.length())
+            : snapshotOwner;
+  }
+
+  /** Returns this target for a snapshot in a form that release 0.2.0 fails. */
+  Target requireCurrentRelease() {
+    return new Target(
+        peer,
+        subquery,
+        selection,
+        summaryId,
+        snapshotOwner + CURRENT_RELEASE_SUFFIX,
+        manifestRevision);
   }
 
   /** Returns the target that asks {@code replica} for a snapshot of this target's peer. */

@@ -76,6 +76,7 @@ public final class MirrorService implements AutoCloseable {
             registry,
             hasLeft,
             new SnapshotFetcher(transport),
+            new ManifestProbe(transport, registry),
             capacity,
             counters,
             timer);
@@ -230,18 +231,28 @@ public final class MirrorService implements AutoCloseable {
 
   private CompletableFuture<byte[]> handleProbeRequest(Message message) {
     var request = parseMessage(MirrorProto.ProbeRequest.parser(), message.payload());
-    Manifest manifest = registry.getLocalManifests().findSnapshotManifest(request.getOwner());
-    return CompletableFuture.completedFuture(
-        MirrorProto.ProbeReply.newBuilder()
-            .setManifestVersion(manifest == null ? 0 : manifest.version())
-            .setSnapshotId(manifest == null ? 0 : manifest.snapshotId())
-            .setCanHold(context.capacity().canHold(request.getOwner(), request.getByteCount()))
-            .setLacksUpdateCapacity(
-                context.capacity().countAvailableBytes(request.getOwner()) / 2
-                    < request.getByteCount())
-            .setOwnerCount(context.capacity().countOwners())
-            .build()
-            .toByteArray());
+    CompletableFuture<Manifests> manifests =
+        request.getReadsRegistry()
+            ? registry.readManifests(request.getOwner(), MirrorProtocol.createRegistryDeadline())
+            : CompletableFuture.completedFuture(registry.getLocalManifests());
+    return manifests.thenApply(
+        known ->
+            encodeProbeReply(request, message.sender(), known.byMember().get(request.getOwner())));
+  }
+
+  private byte[] encodeProbeReply(
+      MirrorProto.ProbeRequest request, String sender, @Nullable Manifest manifest) {
+    return MirrorProto.ProbeReply.newBuilder()
+        .setManifestRevision(manifest == null ? 0 : manifest.revision())
+        .setManifestVersion(manifest == null ? 0 : manifest.version())
+        .setSnapshotId(
+            manifest == null || !manifest.involvesMember(sender) ? 0 : manifest.snapshotId())
+        .setCanHold(context.capacity().canHold(request.getOwner(), request.getByteCount()))
+        .setLacksUpdateCapacity(
+            context.capacity().countAvailableBytes(request.getOwner()) / 2 < request.getByteCount())
+        .setOwnerCount(context.capacity().countOwners())
+        .build()
+        .toByteArray();
   }
 
   /** Reads the registry before a refusal, since the reader may know of its assignment first. */

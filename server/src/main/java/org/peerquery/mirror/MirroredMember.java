@@ -38,8 +38,11 @@ import org.slf4j.LoggerFactory;
 final class MirroredMember implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(MirroredMember.class);
 
-  /** No manifest tells a mirror that it was expelled, or that a first publish has failed. */
-  private static final long POLL_MILLIS = 20_000;
+  /**
+   * The poll interval, in idle periods. No manifest tells a mirror that it was expelled or
+   * partitioned, or that a first publish has failed.
+   */
+  private static final long POLL_IDLE_PERIODS = 2;
 
   /** A publish waits this long for {@code thread}, which may await the registry or a transfer. */
   private static final long STAGE_START_TIMEOUT_MILLIS = 2_000;
@@ -54,6 +57,7 @@ final class MirroredMember implements AutoCloseable {
       ManifestRegistry registry,
       BooleanSupplier hasLeft,
       SnapshotFetcher fetcher,
+      ManifestProbe probe,
       MirrorCapacity capacity,
       EvaluatorCounters counters,
       ScheduledExecutorService timer) {}
@@ -92,8 +96,11 @@ final class MirroredMember implements AutoCloseable {
    */
   private long stagedVersion;
 
-  /** The owner's reply to the last probe, which is empty if that failed. */
+  /** The probe reply with the highest manifest revision, from the owner or another member. */
   private volatile MirrorProto.ProbeReply ownerReply = MirrorProto.ProbeReply.getDefaultInstance();
+
+  /** Confined to {@code thread}. */
+  private CompletableFuture<?> lastProbe = CompletableFuture.completedFuture(true);
 
   MirroredMember(String owner, Context context) {
     this.owner = owner;
@@ -225,19 +232,24 @@ final class MirroredMember implements AutoCloseable {
       deleteAllCopies();
       return RepeatedTask.NEVER;
     }
-    Manifests manifests = readManifests();
+    probeOwner();
+    Manifests manifests;
+    try {
+      manifests = readManifests();
+    } catch (PeerQueryException e) {
+      if (ownerReply.getManifestRevision() > 0) {
+        eraseReplaced(Manifests.EMPTY);
+      }
+      throw e;
+    }
     Manifest manifest = findAssignment(manifests);
     boolean awaitsManifest =
         manifest != null
             && manifest.version() < Math.max(stagedVersion, ownerReply.getManifestVersion());
-    if (awaitsManifest) {
-      probeOwner();
-    }
+
     boolean awaitsDeletion;
     try {
-      if (manifest != null
-          && !manifest.isSuspended()
-          && manifest.version() >= ownerReply.getManifestVersion()) {
+      if (manifest != null && !manifest.isSuspended() && !isSuperseded(manifest)) {
         catchUp(manifest);
       }
     } finally {
@@ -246,19 +258,29 @@ final class MirroredMember implements AutoCloseable {
     }
     return awaitsDeletion || getStore().listSnapshots().isEmpty()
         ? context.settings.idleMillis() / 4
-        : awaitsManifest ? context.settings.idleMillis() : POLL_MILLIS;
+        : awaitsManifest
+            ? context.settings.idleMillis()
+            : POLL_IDLE_PERIODS * context.settings.idleMillis();
   }
 
-  /** A mirror that is partitioned from the voters learns of a commit only from the owner. */
+  private boolean isSuperseded(Manifest manifest) {
+    MirrorProto.ProbeReply reply = ownerReply;
+    return reply.getManifestRevision() > manifest.revision()
+        && reply.getSnapshotId() != manifest.snapshotId();
+  }
+
+  /** A mirror that is partitioned from the voters learns of a new manifest only by a probe. */
   private void probeOwner() {
-    var _ =
+    if (!lastProbe.isDone()) {
+      return;
+    }
+    lastProbe =
         context
-            .fetcher
-            .probeOwner(owner)
-            .exceptionally(_ -> MirrorProto.ProbeReply.getDefaultInstance())
+            .probe
+            .probeManifest(owner)
             .thenAccept(
                 reply -> {
-                  if (!reply.equals(ownerReply)) {
+                  if (reply.getManifestRevision() > ownerReply.getManifestRevision()) {
                     ownerReply = reply;
                     requestReconciliation();
                   }
@@ -313,7 +335,7 @@ final class MirroredMember implements AutoCloseable {
         local.getManifestVersion(owner) > known.getManifestVersion(owner) ? local : known;
     Manifest manifest = findAssignment(manifests);
     MirrorProto.ProbeReply reply = ownerReply;
-    if (manifest != null && manifest.version() < reply.getManifestVersion()) {
+    if (reply.getManifestRevision() > manifests.dataVersion()) {
       return deleteReplaced(
           reply.getManifestVersion(), reply.getSnapshotId(), /* skipsGrace= */ false);
     }

@@ -92,11 +92,6 @@ final class SnapshotFetcher {
         .toList();
   }
 
-  /** Asks {@code owner} for its committed manifest. Does not block. */
-  CompletableFuture<MirrorProto.ProbeReply> probeOwner(String owner) {
-    return MirrorChooser.sendProbe(transport, owner, new Target(owner, 0, 0));
-  }
-
   /** Tries {@code sources} in turn, and throws {@code UNAVAILABLE} with each one's problem. */
   Snapshot fetchSnapshot(
       Target target, List<String> sources, SnapshotStore store, Listener listener)

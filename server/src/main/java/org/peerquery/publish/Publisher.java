@@ -1,6 +1,7 @@
 package org.peerquery.publish;
 
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -70,6 +71,9 @@ public final class Publisher implements AutoCloseable {
   private static final String SUSPENDED_MESSAGE =
       "the state directory is older than the last publish, as after a restore, so nothing is published by itself. Check the database, then run `peerquery peer publish`";
 
+  private static final String EQUAL_ROWS_MESSAGE =
+      "the snapshot may hold equal rows without a key only once, so counts and records of such tables list this member as unreached. Run `peerquery peer publish`";
+
   /** An acknowledged publish. */
   public record Receipt(SavedChange change, Manifest manifest) {}
 
@@ -115,8 +119,17 @@ public final class Publisher implements AutoCloseable {
   private boolean hasRestoreFailed;
   private boolean hasPublishFailed;
 
-  /** The layout of the snapshot that a mirror offers and this disk cannot store, by its id. */
-  private Map<Long, Layout> unstoredLayoutById = Map.of();
+  /** Whether the last restore failed because of this disk, and not for lack of a mirror. */
+  private boolean hasDiskRefusedSnapshot;
+
+  /** Whether a commit that was sent may still take effect. A start cannot rule that out. */
+  private boolean hasUndecidedCommit = true;
+
+  /** Whether this process has tried to add the equal rows that release 0.2.0 omitted. */
+  private boolean hasTriedEqualRows;
+
+  /** The result of {@link #readSavedLayout}, by the request id of its manifest. */
+  private Map<Long, Layout> savedLayoutByRequestId = Map.of();
 
   /** Null unless the last withdrawal has failed. */
   private @Nullable Deadline withdrawalRetry;
@@ -282,11 +295,16 @@ public final class Publisher implements AutoCloseable {
     }
     discardDamagedSnapshot(manifest);
     Duration wait = restoreSnapshot(manifest);
+    try {
+      readSavedLayout(manifest);
+    } catch (PeerQueryException e) {
+      LOGGER.debug("Reading the saved layout failed, and is retried", e);
+    }
     Instant now = Instant.now();
+    Snapshot current = manifest == null ? null : store.findSnapshot(manifest.snapshotId());
+    boolean mayLackEqualRows = current != null && current.mayLackEqualRows();
     boolean isValid =
-        manifest != null
-            && store.findSnapshot(manifest.snapshotId()) != null
-            && !log.hasConfigChanged(manifest);
+        manifest != null && current != null && !mayLackEqualRows && !log.hasConfigChanged(manifest);
     // Mirrors keep a staged snapshot until a later manifest rules out its commit.
     boolean hasAbandonedSnapshot =
         !publishesSnapshots
@@ -313,6 +331,11 @@ public final class Publisher implements AutoCloseable {
       return Duration.ZERO;
     }
     CompletableFuture<Receipt> requested = command.getAndSet(null);
+    if (requested == null && start == null && mayLackEqualRows && !hasTriedEqualRows) {
+      hasTriedEqualRows = true;
+      addEqualRows();
+      return Duration.ZERO;
+    }
     if (requested == null && (start == null || start.isAfter(now))) {
       return start == null ? wait : Collections.min(List.of(wait, Duration.between(now, start)));
     }
@@ -363,6 +386,9 @@ public final class Publisher implements AutoCloseable {
     if (!isRequested && !log.knowsManifest(base)) {
       throw new PeerQueryException(ErrorCode.UNAVAILABLE, SUSPENDED_MESSAGE);
     }
+    if (base != null && hasUndecidedCommit && retention.isAtUncommittedLimit(base.version())) {
+      base = fenceUndecidedCommits(base);
+    }
     long requestId = createRequestId();
     long exportedAtMillis = System.currentTimeMillis();
     Manifest draft;
@@ -393,6 +419,70 @@ public final class Publisher implements AutoCloseable {
     return commitManifest(base, draft, layout);
   }
 
+  /**
+   * Commits the snapshot of {@code base} again, so that no delayed commit can name a file that the
+   * next attempt deletes. Returns the manifest that is then in force.
+   */
+  private @Nullable Manifest fenceUndecidedCommits(Manifest base) {
+    readSavedLayout(base);
+    Layout layout = base.isSuspended() ? null : findLayout(base);
+    if (layout == null) {
+      return base;
+    }
+    Manifest draft = redraftManifest(base);
+    try {
+      log.recordWithdrawal(base, draft);
+    } catch (IOException e) {
+      throw new PeerQueryException(
+          ErrorCode.UNAVAILABLE,
+          "nothing was published, since the publish cannot be recorded: " + e.getMessage(),
+          e);
+    }
+    commitManifest(base, draft, layout);
+    return readManifest();
+  }
+
+  /** Returns a draft that differs from {@code base} only in its request id. */
+  private static Manifest redraftManifest(Manifest base) {
+    return Manifest.createDraft(
+            base.member(),
+            createRequestId(),
+            base.snapshotId(),
+            base.exportedAtMillis(),
+            base.byteCount(),
+            base.mirrors())
+        .withViewHashes(base.viewHashes());
+  }
+
+  /**
+   * Without a refresh, publishes the equal rows that a snapshot of release 0.2.0 has once. It
+   * commits only if the database has no other change, which would need a command.
+   */
+  private void addEqualRows() {
+    try {
+      Manifest base = readManifest();
+      if (base == null || base.isSuspended() || !log.knowsManifest(base)) {
+        return;
+      }
+      Snapshot snapshot = exportSnapshot(base);
+      if (snapshot.getId() == base.snapshotId()
+          || snapshot.computeDeduplicatedId() == base.snapshotId()) {
+        Manifest draft =
+            stageSnapshot(base, snapshot, createRequestId(), base.exportedAtMillis())
+                .withViewHashes(base.viewHashes());
+        log.recordWithdrawal(base, draft);
+        commitManifest(base, draft, snapshot.getLayout());
+      } else {
+        deletion.requestRun();
+        reportProblem(EQUAL_ROWS_MESSAGE);
+      }
+    } catch (IOException | RuntimeException e) {
+      reportProblem(EQUAL_ROWS_MESSAGE + " (" + e.getMessage() + ")");
+    } finally {
+      progress = null;
+    }
+  }
+
   /** Returns null unless peer.yaml has withdrawn a table of the snapshot that is in force. */
   private @Nullable Layout findRemainingLayout(@Nullable Manifest manifest) {
     Layout layout = manifest == null || manifest.isSuspended() ? null : findLayout(manifest);
@@ -401,12 +491,17 @@ public final class Publisher implements AutoCloseable {
     }
     Layout remaining =
         WithdrawnTables.removeWithdrawn(layout, catalog.getConfig(), findExportedViews(manifest));
-    return remaining.tables().size() < layout.tables().size() ? remaining : null;
+    Snapshot snapshot = store.findSnapshot(manifest.snapshotId());
+    return remaining.tables().size()
+            < (snapshot == null ? layout : snapshot.getLayout()).tables().size()
+        ? remaining
+        : null;
   }
 
   private @Nullable Layout findLayout(Manifest manifest) {
     Snapshot snapshot = store.findSnapshot(manifest.snapshotId());
-    return snapshot != null ? snapshot.getLayout() : unstoredLayoutById.get(manifest.snapshotId());
+    Layout saved = savedLayoutByRequestId.get(manifest.requestId());
+    return saved != null || snapshot == null ? saved : snapshot.getLayout();
   }
 
   /** The log can be lost, and a voter of an earlier release drops the hashes of a manifest. */
@@ -440,22 +535,28 @@ public final class Publisher implements AutoCloseable {
   /** Commits a copy of the snapshot without the withdrawn tables, which publishes no new row. */
   private void withdrawTables() throws IOException {
     Manifest base = readManifest();
+    readSavedLayout(base);
     Layout layout = findRemainingLayout(base);
     if (base == null || layout == null) {
       return;
     }
     Snapshot source = store.findSnapshot(base.snapshotId());
     Manifest draft;
+    // Without a source, the mirrors may have the only copy. They keep it, and answer no subquery
+    // for
+    // the new layout.
     try {
-      if (source == null) {
+      if (source == null && hasDiskRefusedSnapshot) {
         throw new IOException("the state directory cannot take the snapshot");
       }
       draft =
-          stageSnapshot(
-              base,
-              store.copyTables(source, layout, this::recordProgress),
-              createRequestId(),
-              base.exportedAtMillis());
+          source == null
+              ? redraftManifest(base)
+              : stageSnapshot(
+                  base,
+                  store.copyTables(source, layout, this::recordProgress),
+                  createRequestId(),
+                  base.exportedAtMillis());
     } catch (IOException e) {
       if (isClosed) {
         throw e;
@@ -483,6 +584,7 @@ public final class Publisher implements AutoCloseable {
           "The withdrawal cannot be recorded, so it suspends the refresh: {}", e.toString());
     }
     commitManifest(base, draft, layout).change().warnings().forEach(LOGGER::warn);
+
     LOGGER.info(
         "After the edit of peer.yaml, the snapshot keeps only the tables {} until the next publish",
         layout.tables().stream().map(Table::name).toList());
@@ -530,13 +632,20 @@ public final class Publisher implements AutoCloseable {
     if (!draft.hasSnapshot()) {
       live.openDatabase();
     }
-    SavedChange change =
-        Tasks.awaitResult(
-            registry.commitManifest(
-                base == null ? 0 : base.version(),
-                draft,
-                layout,
-                Deadline.afterMillis(COMMIT_TIMEOUT_MILLIS)));
+    SavedChange change;
+    try {
+      change =
+          Tasks.awaitResult(
+              registry.commitManifest(
+                  base == null ? 0 : base.version(),
+                  draft,
+                  layout,
+                  Deadline.afterMillis(COMMIT_TIMEOUT_MILLIS)));
+    } catch (PeerQueryException e) {
+      hasUndecidedCommit |= e.getCode().getHttpStatus() >= HttpURLConnection.HTTP_INTERNAL_ERROR;
+      throw e;
+    }
+    hasUndecidedCommit = false;
     committedVersion = change.dataVersion();
     if (!draft.hasSnapshot()) {
       liveListener.run();
@@ -575,7 +684,7 @@ public final class Publisher implements AutoCloseable {
       return MAX_WAIT;
     }
     try {
-      fetchSnapshot(manifest);
+      mirrors.restoreSnapshot(manifest).runWarmUp();
       LOGGER.info("Restored the snapshot of data version {} from a mirror", manifest.version());
       return MAX_WAIT;
     } catch (IOException | PeerQueryException e) {
@@ -583,23 +692,29 @@ public final class Publisher implements AutoCloseable {
         LOGGER.warn("Restoring the snapshot failed, and is retried: {}", e.getMessage());
       }
       hasRestoreFailed = true;
+      hasDiskRefusedSnapshot = e instanceof IOException;
       return RESTORE_RETRY_DELAY;
     }
   }
 
-  /** If the disk fails, this reads the saved layout, from which tables can still be withdrawn. */
-  private void fetchSnapshot(Manifest manifest) throws IOException {
-    try {
-      mirrors.restoreSnapshot(manifest).runWarmUp();
-    } catch (IOException e) {
-      if (!isClosed && findLayout(manifest) == null) {
-        Layout saved =
-            Tasks.awaitResult(
-                registry.getLayout(
-                    name, OptionalLong.empty(), Deadline.afterMillis(READ_TIMEOUT_MILLIS)));
-        unstoredLayoutById = Map.of(manifest.snapshotId(), saved);
-      }
-      throw e;
+  /**
+   * Reads the layout that was committed with {@code manifest}, unless the snapshot's file has it. A
+   * withdrawal without the file commits fewer tables, and so fewer view hashes.
+   */
+  private void readSavedLayout(@Nullable Manifest manifest) {
+    if (manifest == null
+        || !manifest.hasSnapshot()
+        || savedLayoutByRequestId.containsKey(manifest.requestId())) {
+      return;
+    }
+    Layout stored = findLayout(manifest);
+    if (stored == null || stored.tables().size() != manifest.viewHashes().size()) {
+      savedLayoutByRequestId =
+          Map.of(
+              manifest.requestId(),
+              Tasks.awaitResult(
+                  registry.getLayout(
+                      name, OptionalLong.empty(), Deadline.afterMillis(READ_TIMEOUT_MILLIS))));
     }
   }
 

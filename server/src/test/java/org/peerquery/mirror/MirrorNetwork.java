@@ -18,7 +18,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.peerquery.lint.LintGraphValidator;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Manifests;
+import org.peerquery.model.PeerQueryException;
 import org.peerquery.registry.Registry;
 import org.peerquery.registry.node.NetworkBootstrap;
 import org.peerquery.registry.node.RegistryNetwork;
@@ -50,13 +52,13 @@ public final class MirrorNetwork implements AutoCloseable {
   /** The local manifests of the members that are partitioned from the voters. */
   final Map<String, Manifests> staleManifests = new ConcurrentHashMap<>();
 
-  record Node(RunningNode running, SnapshotStore store, MirrorService service) {
-    RegistryNode getRegistry() {
+  public record Node(RunningNode running, SnapshotStore store, MirrorService service) {
+    public RegistryNode getRegistry() {
       return running.registry();
     }
   }
 
-  MirrorNetwork(Path directory, List<String> names) throws IOException {
+  public MirrorNetwork(Path directory, List<String> names) throws IOException {
     this.directory = directory;
     List<Member> members = new ArrayList<>();
     for (String name : names) {
@@ -80,7 +82,8 @@ public final class MirrorNetwork implements AutoCloseable {
   }
 
   /** Returns once the directory has the member's capacity. */
-  Node startNode(String name, Publishing.Mirrors mirrors, long capacityBytes) throws IOException {
+  public Node startNode(String name, Publishing.Mirrors mirrors, long capacityBytes)
+      throws IOException {
     RunningNode running =
         RunningNode.startNode(directory.resolve(name + ".pem"), directory.resolve(name), Set.of());
     SnapshotStore store =
@@ -124,6 +127,10 @@ public final class MirrorNetwork implements AutoCloseable {
               if (method.getName().equals("getLocalManifests")
                   && staleManifests.containsKey(name)) {
                 return staleManifests.get(name);
+              }
+              if (method.getName().equals("readManifests") && staleManifests.containsKey(name)) {
+                return CompletableFuture.failedFuture(
+                    new PeerQueryException(ErrorCode.UNAVAILABLE, "no voter answers"));
               }
               return method.invoke(registry, arguments);
             });

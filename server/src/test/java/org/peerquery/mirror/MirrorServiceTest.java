@@ -24,6 +24,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.Manifest;
 import org.peerquery.model.Manifests;
@@ -478,6 +480,34 @@ final class MirrorServiceTest {
 
     waitUntil("gotha erases the row", () -> !network.storesText("gotha", SECRET));
     assertThat(findCopy("gotha", current)).isNotNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"live", "dropped", "stopped"})
+  void partitionedMirrorErasesACopyThatItNoLongerHolds(String ownerChange) throws Exception {
+    startMirrors("gotha", "halle");
+    network.startNode("jena", GOTHA, 0);
+    Manifest manifest = publishSnapshot();
+    waitUntil(
+        "gotha has the manifest",
+        () ->
+            network.getNode("gotha").getRegistry().getLocalManifests().getManifestVersion("jena")
+                == manifest.version());
+    network.staleManifests.put("gotha", readManifests());
+    if (ownerChange.equals("dropped")) {
+      network.stopNode("jena");
+      network.startNode("jena", Publishing.Mirrors.NONE, 0);
+    } else {
+      if (ownerChange.equals("stopped")) {
+        network.staleManifests.put("jena", readManifests());
+      }
+      commitManifest(manifest.version(), Manifest.createWithoutSnapshot("jena", -1));
+      if (ownerChange.equals("stopped")) {
+        network.stopNode("jena");
+      }
+    }
+
+    waitUntil("gotha erases the row", () -> !network.storesText("gotha", SECRET));
   }
 
   @Test

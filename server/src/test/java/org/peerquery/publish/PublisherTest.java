@@ -1,21 +1,30 @@
 package org.peerquery.publish;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.peerquery.Polling.waitUntil;
 
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.peerquery.mirror.MirrorNetwork;
+import org.peerquery.model.ErrorCode;
+import org.peerquery.model.Manifest;
 import org.peerquery.model.Manifests;
+import org.peerquery.model.PeerQueryException;
 import org.peerquery.registry.ManifestRegistry;
 import org.peerquery.storage.SqliteFixture;
 import org.peerquery.storage.catalog.Catalog;
+import org.peerquery.storage.config.Publishing;
 import org.peerquery.storage.scheduler.DatabaseEvaluator;
 import org.peerquery.storage.scheduler.EvaluatorCounters;
 import org.peerquery.storage.snapshot.SnapshotRetention;
@@ -61,6 +70,64 @@ final class PublisherTest {
         Publisher publisher = createPublisher(catalog, live)) {
       publisher.startPublishing(() -> {});
       waitUntil("a manifest is sent", () -> registryCalls.contains("commitManifest"));
+    }
+  }
+
+  @Test
+  void delayedCommitOfTheFirstOfThreeAttemptsFindsItsFile() throws Exception {
+    Catalog catalog =
+        SqliteFixture.createCatalog(
+            directory,
+            "CREATE TABLE t (v TEXT)",
+            "tables: all\npublish: snapshot\nrefresh: manual");
+    AtomicBoolean delaysCommits = new AtomicBoolean();
+    List<Object[]> delayedCommits = new CopyOnWriteArrayList<>();
+    try (MirrorNetwork network = new MirrorNetwork(directory, List.of("weimar"));
+        LiveEvaluator live = createEvaluator(catalog)) {
+      MirrorNetwork.Node node = network.startNode("weimar", Publishing.Mirrors.NONE, 0);
+      ManifestRegistry registry =
+          (ManifestRegistry)
+              Proxy.newProxyInstance(
+                  getClass().getClassLoader(),
+                  new Class<?>[] {ManifestRegistry.class},
+                  (_, method, arguments) -> {
+                    if (method.getName().equals("commitManifest") && delaysCommits.get()) {
+                      delayedCommits.add(arguments);
+                      return CompletableFuture.failedFuture(
+                          new PeerQueryException(
+                              ErrorCode.OUTCOME_UNKNOWN, "the commit is delayed"));
+                    }
+                    return method.invoke(node.getRegistry(), arguments);
+                  });
+      try (Publisher publisher =
+          new Publisher(
+              "weimar",
+              registry,
+              catalog,
+              node.store(),
+              node.service(),
+              live,
+              directory.resolve("publish.state"))) {
+        publisher.startPublishing(() -> {});
+        publisher.requestPublish().get();
+        delaysCommits.set(true);
+        for (int attempt = 0; attempt < 3; attempt++) {
+          SqliteFixture.executeSql(directory, "INSERT INTO t VALUES ('" + attempt + "')");
+          assertThatThrownBy(() -> publisher.requestPublish().get())
+              .hasMessageContaining("delayed");
+        }
+        Manifest first = (Manifest) delayedCommits.getFirst()[1];
+        // A deletion would follow the third attempt in the background.
+        Thread.sleep(1_000);
+        assertThat(node.store().findSnapshot(first.snapshotId())).isNotNull();
+
+        delaysCommits.set(false);
+        assertThat(
+                node.store()
+                    .findSnapshot(publisher.requestPublish().get().manifest().snapshotId())
+                    .getRowCount())
+            .isEqualTo(3);
+      }
     }
   }
 

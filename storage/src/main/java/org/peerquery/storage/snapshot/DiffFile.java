@@ -63,6 +63,11 @@ public final class DiffFile implements AutoCloseable {
     return layout;
   }
 
+  /** See {@code SnapshotMetadata.keeps_equal_rows}. */
+  boolean keepsEqualRows() {
+    return footer.getKeepsEqualRows();
+  }
+
   SnapshotProto.DiffFooter.Table getCounts(int tableIndex) {
     return footer.getTables(tableIndex);
   }

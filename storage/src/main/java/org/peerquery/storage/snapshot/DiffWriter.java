@@ -52,10 +52,12 @@ final class DiffWriter implements AutoCloseable {
     deletedCount = 0;
   }
 
-  void writeFooter(long baseId, long snapshotId, Layout layout) throws IOException {
+  void writeFooter(long baseId, long snapshotId, Layout layout, boolean keepsEqualRows)
+      throws IOException {
     byte[] bytes =
         footer
             .setBaseId(baseId)
+            .setKeepsEqualRows(keepsEqualRows)
             .setSnapshotId(snapshotId)
             .setLayout(LayoutCodec.encodeLayout(layout))
             .build()

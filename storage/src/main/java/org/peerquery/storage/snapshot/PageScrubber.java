@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import org.peerquery.storage.connector.sqlite.PageChecksums;
 
 /**
  * Zeroes the unallocated region of each B-tree page in a closed SQLite file, as laid out in
@@ -12,7 +13,7 @@ import java.nio.file.StandardOpenOption;
  * of moved rows there, which {@code secure_delete} does not reach (journal/snapshot-store.md).
  */
 final class PageScrubber {
-  static final int PAGE_BYTES = 4096;
+  static final int PAGE_BYTES = PageChecksums.PAGE_BYTES;
 
   /**
    * Every other page begins with a page number. Below this count, that number's first byte is 0 or

@@ -89,7 +89,7 @@ final class SemiJoinFilters {
   }
 
   private void buildFilter(SemiJoin semiJoin) {
-    try (StoreConnection connection = StoreConnection.openForReading(file)) {
+    try (StoreConnection connection = StoreConnection.openVerified(file)) {
       var definition = Messages.parseMessage(SummaryProto.SemiJoin.parser(), semiJoin.encoding());
       SummaryProto.SemiJoin.Projection source = definition.getSource();
       List<@Nullable Object> parameters = new ArrayList<>();

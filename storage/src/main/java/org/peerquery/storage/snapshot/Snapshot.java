@@ -6,16 +6,24 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.logic.Atom;
+import org.peerquery.logic.GoalCodec;
 import org.peerquery.logic.Words;
 import org.peerquery.model.Layout;
+import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Table;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.proto.LayoutProto;
@@ -26,12 +34,14 @@ import org.peerquery.storage.catalog.TableScan;
 import org.peerquery.storage.config.PeerConfig;
 import org.peerquery.storage.connector.Session;
 import org.peerquery.storage.connector.sqlite.ImmutableSession;
+import org.peerquery.storage.connector.sqlite.PageChecksums;
 import org.peerquery.storage.scheduler.DatabaseEvaluator;
 import org.peerquery.storage.scheduler.EvaluatorCounters;
 import org.peerquery.storage.scheduler.SubqueryEvaluator;
 import org.peerquery.storage.summary.DataSummary;
 import org.peerquery.storage.summary.SemiJoin;
 import org.peerquery.wire.LayoutCodec;
+import org.slf4j.LoggerFactory;
 
 /**
  * One immutable state of a member's published tables, in a file of a {@link SnapshotStore}. It
@@ -41,12 +51,27 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
 
   private static final long UNVERIFIED = -1;
 
+  /** A subquery waits this long for the verification of a file without page checksums. */
+  private static final long VERIFICATION_TIMEOUT_MILLIS = 5_000;
+
   private final Path file;
   private final SnapshotProto.SnapshotMetadata metadata;
   private final Layout layout;
   private final SemiJoinFilters filters;
-  private final long byteCount;
+  private volatile long byteCount;
   private final EvaluatorCounters counters;
+
+  /** The tables that have a row without a key, if the export may have omitted equal ones. */
+  private final BitSet deduplicatedTables = new BitSet();
+
+  /** False for a file of release 0.2.0, until its content is verified. */
+  private volatile boolean hasPageChecksums;
+
+  /** Whether subqueries may read the file. */
+  private volatile boolean isReadable;
+
+  /** The latest verification of a file without page checksums. Guarded by {@code this}. */
+  private @Nullable CompletableFuture<Boolean> contentVerification;
 
   /** Started by the first subquery, since a mirror may never get one. Guarded by {@code this}. */
   private @Nullable DatabaseEvaluator evaluator;
@@ -61,12 +86,18 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
   private final AtomicInteger runningTaskCount = new AtomicInteger();
   private volatile long lastCompletionNanos = System.nanoTime() - TimeUnit.DAYS.toNanos(1);
 
-  Snapshot(Path file, EvaluatorCounters counters) throws IOException, SQLException {
+  Snapshot(Path file, long snapshotId, EvaluatorCounters counters)
+      throws IOException, SQLException {
     this.file = file;
     this.counters = counters;
     this.byteCount = Files.size(file);
-    try (StoreConnection connection = StoreConnection.openForReading(file)) {
+    hasPageChecksums = PageChecksums.hasTrailer(file, snapshotId);
+    isReadable = hasPageChecksums;
+    try (StoreConnection connection = openConnection()) {
       metadata = connection.readMetadata();
+      if (metadata.getSnapshotId() != snapshotId) {
+        throw new SQLException("it holds the snapshot " + formatId(metadata.getSnapshotId()));
+      }
       if (metadata.getFormatVersion() != StoreSchema.FORMAT_VERSION) {
         throw new SQLException("unknown format version " + metadata.getFormatVersion());
       }
@@ -74,6 +105,12 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
       filters =
           new SemiJoinFilters(
               file, layout, metadata, connection.readSummary(), SemiJoinFilters.SHARED_EXECUTOR);
+      for (int index = 0;
+          index < layout.tables().size() && !metadata.getKeepsEqualRows();
+          index++) {
+        deduplicatedTables.set(
+            index, connection.queryNumber(StoreSchema.formatKeylessRowQuery(layout, index)) != 0);
+      }
     }
   }
 
@@ -174,7 +211,7 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
 
   private void writeDiff(OutputStream output, @Nullable RowHashFile base, Layout subset)
       throws IOException {
-    try (Session session = new ImmutableSession(file, getId());
+    try (Session session = createSession();
         DiffWriter diff = new DiffWriter(output)) {
       session.beginSnapshot(Thread.currentThread()::isInterrupted);
       for (PublishedTable table : listTables(subset)) {
@@ -182,7 +219,10 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
         diff.finishTable();
       }
       diff.writeFooter(
-          base == null ? DiffFile.NO_BASE : base.getSnapshotId(), computeSubsetId(subset), subset);
+          base == null ? DiffFile.NO_BASE : base.getSnapshotId(),
+          computeSubsetId(subset),
+          subset,
+          metadata.getKeepsEqualRows());
     } catch (SQLException e) {
       throw recordReadError(e);
     } finally {
@@ -198,17 +238,32 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
 
   /** Returns whether a diff may be applied to a copy of the file, which needs its checksum. */
   public boolean canBeBase() {
-    return hasChecksum() && !isDamaged;
+    return metadata.getFileRevision() > 0 && hasPageChecksums && !isDamaged;
   }
 
   /** Returns whether a publish of the same rows builds the file again. */
   public boolean isOutdated() {
-    return !canBeBase() || !hasCurrentTokenizer();
+    return !canBeBase() || !hasCurrentTokenizer() || mayLackEqualRows();
+  }
+
+  /** Returns whether subqueries for some records fail, since their number is unknown. */
+  public boolean mayLackEqualRows() {
+    return !deduplicatedTables.isEmpty();
+  }
+
+  /** Reads all rows, and returns the id that they have if equal ones are stored once. */
+  public long computeDeduplicatedId() throws IOException {
+    try (Session session = createSession()) {
+      return SnapshotContent.computeId(
+          session, file, layout, metadata, SnapshotContent.EqualRows.OMITTED);
+    } catch (SQLException e) {
+      throw recordReadError(e);
+    }
   }
 
   /** Loads and compiles the subquery path with a few lookups. Blocks for up to a second. */
   public void runWarmUp() {
-    DatabaseEvaluator started = startEvaluator();
+    DatabaseEvaluator started = isReadable ? startEvaluator() : null;
     if (started != null) {
       started.runWarmUp();
     }
@@ -216,7 +271,51 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
 
   @Override
   public void submitBatch(List<Task> tasks, Consumer<List<Completion>> listener) {
-    DatabaseEvaluator started = startEvaluator();
+    List<Task> accepted = mayLackEqualRows() ? refuseRecordReads(tasks, listener) : tasks;
+    if (accepted.isEmpty()) {
+      return;
+    }
+    if (isReadable) {
+      evaluateBatch(accepted, listener);
+    } else {
+      var _ =
+          startContentVerification()
+              .copy()
+              .orTimeout(VERIFICATION_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+              .whenComplete((_, _) -> evaluateBatch(accepted, listener));
+    }
+  }
+
+  /** Fails the tasks that read records of {@link #deduplicatedTables}, and returns the others. */
+  private List<Task> refuseRecordReads(List<Task> tasks, Consumer<List<Completion>> listener) {
+    List<Task> accepted = new ArrayList<>();
+    for (Task task : tasks) {
+      if (readsDeduplicatedRecords(task)) {
+        listener.accept(Completion.failTasks(List.of(task), UnreachedReason.DATABASE_ERROR));
+      } else {
+        accepted.add(task);
+      }
+    }
+    return accepted;
+  }
+
+  private boolean readsDeduplicatedRecords(Task task) {
+    try {
+      return Arrays.stream(GoalCodec.decodeMergedSubquery(task.subquery()).atoms())
+          .anyMatch(
+              atom ->
+                  deduplicatedTables.get(atom.getTableIndex())
+                      && atom.getVariable(
+                              layout.tables().get(atom.getTableIndex()).columns().size())
+                          != Atom.UNUSED);
+    } catch (PeerQueryException e) {
+      // The evaluator reports a malformed subquery.
+      return false;
+    }
+  }
+
+  private void evaluateBatch(List<Task> tasks, Consumer<List<Completion>> listener) {
+    DatabaseEvaluator started = isReadable ? startEvaluator() : null;
     if (started != null) {
       runningTaskCount.addAndGet(tasks.size());
       started.submitBatch(
@@ -244,7 +343,7 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
   @Override
   public void requestFilter(SemiJoin semiJoin) {
     // All filters of a summary must have the spellings of one tokenizer.
-    if (!isDamaged && hasCurrentTokenizer()) {
+    if (!isDamaged && hasPageChecksums && hasCurrentTokenizer()) {
       filters.requestFilter(semiJoin);
     }
   }
@@ -279,9 +378,7 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
   boolean verifyFile() throws IOException {
     long modificationMillis = file.toFile().lastModified();
     if (isDamaged
-        || !(hasChecksum()
-            ? FileChecksum.verifyChecksum(file)
-            : !Files.notExists(file) && (!hasReadError || StoreConnection.verifyStructure(file)))) {
+        || (hasPageChecksums ? !PageChecksums.verifyPages(file) : !awaitContentVerification())) {
       isDamaged = true;
       return false;
     }
@@ -290,14 +387,62 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
     return true;
   }
 
+  private boolean awaitContentVerification() throws IOException {
+    try {
+      return startContentVerification().get();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("the verification of " + file + " was cancelled");
+    } catch (ExecutionException e) {
+      throw new IOException("cannot verify " + file + ": " + e.getCause(), e);
+    }
+  }
+
+  /** Returns the running verification, or starts one. */
+  private synchronized CompletableFuture<Boolean> startContentVerification() {
+    if (contentVerification == null || contentVerification.isDone()) {
+      contentVerification =
+          isClosed || isDamaged || hasPageChecksums
+              ? CompletableFuture.completedFuture(!isDamaged)
+              : SnapshotContent.submitVerification(this::verifyContent);
+    }
+    return contentVerification;
+  }
+
+  /** Adds the page checksums if the file is intact, so that no later start repeats this. */
+  private boolean verifyContent() throws IOException {
+    if (!SnapshotContent.verifyContent(file, layout, metadata)) {
+      isDamaged = true;
+      isReadable = false;
+      return false;
+    }
+    try {
+      PageChecksums.writeTrailer(file, getId());
+      byteCount = Files.size(file);
+      hasPageChecksums = true;
+    } catch (IOException e) {
+      LoggerFactory.getLogger(Snapshot.class)
+          .warn(
+              "Reading {} without page checksums, which cannot be written: {}", file, e.toString());
+    }
+    isReadable = true;
+    return true;
+  }
+
+  private Session createSession() {
+    return new ImmutableSession(file, getId(), hasPageChecksums);
+  }
+
+  private StoreConnection openConnection() throws SQLException {
+    return hasPageChecksums
+        ? StoreConnection.openVerified(file)
+        : StoreConnection.openForReading(file);
+  }
+
   private static void checkInterruption() throws InterruptedIOException {
     if (Thread.currentThread().isInterrupted()) {
       throw new InterruptedIOException("the diff was cancelled");
     }
-  }
-
-  private boolean hasChecksum() {
-    return metadata.getFileRevision() > 0;
   }
 
   private boolean hasCurrentTokenizer() {
@@ -307,7 +452,7 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
   @Override
   void loadRowHashes(int tableIndex, Predicate<RowHash> filter, RowHashSet hashes)
       throws IOException {
-    try (StoreConnection connection = StoreConnection.openForReading(file)) {
+    try (StoreConnection connection = openConnection()) {
       new RowHashTable(connection, tableIndex).loadHashes(filter, hashes);
     } catch (SQLException e) {
       throw recordReadError(e);
@@ -334,7 +479,7 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
       evaluator =
           DatabaseEvaluator.forImmutableData(
               Catalog.ofFixedSchema(config, StoreSchema.createSchema(layout, metadata)),
-              () -> new ImmutableSession(file, getId()),
+              this::createSession,
               counters);
     }
     return evaluator;

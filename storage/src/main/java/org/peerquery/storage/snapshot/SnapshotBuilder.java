@@ -14,6 +14,7 @@ import org.peerquery.model.Column;
 import org.peerquery.model.ColumnId;
 import org.peerquery.proto.SnapshotProto;
 import org.peerquery.storage.connector.Cursor;
+import org.peerquery.storage.connector.sqlite.PageChecksums;
 import org.peerquery.storage.summary.DataSummary;
 import org.peerquery.storage.summary.SummaryBuilder;
 import org.peerquery.wire.LayoutCodec;
@@ -44,14 +45,15 @@ final class SnapshotBuilder {
       }
       Files.copy(base.getFile(), file, StandardCopyOption.REPLACE_EXISTING);
       // The id is derived from the base's stored digests, so it does not verify the copied rows.
-      if (!FileChecksum.verifyChecksum(file)) {
+      if (!PageChecksums.verifyPages(file)) {
         throw new IOException("the copy of " + base.getFile() + " does not match its checksum");
       }
+      PageChecksums.removeTrailer(file);
     }
     boolean needsScrubbing;
     try (StoreConnection connection = StoreConnection.openForWriting(file)) {
       connection.queryNumber(
-          "PRAGMA max_page_count = " + Math.max(1, maxByteCount / PageScrubber.PAGE_BYTES));
+          "PRAGMA max_page_count = " + Math.max(1, PageChecksums.countPages(maxByteCount)));
       List<TableWriter> writers = new ArrayList<>();
       for (int index = 0; index < diff.getLayout().tables().size(); index++) {
         writers.add(
@@ -67,6 +69,7 @@ final class SnapshotBuilder {
           SnapshotProto.SnapshotMetadata.newBuilder()
               .setFormatVersion(StoreSchema.FORMAT_VERSION)
               .setFileRevision(StoreSchema.FILE_REVISION)
+              .setKeepsEqualRows(diff.keepsEqualRows())
               .setTokenizerVersion(Words.VERSION)
               .setSnapshotId(diff.getSnapshotId())
               .setLayout(LayoutCodec.encodeLayout(diff.getLayout()));
@@ -96,7 +99,7 @@ final class SnapshotBuilder {
     if (needsScrubbing) {
       PageScrubber.scrubFile(file);
     }
-    FileChecksum.writeChecksum(file);
+    PageChecksums.writeTrailer(file, diff.getSnapshotId());
   }
 
   /** The filters of a changed table are built anew, so that they keep no trace of deleted rows. */

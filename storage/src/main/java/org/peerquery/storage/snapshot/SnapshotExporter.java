@@ -141,7 +141,11 @@ final class SnapshotExporter {
       }
       session.checkSnapshot();
       long snapshotId = TableDigest.computeSnapshotId(layout, tables);
-      diff.writeFooter(usedBase == null ? DiffFile.NO_BASE : usedBase.getId(), snapshotId, layout);
+      diff.writeFooter(
+          usedBase == null ? DiffFile.NO_BASE : usedBase.getId(),
+          snapshotId,
+          layout,
+          /* keepsEqualRows= */ true);
       return new ExportedState(schema, stateId, snapshotId);
     }
   }

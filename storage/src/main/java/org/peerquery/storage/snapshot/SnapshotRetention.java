@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -30,10 +31,7 @@ public final class SnapshotRetention {
   /** Bounds the disk space under frequent publishes: only this many get {@code graceMillis}. */
   private static final int MAX_RETAINED_COUNT = 2;
 
-  /**
-   * Bounds the disk space while commits fail. Should a delayed commit name an earlier attempt, the
-   * member lacks its snapshot until it publishes again.
-   */
+  /** Bounds the disk space while commits fail. See {@link #isAtUncommittedLimit}. */
   private static final int MAX_UNCOMMITTED_COUNT = 2;
 
   private static final Pattern MARKER_PATTERN =
@@ -96,6 +94,15 @@ public final class SnapshotRetention {
   /** Returns whether a snapshot is kept for the publish that replaces {@code manifestVersion}. */
   public synchronized boolean hasUncommittedSnapshot(long manifestVersion) {
     return keptVersions.containsValue(manifestVersion + 1);
+  }
+
+  /**
+   * Returns whether a further attempt to replace {@code manifestVersion} deletes the file of an
+   * earlier one, whose commit the owner must therefore rule out first.
+   */
+  public synchronized boolean isAtUncommittedLimit(long manifestVersion) {
+    return Collections.frequency(keptVersions.values(), manifestVersion + 1)
+        >= MAX_UNCOMMITTED_COUNT;
   }
 
   /** Lists the stored snapshots by the highest manifest version that may name them. */

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.sql.SQLException;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -214,7 +215,7 @@ public final class SnapshotStore implements AutoCloseable {
       throws IOException, SQLException {
     Path snapshotFile = resolveFile(snapshotId, SNAPSHOT_SUFFIX);
     moveDurably(builtFile, snapshotFile);
-    Snapshot snapshot = new Snapshot(snapshotFile, counters);
+    Snapshot snapshot = new Snapshot(snapshotFile, snapshotId, counters);
     snapshot.markVerified();
     Snapshot replaced = snapshots.put(snapshotId, snapshot);
     if (replaced != null) {
@@ -245,11 +246,10 @@ public final class SnapshotStore implements AutoCloseable {
 
   private void openSavedSnapshot(Path file) throws IOException {
     try {
-      Snapshot snapshot = new Snapshot(file, counters);
-      if (!file.equals(resolveFile(snapshot.getId(), SNAPSHOT_SUFFIX))) {
-        throw new SQLException("it holds the snapshot " + Snapshot.formatId(snapshot.getId()));
-      }
-      snapshots.put(snapshot.getId(), snapshot);
+      long snapshotId =
+          HexFormat.fromHexDigitsToLong(
+              String.valueOf(file.getFileName()).replace(SNAPSHOT_SUFFIX, ""));
+      snapshots.put(snapshotId, new Snapshot(file, snapshotId, counters));
     } catch (SQLException | PeerQueryException e) {
       LOGGER.warn("Ignoring the snapshot file {}, which can be deleted: {}", file, e.getMessage());
     }

@@ -1,6 +1,5 @@
 package org.peerquery.storage.snapshot;
 
-import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.HashMap;
@@ -11,6 +10,7 @@ import org.peerquery.proto.SnapshotProto;
 import org.peerquery.proto.SummaryProto;
 import org.peerquery.storage.connector.Cursor;
 import org.peerquery.storage.connector.Jdbc;
+import org.peerquery.storage.connector.sqlite.ChecksumVfs;
 import org.peerquery.storage.connector.sqlite.SqliteStatement;
 import org.peerquery.storage.summary.DataSummary;
 import org.peerquery.wire.Messages;
@@ -36,11 +36,11 @@ final class StoreConnection implements AutoCloseable {
   private final SQLiteConnection connection;
   private final Map<String, SqliteStatement> statements = new HashMap<>();
 
-  private StoreConnection(Path file, boolean isWritable) throws SQLException {
+  private StoreConnection(String uri, boolean isWritable) throws SQLException {
     SQLiteConfig config = new SQLiteConfig();
     config.setReadOnly(!isWritable);
     config.setOpenMode(SQLiteOpenMode.NOMUTEX);
-    String uri = "file:" + file.toUri().getRawPath() + (isWritable ? "" : "?immutable=1");
+
     connection = new JDBC4Connection("jdbc:sqlite:" + uri, uri, config.toProperties());
     // In auto-commit mode the driver runs BEGIN and COMMIT after every statement.
     connection.getConnectionConfig().setAutoCommit(false);
@@ -56,12 +56,17 @@ final class StoreConnection implements AutoCloseable {
   }
 
   static StoreConnection openForReading(Path file) throws SQLException {
-    return new StoreConnection(file, false);
+    return new StoreConnection("file:" + file.toUri().getRawPath() + "?immutable=1", false);
+  }
+
+  /** Fails each read of a page that differs from its checksum in the trailer of {@code file}. */
+  static StoreConnection openVerified(Path file) throws SQLException {
+    return new StoreConnection(ChecksumVfs.formatUri(file), false);
   }
 
   /** Begins a transaction without a journal: after a failure the caller deletes {@code file}. */
   static StoreConnection openForWriting(Path file) throws SQLException {
-    StoreConnection opened = new StoreConnection(file, true);
+    StoreConnection opened = new StoreConnection("file:" + file.toUri().getRawPath(), true);
     try {
       for (String sql :
           List.of(
@@ -78,21 +83,6 @@ final class StoreConnection implements AutoCloseable {
     } catch (SQLException e) {
       opened.close();
       throw e;
-    }
-  }
-
-  /** Returns whether the pages of {@code file} are consistent. A changed value passes. */
-  static boolean verifyStructure(Path file) throws IOException {
-    try (StoreConnection opened = openForReading(file)) {
-      return opened.queryNumber(
-              "SELECT count(*) FROM pragma_quick_check(1) WHERE quick_check <> 'ok'")
-          == 0;
-    } catch (SQLException e) {
-      if (hasErrorCode(e, SQLiteErrorCode.SQLITE_CORRUPT)
-          || hasErrorCode(e, SQLiteErrorCode.SQLITE_NOTADB)) {
-        return false;
-      }
-      throw new IOException("cannot verify " + file + ": " + e.getMessage(), e);
     }
   }
 

@@ -50,6 +50,19 @@ final class StoreSchema {
         .collect(Collectors.joining(", "));
   }
 
+  /** Returns the query for whether the table at {@code tableIndex} has a row without a key. */
+  static String formatKeylessRowQuery(Layout layout, int tableIndex) {
+    List<Integer> key = layout.tables().get(tableIndex).getRecordKey();
+    return "SELECT 1 FROM %s WHERE %s LIMIT 1"
+        .formatted(
+            formatTableName(tableIndex),
+            key.isEmpty()
+                ? "1"
+                : key.stream()
+                    .map(column -> formatColumnName(column) + " IS NULL")
+                    .collect(Collectors.joining(" OR ")));
+  }
+
   /** Returns the index key of {@code operand}. It never descends as the value ascends. */
   static String formatIndexKey(String operand, ValueType type, boolean isLongText) {
     if (isLongText) {

@@ -103,8 +103,13 @@ final class TableWriter {
       updatedWords.beginUpdate();
     }
     for (boolean hasMoreChunks = true; hasMoreChunks; ) {
-      try (RowHashSet deleted = new RowHashSet(temporaryDirectory, 0)) {
-        hasMoreChunks = insertRows(diff, deleted, maxHashCount, updatedWords, workListener);
+      // A mirror of release 0.2.0 sends all rows without their ordinals. That takes one pass.
+      try (RowHashSet deleted = new RowHashSet(temporaryDirectory, 0);
+          RowPacker packer =
+              base == null && !diff.keepsEqualRows()
+                  ? new RowPacker(diff.getLayout().tables().get(tableIndex), temporaryDirectory)
+                  : null) {
+        hasMoreChunks = insertRows(diff, packer, deleted, maxHashCount, updatedWords, workListener);
         if (deleted.getSize() > 0) {
           deleteRows(deleted, updatedWords, workListener);
         }
@@ -128,10 +133,11 @@ final class TableWriter {
 
   /**
    * Also collects the hashes to delete in {@code deleted}. Returns true if it stopped at {@code
-   * maxHashCount} of them.
+   * maxHashCount} of them. A {@code packer} numbers the equal rows anew.
    */
   private boolean insertRows(
       DiffFile diff,
+      @Nullable RowPacker packer,
       RowHashSet deleted,
       long maxHashCount,
       @Nullable WordIndex updatedWords,
@@ -143,8 +149,9 @@ final class TableWriter {
         chunk != null;
         chunk = deleted.getSize() < maxHashCount ? diff.readChunk(tableIndex) : null) {
       for (ByteString packedRow : chunk.getInsertedRowsList()) {
-        connection.executeUpdate(insertSql, encodeRow(++rowId, PackedValues.unpackRow(packedRow)));
-        RowHash hash = RowHash.hashRow(packedRow);
+        Row row = PackedValues.unpackRow(packedRow);
+        connection.executeUpdate(insertSql, encodeRow(++rowId, row));
+        RowHash hash = RowHash.hashRow(packer == null ? packedRow : packer.packRow(row));
         hashes.putHash(rowId, hash);
         digest.addRow(hash);
         if (updatedWords != null) {

@@ -26,10 +26,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.logic.Goal;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.Layout;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.Row;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.storage.SqliteFixture;
 import org.peerquery.storage.Subqueries;
@@ -37,6 +38,7 @@ import org.peerquery.storage.catalog.Catalog;
 import org.peerquery.storage.connector.Jdbc;
 import org.peerquery.storage.scheduler.EvaluatorCounters;
 import org.peerquery.storage.scheduler.SubqueryEvaluator;
+import org.peerquery.wire.PackedValues;
 
 class SnapshotStoreTest {
   private static final String LETTERS_SQL =
@@ -298,14 +300,94 @@ class SnapshotStoreTest {
   }
 
   @Test
-  @ExpectedToFail("a subquery verifies no checksum of the pages that it reads")
   void subqueryReturnsNoRowOfASilentlyDamagedPage() throws Exception {
     Snapshot snapshot = exportSnapshot(createLargeCatalog(100), null);
     FileTime modificationTime = Files.getLastModifiedTime(snapshot.getFile());
     replaceText(snapshot.getFile(), " letter ", " better ");
     Files.setLastModifiedTime(snapshot.getFile(), modificationTime);
 
-    assertThat(readTitles(snapshot)).noneMatch(title -> title.toString().contains(" better "));
+    var result = selectTitles(snapshot).result();
+    assertThat(result.rows()).isEmpty();
+    assertThat(result.failure()).isEqualTo(UnreachedReason.DATABASE_ERROR);
+  }
+
+  @Test
+  void damageInAnyPageFailsASubqueryOrLeavesItsRowsUnchanged() throws Exception {
+    Snapshot snapshot = exportSnapshot(createLargeCatalog(300), null);
+    List<Object> expectedTitles = readTitles(snapshot);
+    byte[] intact = Files.readAllBytes(snapshot.getFile());
+    int failureCount = 0;
+    // Each page ends with the content of a cell. The last offset is in the checksums.
+    for (int offset = 4090; offset < intact.length + 4000; offset += 4096) {
+      byte[] damaged = intact.clone();
+      damaged[offset < intact.length ? offset : intact.length / 4096 * 4096 + 8] ^= 1;
+      Files.write(snapshot.getFile(), intact);
+      try (SnapshotStore reopened = openStore("owner")) {
+        Files.write(snapshot.getFile(), damaged);
+        var result = selectTitles(reopened.listSnapshots().getFirst()).result();
+        if (result.failure() == null) {
+          assertThat(result.rows().stream().map(row -> row.get(1)))
+              .containsExactlyInAnyOrderElementsOf(expectedTitles);
+        } else {
+          failureCount++;
+        }
+        assertThat(reopened.findIntactSnapshot(snapshot.getId(), false)).isNull();
+      }
+    }
+    assertThat(failureCount).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void subqueryReturnsNoRowOfADamagedFileOfRevision0(boolean isDamagedBeforeTheUpgrade)
+      throws Exception {
+    Goal values = Subqueries.createGoal(List.of(Subqueries.createAtom(0, 0)), 0);
+    SnapshotEvaluationTest.copyFileOfRevision0(directory.resolve("owner"));
+    store = openStore("owner");
+    if (!isDamagedBeforeTheUpgrade) {
+      assertThat(evaluateGoal(store.listSnapshots().getFirst(), values).result().rows())
+          .isNotEmpty();
+      store.close();
+      store = openStore("owner");
+    }
+    Snapshot snapshot = store.listSnapshots().getFirst();
+    replaceText(snapshot.getFile(), "1790", "1970");
+
+    assertThat(evaluateGoal(snapshot, values).result().failure()).isNotNull();
+    assertThat(store.findIntactSnapshot(snapshot.getId(), false)).isNull();
+  }
+
+  @Test
+  void equalRowsWithoutOrdinalsHashToTheirSnapshotId() throws Exception {
+    Snapshot snapshot =
+        exportSnapshot(
+            SqliteFixture.createCatalog(
+                directory,
+                "CREATE TABLE t (v TEXT); INSERT INTO t VALUES ('a'), ('a')",
+                "tables: all"),
+            null);
+
+    assertThat(
+            applyRowsOfRelease020(snapshot.getId(), snapshot.getLayout(), "a", "a").getRowCount())
+        .isEqualTo(2);
+  }
+
+  @Test
+  void recordsWithoutAKeyAreRefusedUntilAnExportCountsThem() throws Exception {
+    Catalog catalog =
+        SqliteFixture.createCatalog(
+            directory, "CREATE TABLE t (v TEXT); INSERT INTO t VALUES ('a')", "tables: all");
+    Snapshot exported = exportSnapshot(catalog, null);
+    Snapshot old = applyRowsOfRelease020(exported.getId(), exported.getLayout(), "a");
+    Goal values = Subqueries.createGoal(List.of(Subqueries.createAtom(0, 0)), 0);
+
+    // The second column is the record column.
+    assertThat(selectTitles(old).result().failure()).isNotNull();
+    assertThat(evaluateGoal(old, values).result().rows()).hasSize(1);
+    assertThat(selectTitles(exportSnapshot(catalog, old)).result().rows()).hasSize(1);
+
+    SqliteFixture.executeSql(directory, "INSERT INTO t VALUES ('a')");
+    assertThat(exportSnapshot(catalog, null).computeDeduplicatedId()).isEqualTo(old.getId());
   }
 
   @Test
@@ -488,7 +570,26 @@ class SnapshotStoreTest {
   }
 
   private static SubqueryEvaluator.Completion selectTitles(Snapshot snapshot) {
-    Goal goal = Subqueries.createGoal(List.of(Subqueries.createAtom(0, 0, 1)), 0, 1);
+    return evaluateGoal(
+        snapshot, Subqueries.createGoal(List.of(Subqueries.createAtom(0, 0, 1)), 0, 1));
+  }
+
+  /** Replaces the stored snapshot by one from a diff without ordinals and keeps_equal_rows. */
+  private Snapshot applyRowsOfRelease020(long snapshotId, Layout layout, String... values)
+      throws IOException {
+    Path file = directory.resolve("diff");
+    try (DiffWriter diff = new DiffWriter(file)) {
+      for (String value : values) {
+        diff.insertRow(PackedValues.packRow(new Row(new Object[] {value})));
+      }
+      diff.finishTable();
+      diff.writeFooter(DiffFile.NO_BASE, snapshotId, layout, /* keepsEqualRows= */ false);
+    }
+    store.deleteSnapshot(snapshotId);
+    return store.applyDiff(file, SnapshotProgress.IGNORED);
+  }
+
+  private static SubqueryEvaluator.Completion evaluateGoal(Snapshot snapshot, Goal goal) {
     CompletableFuture<SubqueryEvaluator.Completion> completion = new CompletableFuture<>();
     snapshot.submitBatch(
         List.of(Subqueries.createTask(snapshot.getLayout(), Subqueries.selectAll(), goal)),

@@ -52,7 +52,7 @@ class TableDifferTest {
         assertThat(differ.finishTable(() -> {}).getRowCount()).isEqualTo(Set.copyOf(values).size());
       }
       diff.finishTable();
-      diff.writeFooter(DiffFile.NO_BASE, 1, base.getLayout());
+      diff.writeFooter(DiffFile.NO_BASE, 1, base.getLayout(), /* keepsEqualRows= */ true);
     }
 
     List<ByteString> insertedRows = new ArrayList<>();

@@ -19,8 +19,11 @@ public final class ImmutableSession implements Session {
   private final long stateId;
   private BooleanSupplier interruption = () -> false;
 
-  public ImmutableSession(Path file, long stateId) {
-    this.session = new SqliteSession(file, SqliteSession.Mode.IMMUTABLE);
+  /** {@code verifiesPages} needs a {@code file} with {@link PageChecksums}. */
+  public ImmutableSession(Path file, long stateId, boolean verifiesPages) {
+    this.session =
+        new SqliteSession(
+            file, verifiesPages ? SqliteSession.Mode.VERIFIED : SqliteSession.Mode.IMMUTABLE);
     this.stateId = stateId;
   }
 

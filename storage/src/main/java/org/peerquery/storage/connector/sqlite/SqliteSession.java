@@ -34,6 +34,8 @@ final class SqliteSession implements AutoCloseable {
   enum Mode {
     /** SQLite takes no lock, ignores the log, and notices no change of the file. */
     IMMUTABLE,
+    /** Like {@link #IMMUTABLE}, and reads through {@link ChecksumVfs}. */
+    VERIFIED,
     READ_ONLY,
     /** Runs no write, but applies and deletes the log if it is the last connection to close. */
     WRITABLE
@@ -145,7 +147,9 @@ final class SqliteSession implements AutoCloseable {
     config.setOpenMode(SQLiteOpenMode.NOMUTEX);
     config.setBusyTimeout(0);
     String uri =
-        "file:" + file.toUri().getRawPath() + (mode == Mode.IMMUTABLE ? "?immutable=1" : "");
+        mode == Mode.VERIFIED
+            ? ChecksumVfs.formatUri(file)
+            : "file:" + file.toUri().getRawPath() + (mode == Mode.IMMUTABLE ? "?immutable=1" : "");
     SQLiteConnection opened = new JDBC4Connection("jdbc:sqlite:" + uri, uri, config.toProperties());
     connection = opened;
     // In auto-commit mode the driver runs BEGIN and COMMIT after every statement. This setter runs

@@ -1,0 +1,275 @@
+package org.peerquery.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.peerquery.Polling.waitUntil;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.api.io.TempDir;
+import org.peerquery.TestPorts;
+import org.peerquery.cli.Main;
+import org.peerquery.reference.NetworkDirectory;
+import org.peerquery.storage.SqliteFixture;
+import org.peerquery.storage.snapshot.SnapshotStore;
+
+/** weimar owns a snapshot that jena mirrors. bonn asks, and is the only voter. */
+final class SnapshotFaultClusterTest {
+  private static final String PREVIOUS_RELEASE = "PEERQUERY_PREVIOUS_RELEASE";
+  private static final String SCHEMA_SQL =
+      "CREATE TABLE letter (title TEXT); CREATE TABLE note (title TEXT);";
+  private static final String OWNER_SETTINGS =
+      "publish: snapshot\nrefresh: manual\nmirrors: [jena]\n";
+  private static final int TMPFS_BYTES = 1 << 20;
+  private static final String COUNT_SQL = "SELECT COUNT(n.*) FROM note n";
+
+  @TempDir Path directory;
+  private TestCluster cluster;
+
+  @BeforeEach
+  void createNetwork() throws Exception {
+    Path root = directory.resolve("network");
+    SqliteFixture.createCatalog(
+        root.resolve("peers/weimar"),
+        SCHEMA_SQL
+            + "INSERT INTO letter VALUES (printf('%.300c', 'b')); INSERT INTO note VALUES ('x'), ('x')",
+        "tables: all\n" + OWNER_SETTINGS);
+    SqliteFixture.createCatalog(
+        root.resolve("peers/jena"), SCHEMA_SQL, "tables: all\nmirror_capacity: 1GB");
+    SqliteFixture.createCatalog(root.resolve("peers/bonn"), SCHEMA_SQL, "tables: all");
+    Files.writeString(
+        Files.createDirectories(root.resolve("mappings")).resolve("weimar_to_bonn.sql"),
+        """
+        INSERT INTO bonn.letter (title) SELECT title FROM weimar.letter;
+        INSERT INTO bonn.note (title) SELECT title FROM weimar.note;
+        """);
+    cluster = new TestCluster(NetworkDirectory.scanDirectory(root), directory.resolve("state"));
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void ownerWithoutItsFileWithdrawsATableWhileItsMirrorIsDown() throws Exception {
+    startCurrentRelease();
+    cluster.killPeer("jena");
+    cluster.killPeer("weimar");
+    DemoNetwork.deleteTree(resolveSnapshots());
+    Files.writeString(resolveOwner().resolve("peer.yaml"), "tables: [letter]\n" + OWNER_SETTINGS);
+
+    cluster.startPeer("weimar");
+    waitUntil(
+        "the table is withdrawn",
+        () -> cluster.getClient("bonn").getJson("/v1/peers/weimar").path("tables").size() == 1);
+    cluster.killPeer("weimar");
+    cluster.startPeer("jena");
+    assertThat(runQuery("SELECT title FROM note").path("rows")).isEmpty();
+
+    cluster.startPeer("weimar");
+    waitUntil(
+        "the mirror has returned the other table",
+        () -> runQuery("SELECT title FROM letter").path("rows").size() == 1);
+  }
+
+  @Test
+  @EnabledIfEnvironmentVariable(named = PREVIOUS_RELEASE, matches = ".+")
+  void oldMirrorGivesNoWrongAnswerAndReturnsEqualRows() throws Exception {
+    startPreviousRelease();
+    restartPeers("bonn", "weimar");
+    publishToMirror();
+    cluster.killPeer("weimar");
+
+    assertUnreachedOrEqual("SELECT COUNT(DISTINCT title) FROM letter WHERE title <> 'c'", "[[1]]");
+    assertUnreachedOrEqual(COUNT_SQL, "[[2]]");
+    assertThat(runQuery("SELECT title FROM letter WHERE title > 'a'").path("rows")).hasSize(1);
+
+    DemoNetwork.deleteTree(resolveSnapshots());
+    cluster.startPeer("weimar");
+    waitUntil(
+        "weimar has its snapshot",
+        () ->
+            SnapshotStore.listStoreFiles(resolveSnapshots()).stream()
+                .anyMatch(file -> file.toString().endsWith(".db")));
+    cluster.killPeer("weimar");
+    restartPeers("jena");
+    waitUntil(
+        "the upgraded mirror answers",
+        () -> runQuery("SELECT title FROM letter WHERE title <> 'd'").path("rows").size() == 1);
+  }
+
+  @Test
+  @EnabledIfEnvironmentVariable(named = PREVIOUS_RELEASE, matches = ".+")
+  void upgradedOwnerAddsEqualRowsWithoutACommand() throws Exception {
+    startPreviousRelease();
+    restartPeers("bonn", "jena", "weimar");
+
+    assertUnreachedOrEqual(COUNT_SQL, "[[2]]");
+    waitUntil("both rows count", () -> runQuery(COUNT_SQL).path("rows").toString().equals("[[2]]"));
+  }
+
+  @Test
+  @EnabledIfEnvironmentVariable(named = PREVIOUS_RELEASE, matches = ".+")
+  void upgradedOwnerPublishesNoOtherChangeWithoutACommand() throws Exception {
+    startPreviousRelease();
+    SqliteFixture.executeSql(resolveOwner(), "INSERT INTO letter VALUES ('draft')");
+    restartPeers("bonn", "jena", "weimar");
+
+    waitUntil(
+        "weimar asks for a publish",
+        () -> cluster.getClient("weimar").getJson("/v1/publish").toString().contains("equal rows"));
+    assertUnreachedOrEqual(COUNT_SQL, "[[2]]");
+    assertThat(runQuery("SELECT title FROM letter").path("rows")).hasSize(1);
+  }
+
+  @Test
+  void fullDiskAtTheOwnerOrTheMirrorLosesNoSnapshot() throws Exception {
+    assumeTrue(runWithTmpfs(directory, List.of("true")) == 0, "a mount namespace is available");
+    startCurrentRelease();
+    Path ownerFiller = restartWithTmpfs("weimar", "snapshots").resolve("filler");
+    publishToMirror();
+    Path mirrorFiller = restartWithTmpfs("jena", "mirrors").resolve("filler");
+    publishToMirror();
+    SqliteFixture.executeSql(resolveOwner(), "INSERT INTO letter VALUES ('second')");
+
+    fillDisk(ownerFiller);
+    assertThatThrownBy(() -> cluster.getClient("weimar").postJson("/v1/publish", Map.of()))
+        .hasMessageContaining("nothing was published");
+    assertThat(runQuery("SELECT title FROM letter").path("rows")).hasSize(1);
+    Files.delete(ownerFiller);
+
+    fillDisk(mirrorFiller);
+    assertThat(cluster.getClient("weimar").postJson("/v1/publish", Map.of()).path("mirrors"))
+        .isEmpty();
+    Files.delete(mirrorFiller);
+    waitUntil(
+        "jena catches up",
+        () ->
+            cluster.getClient("bonn").getJson("/v1/peers/weimar").at("/snapshot/mirrors").size()
+                == 1);
+    cluster.killPeer("weimar");
+    waitUntil(
+        "jena answers",
+        () -> runQuery("SELECT title FROM letter WHERE title <> ''").path("rows").size() == 2);
+  }
+
+  private static void fillDisk(Path file) {
+    assertThatThrownBy(() -> Files.write(file, new byte[2 * TMPFS_BYTES]))
+        .isInstanceOf(IOException.class);
+  }
+
+  /**
+   * Mounts an empty tmpfs on the peer's {@code subdirectory}, and returns its path for this
+   * process.
+   */
+  private Path restartWithTmpfs(String name, String subdirectory) throws Exception {
+    cluster.stopPeer(name);
+    Path mountPoint = Path.of(cluster.getPeer(name).stateDir(), subdirectory);
+    List<String> command =
+        List.of(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-cp",
+            System.getProperty("java.class.path"),
+            Main.class.getName(),
+            "cluster",
+            "start",
+            name,
+            "--state",
+            cluster.getStateDirectory().toString());
+    assertThat(runWithTmpfs(mountPoint, command)).isZero();
+    return Path.of("/proc/" + cluster.getPeer(name).pid() + "/root" + mountPoint);
+  }
+
+  /** Returns the exit status of {@code command} in a mount namespace of its own. */
+  private static int runWithTmpfs(Path mountPoint, List<String> command) throws Exception {
+    ProcessBuilder builder =
+        new ProcessBuilder(
+            "env",
+            "unshare",
+            "-Urm",
+            "sh",
+            "-c",
+            "mount -t tmpfs -o size=" + TMPFS_BYTES + " tmpfs \"$0\" && exec \"$@\"",
+            mountPoint.toString());
+    builder.command().addAll(command);
+    return builder
+        .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+        .redirectError(ProcessBuilder.Redirect.INHERIT)
+        .start()
+        .waitFor();
+  }
+
+  private void startCurrentRelease() throws Exception {
+    new ClusterInitializer(
+            cluster.getNetwork(), cluster.getStateDirectory(), new RoleCounts(1, 0, 0))
+        .initializeLoopback(TestPorts.allocatePorts(6));
+    cluster.startAll();
+    publishToMirror();
+  }
+
+  private void assertUnreachedOrEqual(String sql, String expectedRows) throws IOException {
+    JsonNode answer = runQuery(sql);
+    if (answer.path("unreached").isEmpty()) {
+      assertThat(answer.path("rows").toString()).as(sql).isEqualTo(expectedRows);
+    }
+  }
+
+  private void startPreviousRelease() throws Exception {
+    Path log = directory.resolve("cluster-up.log");
+    Process start =
+        new ProcessBuilder(
+                System.getenv(PREVIOUS_RELEASE) + "/bin/peerquery",
+                "cluster",
+                "up",
+                cluster.getNetwork().root().toString(),
+                "--state",
+                cluster.getStateDirectory().toString(),
+                "--base-port",
+                String.valueOf(TestPorts.allocatePorts(6)),
+                "--voters",
+                "1",
+                "--coordinators",
+                "0")
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile())
+            .start();
+    assertThat(start.waitFor()).as(Files.readString(log)).isZero();
+  }
+
+  private void restartPeers(String... names) throws Exception {
+    for (String name : names) {
+      cluster.stopPeer(name);
+      cluster.startPeer(name);
+    }
+  }
+
+  private void publishToMirror() throws Exception {
+    waitUntil(
+        "jena has the snapshot",
+        () ->
+            cluster.getClient("weimar").postJson("/v1/publish", Map.of()).path("mirrors").size()
+                == 1);
+  }
+
+  private JsonNode runQuery(String sql) throws IOException {
+    return cluster.runQuery("bonn", sql, List.of());
+  }
+
+  private Path resolveOwner() {
+    return cluster.getNetwork().root().resolve("peers/weimar");
+  }
+
+  private Path resolveSnapshots() throws IOException {
+    return Path.of(cluster.getPeer("weimar").stateDir()).resolve("snapshots");
+  }
+}

@@ -1,0 +1,130 @@
+package org.peerquery.storage.snapshot;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.peerquery.model.Layout;
+import org.peerquery.model.Row;
+import org.peerquery.proto.SnapshotProto;
+import org.peerquery.storage.catalog.PublishedTable;
+import org.peerquery.storage.catalog.TableScan;
+import org.peerquery.storage.connector.Session;
+import org.peerquery.storage.connector.sqlite.ImmutableSession;
+import org.peerquery.wire.PackedValues;
+import org.sqlite.SQLiteErrorCode;
+import org.sqlite.SQLiteException;
+
+/** Verifies a snapshot's file that has no page checksums, by reading all its rows and indexes. */
+final class SnapshotContent {
+  /** Returns whether a file is intact. */
+  interface Verification {
+    boolean verifyFile() throws IOException;
+  }
+
+  /** How the second and later of equal rows without a key enter a hash. */
+  enum EqualRows {
+    UNNUMBERED,
+    NUMBERED,
+    OMITTED
+  }
+
+  private SnapshotContent() {}
+
+  /** Runs {@code verification} on a new thread. */
+  static CompletableFuture<Boolean> submitVerification(Verification verification) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return verification.verifyFile();
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        },
+        Thread.ofPlatform().name("snapshot-verification").daemon()::start);
+  }
+
+  /** Returns whether each index matches its table, and the rows hash to the snapshot's id. */
+  static boolean verifyContent(Path file, Layout layout, SnapshotProto.SnapshotMetadata metadata)
+      throws IOException {
+    if (Files.notExists(file)) {
+      return false;
+    }
+
+    try (StoreConnection connection = StoreConnection.openForReading(file);
+        Session session =
+            new ImmutableSession(file, metadata.getSnapshotId(), /* verifiesPages= */ false)) {
+
+      return connection.queryNumber(
+                  "SELECT count(*) FROM pragma_integrity_check WHERE integrity_check <> 'ok'")
+              == 0
+          && matchesId(session, file, layout, metadata);
+    } catch (SQLException e) {
+      if (StoreConnection.hasErrorCode(e, SQLiteErrorCode.SQLITE_CORRUPT)
+          || StoreConnection.hasErrorCode(e, SQLiteErrorCode.SQLITE_NOTADB)) {
+        return false;
+      }
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  /** Returns the snapshot id of the rows that {@code session} reads from {@code file}. */
+  static long computeId(
+      Session session,
+      Path file,
+      Layout layout,
+      SnapshotProto.SnapshotMetadata metadata,
+      EqualRows equalRows)
+      throws IOException, SQLException {
+    session.beginSnapshot(Thread.currentThread()::isInterrupted);
+    List<SnapshotProto.SnapshotMetadata.Table> tables = new ArrayList<>();
+    for (PublishedTable table : StoreSchema.createSchema(layout, metadata).tables()) {
+      TableDigest digest =
+          new TableDigest(SnapshotProto.SnapshotMetadata.Table.getDefaultInstance());
+      try (RowPacker packer =
+          new RowPacker(
+              layout.tables().get(table.index()), Objects.requireNonNull(file.getParent()))) {
+        TableScan.scanCells(
+            session,
+            table,
+            cells -> {
+              Row row = table.convertRow(cells);
+              ByteString packed =
+                  equalRows == EqualRows.UNNUMBERED
+                      ? PackedValues.packRow(row)
+                      : packer.packRow(row);
+              if (equalRows != EqualRows.OMITTED || packed.equals(PackedValues.packRow(row))) {
+                digest.addRow(RowHash.hashRow(packed));
+              }
+            });
+      }
+      tables.add(digest.toProto().build());
+    }
+    return TableDigest.computeSnapshotId(layout, tables);
+  }
+
+  /** Returns true too if a row is too large for this heap, so that its hash is unknown. */
+  private static boolean matchesId(
+      Session session, Path file, Layout layout, SnapshotProto.SnapshotMetadata metadata)
+      throws IOException, SQLException {
+    try {
+      // The first hash needs no temporary file, which a full disk would refuse.
+      return computeId(session, file, layout, metadata, EqualRows.UNNUMBERED)
+              == metadata.getSnapshotId()
+          || computeId(session, file, layout, metadata, EqualRows.NUMBERED)
+              == metadata.getSnapshotId();
+    } catch (SQLException e) {
+      if (!(e instanceof SQLiteException)
+          || StoreConnection.hasErrorCode(e, SQLiteErrorCode.SQLITE_TOOBIG)) {
+        return true;
+      }
+      throw e;
+    }
+  }
+}
