@@ -5,5 +5,5 @@
 - **Cause:** The peer read the zone from a login, and PgBouncer repeats that of its own first login.
 - **Fix:** A pooler's server session has not got the driver's zone at login, so its `reset_val` is the server's. The peer reads that.
 - **Test:** `ServerViewTest.connectionBehindAPoolerFollowsAReloadedServerTimeZone` failed before.
-- **Script:** None. The test runs real servers, but no peer process.
+- **Script:** `queries/pgbouncer_embargo_keeps_old_time_zone.py` exited with 1 before the fix, and with 0 after it.
 - **Cost:** One more statement for each new connection.

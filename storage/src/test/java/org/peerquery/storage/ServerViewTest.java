@@ -216,6 +216,25 @@ class ServerViewTest extends ServerEngineFixture {
     }
   }
 
+  @Test
+  void openConnectionFollowsAChangedGlobalTimeZone() throws Exception {
+    assumeFalse(isPostgres());
+    Catalog catalog =
+        createCatalog(
+            "global_zone",
+            "DO 0",
+            "tables: []\nviews:\n  v: SELECT timestampdiff(HOUR, utc_timestamp(), now()) AS offset_hours");
+    Task task =
+        createTask(catalog.getLayout(), selectAll(), createGoal(List.of(createAtom(0, 0)), 0));
+    try (DatabaseEvaluator evaluator = new DatabaseEvaluator(catalog)) {
+      assertThat(formatRows(runTask(evaluator, task))).containsExactly("[9]");
+      server.executeSql("global_zone", "SET GLOBAL time_zone = '-08:00'");
+      assertThat(formatRows(runTask(evaluator, task))).containsExactly("[-8]");
+    } finally {
+      server.executeSql("global_zone", "SET GLOBAL time_zone = '+09:00'");
+    }
+  }
+
   private void reloadServerZone(String zone) throws Exception {
     String previousLoadTime = readConfigLoadTime();
     server.executeSql("postgres", "ALTER SYSTEM SET timezone = '" + zone + "'");

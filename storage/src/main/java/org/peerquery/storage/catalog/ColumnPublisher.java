@@ -21,6 +21,7 @@ import org.peerquery.storage.connector.ProbeMethod;
 public final class ColumnPublisher {
   private final SchemaReader reader;
   private final Settings settings;
+  private final SpellingGroups spellingGroups;
   private final Set<TableColumn> referencedColumns = new HashSet<>();
   private final Set<TableColumn> respelledColumns = new HashSet<>();
   private final Set<String> publishedNames = new HashSet<>();
@@ -44,6 +45,7 @@ public final class ColumnPublisher {
       throws SQLException {
     this.reader = reader;
     this.settings = settings;
+    this.spellingGroups = new SpellingGroups(reader, settings, published);
     Set<TableColumn> exactParents = new HashSet<>();
     for (StoredTable table : published) {
       publishedNames.add(table.name());
@@ -83,6 +85,12 @@ public final class ColumnPublisher {
 
   private PublishedColumn publishColumn(TableColumn column) throws SQLException {
     PublishedColumn published = publishStoredSpelling(column);
+    List<SpellingGroups.Source> sources = spellingGroups.listSources(column);
+    if (!sources.isEmpty()) {
+      return column.column().unique() && sources.getFirst().column().equals(column)
+          ? published
+          : readGroupSpelling(column, published, sources);
+    }
     if (published.type() != ValueType.TEXT || !activeColumns.add(column)) {
       return published;
     }
@@ -98,6 +106,64 @@ public final class ColumnPublisher {
     }
     activeColumns.remove(column);
     return respelled != null ? respelled : published;
+  }
+
+  /** Returns {@code column} read as the first row with its value in {@code sources} spells it. */
+  private PublishedColumn readGroupSpelling(
+      TableColumn column, PublishedColumn published, List<SpellingGroups.Source> sources)
+      throws SQLException {
+    StringJoiner spellings = new StringJoiner(", ", "coalesce(", ")");
+    boolean matchesProbes = true;
+    for (SpellingGroups.Source source : sources) {
+      TableColumn parent = source.column();
+      SchemaReader.Collation collation =
+          Objects.requireNonNull(reader.findCollation(column, parent));
+      StringJoiner keys = new StringJoiner(", ");
+      StringJoiner order = new StringJoiner(", ");
+      for (int index = 0; index < source.keyColumns().size(); index++) {
+        keys.add(formatKeyAlias(source.keyColumns().get(index), index));
+        order.add("peerquery_key" + index);
+      }
+      if (source.keyColumns().size() == 1 && !parent.column().unique()) {
+        order.add(reader.formatExactText("peerquery_value"));
+      }
+      String indexHint = reader.findIndexHint(parent);
+      spellings.add(
+          "(SELECT peerquery_value FROM (SELECT %s, %s AS peerquery_value FROM %s) AS peerquery_parent WHERE peerquery_key%d %s %s%s LIMIT 1)"
+              .formatted(
+                  keys,
+                  publishStoredSpelling(parent).stored().readSql(),
+                  parent.table().fromSql() + indexHint,
+                  source.keyColumns().indexOf(parent),
+                  collation.operatorSql(),
+                  collation.operandSql(),
+                  indexHint.isEmpty() ? " ORDER BY " + order : ""));
+      matchesProbes &= collation.matchesProbes();
+      recordSource(column, parent);
+    }
+    return replaceSpelling(
+        published, spellings.add(published.stored().readSql()).toString(), matchesProbes);
+  }
+
+  private String formatKeyAlias(TableColumn key, int index) {
+    return reader.quoteIdentifier(key.column().name()) + " AS peerquery_key" + index;
+  }
+
+  private void recordSource(TableColumn child, TableColumn parent) throws SQLException {
+    respelledColumns.add(child);
+    digestsBySourceSql.put(parent.table().fromSql(), reader.getTableDigest(parent.table()));
+    readsVolatileParent |= reader.isVolatile(parent.table());
+  }
+
+  /** LIKE and ranges need not agree with equality, so at most the probes for keys remain. */
+  private static PublishedColumn replaceSpelling(
+      PublishedColumn published, String readSql, boolean matchesProbes) {
+    boolean probesKeys = matchesProbes && published.probeMethod() != ProbeMethod.NONE;
+    return new PublishedColumn(
+        published.stored().withReadSql(published.stored().storage(), readSql, probesKeys),
+        published.type(),
+        published.nullValues(),
+        probesKeys ? ProbeMethod.TEXT_KEYS : ProbeMethod.NONE);
   }
 
   /** A view that replaces the parent table gives the spelling if it has another than that table. */
@@ -177,7 +243,7 @@ public final class ColumnPublisher {
     for (int index = 0; index < parts.size(); index++) {
       Settings.KeyPart part = parts.get(index);
       SchemaReader.Collation partCollation = reader.findCollation(part.child(), part.parent());
-      keys.add(reader.quoteIdentifier(part.parent().column().name()) + " AS peerquery_key" + index);
+      keys.add(formatKeyAlias(part.parent(), index));
       conditions.add(
           "peerquery_key%d %s %s"
               .formatted(
@@ -208,19 +274,12 @@ public final class ColumnPublisher {
             : "SELECT CASE count(DISTINCT %s) WHEN 1 THEN min(peerquery_value) END FROM %s"
                 .formatted(exactSql, rowsSql);
     String readSql = "coalesce((%s), %s)".formatted(spellingSql, published.stored().readSql());
-    respelledColumns.add(child);
-    digestsBySourceSql.put(parent.table().fromSql(), reader.getTableDigest(parent.table()));
-    readsVolatileParent |= reader.isVolatile(parent.table());
-    // LIKE and ranges need not agree with equality, so only probes for keys remain.
-    boolean probesKeys =
+    recordSource(child, parent);
+    return replaceSpelling(
+        published,
+        readSql,
         collation != null
             && collation.matchesProbes()
-            && published.probeMethod() != ProbeMethod.NONE
-            && !(isParentRespelled && publishedParent.probeMethod() == ProbeMethod.NONE);
-    return new PublishedColumn(
-        published.stored().withReadSql(published.stored().storage(), readSql, probesKeys),
-        published.type(),
-        published.nullValues(),
-        probesKeys ? ProbeMethod.TEXT_KEYS : ProbeMethod.NONE);
+            && !(isParentRespelled && publishedParent.probeMethod() == ProbeMethod.NONE));
   }
 }

@@ -57,6 +57,14 @@ public interface SchemaReader {
   /** Returns null if only identical values of {@code child} and {@code parent} are equal. */
   @Nullable Collation findCollation(TableColumn child, TableColumn parent) throws SQLException;
 
+  /**
+   * Returns the hint that makes a lookup of the indexed {@code column} return its rows in one fixed
+   * order, or the empty text if the engine serves {@code ORDER BY} from the index instead.
+   */
+  default String findIndexHint(TableColumn column) throws SQLException {
+    return "";
+  }
+
   String quoteIdentifier(String name);
 
   /** Returns whether a table that {@link #listTables} omits is denied to the database user. */

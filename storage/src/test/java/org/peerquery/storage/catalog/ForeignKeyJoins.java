@@ -1,6 +1,7 @@
 package org.peerquery.storage.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.peerquery.storage.SqliteFixture.scanRows;
 import static org.peerquery.storage.Subqueries.createAtom;
 import static org.peerquery.storage.Subqueries.createGoal;
 import static org.peerquery.storage.Subqueries.createTask;
@@ -37,6 +38,36 @@ final class ForeignKeyJoins {
               .contains(row.toString());
         }
       }
+    }
+  }
+
+  /** Returns a hierarchy, and a column in two foreign keys, whose spellings all differ. */
+  static String formatCompositeKeys(String type) {
+    return """
+        CREATE TABLE a (fonds %1$s, num INT, parent_num INT, PRIMARY KEY (fonds, num), FOREIGN KEY (fonds, parent_num) REFERENCES a (fonds, num));
+        CREATE TABLE b (fonds %1$s, num INT, PRIMARY KEY (fonds, num)); CREATE TABLE c (fonds %1$s, num INT, PRIMARY KEY (fonds, num));
+        CREATE TABLE d (fonds %1$s, b_num INT, c_num INT,
+          FOREIGN KEY (fonds, b_num) REFERENCES b (fonds, num), FOREIGN KEY (fonds, c_num) REFERENCES c (fonds, num));
+        INSERT INTO a VALUES ('StA', 1, NULL), ('STA', 2, 1), ('STA', 3, 2);
+        INSERT INTO b VALUES ('StA', 1); INSERT INTO c VALUES ('STA', 1), ('UB', 1);
+        INSERT INTO d VALUES ('sta', 1, 1), ('ub', NULL, 1)
+        """
+        .formatted(type);
+  }
+
+  /** Requires one spelling in the linked rows of {@link #formatCompositeKeys}. */
+  static void assertCompositeKeysJoin(Catalog catalog) {
+    assertThat(scanRows(catalog, 0))
+        .containsExactlyInAnyOrder("[StA, 1, null]", "[StA, 2, 1]", "[StA, 3, 2]");
+    assertThat(scanRows(catalog, 1)).containsExactly("[StA, 1]");
+    assertThat(scanRows(catalog, 2)).containsExactlyInAnyOrder("[StA, 1]", "[UB, 1]");
+    assertThat(scanRows(catalog, 3)).containsExactlyInAnyOrder("[StA, 1, 1]", "[UB, null, 1]");
+    try (DatabaseEvaluator evaluator = new DatabaseEvaluator(catalog)) {
+      Goal goal = createGoal(List.of(createAtom(2, 0, 1)), 0, 1);
+      assertThat(
+              formatRows(
+                  runTask(evaluator, createTask(catalog.getLayout(), selectValue(0, "StA"), goal))))
+          .containsExactly("[StA, 1]");
     }
   }
 

@@ -5,6 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.peerquery.storage.SqliteFixture.listColumns;
 import static org.peerquery.storage.SqliteFixture.openCatalog;
 import static org.peerquery.storage.SqliteFixture.scanRows;
+import static org.peerquery.storage.Subqueries.createAtom;
+import static org.peerquery.storage.Subqueries.createGoal;
+import static org.peerquery.storage.Subqueries.createTask;
+import static org.peerquery.storage.Subqueries.formatRows;
+import static org.peerquery.storage.Subqueries.runTask;
+import static org.peerquery.storage.Subqueries.selectValue;
 import static org.peerquery.storage.catalog.ForeignKeyJoins.assertJoinedRows;
 import static org.peerquery.storage.catalog.ForeignKeyJoins.formatTables;
 
@@ -21,11 +27,13 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.peerquery.logic.Goal;
 import org.peerquery.model.Column;
 import org.peerquery.storage.DatabaseServer;
 import org.peerquery.storage.DatabaseServer.Engine;
 import org.peerquery.storage.config.PeerConfig;
 import org.peerquery.storage.draft.ConfigDraft;
+import org.peerquery.storage.scheduler.DatabaseEvaluator;
 
 /** Keys, privileges and encodings as the database servers report them. */
 class ServerSchemaTest {
@@ -98,6 +106,16 @@ class ServerSchemaTest {
                   + "tables: all\nreferences: {child.code: parent.code}"),
           "[a, p, StA]",
           "[a, q, StA]");
+    }
+
+    @Test
+    void joinsAHierarchyAndAColumnOfTwoCompositeKeys() throws Exception {
+      String sql =
+          engine == Engine.POSTGRESQL
+              ? "CREATE EXTENSION citext;" + ForeignKeyJoins.formatCompositeKeys("citext")
+              : ForeignKeyJoins.formatCompositeKeys("VARCHAR(9) COLLATE utf8mb4_general_ci");
+      ForeignKeyJoins.assertCompositeKeysJoin(
+          openCatalog(directory, createDatabase(sql) + "tables: all"));
     }
 
     @Test
@@ -192,6 +210,27 @@ class ServerSchemaTest {
                   + "tables: all");
       assertThat(catalog.getLayout().tables()).hasSize(2);
       assertThat(scanRows(catalog, 0)).containsExactly("[1]");
+    }
+
+    @Test
+    void keysDoNotCoverTheTablesOfAMergeTable() throws Exception {
+      String sql =
+          """
+          CREATE TABLE a %1$s ENGINE = MyISAM; CREATE TABLE b %1$s ENGINE = MyISAM;
+          INSERT INTO a VALUES (1, 'First'); INSERT INTO b VALUES (1, 'Second'); CREATE TABLE letter %1$s ENGINE = MERGE UNION = (a, b)
+          """
+              .formatted("(id INT PRIMARY KEY, title VARCHAR(9))");
+      Catalog catalog =
+          openCatalog(directory, createDatabase(sql) + "tables: [letter]\nshared: [letter.id]");
+      assertThat(catalog.getLayout().tables().getFirst().primaryKey()).isEmpty();
+      assertThat(listColumns(catalog, Column::unique)).isEmpty();
+      try (DatabaseEvaluator evaluator = new DatabaseEvaluator(catalog)) {
+        Goal goal = createGoal(List.of(createAtom(0, 0, 1)), 0, 1);
+        assertThat(
+                formatRows(
+                    runTask(evaluator, createTask(catalog.getLayout(), selectValue(0, 1L), goal))))
+            .containsExactlyInAnyOrder("[1, First]", "[1, Second]");
+      }
     }
 
     @Test
@@ -334,6 +373,18 @@ class ServerSchemaTest {
                   .getFirst()
                   .primaryKey())
           .containsExactly(0);
+    }
+
+    @Test
+    void invalidPrimaryKeyOfAPartitionedTableIsNoKey() throws Exception {
+      String sql =
+          """
+          CREATE TABLE letter (nr INTEGER NOT NULL) PARTITION BY RANGE (nr); CREATE TABLE rest PARTITION OF letter DEFAULT;
+          INSERT INTO letter VALUES (1), (1); ALTER TABLE ONLY letter ADD PRIMARY KEY (nr)
+          """;
+      Catalog catalog = openCatalog(directory, createDatabase(sql) + "tables: [letter]");
+      assertThat(catalog.getLayout().tables().getFirst().primaryKey()).isEmpty();
+      assertThat(listColumns(catalog, Column::local)).containsExactly("letter.nr");
     }
 
     @Test

@@ -62,6 +62,13 @@ class SqliteKeysTest {
   }
 
   @Test
+  void joinsAHierarchyAndAColumnOfTwoCompositeKeys() throws Exception {
+    ForeignKeyJoins.assertCompositeKeysJoin(
+        createCatalog(
+            directory, ForeignKeyJoins.formatCompositeKeys("TEXT COLLATE NOCASE"), "tables: all"));
+  }
+
+  @Test
   void keepsSpellingsThatTheDatabaseDistinguishes() throws Exception {
     String sql =
         formatTables("TEXT COLLATE NOCASE", "TEXT")

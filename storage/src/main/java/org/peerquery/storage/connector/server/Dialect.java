@@ -171,6 +171,11 @@ sealed interface Dialect permits PostgresDialect, MariaDbDialect {
   SchemaReader.@Nullable Collation findCollation(
       Connection connection, TableColumn child, TableColumn parent) throws SQLException;
 
+  /** See {@link SchemaReader#findIndexHint}. */
+  default String findIndexHint(Connection connection, TableColumn column) throws SQLException {
+    return "";
+  }
+
   /** See {@link SchemaReader#lacksPrivilege}. */
   boolean lacksPrivilege(Connection connection, String name) throws SQLException;
 

@@ -161,7 +161,7 @@ final class MariaDbDialect implements Dialect {
         connection, "SET sql_mode = " + (sqlMode.isEmpty() ? "0" : "'" + sqlMode + "'"));
     Jdbc.executeSql(
         connection,
-        "SET time_zone = DEFAULT, sql_auto_is_null = 0, sql_select_limit = 18446744073709551615, lock_wait_timeout = "
+        "SET sql_auto_is_null = 0, sql_select_limit = 18446744073709551615, lock_wait_timeout = "
             + LOCK_TIMEOUT_SECONDS);
     Jdbc.executeSql(
         connection, "SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY");
@@ -209,6 +209,8 @@ final class MariaDbDialect implements Dialect {
     if (hashGrants(connection) != initialGrantsHash) {
       throw new Session.RewrittenException();
     }
+    // The server's zone can change while the connection is open.
+    Jdbc.executeSql(connection, "SET time_zone = DEFAULT");
     return null;
   }
 
@@ -456,6 +458,16 @@ final class MariaDbDialect implements Dialect {
     return "SELECT column_name FROM information_schema.statistics WHERE table_schema = database() AND table_name = ? AND index_name = 'PRIMARY' ORDER BY seq_in_index";
   }
 
+  /** The keys of a MERGE table are unique only within each of its tables. */
+  @Override
+  public boolean hasInheritingTables(Connection connection, String name) throws SQLException {
+    return !Jdbc.queryRows(
+            connection,
+            "SELECT 1 FROM information_schema.tables WHERE table_schema = database() AND table_name = ? AND upper(engine) = 'MRG_MYISAM'",
+            name)
+        .isEmpty();
+  }
+
   @Override
   public String getForeignKeysSql() {
     return """
@@ -490,6 +502,25 @@ final class MariaDbDialect implements Dialect {
                 readCollation(connection, child.table().fromSql(), child.column().name())[1])
         ? new SchemaReader.Collation(quoteIdentifier(child.column().name()), true)
         : null;
+  }
+
+  /** For {@code ORDER BY} in a correlated subquery, MySQL reads all matching rows or more. */
+  @Override
+  public String findIndexHint(Connection connection, TableColumn column) throws SQLException {
+    List<String> indexNames =
+        Jdbc.queryColumn(
+            connection,
+            """
+            SELECT index_name FROM information_schema.statistics
+            WHERE table_schema = database() AND table_name = ? AND column_name = ? AND seq_in_index = 1 AND index_type = 'BTREE' AND NOT (%s)
+            ORDER BY index_name <> 'PRIMARY', non_unique, index_name
+            """
+                .formatted(ignoredIndexSql),
+            column.table().name(),
+            column.column().name());
+    return indexNames.isEmpty()
+        ? ""
+        : " FORCE INDEX (" + quoteIdentifier(indexNames.getFirst()) + ")";
   }
 
   @Override

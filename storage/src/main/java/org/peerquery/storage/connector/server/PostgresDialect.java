@@ -637,11 +637,13 @@ final class PostgresDialect implements Dialect {
         .contains("1");
   }
 
+  /** The key of a partitioned table covers its partitions only once its index is valid. */
   @Override
   public boolean hasInheritingTables(Connection connection, String name) throws SQLException {
     return !Jdbc.queryRows(
             connection,
-            "SELECT 1 FROM pg_inherits JOIN pg_class c ON c.oid = inhparent WHERE c.oid = quote_ident(?)::regclass AND c.relkind = 'r'",
+            "SELECT 1 FROM pg_inherits JOIN pg_class c ON c.oid = inhparent WHERE c.oid = quote_ident(?)::regclass AND (c.relkind = 'r'"
+                + " OR EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indisprimary AND NOT indisvalid))",
             name)
         .isEmpty();
   }

@@ -135,6 +135,11 @@ final class ServerSchemaReader implements SchemaReader {
   }
 
   @Override
+  public String findIndexHint(TableColumn column) throws SQLException {
+    return dialect.findIndexHint(connection, column);
+  }
+
+  @Override
   public String quoteIdentifier(String name) {
     return dialect.quoteIdentifier(name);
   }
@@ -201,6 +206,9 @@ final class ServerSchemaReader implements SchemaReader {
   private StoredTable readRelation(
       String name, String fromSql, boolean isView, List<String[]> indexes) throws SQLException {
     List<String> signature = readSignature(connection, fromSql);
+    boolean hasUnenforcedKeys =
+        indexes.stream().anyMatch(row -> row[1].equals("1"))
+            && dialect.hasInheritingTables(connection, name);
     Map<String, StoredColumn> columns = new LinkedHashMap<>();
     for (int index = 0; index < signature.size(); index += 2) {
       String columnName = signature.get(index);
@@ -208,7 +216,10 @@ final class ServerSchemaReader implements SchemaReader {
           dialect.describeColumn(connection, fromSql, columnName, signature.get(index + 1));
       List<String[]> ownIndexes =
           indexes.stream().filter(row -> row[0].equals(columnName)).toList();
-      if (!ownIndexes.isEmpty()) {
+      if (hasUnenforcedKeys && ownIndexes.stream().anyMatch(row -> row[1].equals("1"))) {
+        // The server's lookup in an index that it takes for unique ends at the first row.
+        column = column.withComparison(StoredColumn.NO_PROBE, column.indexLimit(), null);
+      } else if (!ownIndexes.isEmpty()) {
         column =
             dialect.applyIndexes(
                 column.withIndex(ownIndexes.stream().anyMatch(row -> row[1].equals("1"))),

@@ -1,0 +1,103 @@
+package org.peerquery.storage.catalog;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.peerquery.model.ValueType;
+
+/**
+ * Groups the text columns that foreign keys connect, where following one key for each row would
+ * break another: a column has two parents, or is its own parent in a hierarchy. All columns of such
+ * a group take each value's spelling from the first parent that has the value.
+ */
+final class SpellingGroups {
+  /** A referenced {@code column}, and all columns of the key that it belongs to. */
+  record Source(TableColumn column, List<TableColumn> keyColumns) {}
+
+  private final Map<TableColumn, Set<TableColumn>> groupsByColumn = new HashMap<>();
+  private final Map<TableColumn, Source> sourcesByColumn = new LinkedHashMap<>();
+  private final Set<TableColumn> conflictingColumns = new HashSet<>();
+
+  /** These take their spelling from a view that replaces their parent. */
+  private final Set<TableColumn> childrenOfViews = new HashSet<>();
+
+  private final Map<Set<TableColumn>, Boolean> supportByGroup = new HashMap<>();
+  private final SchemaReader reader;
+
+  SpellingGroups(SchemaReader reader, Settings settings, Collection<StoredTable> published)
+      throws SQLException {
+    this.reader = reader;
+    Set<String> publishedNames = new HashSet<>();
+    published.forEach(table -> publishedNames.add(table.name()));
+    for (StoredTable table : published) {
+      for (TableColumn child : table.listColumns()) {
+        if (settings.findType(child) == ValueType.TEXT) {
+          addForeignKeys(child, settings, publishedNames);
+        }
+      }
+    }
+  }
+
+  private void addForeignKeys(TableColumn child, Settings settings, Set<String> publishedNames)
+      throws SQLException {
+    Set<TableColumn> parents = new HashSet<>();
+    for (List<Settings.KeyPart> parts : settings.listForeignKeys(child)) {
+      TableColumn parent = Settings.getParent(parts, child);
+      if (!publishedNames.contains(parent.table().name())
+          || settings.findType(parent) != ValueType.TEXT) {
+        continue;
+      }
+      if (!settings.findVisibleColumn(parent).equals(parent)) {
+        childrenOfViews.add(child);
+      }
+      parents.add(parent);
+      sourcesByColumn.putIfAbsent(
+          parent, new Source(parent, parts.stream().map(Settings.KeyPart::parent).toList()));
+      Set<TableColumn> group = new HashSet<>(groupsByColumn.getOrDefault(child, Set.of(child)));
+      group.addAll(groupsByColumn.getOrDefault(parent, Set.of(parent)));
+      group.forEach(column -> groupsByColumn.put(column, group));
+    }
+    if (parents.size() > 1 || parents.contains(child)) {
+      conflictingColumns.add(child);
+    }
+  }
+
+  /**
+   * Returns the parents in the group of {@code column}, the unique ones first. Returns none if it
+   * is in no such group, or if a lookup would lack an index or a common collation.
+   */
+  List<Source> listSources(TableColumn column) throws SQLException {
+    Set<TableColumn> group = groupsByColumn.getOrDefault(column, Set.of());
+    if (group.stream().noneMatch(conflictingColumns::contains)
+        || group.stream().anyMatch(childrenOfViews::contains)) {
+      return List.of();
+    }
+    List<Source> sources = new ArrayList<>(sourcesByColumn.values());
+    sources.removeIf(source -> !group.contains(source.column()));
+    sources.sort(Comparator.comparing(source -> !source.column().column().unique()));
+    return supportsLookups(group, sources) ? sources : List.of();
+  }
+
+  private boolean supportsLookups(Set<TableColumn> group, List<Source> sources)
+      throws SQLException {
+    Boolean known = supportByGroup.get(group);
+    if (known != null) {
+      return known;
+    }
+    boolean isSupported = sources.stream().allMatch(source -> source.column().column().indexed());
+    for (Source source : sources) {
+      for (TableColumn member : group) {
+        isSupported = isSupported && reader.findCollation(member, source.column()) != null;
+      }
+    }
+    supportByGroup.put(group, isSupported);
+    return isSupported;
+  }
+}
