@@ -7,4 +7,4 @@
 - **Test:** `OneWayFunctionsTest.resultsAreInNfc`.
 - **Script:** `queries/upper_result_is_not_nfc.py`: exit status 0, with and without `--control`.
 - **Cost:** A member on the previous release returns the old spelling until it is upgraded.
-- **Left:** `FORMAT_TEXT`, and `||` of one column with literals, do not compose a part that starts with a combining mark. Searches invert these templates, and a composed result no longer has the template's literal text, so normalizing it would lose rows. That change was not built. `OneWayFunctionsTest.textJoinedToALeadingCombiningMarkIsInNfc` is expected to fail.
+- **Templates** have [their own fix](bug-template-results-not-nfc.md).

@@ -108,6 +108,7 @@ public final class DomainPushdown {
    */
   private boolean pushReformattedPoints(Term.Call call, Domain domain) {
     if (!(call.function() instanceof ValueFunction.FormatText format
+        && (call.getArgumentCount() > 1 || !TemplateComposition.canCompose(format.segments()))
         && call.getArgument(0) instanceof Term.Call first
         && first.function() instanceof ValueFunction.ParseText source)) {
       return false;

@@ -70,7 +70,13 @@ public final class Functions {
     if (points == null
         || inverse == null
         || (inverse instanceof FormatText format
-            && !Templates.fitsGrowthLimit(format.segments(), points.size()))) {
+            && !Templates.fitsGrowthLimit(format.segments(), points.size()))
+        || (function instanceof FormatText(List<String> segments)
+            && points.stream()
+                .anyMatch(
+                    point ->
+                        point instanceof String text
+                            && TemplateComposition.canBeComposed(segments, text, false)))) {
       return null;
     }
     List<Object> arguments = new ArrayList<>(points.size());

@@ -19,12 +19,18 @@ final class TemplateDomains {
     List<Interval> intervals = new ArrayList<>();
     for (Interval interval : domain.intervals()) {
       if (interval.isPoint() && interval.low() instanceof String text) {
+        if (TemplateComposition.canBeComposed(segments, text, false)) {
+          return Domain.VALUES;
+        }
         List<String> parts = Templates.parseText(segments, text);
         if (parts != null) {
           intervals.add(Interval.ofPoint(parts.get(partIndex)));
         }
       } else {
         String prefix = Prefixes.findPrefix(interval);
+        if (prefix != null && TemplateComposition.canBeComposed(segments, prefix, false)) {
+          return Domain.VALUES;
+        }
         if (prefix != null && Templates.areDisjoint(segments, List.of(prefix, ""))) {
           continue;
         }
@@ -40,7 +46,9 @@ final class TemplateDomains {
     Domain result = Domain.ofIntervals(intervals);
     for (LikePattern pattern : domain.listRequiredLikes()) {
       Part part = findPart(segments, partIndex, pattern.getPrefix(), pattern.ignoreCase());
-      if (part != null) {
+      if (part != null
+          && !TemplateComposition.canBeComposed(
+              segments, pattern.getPrefix(), pattern.ignoreCase())) {
         String partPattern = LikePattern.escapeText(part.text()) + (part.isComplete() ? "" : "%");
         result =
             result.intersectDomain(

@@ -93,15 +93,28 @@ public final class Templates {
         : -1;
   }
 
-  /** Returns the filled template, or null unless it can be parsed in exactly one way. */
+  /**
+   * Returns the filled template in NFC. With several placeholders, returns null unless that text
+   * can be parsed into {@code parts} in exactly one way.
+   */
   public static @Nullable String formatText(List<String> segments, List<?> parts) {
     long length = Values.sumLengths(segments) + Values.sumLengths(parts);
     EvaluationMeter.getCurrent().chargeText(length);
     StringBuilder builder = new StringBuilder((int) length).append(segments.get(0));
+    boolean canCompose = false;
     for (int index = 0; index < parts.size(); index++) {
-      builder.append(Values.formatValue(parts.get(index))).append(segments.get(index + 1));
+      String part = Values.formatValue(parts.get(index));
+      String segment = segments.get(index + 1);
+      canCompose |=
+          TemplateComposition.canComposeAtStart(part)
+              || TemplateComposition.canComposeAtStart(segment);
+      builder.append(part).append(segment);
     }
     String text = builder.toString();
+    String normalized = canCompose ? Values.normalizeText(text) : text;
+    if (!normalized.equals(text)) {
+      return parts.size() == 1 ? normalized : null;
+    }
     if (parts.size() == 2) {
       int end = text.length() - segments.get(2).length();
       return findOnlySeparator(text, segments.get(0).length(), end, segments.get(1)) < 0

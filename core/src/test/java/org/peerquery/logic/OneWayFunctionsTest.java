@@ -10,7 +10,6 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.ValueFunction;
 import org.peerquery.model.ValueFunction.OneWay;
@@ -27,7 +26,6 @@ class OneWayFunctionsTest {
   }
 
   @Test
-  @ExpectedToFail("composing the result of a template would break its inverse, which searches use")
   void textJoinedToALeadingCombiningMarkIsInNfc() {
     assertThat(applyFunction(new ValueFunction.FormatText(List.of("u", "")), "\u0308"))
         .isEqualTo("ü");

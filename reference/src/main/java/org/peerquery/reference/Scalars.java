@@ -81,7 +81,10 @@ final class Scalars {
     for (int index = 0; index < arguments.size(); index++) {
       text.append((String) arguments.get(index)).append(segments.get(index + 1));
     }
-    return parseText(segments, text.toString()) == null ? null : text.toString();
+    String normalized = Values.normalizeText(text.toString());
+    return arguments.size() == 1 || arguments.equals(parseText(segments, normalized))
+        ? normalized
+        : null;
   }
 
   /**

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.logic.SymbolicText;
+import org.peerquery.logic.TemplateComposition;
 import org.peerquery.logic.Templates;
 import org.peerquery.logic.Term;
 import org.peerquery.model.ValueFunction.Cast;
@@ -123,7 +124,9 @@ final class TemplateTerms {
    * end of an argument.
    */
   static boolean isUnambiguous(Term.Call call) {
-    if (!(call.function() instanceof FormatText format) || format.segments().size() != 3) {
+    if (!(call.function() instanceof FormatText format)
+        || format.segments().size() != 3
+        || TemplateComposition.canCompose(format.segments())) {
       return false;
     }
     String separator = format.segments().get(1);

@@ -11,6 +11,7 @@ import org.peerquery.logic.Domain;
 import org.peerquery.logic.FractionalMap;
 import org.peerquery.logic.Functions;
 import org.peerquery.logic.Output;
+import org.peerquery.logic.TemplateComposition;
 import org.peerquery.logic.Templates;
 import org.peerquery.logic.Term;
 import org.peerquery.logic.Terms;
@@ -103,7 +104,11 @@ public final class TermSimplifier {
     if (function instanceof ParseText parse
         && first instanceof Term.Call inner
         && inner.function() instanceof FormatText format) {
-      if (Templates.areDisjoint(parse.segments(), format.segments())) {
+      if (TemplateComposition.canBeComposed(format.segments(), parse.segments().getFirst(), false)) {
+        return new Term.Call(function, arguments);
+      }
+      if (Templates.areDisjoint(parse.segments(), format.segments())
+          || !addPrefixGuard(parse, format, inner.getArgument(0), guards)) {
         return null;
       }
       if (parse.segments().equals(format.segments())) {
@@ -244,6 +249,25 @@ public final class TermSimplifier {
   private static @Nullable Term addGuard(
       Term result, Term defined, List<Constraint.Member> guards) {
     return simplifyMember(defined, Domain.VALUES, guards) ? result : null;
+  }
+
+  /**
+   * If {@code parse} removes the prefix that {@code format} adds to {@code argument}, adds the
+   * guard that NFC does not merge the two. Returns false if that cannot hold.
+   */
+  private static boolean addPrefixGuard(
+      ParseText parse, FormatText format, Term argument, List<Constraint.Member> guards) {
+    String prefix = format.segments().getFirst();
+    if (format.segments().size() != 2
+        || !prefix.equals(parse.segments().getFirst())
+        || !TemplateComposition.canComposeAtEnd(prefix)
+        || (argument instanceof Term.Call call && call.function() instanceof Cast)) {
+      return true;
+    }
+    List<String> segments = List.of(prefix, "");
+    Term prefixed = new Term.Call(new FormatText(segments), List.of(argument));
+    return simplifyMember(
+        new Term.Call(new ParseText(segments, 0), List.of(prefixed)), Domain.VALUES, guards);
   }
 
   private static Term getFirstArgument(Term call) {
