@@ -10,6 +10,7 @@ import org.peerquery.model.Condition;
 import org.peerquery.model.Conditions;
 import org.peerquery.model.Expression;
 import org.peerquery.model.Expression.ColumnRef;
+import org.peerquery.model.Expressions;
 import org.peerquery.model.Select;
 
 /** Rewrites the conditions of one {@link Select} to read hidden columns. */
@@ -89,6 +90,7 @@ final class BodyCompiler {
         comparison ->
             switch (comparison) {
               case Condition.Equal(ColumnRef left, ColumnRef right) -> compileJoin(left, right);
+              case Condition.Equal equality -> compileComputedJoin(equality);
               case Condition.Compare _, Condition.In _, Condition.Like _, Condition.Overlaps _ ->
                   Conditions.mapOperands(comparison, this::readComparedValue);
               default -> comparison;
@@ -121,6 +123,27 @@ final class BodyCompiler {
       }
     }
     return equality;
+  }
+
+  /** A join on a function of a {@code peer_scoped} key holds by value within one path. */
+  private Condition compileComputedJoin(Condition.Equal equality) {
+    List<Expression> operands = List.of(equality.left(), equality.right());
+    if (!readsUnion
+        || Expressions.listColumns(operands).stream().allMatch(each -> findLink(each) == null)) {
+      return equality;
+    }
+    List<ColumnRef> pathColumns =
+        Expressions.listFromIndexes(operands).stream()
+            .map(
+                index ->
+                    new ColumnRef(index, layout.findPathColumn(entries.get(index).tableIndex())))
+            .filter(column -> column.columnIndex() >= 0)
+            .toList();
+    List<Condition> conditions = new ArrayList<>(List.of(equality));
+    pathColumns.stream()
+        .skip(1)
+        .forEach(column -> conditions.add(new Condition.Equal(pathColumns.getFirst(), column)));
+    return new Condition.And(conditions);
   }
 
   private @Nullable ColumnRef findPathValue(ColumnRef column, ColumnId scopedKey) {

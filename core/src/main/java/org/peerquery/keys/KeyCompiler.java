@@ -81,7 +81,8 @@ public final class KeyCompiler {
    * <p>It does not need the {@link KeyLinks} of any mapping. A join within a {@code peer_scoped}
    * key and its foreign keys also equates their hidden keys. A join of one of these with any other
    * column also requires that the hidden keys or else the {@link KeyedLayout.Kind#PATH_VALUE path
-   * values} be equal. Both are local columns, so such a join holds only within one path.
+   * values} be equal. Both are local columns, so such a join holds only within one path. A join on
+   * a function of one of these also equates the {@link KeyedLayout.Kind#PATH path columns}.
    */
   public static Select compileQuery(Select select, KeyedLayout layout) {
     return new BodyCompiler(select, layout, KeyLinks.NONE, true).compileSelect();

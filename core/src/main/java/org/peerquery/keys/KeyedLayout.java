@@ -37,14 +37,19 @@ public final class KeyedLayout {
     /** What comparisons with literals read: the listed value, or the default if it is unlisted. */
     COMPARED_VALUE,
     /** The row's {@link Records record cell}. Shared. */
-    RECORD
+    RECORD,
+    /**
+     * {@link #PATH_MARKER} in each row of one path. Local, so an equality holds only within a path.
+     * The last column of all but code tables, in a layout with a {@code peer_scoped} key.
+     */
+    PATH
   }
 
   /**
    * A hidden column.
    *
    * @param publishedColumn the index of the column whose value it holds in a stored row, or -1 for
-   *     {@link Kind#RECORD}, which holds the stored row's record
+   *     {@link Kind#RECORD}, which holds the stored row's record, and {@link Kind#PATH}
    * @param scopedKey for {@link Kind#PATH_VALUE}, the first column of the {@code peer_scoped} key's
    *     set
    */
@@ -54,6 +59,10 @@ public final class KeyedLayout {
     }
   }
 
+  /** The cell of {@link Kind#PATH}. A union of paths must replace it by one for each path. */
+  public static final Boolean PATH_MARKER = true;
+
+  private static final HiddenColumn PATH_COLUMN = new HiddenColumn(Kind.PATH, -1);
   private static final HiddenColumn RECORD_COLUMN = new HiddenColumn(Kind.RECORD, -1);
 
   private final Layout publishedLayout;
@@ -91,6 +100,9 @@ public final class KeyedLayout {
           hidden.add(new HiddenColumn(Kind.COMPARED_VALUE, index));
         }
       }
+      if (!scopedKeys.isEmpty() && !table.isCodeTable()) {
+        hidden.add(PATH_COLUMN);
+      }
       hiddenColumns.add(List.copyOf(hidden));
       tables.add(extendTable(table, hidden));
     }
@@ -115,6 +127,8 @@ public final class KeyedLayout {
       previous = hidden;
       if (hidden.kind() == Kind.RECORD) {
         columns.add(new Column("#record", ValueType.TEXT, false, false, false, null));
+      } else if (hidden.kind() == Kind.PATH) {
+        columns.add(new Column("#path", ValueType.BOOLEAN, true, false, false, null));
       } else if (repeatsColumn) {
         columns.add(columns.getLast());
       } else {
@@ -175,11 +189,19 @@ public final class KeyedLayout {
 
   /**
    * Returns the index of the published column whose value the extended column {@code columnIndex}
-   * holds in a stored row or a code row, or -1 for the record column.
+   * holds in a stored row or a code row, or -1 for the record column and the path column.
    */
   public int getStoredColumn(int tableIndex, int columnIndex) {
     int offset = columnIndex - countPublishedColumns(tableIndex);
     return offset < 0 ? columnIndex : hiddenColumns.get(tableIndex).get(offset).publishedColumn();
+  }
+
+  /** Returns the index of the column of {@link Kind#PATH}, or -1. */
+  public int findPathColumn(int tableIndex) {
+    List<HiddenColumn> hidden = hiddenColumns.get(tableIndex);
+    return hidden.getLast().kind() == Kind.PATH
+        ? countPublishedColumns(tableIndex) + hidden.size() - 1
+        : -1;
   }
 
   /** Returns the {@code peer_scoped} natural keys, with the foreign keys that point to them. */

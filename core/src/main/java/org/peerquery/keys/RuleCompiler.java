@@ -105,7 +105,9 @@ final class RuleCompiler {
     for (int index = 0; index < publishedCount + hiddenColumns.size(); index++) {
       int column = context.target().getStoredColumn(rule.targetTableIndex(), index);
       Expression output;
-      if (column < 0) {
+      if (index == context.target().findPathColumn(rule.targetTableIndex())) {
+        output = new Expression.Literal(KeyedLayout.PATH_MARKER);
+      } else if (column < 0) {
         output = hasRecord ? body.getRecordColumn(findRecordEntry()) : Expression.NULL;
       } else if (omittedColumns.contains(column)) {
         output = Expression.NULL;

@@ -157,7 +157,7 @@ final class Chase {
   /** Returns the union of all paths that end at {@code peer}. */
   Instance uniteInstances(String peer, List<Closure> closures) {
     return Instance.uniteInstances(
-        graph.getLayout(peer),
+        compiledGraph.getKeyedLayout(peer),
         closures.stream()
             .flatMap(closure -> closure.instances().getOrDefault(peer, List.of()).stream())
             .toList());

@@ -58,7 +58,7 @@ final class CompiledGraph {
     return KeyCompiler.compileQuery(select, getKeyedLayout(peer));
   }
 
-  private KeyedLayout getKeyedLayout(String peer) {
+  KeyedLayout getKeyedLayout(String peer) {
     return layouts.computeIfAbsent(peer, _ -> KeyedLayout.of(graph.getLayout(peer)));
   }
 
@@ -81,7 +81,11 @@ final class CompiledGraph {
         for (int column = 0; column < cells.length; column++) {
           int storedColumn = layout.getStoredColumn(tableIndex, column);
           cells[column] =
-              storedColumn >= 0 ? row.get(storedColumn) : tracksRecords ? row.get(column) : null;
+              storedColumn >= 0
+                  ? row.get(storedColumn)
+                  : column == layout.findPathColumn(tableIndex)
+                      ? KeyedLayout.PATH_MARKER
+                      : tracksRecords ? row.get(column) : null;
         }
         rows.add(new Row(cells));
       }

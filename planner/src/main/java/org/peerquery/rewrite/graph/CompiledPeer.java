@@ -138,13 +138,19 @@ public final class CompiledPeer {
   }
 
   /**
-   * Returns the rule that copies each row, with {@code sourceColumns} negative for a stored record.
+   * Returns the rule that copies each row, with {@code sourceColumns} negative for a stored record
+   * or path marker.
    */
   private CompiledRule[] compileCopy(int tableIndex, IntUnaryOperator sourceColumns) {
     List<Expression> cells = new ArrayList<>();
     for (int column = 0; column < getLayout().tables().get(tableIndex).columns().size(); column++) {
       int source = sourceColumns.applyAsInt(column);
-      cells.add(source < 0 ? createStoredRecord(tableIndex) : new Expression.ColumnRef(0, source));
+      cells.add(
+          source >= 0
+              ? new Expression.ColumnRef(0, source)
+              : column == layout.findPathColumn(tableIndex)
+                  ? new Expression.Literal(KeyedLayout.PATH_MARKER)
+                  : createStoredRecord(tableIndex));
     }
     Select.From table = new Select.From(tableIndex, false, Condition.TRUE);
     CompiledRule rule =

@@ -104,7 +104,8 @@ public final class TermSimplifier {
     if (function instanceof ParseText parse
         && first instanceof Term.Call inner
         && inner.function() instanceof FormatText format) {
-      if (TemplateComposition.canBeComposed(format.segments(), parse.segments().getFirst(), false)) {
+      if (TemplateComposition.canBeComposed(
+          format.segments(), parse.segments().getFirst(), false)) {
         return new Term.Call(function, arguments);
       }
       if (Templates.areDisjoint(parse.segments(), format.segments())
