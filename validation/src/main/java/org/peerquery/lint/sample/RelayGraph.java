@@ -141,10 +141,7 @@ final class RelayGraph {
         new Object[layout.getExtendedLayout().tables().get(tableIndex).columns().size()];
     for (int column = 0; column < cells.length; column++) {
       int storedColumn = layout.getStoredColumn(tableIndex, column);
-      cells[column] =
-          column == layout.findPathColumn(tableIndex)
-              ? KeyedLayout.PATH_MARKER
-              : storedColumn < 0 ? null : row.get(storedColumn);
+      cells[column] = storedColumn < 0 ? null : row.get(storedColumn);
     }
     return new Row(cells);
   }
