@@ -31,6 +31,13 @@ public final class Row {
     return Collections.<@Nullable Object>unmodifiableList(Arrays.<@Nullable Object>asList(cells));
   }
 
+  /** Returns a copy with {@code value} at {@code column}. */
+  public Row replaceCell(int column, @Nullable Object value) {
+    @Nullable Object[] copy = toList().toArray();
+    copy[column] = value;
+    return new Row(copy);
+  }
+
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof Row row && Arrays.equals(cells, row.cells);

@@ -191,7 +191,9 @@ final class RelayGraph {
       if (tables.get(fact.tableIndex()).isEmpty()) {
         tables.set(fact.tableIndex(), new ArrayList<>());
       }
-      tables.get(fact.tableIndex()).add(fact.row());
+      tables
+          .get(fact.tableIndex())
+          .add(setPathCell(mapping.source(), fact, KeyedLayout.PATH_MARKER).row());
     }
     Set<Fact> results = new LinkedHashSet<>();
     for (RuleRunner rule : compiled.rules()) {
@@ -199,7 +201,20 @@ final class RelayGraph {
         return null;
       }
     }
-    return new Arrival(mapping.target(), path, List.copyOf(results), compiled.targetLinks());
+    return new Arrival(
+        mapping.target(),
+        path,
+        results.stream().map(fact -> setPathCell(mapping.target(), fact, null)).toList(),
+        compiled.targetLinks());
+  }
+
+  /** Only rules see the path marker. The checks would take it for a value of the record. */
+  private Fact setPathCell(String peer, Fact fact, @Nullable Object value) {
+    int column = getLayout(peer).findPathColumn(fact.tableIndex());
+    if (column < 0) {
+      return fact;
+    }
+    return new Fact(fact.tableIndex(), fact.row().replaceCell(column, value));
   }
 
   private CompiledMapping compileMapping(Mapping mapping, KeyLinks sourceLinks) {
