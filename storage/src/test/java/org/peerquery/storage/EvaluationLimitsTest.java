@@ -158,11 +158,15 @@ class EvaluationLimitsTest {
                 template.selection(),
                 template.deadline());
     try (DatabaseEvaluator evaluator = new DatabaseEvaluator(catalog)) {
-      for (long id = 0; id <= 20; id++) {
+      // The first batch blocks the worker, so the last two find another in the queue.
+      for (LongStream batchIds :
+          List.of(
+              LongStream.of(0),
+              LongStream.of(1),
+              LongStream.concat(LongStream.range(2, 42), LongStream.of(-1)),
+              LongStream.of(-2))) {
         evaluator.submitBatch(
-            id < 20
-                ? List.of(createOwnTask.apply(id))
-                : List.of(createOwnTask.apply(id), createOwnTask.apply(-1)),
+            batchIds.mapToObj(createOwnTask).toList(),
             completions -> {
               submission.join();
               completions.forEach(completion -> servedIds.add(completion.taskId()));
@@ -170,11 +174,11 @@ class EvaluationLimitsTest {
       }
       submission.complete(true);
       List<Long> ids = new ArrayList<>();
-      while (ids.size() < 22) {
+      while (ids.size() < 44) {
         ids.add(servedIds.take());
       }
       assertThat(ids).doesNotHaveDuplicates();
-      assertThat(ids.indexOf(-1L)).isBetween(0, 10);
+      assertThat(ids.indexOf(-2L)).isBetween(0, 10);
     }
   }
 

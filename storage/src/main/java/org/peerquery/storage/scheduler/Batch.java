@@ -1,10 +1,8 @@
 package org.peerquery.storage.scheduler;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.storage.scheduler.SubqueryEvaluator.Completion;
@@ -25,16 +23,13 @@ record Batch(
     return new Batch(tasks, listener, List.of(), System.nanoTime());
   }
 
-  /** Returns one batch for each asker. The first has the early completions. */
-  List<Batch> splitByAsker() {
-    List<Batch> parts = new ArrayList<>();
-    for (List<Task> ownTasks :
-        tasks.stream()
-            .collect(Collectors.groupingBy(Task::asker, LinkedHashMap::new, Collectors.toList()))
-            .values()) {
+  /** Returns one batch for each task. The first has the early completions. */
+  List<Batch> splitByTask() {
+    List<Batch> parts = new ArrayList<>(tasks.size());
+    for (Task task : tasks) {
       parts.add(
           new Batch(
-              ownTasks,
+              List.of(task),
               listener,
               parts.isEmpty() ? earlyCompletions : new ArrayList<>(),
               arrivalNanos));

@@ -16,7 +16,7 @@ import org.peerquery.storage.summary.VersionedCache;
 
 /**
  * Runs each batch on one snapshot, and passes a task that uses up its time slice to the next queue.
- * A batch that finds others waiting is split by client, and the clients take turns. While idle, it
+ * Behind a backlog of several clients a batch is split into tasks, which take turns. While idle, it
  * polls the schema and the version of the database. Thread-safe.
  *
  * <p>No task runs in the caller's thread. That is an event loop, whose pongs and timers must not
@@ -104,7 +104,7 @@ public final class BatchQueue {
         Set<String> lateClients =
             queue.findClients(
                 oldest -> batch.arrivalNanos() - oldest.arrivalNanos() > MAX_QUEUE_DELAY_NANOS);
-        for (Batch part : batch.splitByAsker()) {
+        for (Batch part : hasSeveralClients(batch) ? batch.splitByTask() : List.of(batch)) {
           // The backlog of a single client keeps no other out, since they take turns.
           if (queuedTaskCount + part.tasks().size() > MAX_QUEUED_TASKS
               || lateClients.size() > 1
@@ -242,6 +242,12 @@ public final class BatchQueue {
     if (!completions.isEmpty()) {
       batch.deliverCompletions(completions);
     }
+  }
+
+  /** Returns whether {@code batch} and the queue, which is not empty, have more than one client. */
+  private boolean hasSeveralClients(Batch batch) {
+    return queue.countClients() > 1
+        || batch.tasks().stream().anyMatch(task -> !queue.hasClient(task.asker()));
   }
 
   private void enqueueBatch(Batch batch) {

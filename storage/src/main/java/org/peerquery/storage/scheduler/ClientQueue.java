@@ -21,6 +21,10 @@ final class ClientQueue<T> {
     return queuesByClient.isEmpty();
   }
 
+  int countClients() {
+    return queuesByClient.size();
+  }
+
   boolean hasClient(String client) {
     return queuesByClient.containsKey(client);
   }
