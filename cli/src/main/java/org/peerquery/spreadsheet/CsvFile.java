@@ -4,12 +4,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -97,7 +98,7 @@ final class CsvFile {
   void readRows(CsvParser.RowVisitor visitor, LongConsumer progress)
       throws IOException, SQLException {
     NavigableMap<Integer, Long> linesByFieldCount = new TreeMap<>();
-    AtomicInteger previousFieldCount = new AtomicInteger();
+    Set<Integer> joinedFieldCounts = new HashSet<>();
     PaddingCheck padding = new PaddingCheck(header);
     parser.parseRows(
         delimiter,
@@ -110,7 +111,7 @@ final class CsvFile {
           checkDelimiter(row);
           checkColumns(row);
           checkFieldCount(row, linesByFieldCount);
-          checkContinuation(row, previousFieldCount.getAndSet(row.fieldCount()));
+          checkContinuation(row, joinedFieldCounts);
           padding.addRow(row);
           return visitor.visitRow(row);
         },
@@ -244,13 +245,27 @@ final class CsvFile {
     return true;
   }
 
-  /** Programs that write tabs without quoting split a row at a line break in a cell. */
-  private void checkContinuation(CsvRow row, int previousFieldCount) {
-    if (delimiter == '\t'
-        && options.quoting() == null
-        && header.fieldCount() > 1
-        && previousFieldCount > 0
-        && previousFieldCount + row.fieldCount() - 1 == header.fieldCount()) {
+  /**
+   * Programs that write tabs or {@code |} without quoting split a row at each line break in a cell.
+   *
+   * @param joinedFieldCounts the field count of each run of lines that ends before {@code row}, if
+   *     joined; updated to the runs that end with it
+   */
+  private void checkContinuation(CsvRow row, Set<Integer> joinedFieldCounts) {
+    if ((delimiter != '\t' && delimiter != '|')
+        || options.quoting() != null
+        || header.fieldCount() <= 1) {
+      return;
+    }
+    List<Integer> extendedCounts =
+        joinedFieldCounts.stream()
+            .map(count -> count + row.fieldCount() - 1)
+            .filter(count -> count <= header.fieldCount())
+            .toList();
+    joinedFieldCounts.clear();
+    joinedFieldCounts.addAll(extendedCounts);
+    joinedFieldCounts.add(row.fieldCount());
+    if (extendedCounts.contains(header.fieldCount())) {
       throw createError(
           row.line(),
           "the row may continue the previous one after a line break in a cell. Quote that cell and pass --quoting, or pass --no-quoting if each line is a row.");

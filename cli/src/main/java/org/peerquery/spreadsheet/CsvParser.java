@@ -8,6 +8,8 @@ import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import de.siegmar.fastcsv.reader.FieldModifier;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.LineNumberReader;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -28,6 +30,7 @@ import org.peerquery.model.Values;
 /** Turns the bytes of a file into rows, and names the file and the line in errors. */
 final class CsvParser {
   private static final int BYTE_ORDER_MARK = 0xFEFF;
+  private static final int REPLACEMENT_CHARACTER = 0xFFFD;
 
   /** A Unicode noncharacter. Making it the quote character turns quoting off. */
   private static final char UNUSED_QUOTE = '\uFFFF';
@@ -77,6 +80,9 @@ final class CsvParser {
     }
     if (path.toString().matches("(?i).*\\.(xlsx?|ods|numbers)")) {
       throw createError("this is a workbook. Save each sheet as CSV in UTF-8.");
+    }
+    if (!options.encoding().equals(StandardCharsets.UTF_8)) {
+      checkNotMostlyUtf8();
     }
     if (!options.encoding().equals(StandardCharsets.UTF_8) && isMisreadUtf8()) {
       throw createError(
@@ -139,6 +145,37 @@ final class CsvParser {
 
   PeerQueryException createError(String message) {
     return new PeerQueryException(ErrorCode.INVALID_REQUEST, path + ": " + message);
+  }
+
+  /** Text in another encoding has fewer valid UTF-8 sequences than invalid ones. */
+  private void checkNotMostlyUtf8() throws IOException {
+    long validCount = 0;
+    long invalidCount = 0;
+    long firstInvalidLine = 0;
+    try (LineNumberReader reader =
+        new LineNumberReader(
+            new InputStreamReader(Files.newInputStream(path), StandardCharsets.UTF_8))) {
+      for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+        if (line.indexOf('\0') >= 0) {
+          return;
+        }
+        validCount +=
+            line.chars()
+                .filter(character -> character > 0x7F && character != REPLACEMENT_CHARACTER)
+                .count();
+        invalidCount +=
+            line.chars().filter(character -> character == REPLACEMENT_CHARACTER).count();
+        if (invalidCount > 0 && firstInvalidLine == 0) {
+          firstInvalidLine = reader.getLineNumber();
+        }
+      }
+    }
+    if (invalidCount > 0 && validCount > invalidCount) {
+      throw createError(
+          firstInvalidLine,
+          "the row is not UTF-8, but the file is mostly UTF-8 text, which --encoding %s would corrupt. Correct the rows in another encoding, and omit --encoding."
+              .formatted(options.encoding()));
+    }
   }
 
   /** Returns whether the file is valid UTF-8 text that the chosen encoding reads differently. */

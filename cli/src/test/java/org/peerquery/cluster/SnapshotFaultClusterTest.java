@@ -163,6 +163,26 @@ final class SnapshotFaultClusterTest {
         () -> runQuery("SELECT title FROM letter WHERE title <> ''").path("rows").size() == 2);
   }
 
+  @Test
+  @EnabledIfEnvironmentVariable(named = PREVIOUS_RELEASE, matches = ".+")
+  void viewThatIsEditedDuringTheUpgradeIsWithdrawn() throws Exception {
+    Path config = resolveOwner().resolve("peer.yaml");
+    String settings =
+        "tables: [letter]\n" + OWNER_SETTINGS + "views:\n  note: SELECT title FROM main.note";
+    Files.writeString(config, settings);
+    startPreviousRelease();
+    assertThat(runQuery("SELECT title FROM note").path("rows")).hasSize(1);
+    Files.writeString(config, settings + " WHERE title <> 'x'");
+
+    restartPeers("bonn", "jena", "weimar");
+
+    waitUntil(
+        "the view is withdrawn",
+        () -> cluster.getClient("bonn").getJson("/v1/peers/weimar").path("tables").size() == 1);
+    assertThat(runQuery("SELECT title FROM note").path("rows")).isEmpty();
+    assertThat(runQuery("SELECT title FROM letter").path("rows")).hasSize(1);
+  }
+
   private static void fillDisk(Path file) {
     assertThatThrownBy(() -> Files.write(file, new byte[2 * TMPFS_BYTES]))
         .isInstanceOf(IOException.class);

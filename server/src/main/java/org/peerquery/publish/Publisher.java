@@ -508,9 +508,12 @@ public final class Publisher implements AutoCloseable {
   private SnapshotProto.PublishLog.@Nullable Views findExportedViews(Manifest manifest) {
     SnapshotProto.PublishLog.Views logged = log.findViews(manifest);
     Layout layout = findLayout(manifest);
-    return logged != null || layout == null
-        ? logged
-        : WithdrawnTables.decodeViews(manifest, layout);
+    SnapshotProto.PublishLog.Views views =
+        logged != null || layout == null ? logged : WithdrawnTables.decodeViews(manifest, layout);
+    // Release 0.2.0 recorded only a hash of peer.yaml, so after an edit each view counts as edited.
+    return views == null && log.hasConfigChanged(manifest)
+        ? SnapshotProto.PublishLog.Views.getDefaultInstance()
+        : views;
   }
 
   private void runWithdrawal() {

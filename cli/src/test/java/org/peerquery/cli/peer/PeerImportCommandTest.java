@@ -8,6 +8,7 @@ import java.io.StringWriter;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
@@ -177,6 +178,12 @@ class PeerImportCommandTest {
   }
 
   @Test
+  @ExpectedToFail("the bytes are also those of two rows that omit their empty last cell")
+  void refusesAnUnquotedLineBreakInACommaSeparatedFile() throws IOException {
+    assertThat(importText("id,title,place\n1,To\nSchiller,Jena\n")).isEqualTo(1);
+  }
+
+  @Test
   void refusesADateFormatWithMinutesOrDaysOfTheYear() throws IOException {
     assertThat(importText("written\n15/06/1793\n", "--date-format", "DD/mm/yyyy")).isEqualTo(1);
     assertThat(output.toString()).contains("d/M/yyyy");
@@ -218,6 +225,16 @@ class PeerImportCommandTest {
 
   static final List<AmbiguousFile> AMBIGUOUS_FILES =
       List.of(
+          new AmbiguousFile(
+              "id|title|place\n1|To\nSchiller|Jena\n",
+              "line 3: the row may continue",
+              "--no-quoting",
+              "[1, To, null] [Schiller, Jena, null]"),
+          new AmbiguousFile(
+              "id\ttitle\tplace\n1\tTo\nmy\nfriend\tJena\n",
+              "line 4: the row may continue",
+              "--no-quoting",
+              "[1, To, null] [my, null, null] [friend, Jena, null]"),
           new AmbiguousFile(
               "Goethe,Notes\nGoethe,Letters\n",
               "line 1: `Goethe`",
@@ -459,6 +476,23 @@ class PeerImportCommandTest {
     assertThat(runCommand("peer", "import", peer, file.toString(), "--encoding", encoding))
         .isZero();
     assertThat(readRows()).endsWith("[Jäger]");
+  }
+
+  @Test
+  void encodingDoesNotCorruptUtf8WithOneInvalidByte() throws IOException {
+    Path file = Files.writeString(directory.resolve("my_letters.csv"), "name\nJäger\nMüller\n");
+    Files.writeString(file, "Görres\n", Charset.forName("windows-1252"), StandardOpenOption.APPEND);
+
+    assertThat(
+            runCommand(
+                "peer",
+                "import",
+                directory.resolve("peer").toString(),
+                file.toString(),
+                "--encoding",
+                "windows-1252"))
+        .isEqualTo(1);
+    assertThat(output.toString()).contains("line 4: ", "mostly UTF-8");
   }
 
   @Test

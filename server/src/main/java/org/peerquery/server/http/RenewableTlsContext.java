@@ -67,6 +67,11 @@ public final class RenewableTlsContext extends SslContext {
     this.chainFile = chainFile;
     this.keyFile = keyFile;
     loadedAttributes = List.of(readAttributes(chainFile), readAttributes(keyFile));
+    if (Files.isSymbolicLink(chainFile) && !Files.exists(chainFile)) {
+      LOGGER.warn(
+          "The generated certificate is in use, since the target of the link {} is missing or inaccessible",
+          chainFile);
+    }
     current = Files.exists(chainFile) ? loadFiles(chainFile, keyFile) : fallback.loadContext();
   }
 
