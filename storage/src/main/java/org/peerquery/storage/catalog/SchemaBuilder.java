@@ -120,15 +120,18 @@ final class SchemaBuilder {
     List<Column> columns = new ArrayList<>();
     for (TableColumn column : getPublishedColumns(table)) {
       PublishedColumn publishedColumn = publishedTable.columns().get(columns.size());
-      TableColumn parent = settings.findReference(column);
+      TableColumn parent = findLayoutParent(settings, column);
       boolean peerScoped = settings.peerScoped.containsKey(column);
       if (parent != null && !isPublished(parent)) {
         // The first foreign key to an unpublished peer_scoped key replaces it, with its scope.
         List<TableColumn> siblings = listScopedReferences(settings, parent);
-        peerScoped |= siblings.size() > 1 && siblings.indexOf(column) == 0;
-        parent = siblings.indexOf(column) > 0 ? siblings.getFirst() : null;
+        peerScoped |= siblings.indexOf(column) == 0;
+        parent =
+            siblings.indexOf(column) > 0 || siblings.equals(List.of(column))
+                ? siblings.getFirst()
+                : null;
       }
-      if (parent == null && primaryKey.isEmpty() && isDeclaredNaturalKey(settings, column)) {
+      if (parent == null && needsSelfReference(settings, column, primaryKey)) {
         // A referenced column is a natural key without being unique, also for peers of 0.2.0.
         parent = column;
       }
@@ -156,6 +159,22 @@ final class SchemaBuilder {
         settings.links.get(table));
   }
 
+  /**
+   * Returns whether the layout lacks the key or foreign key that makes {@code column} a natural
+   * key.
+   */
+  private boolean needsSelfReference(Settings settings, TableColumn column, List<String> primaryKey)
+      throws SQLException {
+    if (isDeclaredNaturalKey(settings, column)) {
+      return primaryKey.isEmpty();
+    }
+    return settings.peerScoped.containsKey(column)
+        && !List.of(column.column().name()).equals(settings.records.get(column.table()))
+        && canLinkNaturalKey(settings, column)
+        && listScopedReferences(settings, column).isEmpty()
+        && isReferenced(settings, column);
+  }
+
   private static boolean isDeclaredNaturalKey(Settings settings, TableColumn column)
       throws SQLException {
     return settings.getPrimaryKey(column.table()).equals(List.of(column.column().name()))
@@ -172,8 +191,8 @@ final class SchemaBuilder {
     for (TableColumn column : table.listColumns()) {
       convertsTextOfKey |=
           table.primaryKey().contains(column.column().name())
-              && settings.types.getOrDefault(column, ValueType.TEXT) != ValueType.TEXT
-              && reader.holdsText(column);
+              && settings.findType(column) != ValueType.TEXT
+              && reader.holdsNoncanonicalText(column);
     }
     return !settings.primaryKeys.containsKey(table)
             && (convertsTextOfKey || reader.hasInheritingTables(table))
@@ -375,6 +394,29 @@ final class SchemaBuilder {
     }
   }
 
+  /** Prefers to an unpublished parent the peer_scoped key that {@code column} leads to. */
+  private @Nullable TableColumn findLayoutParent(Settings settings, TableColumn column)
+      throws SQLException {
+    TableColumn parent = settings.findReference(column);
+    if (parent == null || isPublished(parent)) {
+      return parent;
+    }
+    List<TableColumn> children = new ArrayList<>(List.of(column));
+    for (int index = 0; index < children.size(); index++) {
+      TableColumn child = children.get(index);
+      for (List<Settings.KeyPart> parts : settings.listForeignKeys(child)) {
+        TableColumn ancestor = settings.findVisibleColumn(Settings.getParent(parts, child));
+        if (settings.peerScoped.containsKey(ancestor)) {
+          return ancestor;
+        }
+        if (!children.contains(ancestor)) {
+          children.add(ancestor);
+        }
+      }
+    }
+    return parent;
+  }
+
   /** Lists the published foreign keys to {@code key} if that is peer_scoped, and otherwise none. */
   private List<TableColumn> listScopedReferences(Settings settings, TableColumn key)
       throws SQLException {
@@ -382,7 +424,8 @@ final class SchemaBuilder {
     if (settings.peerScoped.containsKey(key)) {
       for (StoredTable table : published.values()) {
         for (TableColumn column : getPublishedColumns(table)) {
-          if (key.equals(settings.findReference(column)) && canLinkNaturalKey(settings, column)) {
+          if (key.equals(findLayoutParent(settings, column))
+              && canLinkNaturalKey(settings, column)) {
             references.add(column);
           }
         }

@@ -79,8 +79,8 @@ public interface SchemaReader {
     return false;
   }
 
-  /** Returns whether {@code column} is declared as text, or has no type and stores some now. */
-  default boolean holdsText(TableColumn column) throws SQLException {
+  /** Returns whether {@code column} may hold different texts that convert to one value. */
+  default boolean holdsNoncanonicalText(TableColumn column) throws SQLException {
     return column.column().type() == ValueType.TEXT;
   }
 

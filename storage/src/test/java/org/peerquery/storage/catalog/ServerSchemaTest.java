@@ -234,6 +234,17 @@ class ServerSchemaTest {
     }
 
     @Test
+    void joinsAParentWhoseSpellingIsLongerThanTheChildColumn() throws Exception {
+      String sql =
+          formatTables(
+                  "VARCHAR(6) COLLATE utf8mb4_unicode_ci", "VARCHAR(20) COLLATE utf8mb4_unicode_ci")
+              + "INSERT INTO parent VALUES ('p', 'Strasse'); SET foreign_key_checks = 0; INSERT INTO child VALUES ('a', 'Straße');"
+              + "INSERT INTO child SELECT NULL, NULL FROM seq_1_to_500";
+      assertJoinedRows(
+          openCatalog(directory, createDatabase(sql) + "tables: all"), "[a, p, Strasse]");
+    }
+
+    @Test
     void readsSpatialValuesAsNull() throws Exception {
       String sql =
           """

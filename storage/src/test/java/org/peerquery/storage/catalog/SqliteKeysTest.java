@@ -2,6 +2,7 @@ package org.peerquery.storage.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerquery.storage.SqliteFixture.createCatalog;
+import static org.peerquery.storage.SqliteFixture.executeSql;
 import static org.peerquery.storage.SqliteFixture.scanRows;
 import static org.peerquery.storage.catalog.ForeignKeyJoins.assertJoinedRows;
 import static org.peerquery.storage.catalog.ForeignKeyJoins.formatTables;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.keys.KeyLinks;
 import org.peerquery.model.ColumnId;
 import org.peerquery.model.Layout;
@@ -66,6 +68,93 @@ class SqliteKeysTest {
     ForeignKeyJoins.assertCompositeKeysJoin(
         createCatalog(
             directory, ForeignKeyJoins.formatCompositeKeys("TEXT COLLATE NOCASE"), "tables: all"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"letter, 1", "party, 0"})
+  void scopeHoldsIfOnlyOneSideOfAForeignKeyIsPublished(String table, int columnIndex)
+      throws Exception {
+    Layout layout =
+        createCatalog(
+                directory,
+                "CREATE TABLE letter (id INTEGER PRIMARY KEY, code TEXT UNIQUE); CREATE TABLE party (code TEXT REFERENCES letter (code))",
+                "tables: [" + table + "]\npeer_scoped: [letter.code]")
+            .getLayout();
+    assertThat(KeyLinks.collectDeclaredLinks(layout).retainPeerScoped(layout).getColumns())
+        .containsExactly(new ColumnId(0, columnIndex));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1870-07-14, 1", "1870-07-13 18:30:00, 0"})
+  void dateKeyThatHoldsATimeIsNoKey(String secondKey, int expectedKeyLength) throws Exception {
+    Catalog catalog =
+        createCatalog(
+            directory,
+            "CREATE TABLE entry (sent DATE PRIMARY KEY); INSERT INTO entry VALUES ('1870-07-13'), ('"
+                + secondKey
+                + "')",
+            "tables: all");
+    assertThat(catalog.getLayout().tables().getFirst().primaryKey()).hasSize(expectedKeyLength);
+  }
+
+  private void assertScopedChildren(String referenceSql, String tables) throws Exception {
+    String sql =
+        """
+        CREATE TABLE letter (code TEXT PRIMARY KEY); CREATE TABLE middle (code TEXT PRIMARY KEY REFERENCES letter);
+        CREATE TABLE other (code TEXT PRIMARY KEY); CREATE TABLE a (code TEXT %1$s); CREATE TABLE b (code TEXT %1$s)
+        """
+            .formatted(referenceSql);
+    Layout layout =
+        createCatalog(
+                directory,
+                sql,
+                "tables: [" + tables + "]\nshared: [other.code]\npeer_scoped: [letter.code]")
+            .getLayout();
+    assertThat(KeyLinks.collectDeclaredLinks(layout).retainPeerScoped(layout).getColumns())
+        .contains(new ColumnId(0, 0), new ColumnId(1, 0));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "REFERENCES middle | a, b",
+        "REFERENCES middle | a, b, letter",
+        "REFERENCES other REFERENCES letter | a, b"
+      })
+  void scopePassesUnpublishedParents(String referenceSql, String tables) throws Exception {
+    assertScopedChildren(referenceSql, tables);
+  }
+
+  @Test
+  @ExpectedToFail("a column of the layout has one reference, which is its first published parent")
+  void scopeHoldsThroughTheSecondOfTwoPublishedParents() throws Exception {
+    assertScopedChildren("REFERENCES other REFERENCES letter", "a, b, letter, other");
+  }
+
+  @Test
+  @ExpectedToFail("the rows of an SQLite key are checked only when the schema is read")
+  void dateKeyThatGetsATimeLaterIsNoKey() throws Exception {
+    Catalog catalog =
+        createCatalog(
+            directory,
+            "CREATE TABLE entry (sent DATE PRIMARY KEY); INSERT INTO entry VALUES ('1870-07-13')",
+            "tables: all");
+    executeSql(directory, "INSERT INTO entry VALUES ('1870-07-13 18:30:00')");
+    assertThat(catalog.refreshLayout().tables().getFirst().primaryKey()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("a spelling is taken only from a published parent")
+  void joinsChildrenOfAnUnpublishedParentThatDifferInSpelling() throws Exception {
+    String sql =
+        """
+        CREATE TABLE unit (code TEXT COLLATE NOCASE PRIMARY KEY); INSERT INTO unit VALUES ('Box');
+        CREATE TABLE a (code TEXT REFERENCES unit); CREATE TABLE b (code TEXT REFERENCES unit);
+        INSERT INTO a VALUES ('Box'); INSERT INTO b VALUES ('BOX')
+        """;
+    Catalog catalog = createCatalog(directory, sql, "tables: [a, b]\npeer_scoped: [unit.code]");
+    assertThat(scanRows(catalog, 0)).isEqualTo(scanRows(catalog, 1));
   }
 
   @Test

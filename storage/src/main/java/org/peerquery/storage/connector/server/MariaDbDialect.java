@@ -500,8 +500,25 @@ final class MariaDbDialect implements Dialect {
     return !collation.equals("binary")
             && collation.equals(
                 readCollation(connection, child.table().fromSql(), child.column().name())[1])
-        ? new SchemaReader.Collation(quoteIdentifier(child.column().name()), true)
+        ? new SchemaReader.Collation(
+            quoteIdentifier(child.column().name()),
+            collation.matches(".*_(bin|general_ci|swedish_ci)")
+                || readMaxLength(connection, child) >= readMaxLength(connection, parent))
         : null;
+  }
+
+  /**
+   * An index misses a key that is longer than its column. Under a collation with expansions or
+   * ignorable characters, a wider parent's spelling can be such a key.
+   */
+  private int readMaxLength(Connection connection, TableColumn column) throws SQLException {
+    String sql =
+        "SELECT %s FROM %s LIMIT 0"
+            .formatted(quoteIdentifier(column.column().name()), column.table().fromSql());
+    try (Statement statement = connection.createStatement();
+        ResultSet results = statement.executeQuery(sql)) {
+      return results.getMetaData().getPrecision(1);
+    }
   }
 
   /** For {@code ORDER BY} in a correlated subquery, MySQL reads all matching rows or more. */

@@ -145,14 +145,17 @@ final class SqliteSchemaReader implements SchemaReader {
     return new StoredTable(name, view, fromSql, columns, primaryKey, foreignKeys, List.of());
   }
 
-  /** Text sorts after numbers and before blobs, so an index finds it. */
+  /** Any column can hold any text, so the rows of one without a type or with dates decide. */
   @Override
-  public boolean holdsText(TableColumn column) throws SQLException {
-    if (column.column().type() != null) {
-      return SchemaReader.super.holdsText(column);
+  public boolean holdsNoncanonicalText(TableColumn column) throws SQLException {
+    ValueType type = column.column().type();
+    if (type != null && type != ValueType.DATE) {
+      return SchemaReader.super.holdsNoncanonicalText(column);
     }
+    // Text sorts after numbers and before blobs.
+    String conditionSql = type == null ? "%2$s >= '' AND %2$s < x''" : "length(%2$s) > 10";
     String sql =
-        "SELECT 1 FROM %1$s WHERE %2$s >= '' AND %2$s < x'' LIMIT 1"
+        ("SELECT 1 FROM %1$s WHERE " + conditionSql + " LIMIT 1")
             .formatted(column.table().fromSql(), column.column().probeSql());
     return !Jdbc.queryRows(connection, sql).isEmpty();
   }
