@@ -5,5 +5,5 @@
 - **Cause.** Both have the same keys and ports, and only the copy checked for the other.
 - **Fix.** `cluster up` and `cluster start` refuse if a stopped peer's port is in use, and a process from another directory has that peer's key file or accepts its token. An unrelated listener refuses nothing.
 - **Test.** `CopiedClusterTest.originalDoesNotStartBesideItsRunningCopy` and `originalDoesNotStartBesideItsPausedCopy`.
-- **Script.** `original_starts_beside_copy.py`.
+- **Script.** None; the tests run real processes.
 - **Cost.** One attempt to bind the port of each stopped peer. A paused copy under another user is not noticed.

@@ -47,6 +47,12 @@ final class QueryForwarder implements AutoCloseable {
   private static final Set<ErrorCode> UNREACHABLE_CODES =
       Set.of(ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.MALFORMED_MESSAGE);
 
+  private static final Set<ErrorCode> DEPARTURE_CODES =
+      Set.of(ErrorCode.FORBIDDEN, ErrorCode.VERSION_UNCONFIRMED);
+
+  /** Without a majority, this delays the refusal of a query. */
+  private static final long REFRESH_TIMEOUT_MILLIS = 500;
+
   private final Transport transport;
   private final AddressBook addressBook;
   private final CoordinatorRanking ranking;
@@ -111,6 +117,7 @@ final class QueryForwarder implements AutoCloseable {
     /** The coordinators that failed although they had no option to decline. */
     private final Set<String> failedNames = new HashSet<>();
 
+    private final Set<String> departedNames = new HashSet<>();
     private boolean wasDeclined;
     private boolean hasLostAttempt;
     private int standInCount;
@@ -190,6 +197,34 @@ final class QueryForwarder implements AutoCloseable {
                                 target, query.mayDecline(), QueryRouter.getErrorCode(failure))
                             : canReplaceStandIn(target, QueryRouter.getErrorCode(failure)))
                         && reserveResend(QueryRouter.getErrorCode(failure))) {
+                      counters.addCount(Counter.QUERIES_REROUTED, 1);
+                      sendAttempt();
+                    } else {
+                      failUnlessDeparted(target, failure);
+                    }
+                  });
+    }
+
+    /** A member that has left refuses queries, and this peer's directory may still list it. */
+    private void failUnlessDeparted(String target, Throwable failure) {
+      if (target.equals(transport.getLocalName())
+          || !DEPARTURE_CODES.contains(QueryRouter.getErrorCode(failure))) {
+        response.completeExceptionally(failure);
+        return;
+      }
+      var _ =
+          addressBook
+              .refreshMembers()
+              .copy()
+              .orTimeout(
+                  Math.min(REFRESH_TIMEOUT_MILLIS, deadline.getRemainingMillis()),
+                  TimeUnit.MILLISECONDS)
+              .whenComplete(
+                  (_, _) -> {
+                    if (addressBook.findMember(target) == null
+                        && !deadline.isExpired()
+                        && departedNames.add(target)) {
+                      failedNames.add(target);
                       counters.addCount(Counter.QUERIES_REROUTED, 1);
                       sendAttempt();
                     } else {

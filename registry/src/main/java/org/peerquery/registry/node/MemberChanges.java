@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
@@ -70,13 +71,29 @@ final class MemberChanges {
         .toList();
   }
 
+  /** Starts over if a concurrent removal has used up the replacement of a voter. */
   SavedChange removePeer(String name, RemovalMode mode, Deadline deadline) {
-    Tasks.awaitResultOrNull(directory.refreshMembers());
+    while (true) {
+      try {
+        return replaceAndRemove(name, mode, deadline);
+      } catch (PeerQueryException e) {
+        if (e.getCode() != ErrorCode.PRECONDITION_FAILED) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private SavedChange replaceAndRemove(String name, RemovalMode mode, Deadline deadline) {
+    CompletableFuture<?> refresh = directory.refreshMembers();
+    Tasks.awaitResultOrNull(refresh);
     List<String> voters = directory.listVoterNames();
     String replacement = null;
     if (voters.contains(name)
         && voters.contains(localName)
         && voters.size() <= RoleTargets.VOTER_COUNT) {
+      // Without a majority this fails once, and not for each candidate.
+      Tasks.awaitResult(refresh);
       if (mode == RemovalMode.DELETE_UNLESS_NEEDED) {
         // The leader checks this too, but a refused removal must not add a voter.
         reads.listNetwork(OptionalLong.empty(), deadline).checkRemovable(name);
@@ -84,10 +101,18 @@ final class MemberChanges {
       }
       replacement = addReplacementVoter(name, deadline);
     }
+    int minVoterCount =
+        replacement != null
+            ? voters.size()
+            : voters.size() > RoleTargets.VOTER_COUNT ? RoleTargets.VOTER_COUNT : 0;
     try {
-      return sender.sendChange(new ChangeCommand.RemoveMember(name, mode), deadline).change();
+      return sender
+          .sendChange(new ChangeCommand.RemoveMember(name, mode, minVoterCount), deadline)
+          .change();
     } catch (PeerQueryException e) {
-      if (replacement != null && e.getCode() != ErrorCode.OUTCOME_UNKNOWN) {
+      if (replacement != null
+          && e.getCode() != ErrorCode.OUTCOME_UNKNOWN
+          && e.getCode() != ErrorCode.PRECONDITION_FAILED) {
         removeReplacementVoter(replacement, deadline);
       }
       throw e;

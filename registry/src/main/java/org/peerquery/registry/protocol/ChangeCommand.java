@@ -96,7 +96,12 @@ public sealed interface ChangeCommand {
     }
   }
 
-  record RemoveMember(String peer, RemovalMode mode) implements ChangeCommand {}
+  /** The removal of a voter is refused if fewer than {@code minVoterCount} would remain. */
+  record RemoveMember(String peer, RemovalMode mode, int minVoterCount) implements ChangeCommand {
+    public RemoveMember(String peer, RemovalMode mode) {
+      this(peer, mode, 0);
+    }
+  }
 
   /**
    * Grants or revokes a role.

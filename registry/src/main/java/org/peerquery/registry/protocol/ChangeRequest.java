@@ -152,6 +152,7 @@ public record ChangeRequest(
           request
               .getRemoveMemberBuilder()
               .setPeer(remove.peer())
+              .setMinVoterCount(remove.minVoterCount())
               .setKeepsMappings(remove.mode() == RemovalMode.KEEP)
               .setRefusesCut(remove.mode() == RemovalMode.DELETE_UNLESS_NEEDED);
       case ChangeCommand.PublishOffer publish -> request.setPublishOffer(publish.offer().toProto());
@@ -252,7 +253,8 @@ public record ChangeRequest(
             remove.getPeer(),
             remove.getKeepsMappings()
                 ? RemovalMode.KEEP
-                : remove.getRefusesCut() ? RemovalMode.DELETE_UNLESS_NEEDED : RemovalMode.DELETE);
+                : remove.getRefusesCut() ? RemovalMode.DELETE_UNLESS_NEEDED : RemovalMode.DELETE,
+            remove.getMinVoterCount());
       }
       case SET_ROLE -> {
         var set = request.getSetRole();

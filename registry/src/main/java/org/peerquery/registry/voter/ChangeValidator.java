@@ -226,8 +226,10 @@ final class ChangeValidator {
           MemberValidator.validateInvite(state, author, invite, nowMillis);
       case ChangeCommand.RevokeInvitation revoke ->
           MemberValidator.validateRevocation(state, author, revoke.id());
-      case ChangeCommand.RemoveMember remove ->
-          MemberValidator.validateRemove(state, author, remove.peer(), remove.mode());
+      case ChangeCommand.RemoveMember remove -> {
+        RoleValidator.checkRemainingVoters(state, remove);
+        yield MemberValidator.validateRemove(state, author, remove.peer(), remove.mode());
+      }
       case ChangeCommand.SetRole set -> RoleValidator.validateRole(state, author, set);
       case ChangeCommand.ApproveRole approve ->
           RoleValidator.validateApproval(state, author, approve);

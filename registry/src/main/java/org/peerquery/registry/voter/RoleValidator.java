@@ -71,6 +71,17 @@ final class RoleValidator {
     return Proposal.createWithoutWarnings(changes);
   }
 
+  static void checkRemainingVoters(RegistryState state, ChangeCommand.RemoveMember remove) {
+    if (state.getDirectory().hasVoter(remove.peer())
+        && state.getDirectory().listVoters().size() <= remove.minVoterCount()) {
+      throw new PeerQueryException(
+          ErrorCode.PRECONDITION_FAILED,
+          "another voter was removed meanwhile, so fewer than "
+              + remove.minVoterCount()
+              + " would remain; repeat the removal");
+    }
+  }
+
   static Member replaceRole(Member member, Role role, boolean granted) {
     return member.replaceRoles(updateSet(member.roles(), role, granted), member.approvedRoles());
   }

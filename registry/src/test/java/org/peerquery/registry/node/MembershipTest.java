@@ -15,8 +15,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.registry.NetworkListing;
 import org.peerquery.registry.OpenInvitation;
@@ -237,6 +239,31 @@ class MembershipTest {
       long version =
           network.getNode("d").setRole("a", Role.VOTER, true, createDeadline()).join().version();
       network.awaitVersion("a", version);
+    }
+  }
+
+  @Test
+  void replacesEachOfTwoVotersThatLeaveAtOnce() throws IOException {
+    try (RegistryNetwork network =
+        new RegistryNetwork(directory, "a b c d e", "f g").startNodes("a b c d e f g")) {
+      network.putEdit("a", "b", 0);
+      Stream.of("d", "e")
+          .map(name -> network.getNode(name).removePeer(name, Deadline.afterMillis(120_000)))
+          .toList()
+          .forEach(CompletableFuture::join);
+      assertThat(network.listVoters("a")).containsExactly("a", "b", "c", "f", "g");
+    }
+  }
+
+  @Test
+  void removalOfAVoterWithoutAMajorityTriesNoReplacement() throws IOException {
+    try (RegistryNetwork network =
+        new RegistryNetwork(directory, "a b c", "d").startNodes("a b c d")) {
+      network.putEdit("a", "b", 0);
+      network.stopNodes("b c");
+      assertFails(
+          network.getNode("a").removePeer("b", RemovalMode.KEEP, createDeadline()),
+          ErrorCode.VERSION_UNCONFIRMED);
     }
   }
 
