@@ -125,25 +125,18 @@ final class GoalPlanner {
   }
 
   private Result createAbortedPlan() {
-    return createTimedOutPlan(graph, root, search.getRecursions(), search.getStatistics());
-  }
-
-  /** Returns the plan that has no rows and lists every peer that could contribute one. */
-  static Result createTimedOutPlan(
-      CompiledGraph graph,
-      RootGoal root,
-      List<Recursion> recursions,
-      GoalPlan.Statistics statistics) {
     PlanGaps planGaps = new PlanGaps(graph);
     planGaps.addGap(
-        graph.getPeerIndex(root.peer()), MappingPath.Empty.INSTANCE, UnreachedReason.TIMEOUT);
+        graph.getPeerIndex(root.peer()),
+        MappingPath.Empty.INSTANCE,
+        UnreachedReason.REWRITING_LIMIT);
     GoalPlan plan =
         new GoalPlan(
             List.of(),
             List.of(),
             planGaps.listUnplannedPeers(),
-            planGaps.listWarnings(recursions, /* timedOut= */ true),
-            statistics);
+            planGaps.listWarnings(search.getRecursions(), /* timedOut= */ true),
+            search.getStatistics());
     return new Result(plan, List.of(), /* timedOut= */ true, null);
   }
 
@@ -167,10 +160,7 @@ final class GoalPlanner {
     for (SubqueryBuilder builder : builders.values()) {
       Rewriting incomplete = builder.getIncompleteRewriting();
       if (incomplete != null && isMember(builder.getPeerName())) {
-        planGaps.addPeer(
-            incomplete.getNode().getPeerIndex(),
-            incomplete.getPath(),
-            builder.getIncompleteReason());
+        planGaps.addPeer(incomplete.getNode().getPeerIndex(), incomplete.getPath());
       }
     }
     GoalPlan plan =
@@ -298,7 +288,7 @@ final class GoalPlanner {
   private void addKeptGoals(int peerIndex, SubqueryBuilder builder, SearchContext threadContext) {
     Rewriting shortest = search.findShortestRewriting(peerIndex, threadContext);
     if (shortest != null && search.isCutOff()) {
-      builder.skipRewriting(shortest, UnreachedReason.TIMEOUT);
+      builder.skipRewriting(shortest);
     } else if (shortest != null) {
       // A superseded goal adds no row, but can spare an equivalent one its longer path.
       List<Rewriting> rewritings =

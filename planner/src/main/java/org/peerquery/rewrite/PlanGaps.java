@@ -33,29 +33,15 @@ final class PlanGaps {
     gaps.add(new Gap(peerIndex, path, reason));
   }
 
-  /** Adds a peer whose subquery is incomplete. */
-  void addPeer(int peerIndex, MappingPath path, UnreachedReason reason) {
-    singlePeers.add(new Gap(peerIndex, path, reason));
+  /** Adds a peer whose subquery exceeds a limit. */
+  void addPeer(int peerIndex, MappingPath path) {
+    singlePeers.add(new Gap(peerIndex, path, UnreachedReason.REWRITING_LIMIT));
   }
 
-  /**
-   * Returns each member at or behind a gap, with a shortest path through one. A gap that more time
-   * would not close takes precedence over a timeout.
-   */
+  /** Returns each member at or behind a gap, with a shortest path through one. */
   List<GoalPlan.UnplannedPeer> listUnplannedPeers() {
     Map<Integer, GoalPlan.UnplannedPeer> unplanned = new LinkedHashMap<>();
-    addUpstreamPeers(
-        gaps.stream().filter(gap -> gap.reason() != UnreachedReason.TIMEOUT).toList(), unplanned);
-    addUpstreamPeers(gaps, unplanned);
-    singlePeers.forEach(gap -> unplanned.putIfAbsent(gap.peerIndex(), describePeer(gap)));
-    return unplanned.values().stream()
-        .filter(each -> !graph.getGraph().departedPeers().contains(each.peer()))
-        .toList();
-  }
-
-  private void addUpstreamPeers(
-      List<Gap> firstGaps, Map<Integer, GoalPlan.UnplannedPeer> unplanned) {
-    for (ArrayDeque<Gap> pending = new ArrayDeque<>(firstGaps); !pending.isEmpty(); ) {
+    for (ArrayDeque<Gap> pending = new ArrayDeque<>(gaps); !pending.isEmpty(); ) {
       Gap gap = pending.removeFirst();
       if (unplanned.putIfAbsent(gap.peerIndex(), describePeer(gap)) == null) {
         for (CompiledGraph.Edge edge : graph.listIncomingEdges(gap.peerIndex())) {
@@ -66,6 +52,10 @@ final class PlanGaps {
         }
       }
     }
+    singlePeers.forEach(gap -> unplanned.putIfAbsent(gap.peerIndex(), describePeer(gap)));
+    return unplanned.values().stream()
+        .filter(each -> !graph.getGraph().departedPeers().contains(each.peer()))
+        .toList();
   }
 
   List<String> listWarnings(List<Recursion> recursions, boolean timedOut) {

@@ -112,25 +112,20 @@ public final class Planner {
     int[] derivedGoalCount = {0};
     return collectRoots(
         joins,
-        (root, isDerived) -> {
-          if (isDerived
-              && (++derivedGoalCount[0] > MAX_DERIVED_GOAL_COUNT
-                  || root.goal().required().getAtomArray().length > MAX_DERIVED_ATOM_COUNT)) {
-            return abandonGoal(root, graph);
-          }
-          if (isDerived && deadline.isExpired()) {
-            return GoalPlanner.createTimedOutPlan(
-                graph, root, List.of(), new GoalPlan.Statistics(0, 0));
-          }
-          return (graph.tracksRecords() ? recordPlanCache : planCache)
-              .getPlan(
-                  root,
-                  graph,
-                  (base, searchDeadline, scheduler) ->
-                      searchGoal(root, graph, base, searchDeadline, scheduler),
-                  deadline,
-                  searches);
-        },
+        (root, isDerived) ->
+            isDerived
+                    && (++derivedGoalCount[0] > MAX_DERIVED_GOAL_COUNT
+                        || deadline.isExpired()
+                        || root.goal().required().getAtomArray().length > MAX_DERIVED_ATOM_COUNT)
+                ? abandonGoal(root, graph)
+                : (graph.tracksRecords() ? recordPlanCache : planCache)
+                    .getPlan(
+                        root,
+                        graph,
+                        (base, searchDeadline, scheduler) ->
+                            searchGoal(root, graph, base, searchDeadline, scheduler),
+                        deadline,
+                        searches),
         GoalPlanner.Result::plan);
   }
 

@@ -2,12 +2,9 @@ package org.peerquery.rewrite;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.MappingGraph;
-import org.peerquery.model.UnreachedReason;
 
 /**
  * The plan of a query, whose rows are the union of {@code joins}.
@@ -25,14 +22,5 @@ public record QueryPlan(
   /** Creates a plan that names no excluded member. */
   public QueryPlan(List<JoinPlan> joins, Map<RootGoal, GoalPlan> goalPlans) {
     this(joins, goalPlans, List::of, null);
-  }
-
-  /** Returns the peers whose rows may be missing because planning reached its deadline. */
-  public Set<String> collectTimedOutPeers() {
-    return goalPlans.values().stream()
-        .flatMap(plan -> plan.unplanned().stream())
-        .filter(peer -> peer.reason() == UnreachedReason.TIMEOUT)
-        .map(GoalPlan.UnplannedPeer::peer)
-        .collect(Collectors.toSet());
   }
 }

@@ -1,7 +1,6 @@
 package org.peerquery.coordinate;
 
 import java.util.List;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.peerquery.coordinate.QueryCounters.Counter;
@@ -100,9 +99,9 @@ final class QueryPipeline {
       String client = Askers.formatAsker(asker, call.request().clientId());
       Answer answer = executor.executeQuery(view, client, query, plan, deadline, permit);
       checkNotCancelled(deadline);
-      if (deadline.isExpired()
-          ? answer.unreached().containsValue(UnreachedReason.TIMEOUT)
-          : !startsInTime && hasSubqueryTimeout(plan, answer)) {
+      boolean hasTimeout = answer.unreached().containsValue(UnreachedReason.TIMEOUT);
+      boolean hasIncompletePlan = answer.unreached().containsValue(UnreachedReason.REWRITING_LIMIT);
+      if (deadline.isExpired() ? hasTimeout || hasIncompletePlan : hasTimeout && !startsInTime) {
         // A partial answer would report healthy peers for a late start or a pause of this process.
         throw new PeerQueryException(
             ErrorCode.DEADLINE_EXCEEDED,
@@ -183,15 +182,6 @@ final class QueryPipeline {
     if (logsAnswers) {
       log.logAnswer(call, graph.version(), answer.rows().size(), answer.unreached());
     }
-  }
-
-  /** Planning that uses up its share leaves a late start too, but gives a partial answer. */
-  private static boolean hasSubqueryTimeout(QueryPlan plan, Answer answer) {
-    Set<String> unplanned = plan.collectTimedOutPeers();
-    return answer.unreached().entrySet().stream()
-        .anyMatch(
-            entry ->
-                entry.getValue() == UnreachedReason.TIMEOUT && !unplanned.contains(entry.getKey()));
   }
 
   private static void checkNotCancelled(Deadline deadline) {

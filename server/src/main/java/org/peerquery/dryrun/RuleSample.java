@@ -71,7 +71,7 @@ record RuleSample(List<Map<Integer, Row>> matches, @Nullable UnreachedReason fai
           goalPlan.subqueries().stream()
               .filter(subquery -> subquery.peer().equals(source))
               .toList();
-      failure = goalPlan.unplanned().isEmpty() ? failure : goalPlan.unplanned().getFirst().reason();
+      failure = goalPlan.unplanned().isEmpty() ? failure : UnreachedReason.REWRITING_LIMIT;
       for (SubqueryResult result :
           dispatcher
               .dispatchSubqueries(

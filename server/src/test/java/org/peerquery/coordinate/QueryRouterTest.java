@@ -20,6 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.peerquery.dispatch.Dispatcher;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.Selection;
@@ -170,9 +171,11 @@ final class QueryRouterTest {
         ErrorCode.DEADLINE_EXCEEDED);
   }
 
-  @Test
-  void coordinatorThatIsPausedBeyondTheDeadlineGivesARefusalInsteadOfTimeouts() throws Exception {
-    asker.failure = UnreachedReason.TIMEOUT;
+  @ParameterizedTest
+  @EnumSource(names = {"TIMEOUT", "REWRITING_LIMIT"})
+  void coordinatorThatIsPausedBeyondTheDeadlineGivesARefusalInsteadOfTimeouts(
+      UnreachedReason reason) throws Exception {
+    asker.failure = reason;
     requestAnswer(BODY);
     byte[] body = BODY.replace("60000", "100").getBytes(StandardCharsets.UTF_8);
     QueryRequest request =

@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
@@ -183,9 +182,7 @@ final class CaseRunner {
           Counter.CROSS_PEER_ROWS,
           checker.needsOtherOrigins(answer.rows(), checker.reference().getOrigins()));
     }
-    Set<String> failingPeers = new TreeSet<>(failures.keySet());
-    failingPeers.addAll(network.getPlanningTimeouts());
-    return checker.findViolation(answer, failingPeers);
+    return checker.findViolation(answer, failures.keySet());
   }
 
   /** Depends on the select list only, so that most shrinking steps keep the choice. */

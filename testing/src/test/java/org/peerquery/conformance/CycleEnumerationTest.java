@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -244,7 +245,7 @@ final class CycleEnumerationTest {
                   reference,
                   query.peer(),
                   network.parseQuery(query.peer(), query.sql(), query.params()))
-              .findViolation(answers.get(index), network.getPlanningTimeouts());
+              .findViolation(answers.get(index), Set.of());
       if (violation != null) {
         return violation;
       }

@@ -44,7 +44,6 @@ public final class LocalNetwork implements AutoCloseable {
   private final QueryParser parser = new QueryParser();
   private final Planning planning;
   private MappingGraph graph;
-  private volatile Set<String> planningTimeouts = Set.of();
 
   public LocalNetwork(NetworkDirectory directory) {
     this(directory, new Planner()::planQuery);
@@ -100,16 +99,9 @@ public final class LocalNetwork implements AutoCloseable {
       String peer, Query query, Map<String, Integer> failures, ExecutionLimits limits) {
     Deadline deadline = Deadline.afterMillis(TIMEOUT_MILLIS);
     dispatcher.setFailures(failures);
-    QueryPlan plan = planning.planQuery(graph, peer, query, deadline);
-    planningTimeouts = plan.collectTimedOutPeers();
     return executors
         .computeIfAbsent(limits, _ -> new QueryExecutor(dispatcher, limits))
-        .executeQuery(peer, query, plan, deadline);
-  }
-
-  /** Returns the peers that the last query's plan left out at its deadline. */
-  Set<String> getPlanningTimeouts() {
-    return planningTimeouts;
+        .executeQuery(peer, query, planning.planQuery(graph, peer, query, deadline), deadline);
   }
 
   @Override

@@ -272,54 +272,6 @@ final class PlannerTest {
         .contains("c");
   }
 
-  /**
-   * The margins expire the deadline of the search, then its cutoff, and then the abort deadline.
-   */
-  @ParameterizedTest
-  @ValueSource(ints = {0, 60, 10_000})
-  void expiredDeadlineIsATimeoutAndIsNotCached(int marginMillis) {
-    addMapping("b", "a", "(x) SELECT x FROM b.t UNION SELECT y FROM b.t");
-    addMapping("c", "b", "(x, y) SELECT x, y FROM c.t");
-    assertTimeoutIsNotCached(Deadline.afterMillis(0).shortenBy(marginMillis));
-  }
-
-  @Test
-  void cancelledSearchIsATimeoutAndIsNotCached() {
-    addMapping("b", "a", "(x) SELECT x FROM b.t");
-    Deadline deadline = Deadline.afterMillis(120_000);
-    deadline.cancel();
-    assertTimeoutIsNotCached(deadline);
-  }
-
-  @Test
-  void deadlineBeforeADerivedGoalIsATimeout() {
-    mappings.put(
-        "b_to_a",
-        MappingParser.parseMapping(
-            "b_to_a",
-            "SET JOIN SCOPE NETWORK; INSERT INTO a.t (x) SELECT x FROM b.t",
-            layouts::get));
-    assertTimeoutIsNotCached(Deadline.afterMillis(0));
-  }
-
-  private void assertTimeoutIsNotCached(Deadline expired) {
-    MappingGraph graph = buildGraph();
-    Query query = new QueryParser().parseQuery("SELECT x FROM t", List.of(), "a", LAYOUT);
-    Collection<GoalPlan> plans = planner.planQuery(graph, "a", query, expired).goalPlans().values();
-    assertThat(plans)
-        .flatExtracting(GoalPlan::unplanned)
-        .extracting(GoalPlan.UnplannedPeer::reason)
-        .containsOnly(UnreachedReason.TIMEOUT);
-    assertThat(plans).flatExtracting(GoalPlan::warnings).allMatch(text -> text.contains("time"));
-    assertThat(
-            planner
-                .planQuery(graph, "a", query, Deadline.afterMillis(120_000))
-                .goalPlans()
-                .values())
-        .flatExtracting(GoalPlan::unplanned)
-        .isEmpty();
-  }
-
   @Test
   void refusesALongListInEachOfManyAlternatives() {
     String values =

@@ -221,11 +221,10 @@ public final class RewritingSearch {
       if (readsAffectedTable(parent, edge)) {
         gaps.add(new Gap(parent, edge, UnreachedReason.LAYOUT_CHANGED));
       }
-    } else if (edge.kind() != CompiledGraph.Kind.NETWORK_SCOPE) {
-      UnreachedReason reason = followEdge(parent, edge, context);
-      if (reason != null && !limits.isLimited(edge.source())) {
-        gaps.add(new Gap(parent, edge, reason));
-      }
+    } else if (edge.kind() != CompiledGraph.Kind.NETWORK_SCOPE
+        && !followEdge(parent, edge, context)
+        && !limits.isLimited(edge.source())) {
+      gaps.add(new Gap(parent, edge, UnreachedReason.REWRITING_LIMIT));
     }
   }
 
@@ -240,26 +239,19 @@ public final class RewritingSearch {
             .anyMatch(atom -> broken.affectsTable(atom.getTableIndex()));
   }
 
-  /** Returns why a goal was left out, or null if none was. */
-  private @Nullable UnreachedReason followEdge(
-      Rewriting parent, CompiledGraph.Edge edge, SearchContext context) {
+  /** Returns false if a limit left out a goal. */
+  private boolean followEdge(Rewriting parent, CompiledGraph.Edge edge, SearchContext context) {
     limits.recordWork(context.takeSpentWork());
-    if (isClosed(edge.source(), context)) {
-      return getClosingReason();
-    }
     List<int[]> results = context.clearResults();
-    boolean complete = context.unfoldGoal(parent.getGoal(), edge, results);
+    boolean complete =
+        !isClosed(edge.source(), context) && context.unfoldGoal(parent.getGoal(), edge, results);
     for (int index = 0; index < results.size(); index++) {
       if (index > 0 && isClosed(edge.source(), context)) {
-        return getClosingReason();
+        return false;
       }
       offerGoal(results.get(index), parent, edge, context);
     }
-    return complete ? null : UnreachedReason.REWRITING_LIMIT;
-  }
-
-  private UnreachedReason getClosingReason() {
-    return timedOut ? UnreachedReason.TIMEOUT : UnreachedReason.REWRITING_LIMIT;
+    return complete;
   }
 
   private boolean isClosed(CompiledGraph.Node node, SearchContext context) {
