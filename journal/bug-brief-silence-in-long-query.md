@@ -6,4 +6,4 @@
 - **Fix:** With more than 10 s left, `CallChannel` keeps a subquery and retries it every 50 ms, until the member has been suspected for an eighth of that time. If the check of a summary meets silence, such a query sends its subquery.
 - **Test:** `DispatcherTest.peerThatGetsNoCpuForAMomentIsCoveredWithinALongDeadline` and `pausedPeerDelaysOnlyLongQueriesAndOnlyAtFirst`; `PredictionTest.peerThatMissesACheckIsCoveredWithinALongDeadline`.
 - **Real processes:** That query was complete after 3.02 s. One with a timeout of 5 s was partial after 0.48 s, as before.
-- **Cost:** With a timeout of 30 s, the first query after a longer pause took 4.07 s instead of 0.49 s, and the next ones 0.05 s. A suspicion expires after 30 s without use unless a relay keeps the connection, so a rare query can wait again. A relay of 0.2.0 does not wait.
+- **Cost:** With a timeout of 30 s, the first query after a longer pause took 4.07 s instead of 0.49 s, and the next ones 0.05 s. A relay of 0.2.0 does not wait.

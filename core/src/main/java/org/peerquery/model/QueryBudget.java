@@ -30,6 +30,9 @@ public final class QueryBudget {
   /** A query with more time left waits for a member that is stalled or silent. */
   private static final long MAX_SHORT_TIMEOUT_MILLIS = 10_000;
 
+  /** A longer silence is an outage, and no shortage of CPU time. */
+  private static final long MAX_SILENCE_MILLIS = 15_000;
+
   private QueryBudget() {}
 
   /**
@@ -129,7 +132,9 @@ public final class QueryBudget {
 
   /** Returns for how long a member may have been suspected of silence before its subquery fails. */
   public static long computeMaxSilenceMillis(Deadline round) {
-    return waitsForSlowPeers(round) ? round.getRemainingMillis() / 8 : 0;
+    return waitsForSlowPeers(round)
+        ? Math.min(MAX_SILENCE_MILLIS, round.getRemainingMillis() / 8)
+        : 0;
   }
 
   /** Returns the longest that a relay may hold results while it waits for a slow peer. */

@@ -35,7 +35,10 @@ final class PeerLink {
   private @Nullable String lastGateway;
   private boolean isKeptConnected;
   private boolean isProbeScheduled;
-  private long suspicionStartNanos;
+
+  /** The start of the first suspicion since the last established connection. It does not expire. */
+  private @Nullable Long suspicionStartNanos;
+
   private volatile @Nullable CloseReason suspicion;
   private volatile long lastUseNanos = System.nanoTime() - PROBE_PERIOD_NANOS;
 
@@ -79,9 +82,9 @@ final class PeerLink {
     return true;
   }
 
-  /** Returns for how long the peer has been suspected without interruption, or else 0. */
+  /** Returns for how long the peer has been suspected without a connection since, or else 0. */
   long getSuspectedMillis() {
-    return suspicion == null
+    return suspicionStartNanos == null
         ? 0
         : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - suspicionStartNanos);
   }
@@ -112,6 +115,7 @@ final class PeerLink {
       connection.revokeConnection();
       connection = null;
       suspicion = null;
+      suspicionStartNanos = null;
       scheduleProbe(0);
     }
   }
@@ -123,9 +127,10 @@ final class PeerLink {
   }
 
   void handleEstablishment(OutboundConnection established) {
-    if (established.equals(connection) && suspicion != null) {
+    if (established.equals(connection) && suspicionStartNanos != null) {
       LOGGER.debug("peer {} is reachable", peer);
       suspicion = null;
+      suspicionStartNanos = null;
     }
   }
 
@@ -164,6 +169,8 @@ final class PeerLink {
   private void suspectPeer(CloseReason reason) {
     if (suspicion == null) {
       context.meter().recordSuspicion();
+    }
+    if (suspicionStartNanos == null) {
       suspicionStartNanos = System.nanoTime();
     }
     if (reason == CloseReason.SILENT && suspicion != reason) {

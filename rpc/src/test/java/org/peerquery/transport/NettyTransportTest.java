@@ -24,6 +24,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -277,6 +278,23 @@ class NettyTransportTest {
     jena.resumeEventLoop();
     waitUntil("jena is trusted", () -> !bonn.getTransport().isSuspected("jena"));
     assertThat(sendRequest(bonn, "jena", ECHO).join()).isEqualTo(PAYLOAD);
+  }
+
+  @Test
+  void suspectedTimeOutlastsAnExpiredSuspicionAndEndsWithAConnection() throws Exception {
+    NettyTransport transport = bonn.getTransport();
+    LongSupplier suspectedMillis =
+        () ->
+            CompletableFuture.supplyAsync(
+                    () -> transport.getSuspectedMillis("jena"), transport.getEventLoop())
+                .join();
+    jena.close();
+    // This is no use of the link, so its suspicion expires at the first probe, after 2 s.
+    transport.connectPeer("jena");
+    waitUntil("jena has been unreachable for 4 s", () -> suspectedMillis.getAsLong() > 4_000);
+    startMember(jena.getIdentity(), jena.getPort());
+    sendRequest(bonn, "jena", ECHO).join();
+    assertThat(suspectedMillis.getAsLong()).isZero();
   }
 
   @Test

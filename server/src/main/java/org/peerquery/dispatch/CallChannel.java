@@ -28,6 +28,9 @@ abstract class CallChannel implements MessageStream.Listener {
 
   private static final long SILENCE_RETRY_MILLIS = 50;
 
+  /** Each waiting call's query counts against the limits of its coordinator and asking peer. */
+  private static final int MAX_SILENCE_WAITER_COUNT = 16;
+
   /** One request. It is written when it is sent, so it carries the time that remains then. */
   abstract static class Call {
     private long id;
@@ -221,6 +224,9 @@ abstract class CallChannel implements MessageStream.Listener {
   private void failOrRetryCalls() {
     List<Call> failedCalls = new ArrayList<>();
     queuedCalls.removeIf(call -> !waitsForSilentPeer(call) && failedCalls.add(call));
+    while (queuedCalls.size() > MAX_SILENCE_WAITER_COUNT) {
+      failedCalls.add(queuedCalls.removeLast());
+    }
     failedCalls.forEach(call -> call.handleFailure(UnreachedReason.TIMEOUT));
     if (stream == null && queuedCalls.isEmpty()) {
       handleDisconnection();

@@ -42,7 +42,8 @@ record Dispatch(
             : SelectionCodec.encodeSelection(selection.withFilters(filters)),
         summary != null && summary.hasRepeatableResults() ? summary.getId() : 0,
         "",
-        0);
+        0,
+        false);
   }
 
   /**

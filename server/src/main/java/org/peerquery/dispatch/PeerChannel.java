@@ -138,7 +138,7 @@ final class PeerChannel extends CallChannel {
 
     @Override
     long computeMaxSilenceMillis() {
-      return QueryBudget.computeMaxSilenceMillis(header.deadline());
+      return target.hasOtherReplica() ? 0 : QueryBudget.computeMaxSilenceMillis(header.deadline());
     }
 
     @Override

@@ -138,7 +138,10 @@ final class SnapshotReads {
       read.askedReplicas.add(replica);
       Target target =
           read.target.redirectToSnapshot(
-              replica, read.manifest.snapshotId(), read.manifest.revision());
+              replica,
+              read.manifest.snapshotId(),
+              read.manifest.revision(),
+              read.hasUnaskedReplica());
       targets.add(
           !replica.equals(read.target.peer()) && needsCurrentRelease(read.target)
               ? target.requireCurrentRelease()

@@ -52,7 +52,8 @@ final class StreamDictionary {
             .setPeer(target.peer())
             .setSummaryId(target.summaryId())
             .setSnapshotOwner(target.snapshotOwner())
-            .setManifestRevision(target.manifestRevision());
+            .setManifestRevision(target.manifestRevision())
+            .setHasOtherReplica(target.hasOtherReplica());
     if (target.selection() != null) {
       encoded.setSelection(Messages.wrapBytes(target.selection()));
     }
@@ -69,7 +70,8 @@ final class StreamDictionary {
         encoded.hasSelection() ? encoded.getSelection().toByteArray() : null,
         encoded.getSummaryId(),
         encoded.getSnapshotOwner(),
-        encoded.getManifestRevision());
+        encoded.getManifestRevision(),
+        encoded.getHasOtherReplica());
   }
 
   private void writeSubquery(DispatchProto.Target.Builder encoded, EncodedSubquery subquery) {

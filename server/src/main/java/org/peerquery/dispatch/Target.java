@@ -14,6 +14,7 @@ import org.peerquery.logic.EncodedSubquery;
  * @param snapshotOwner unless it is empty, {@code peer} evaluates the snapshot of this member whose
  *     id is {@code summaryId}
  * @param manifestRevision the revision of the manifest of {@code snapshotOwner}, or 0
+ * @param hasOtherReplica whether the caller asks another replica if {@code peer} fails
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 record Target(
@@ -22,7 +23,8 @@ record Target(
     byte @Nullable [] selection,
     long summaryId,
     String snapshotOwner,
-    long manifestRevision) {
+    long manifestRevision,
+    boolean hasOtherReplica) {
   /**
    * After a {@code snapshotOwner}, it makes a mirror of release 0.2.0 report that it has no such
    * snapshot. A relay of that release drops unknown fields, and an unknown revision would close the
@@ -31,7 +33,7 @@ record Target(
   private static final String CURRENT_RELEASE_SUFFIX = "/1";
 
   static Target ofCheck(String peer) {
-    return new Target(peer, null, null, 0, "", 0);
+    return new Target(peer, null, null, 0, "", 0, false);
   }
 
   /** Returns the member whose rows this reads. */
@@ -51,17 +53,19 @@ record Target(
         selection,
         summaryId,
         snapshotOwner + CURRENT_RELEASE_SUFFIX,
-        manifestRevision);
+        manifestRevision,
+        hasOtherReplica);
   }
 
   /** Returns the target that asks {@code replica} for a snapshot of this target's peer. */
-  Target redirectToSnapshot(String replica, long snapshotId, long revision) {
-    return new Target(replica, subquery, selection, snapshotId, peer, revision);
+  Target redirectToSnapshot(
+      String replica, long snapshotId, long revision, boolean hasOtherReplica) {
+    return new Target(replica, subquery, selection, snapshotId, peer, revision, hasOtherReplica);
   }
 
   /** Returns what the peer needs to know, on a stream of its own that carries the selection. */
   Target reduceForPeer() {
     return new Target(
-        "", subquery, null, snapshotOwner.isEmpty() ? 0 : summaryId, snapshotOwner, 0);
+        "", subquery, null, snapshotOwner.isEmpty() ? 0 : summaryId, snapshotOwner, 0, false);
   }
 }

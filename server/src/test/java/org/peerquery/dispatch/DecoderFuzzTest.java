@@ -99,6 +99,6 @@ class DecoderFuzzTest {
   }
 
   private static Target createTarget(String peer) {
-    return new Target(peer, new EncodedSubquery(new byte[5]), null, 7, "", 0);
+    return new Target(peer, new EncodedSubquery(new byte[5]), null, 7, "", 0, false);
   }
 }

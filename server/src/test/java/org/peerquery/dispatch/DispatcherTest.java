@@ -27,6 +27,7 @@ import org.peerquery.logic.Selection;
 import org.peerquery.logic.Selection.SharedSnapshot;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.QueryBudget;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.proto.DispatchProto;
 import org.peerquery.security.Identity;
@@ -377,6 +378,30 @@ class DispatcherTest {
       assertThat(dispatchEcho(network)).isEmpty();
       assertThat(limit.isExpired()).as("the small query took over 500 ms").isFalse();
     }
+  }
+
+  @Test
+  void fewQueriesWaitForOnePausedPeer() {
+    try (TestNetwork network = new TestNetwork(DispatchMode.DIRECT, 0)) {
+      network.getPeer(5).pauseEventLoop();
+      var queries =
+          IntStream.range(0, 40)
+              .mapToObj(_ -> network.dispatchCommands(peer -> "echo", 1, createDeadline()))
+              .toList();
+      waitUntil(
+          "at most 16 queries wait",
+          () -> queries.stream().filter(query -> !query.isDone()).count() <= 16);
+      network.getPeer(5).resumeEventLoop();
+      assertThat(queries)
+          .filteredOn(query -> !listFailures(query.join()).containsKey(5))
+          .hasSize(16);
+    }
+  }
+
+  @Test
+  void longestTimeoutDoesNotWaitAMinuteForAPausedPeer() {
+    assertThat(QueryBudget.computeMaxSilenceMillis(Deadline.afterMillis(600_000)))
+        .isEqualTo(15_000);
   }
 
   @Test

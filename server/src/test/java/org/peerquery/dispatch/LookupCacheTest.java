@@ -46,7 +46,7 @@ class LookupCacheTest {
   @Test
   void replicasOfASnapshotShareItsLookups() {
     cache.addLookups(
-        createTarget("a", 0).redirectToSnapshot("mirror", 1, 1), readLookups("Kant", 1));
+        createTarget("a", 0).redirectToSnapshot("mirror", 1, 1, false), readLookups("Kant", 1));
     assertThat(isCached("a", 1, "Kant")).isTrue();
     assertThat(isCached("mirror", 1, "Kant")).isFalse();
   }
@@ -80,7 +80,7 @@ class LookupCacheTest {
   }
 
   private Target createTarget(String peer, long summaryId) {
-    return new Target(peer, database.getSubquery(), null, summaryId, "", 0);
+    return new Target(peer, database.getSubquery(), null, summaryId, "", 0, false);
   }
 
   private static RequestHeader createHeader(String name) {

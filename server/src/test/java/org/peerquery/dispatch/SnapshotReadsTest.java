@@ -183,6 +183,19 @@ class SnapshotReadsTest {
   }
 
   @Test
+  void longQueryWaitsForAPausedOwnerOnlyWithoutAMirror() throws SQLException {
+    addSnapshot(OWNER_INDEX, 1, "Kant");
+    addSnapshot(6, 1, "Kant");
+    network.getPeer(OWNER_INDEX).pauseEventLoop();
+    var withoutMirror = dispatchSearch(pinSnapshot(1), SUBQUERY, "Kant", 100_000, 600_000);
+    assertThat(dispatchSearch(pinSnapshot(1, "p6"), SUBQUERY, "Kant", 100_000, 600_000))
+        .succeedsWithin(Duration.ofSeconds(12))
+        .isEqualTo(List.of(createResult(1, "Kant")));
+    network.getPeer(OWNER_INDEX).resumeEventLoop();
+    assertThat(withoutMirror.join()).containsExactly(createResult(1, "Kant"));
+  }
+
+  @Test
   void emptyResultsMakeTheCoordinatorFetchTheFilterOfASemiJoin(@TempDir Path directory)
       throws Exception {
     Catalog catalog =

@@ -25,6 +25,7 @@ import org.peerquery.logic.SubqueryResult;
 import org.peerquery.logic.Term;
 import org.peerquery.logic.TextPattern;
 import org.peerquery.logic.WordPattern;
+import org.peerquery.model.Askers;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.EvaluationMeter;
 import org.peerquery.model.PeerQueryException;
@@ -140,6 +141,28 @@ class EvaluationLimitsTest {
       submission.complete(true);
       assertThat(List.of(servedAskers.take(), servedAskers.take(), servedAskers.take()))
           .contains("other");
+    }
+  }
+
+  @Test
+  void moreClientsGiveAnAskingPeerNoMoreTurns() throws Exception {
+    createTexts(1, 2);
+    BlockingQueue<String> servedAskers = new LinkedBlockingQueue<>();
+    CompletableFuture<Boolean> submission = new CompletableFuture<>();
+    try (DatabaseEvaluator evaluator = new DatabaseEvaluator(catalog)) {
+      for (long index = 0; index <= 20; index++) {
+        String asker = Askers.formatAsker(index < 20 ? "jena" : "bonn", index);
+        var task = createTask(List.of(), List.of(BODY, new Term.Constant(index)));
+        evaluator.submitBatch(
+            List.of(Subqueries.withDeadline(task, asker, task.deadline())),
+            _ -> {
+              submission.join();
+              servedAskers.add(Askers.getPeer(asker));
+            });
+      }
+      submission.complete(true);
+      assertThat(List.of(servedAskers.take(), servedAskers.take(), servedAskers.take()))
+          .contains("bonn");
     }
   }
 

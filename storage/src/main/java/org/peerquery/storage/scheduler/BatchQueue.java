@@ -7,6 +7,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Askers;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.storage.connector.StateWatch;
 import org.peerquery.storage.scheduler.EvaluatorCounters.Counter;
@@ -49,7 +50,7 @@ public final class BatchQueue {
   private final @Nullable VersionedCache cache;
 
   /** Its monitor guards it and {@code queuedTaskCount}. */
-  private final ClientQueue<Batch> queue = new ClientQueue<>();
+  private final AskerQueue<Batch> queue = new AskerQueue<>();
 
   private int queuedTaskCount;
   private final Thread thread;
@@ -105,10 +106,8 @@ public final class BatchQueue {
             queue.findClients(
                 oldest -> batch.arrivalNanos() - oldest.arrivalNanos() > MAX_QUEUE_DELAY_NANOS);
         for (Batch part : hasSeveralClients(batch) ? batch.splitByTask() : List.of(batch)) {
-          // The backlog of a single client keeps no other out, since they take turns.
           if (queuedTaskCount + part.tasks().size() > MAX_QUEUED_TASKS
-              || lateClients.size() > 1
-              || lateClients.contains(part.tasks().getFirst().asker())) {
+              || shedsAsker(part.tasks().getFirst().asker(), lateClients)) {
             refused.add(part);
           } else {
             enqueueBatch(part);
@@ -242,6 +241,15 @@ public final class BatchQueue {
     if (!completions.isEmpty()) {
       batch.deliverCompletions(completions);
     }
+  }
+
+  /** The backlog of a single client or asking peer keeps no other out, since they take turns. */
+  private static boolean shedsAsker(String asker, Set<String> lateClients) {
+    if (lateClients.size() <= 1) {
+      return lateClients.contains(asker);
+    }
+    List<String> latePeers = lateClients.stream().map(Askers::getPeer).distinct().limit(2).toList();
+    return latePeers.size() > 1 || latePeers.contains(Askers.getPeer(asker));
   }
 
   /** Returns whether {@code batch} and the queue, which is not empty, have more than one client. */

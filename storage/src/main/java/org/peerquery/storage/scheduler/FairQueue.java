@@ -1,12 +1,8 @@
 package org.peerquery.storage.scheduler;
 
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
@@ -69,7 +65,7 @@ final class FairQueue {
   private final int maxThreadCount;
   private final long sliceNanos;
   private final @Nullable FairQueue nextQueue;
-  private final LinkedHashMap<String, ClientQueue<Group>> queuesByAsker = new LinkedHashMap<>();
+  private final AskerQueue<Group> queue = new AskerQueue<>();
 
   private final Set<Thread> threads = new HashSet<>();
   private @Nullable Semaphore sharedPermits;
@@ -118,8 +114,7 @@ final class FairQueue {
     synchronized (this) {
       closed = true;
       runningThreads = List.copyOf(threads);
-      queuesByAsker.values().forEach(queue -> queue.removeMatches(dropped::add));
-      queuesByAsker.clear();
+      queue.removeMatches(dropped::add);
       threads.forEach(Thread::interrupt);
     }
     dropped.forEach(group -> group.failTasks(UnreachedReason.UNREACHABLE));
@@ -136,11 +131,8 @@ final class FairQueue {
     if (closed) {
       return group;
     }
-    for (ClientQueue<Group> queue : queuesByAsker.values()) {
-      queue.removeMatches(
-          queued -> queued.getFirstTask().deadline().isExpired() && expired.add(queued));
-    }
-    queuesByAsker.values().removeIf(ClientQueue::isEmpty);
+    queue.removeMatches(
+        queued -> queued.getFirstTask().deadline().isExpired() && expired.add(queued));
     queuedCount -= expired.size();
     expired.forEach(this::recordExpiry);
     if (shedsTask(group.getFirstTask())) {
@@ -155,19 +147,13 @@ final class FairQueue {
         return group;
       }
     }
-    String asker = group.getFirstTask().asker();
-    queuesByAsker
-        .computeIfAbsent(Askers.getPeer(asker), _ -> new ClientQueue<>())
-        .addElement(asker, group);
+    queue.addElement(group.getFirstTask().asker(), group);
     queuedCount++;
     Group refused = null;
     if (queuedCount > MAX_QUEUED_TASKS) {
-      refused =
-          Collections.max(queuesByAsker.values(), Comparator.comparingInt(ClientQueue::getSize))
-              .removeExcess();
+      refused = queue.removeExcess();
       queuedCount--;
     }
-    queuesByAsker.values().removeIf(ClientQueue::isEmpty);
     notifyAll();
     return refused;
   }
@@ -184,10 +170,8 @@ final class FairQueue {
   private boolean shedsTask(Task task) {
     return !saturationEnd.isExpired()
         && !task.waitsForSlowPeers()
-        && (queuesByAsker.size() > 1
-            || queuesByAsker.values().stream().anyMatch(queue -> queue.hasClient(task.asker())))
-        && queuesByAsker.values().stream()
-            .anyMatch(queue -> queue.testOldest(group -> group.hasWaited(MIN_BACKLOG_MILLIS)));
+        && (queue.countPeers() > 1 || queue.hasClient(task.asker()))
+        && queue.testOldest(group -> group.hasWaited(MIN_BACKLOG_MILLIS));
   }
 
   private void runTasks() {
@@ -259,22 +243,18 @@ final class FairQueue {
     Deadline idleDeadline = Deadline.afterMillis(IDLE_TIMEOUT_MILLIS);
     idleThreadCount++;
     try {
-      while (queuesByAsker.isEmpty() && !closed && !idleDeadline.isExpired()) {
+      while (queue.isEmpty() && !closed && !idleDeadline.isExpired()) {
         wait(idleDeadline.getRemainingMillis() + 1);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
     idleThreadCount--;
-    Map.Entry<String, ClientQueue<Group>> first = queuesByAsker.pollFirstEntry();
-    if (first == null) {
+    if (queue.isEmpty()) {
       threads.remove(Thread.currentThread());
       return null;
     }
-    Group group = first.getValue().removeNext();
-    if (!first.getValue().isEmpty()) {
-      queuesByAsker.put(first.getKey(), first.getValue());
-    }
+    Group group = queue.removeNext();
     queuedCount--;
     recordExpiry(group);
     return group;
