@@ -162,7 +162,7 @@ final class ProbeChecker {
     return domains;
   }
 
-  private static Domain createPatternDomain(String start, String literal, boolean ignoresCase) {
+  static Domain createPatternDomain(String start, String literal, boolean ignoresCase) {
     return Domain.ofPattern(
         new LikePattern(
             start + literal.replaceAll("[%_\\\\]", "\\\\$0") + "%", ignoresCase, false));

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -145,6 +146,25 @@ class SqliteEvaluationTest {
       connection.commit();
     }
     assertThat(ProbeChecker.findMisses(SqliteFixture.openCatalog(directory, "tables: all"), random))
+        .isEmpty();
+  }
+
+  @Test
+  void prefixWithNulFindsEveryRowUnderNocase() throws Exception {
+    try (Connection connection = SqliteFixture.openWriter(directory)) {
+      Jdbc.executeSql(connection, "CREATE TABLE t (v TEXT COLLATE NOCASE UNIQUE)");
+      for (String value : List.of("a\0b", "a\0bcd", "a\0bcde", "\0bcd", "b")) {
+        Jdbc.queryRows(connection, "INSERT INTO t VALUES (?) RETURNING v", value);
+      }
+    }
+    assertThat(
+            ProbeChecker.findMisses(
+                SqliteFixture.openCatalog(directory, "tables: all"),
+                _ ->
+                    List.of(
+                        ProbeChecker.createPatternDomain("", "a\0", false),
+                        ProbeChecker.createPatternDomain("", "a\0b", false),
+                        ProbeChecker.createPatternDomain("", "\0b", false))))
         .isEmpty();
   }
 }

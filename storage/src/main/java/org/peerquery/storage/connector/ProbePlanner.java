@@ -237,11 +237,8 @@ public final class ProbePlanner {
 
   private boolean addPrefixes(List<String> spelledPrefixes) {
     List<String> prefixes =
-        isServerText()
-            ? spelledPrefixes.stream()
-                .map(prefix -> prefix.substring(0, findSubstitute(prefix)))
-                .distinct()
-                .toList()
+        isServerText() || column.probeMethod() == ProbeMethod.NOCASE_PREFIX
+            ? spelledPrefixes.stream().map(this::truncatePrefix).distinct().toList()
             : spelledPrefixes;
     ProbeMethod method = column.probeMethod();
     if (!method.supportsPrefixes() || prefixes.contains("")) {
@@ -257,6 +254,12 @@ public final class ProbePlanner {
       }
     }
     return true;
+  }
+
+  /** SQLite's NOCASE stops comparing at a NUL character, and then orders by length. */
+  private String truncatePrefix(String prefix) {
+    int endIndex = isServerText() ? findSubstitute(prefix) : prefix.indexOf(0);
+    return endIndex < 0 ? prefix : prefix.substring(0, endIndex);
   }
 
   private void addRange(List<@Nullable Object> bounds) {
