@@ -4,5 +4,5 @@
 - **How it showed:** `https-chain.pem` linked into a directory that the peer's user could not enter. The peer served its generated certificate silently.
 - **Cause:** `Files.exists` is false for such a link.
 - **Fix:** The start logs a warning.
-- **Test:** Only the script `unreadable_certificate_is_ignored_silently.py`.
+- **Test:** `RenewableTlsContextTest.linkToAnInaccessibleCertificateIsLogged`, and the script `unreadable_certificate_is_ignored_silently.py`.
 - **Cost:** None.

@@ -9,7 +9,7 @@ that was added to a view hid no row.
 
 **Fix.** If the views are unknown and that hash has changed, each view counts as edited, and is withdrawn.
 
-**Not covered.** Under `tables: all`, a view that the edit deleted cannot be told from a table, and stays until the next publish.
+A later fix covers [a deleted view](bug-deleted-view-stays-after-upgrade.md) under `tables: all`.
 
 **Test.** `SnapshotFaultClusterTest.viewThatIsEditedDuringTheUpgradeIsWithdrawn` failed before.
 `edited_view_stays_published_after_upgrade.py` and `upgrade_keeps_rows_of_edited_view.py` pass now.

@@ -4,16 +4,20 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.client.PeerClient;
 import org.peerquery.model.Deadline;
@@ -33,7 +37,7 @@ final class ClusterClient implements AutoCloseable {
   private static final long RETRY_MILLIS = 250;
 
   private final ClusterDirectory directory;
-  private @Nullable PeerClient sharedClient;
+  private final Map<Path, PeerClient> clientsByTrustFile = new HashMap<>();
 
   ClusterClient(ClusterDirectory directory) {
     this.directory = directory;
@@ -51,6 +55,27 @@ final class ClusterClient implements AutoCloseable {
               .toUpperCase(Locale.ROOT));
     } catch (IOException | PeerQueryException exception) {
       return null;
+    }
+  }
+
+  /** Throws if {@code peer} listens with a certificate of its own that this client refuses. */
+  void checkOwnCertificate(ClusterFile.Peer peer) {
+    Path chainFile = findChainFile(peer);
+    if (chainFile == null) {
+      return;
+    }
+    try {
+      getPeerClient(peer).withTimeout(STATUS_TIMEOUT).sendRequest("GET", "/health", "");
+    } catch (IOException | PeerQueryException exception) {
+      for (Throwable cause = exception; cause != null; cause = cause.getCause()) {
+        if (exception.getCause() instanceof SSLHandshakeException
+            && cause instanceof CertificateException) {
+          throw new PeerQueryException(
+              ErrorCode.INVALID_CONFIGURATION,
+              "%s must be valid for %s: %s".formatted(chainFile, peer.host(), cause.getMessage()),
+              exception);
+        }
+      }
     }
   }
 
@@ -182,16 +207,23 @@ final class ClusterClient implements AutoCloseable {
 
   /** Creates the client on first use, when the peer's JVM is already starting. */
   synchronized PeerClient getPeerClient(ClusterFile.Peer peer) throws IOException {
+    Path trustFile = Objects.requireNonNullElse(findChainFile(peer), directory.getCaFile());
+    PeerClient sharedClient = clientsByTrustFile.get(trustFile);
     if (sharedClient == null) {
-      sharedClient = new PeerClient(peer.url(), peer.adminToken(), directory.getCaFile());
+      sharedClient = new PeerClient(peer.url(), peer.adminToken(), trustFile);
+      clientsByTrustFile.put(trustFile, sharedClient);
     }
     return sharedClient.withPeer(peer.url(), peer.adminToken()).withTimeout(CALL_TIMEOUT);
   }
 
   @Override
   public synchronized void close() {
-    if (sharedClient != null) {
-      sharedClient.close();
-    }
+    clientsByTrustFile.values().forEach(PeerClient::close);
+  }
+
+  /** Returns null unless {@code peer} has a certificate of its own on this host. */
+  private @Nullable Path findChainFile(ClusterFile.Peer peer) {
+    Path chainFile = directory.getPeerState(peer.name()).getHttpsChainFile();
+    return peer.url().startsWith("https:") && Files.isReadable(chainFile) ? chainFile : null;
   }
 }

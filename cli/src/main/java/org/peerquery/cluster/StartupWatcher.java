@@ -227,6 +227,9 @@ final class StartupWatcher {
           .orElse(true)) {
         throw createStartError(peer, "has exited");
       }
+      if (phase == null) {
+        client.checkOwnCertificate(peer);
+      }
       // On one core, polling at a fixed rate took a fifth of the CPU time from the starting peer.
       long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
       Thread.sleep(Math.clamp(elapsedMillis / 16, PeerProcesses.POLL_MILLIS, MAX_POLL_MILLIS));

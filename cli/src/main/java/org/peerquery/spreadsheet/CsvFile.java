@@ -109,6 +109,7 @@ final class CsvFile {
           }
           checkQuotes(row);
           checkDelimiter(row);
+          checkOtherDelimiters(row);
           checkColumns(row);
           checkFieldCount(row, linesByFieldCount);
           checkContinuation(row, joinedFieldCounts);
@@ -285,6 +286,29 @@ final class CsvFile {
             row.line(),
             "the row contains the delimiter %s, and the header on line %d does not. If that line is a title, pass the header's line in --header-line. If the file has one column, pass a --delimiter that it does not contain."
                 .formatted(formatDelimiter(candidate), header.line()));
+      }
+    }
+  }
+
+  /**
+   * A row from a file with another delimiter would pass as a short one. Prose has a space after its
+   * punctuation.
+   */
+  private void checkOtherDelimiters(CsvRow row) {
+    if (row.fieldCount() >= header.fieldCount()
+        || row.hasQuotedCell()
+        || options.delimiter() != null) {
+      return;
+    }
+    String line = String.join(String.valueOf(delimiter), row.cells());
+    for (char candidate : DELIMITERS) {
+      if (candidate != delimiter
+          && line.indexOf(candidate) >= 0
+          && line.split("[" + candidate + "](?! )", -1).length == header.fieldCount()) {
+        throw createError(
+            row.line(),
+            "the row has the header's %d cells only with the delimiter %s. Use one delimiter in all rows, or pass --delimiter if %2$s is part of the text."
+                .formatted(header.fieldCount(), formatDelimiter(candidate)));
       }
     }
   }

@@ -4,14 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerquery.cli.CommandResult.runCommand;
 
 import java.io.IOException;
+import java.net.Inet4Address;
+import java.net.InetAddress;
+import java.net.NetworkInterface;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerquery.TestPorts;
 import org.peerquery.cli.CommandResult;
 import org.peerquery.reference.NetworkDirectory;
+import org.peerquery.security.CertificateAuthority;
+import org.peerquery.security.Identity;
 
 /** Two loopback addresses stand for two hosts, each with its own copy of the state directory. */
 class MultipleHostsTest {
@@ -85,6 +92,56 @@ class MultipleHostsTest {
           .isZero();
       assertThat(firstHost.getClient("bonn").getJson("/v1/network").path("mappings")).isEmpty();
     }
+  }
+
+  @Test
+  @Timeout(120)
+  void upTrustsTheOwnCertificateOfAPeerOrNamesItsMismatch() throws Exception {
+    NetworkDirectory network = createTwoPeerNetwork();
+    Path state = directory.resolve("state");
+    // A loopback address would have no TLS.
+    String host = findExternalAddress();
+    Path hosts = Files.writeString(directory.resolve("hosts"), host + "\n");
+    assertThat(
+            runCommand(
+                    "cluster",
+                    "init",
+                    network.root(),
+                    "--state",
+                    state,
+                    "--hosts",
+                    hosts,
+                    "--base-port",
+                    TestPorts.allocatePorts(4))
+                .exitStatus())
+        .isZero();
+
+    try (TestCluster _ = new TestCluster(network, state)) {
+      writeCertificate(state.resolve("peers/weimar"), "archive.example");
+      assertThat(
+              runCommand("cluster", "up", network.root(), "--state", state, "--host", host).err())
+          .contains("https-chain.pem", "must be valid for " + host);
+
+      writeCertificate(state.resolve("peers/weimar"), host);
+      CommandResult result =
+          runCommand("cluster", "up", network.root(), "--state", state, "--host", host);
+      assertThat(result.exitStatus()).as(result.err()).isZero();
+    }
+  }
+
+  private static String findExternalAddress() throws IOException {
+    return NetworkInterface.networkInterfaces()
+        .flatMap(NetworkInterface::inetAddresses)
+        .filter(address -> address instanceof Inet4Address && !address.isLoopbackAddress())
+        .map(InetAddress::getHostAddress)
+        .findFirst()
+        .orElseGet(() -> Assumptions.abort("this machine has only loopback addresses"));
+  }
+
+  private static void writeCertificate(Path peerState, String host) throws IOException {
+    Identity identity = new CertificateAuthority().issueServerIdentity("weimar", List.of(host));
+    Files.writeString(peerState.resolve("https-chain.pem"), identity.formatCertificate());
+    identity.saveFile(peerState.resolve("https-key.pem"));
   }
 
   private NetworkDirectory createTwoPeerNetwork() throws IOException {

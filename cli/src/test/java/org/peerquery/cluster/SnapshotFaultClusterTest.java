@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerquery.TestPorts;
+import org.peerquery.cli.CommandResult;
 import org.peerquery.cli.Main;
 import org.peerquery.reference.NetworkDirectory;
 import org.peerquery.storage.SqliteFixture;
@@ -181,6 +182,63 @@ final class SnapshotFaultClusterTest {
         () -> cluster.getClient("bonn").getJson("/v1/peers/weimar").path("tables").size() == 1);
     assertThat(runQuery("SELECT title FROM note").path("rows")).isEmpty();
     assertThat(runQuery("SELECT title FROM letter").path("rows")).hasSize(1);
+  }
+
+  @Test
+  @EnabledIfEnvironmentVariable(named = PREVIOUS_RELEASE, matches = ".+")
+  void viewThatIsDeletedDuringTheUpgradeIsWithdrawn() throws Exception {
+    Path config = resolveOwner().resolve("peer.yaml");
+    String settings = "tables: all\n" + OWNER_SETTINGS;
+    Files.writeString(config, settings + "views:\n  draft: SELECT title FROM note");
+    startPreviousRelease();
+    assertThat(listOwnerTables()).containsExactlyInAnyOrder("letter", "note", "draft");
+    Files.writeString(config, settings);
+    Files.delete(resolveOwner().resolve("catalog.db"));
+
+    restartPeers("bonn", "jena", "weimar");
+
+    waitUntil("the view is withdrawn", () -> !listOwnerTables().contains("draft"));
+    assertThat(listOwnerTables()).containsExactlyInAnyOrder("letter", "note");
+  }
+
+  @Test
+  void recoveredVoterPublishesOnlyOnCommand() throws Exception {
+    Files.writeString(
+        cluster.getNetwork().root().resolve("peers/bonn/peer.yaml"),
+        "tables: all\npublish: snapshot\n");
+    startCurrentRelease();
+    cluster.stopPeer("bonn");
+
+    CommandResult recovery =
+        CommandResult.runCommand(
+            "peer", "recover", "--state", cluster.getPeer("bonn").stateDir(), "--accept-data-loss");
+    assertThat(recovery.exitStatus()).as(recovery.err()).isZero();
+    cluster.startPeer("bonn");
+
+    waitUntil(
+        "the refresh is suspended",
+        () ->
+            cluster
+                .getClient("bonn")
+                .getJson("/v1/publish")
+                .path("problem")
+                .asText()
+                .contains("nothing is published by itself"));
+    assertThat(runQuery("SELECT title FROM letter").path("unreached").findValuesAsText("peer"))
+        .contains("bonn");
+    cluster.getClient("bonn").postJson("/v1/publish", Map.of());
+    assertThat(runQuery("SELECT title FROM letter").path("unreached").findValuesAsText("peer"))
+        .doesNotContain("bonn");
+  }
+
+  private List<String> listOwnerTables() throws IOException {
+    return cluster
+        .getClient("bonn")
+        .getJson("/v1/peers/weimar")
+        .path("tables")
+        .valueStream()
+        .map(table -> table.path("name").asText())
+        .toList();
   }
 
   private static void fillDisk(Path file) {

@@ -13,6 +13,7 @@ import org.peerquery.model.Manifest;
 import org.peerquery.model.Table;
 import org.peerquery.proto.LayoutProto;
 import org.peerquery.proto.SnapshotProto;
+import org.peerquery.storage.catalog.AcceptedLayout;
 import org.peerquery.storage.catalog.StoredTables;
 import org.peerquery.storage.config.PeerConfig;
 import org.peerquery.wire.LayoutCodec;
@@ -33,6 +34,28 @@ final class WithdrawnTables {
                     SnapshotProto.PublishLog.View.newBuilder()
                         .setName(name.text())
                         .setSqlHash(sql.hashCode())));
+    return views.build();
+  }
+
+  /**
+   * Returns the views that {@code accepted} records and {@code config} lacks. Under {@code tables:
+   * all}, nothing else distinguishes their names from those of stored tables.
+   */
+  static SnapshotProto.PublishLog.Views encodeDeletedViews(
+      AcceptedLayout accepted, PeerConfig config) {
+    Map<String, Integer> currentViews = mapSqlHashes(encodeViews(config));
+    var views = SnapshotProto.PublishLog.Views.newBuilder();
+    accepted
+        .tables()
+        .forEach(
+            (name, entry) -> {
+              if (!entry.viewSql().isEmpty() && !currentViews.containsKey(name)) {
+                views.addEntries(
+                    SnapshotProto.PublishLog.View.newBuilder()
+                        .setName(name)
+                        .setSqlHash(entry.viewSql().hashCode()));
+              }
+            });
     return views.build();
   }
 

@@ -77,10 +77,17 @@ final class LayoutSource {
 
   private boolean restrictToSavedLayouts(List<Layout> savedLayouts) {
     AcceptedLayout accepted = stored;
+    PeerConfig config = catalog.getConfig();
+    // After the loss of its record, release 0.2.0 kept only the names of the last saved layout. An
+    // administrator relies on the others being unaccepted since.
+    boolean isCurrent =
+        initialRecord != null
+            && !savedLayouts.isEmpty()
+            && initialRecord.equals(initialRecord.addLayout(savedLayouts.getFirst(), config));
     for (Layout saved : savedLayouts) {
+      AcceptedLayout known = Objects.requireNonNullElse(accepted, AcceptedLayout.EMPTY);
       accepted =
-          Objects.requireNonNullElse(accepted, AcceptedLayout.EMPTY)
-              .addLayout(saved, catalog.getConfig());
+          isCurrent ? known.restrictNewTables(saved, config) : known.addLayout(saved, config);
     }
     if (initialRecord != null && initialRecord.equals(accepted)) {
       confirmProvisional();

@@ -131,6 +131,16 @@ public record StateDirectory(Path path) {
     return path.resolve("publish.state");
   }
 
+  /** Deletes the record of publishes durably, so that a snapshot is published only on command. */
+  public void suspendRefresh() throws IOException {
+    DurableFiles.deleteFile(getPublishLogFile());
+  }
+
+  /** Returns the file of the member's own certificate, which need not exist. */
+  public Path getHttpsChainFile() {
+    return path.resolve("https-chain.pem");
+  }
+
   Path getSummaryFile() {
     return path.resolve("summary.cache");
   }
@@ -157,9 +167,7 @@ public record StateDirectory(Path path) {
   /** Prefers the member's own certificate. With none, it creates one, and {@code ca.pem}. */
   SslContext loadHttpsContext(PeerSettings settings) throws IOException {
     return new RenewableTlsContext(
-        path.resolve("https-chain.pem"),
-        path.resolve("https-key.pem"),
-        () -> loadGeneratedContext(settings));
+        getHttpsChainFile(), path.resolve("https-key.pem"), () -> loadGeneratedContext(settings));
   }
 
   private SslContext loadGeneratedContext(PeerSettings settings) throws IOException {

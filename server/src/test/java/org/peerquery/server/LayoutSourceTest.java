@@ -46,7 +46,51 @@ final class LayoutSourceTest {
     assertThat(source.getCatalog().refreshLayout()).isEqualTo(original.getLayout());
   }
 
-  private static Registry createRegistry(Layout saved) {
+  @Test
+  void earlierLayoutAcceptsNoNameThatACurrentRecordLacks() throws Exception {
+    Layout earlier =
+        SqliteFixture.createCatalog(
+                directory,
+                "CREATE TABLE letter (title TEXT, note TEXT); CREATE TABLE donor (name TEXT)",
+                "tables: all")
+            .getLayout();
+    Catalog current =
+        SqliteFixture.createCatalog(
+            directory.resolve("current"), "CREATE TABLE letter (title TEXT)", "tables: all");
+
+    assertThat(restrictLayout(current, earlier)).isEqualTo(current.getLayout());
+  }
+
+  @Test
+  void earlierLayoutRestrictsAListedTableThatACurrentRecordLacks() throws Exception {
+    Layout earlier =
+        SqliteFixture.createCatalog(
+                directory,
+                "CREATE TABLE letter (title TEXT); CREATE TABLE donor (name TEXT)",
+                "tables: [letter, Donor]")
+            .getLayout();
+    SqliteFixture.executeSql(directory, "ALTER TABLE donor ADD address TEXT");
+    Catalog current =
+        SqliteFixture.createCatalog(
+            directory.resolve("current"), "CREATE TABLE letter (title TEXT)", "tables: all");
+
+    assertThat(restrictLayout(current, earlier)).isEqualTo(earlier);
+  }
+
+  /** Starts with the record of {@code current}, whose layout was saved after {@code earlier}. */
+  private Layout restrictLayout(Catalog current, Layout earlier) {
+    StateDirectory state = new StateDirectory(directory);
+    state.getAcceptedLayoutFile().saveLayout(current.getSchema().omissions().accepted());
+    LayoutSource source =
+        new LayoutSource(state, directory.resolve("peer.yaml"), Publishing.DEFAULT);
+    source
+        .restrictCatalog(
+            createRegistry(current.getLayout(), earlier), "jena", Deadline.afterMillis(60_000))
+        .join();
+    return source.getCatalog().refreshLayout();
+  }
+
+  private static Registry createRegistry(Layout... saved) {
     return (Registry)
         Proxy.newProxyInstance(
             Registry.class.getClassLoader(),

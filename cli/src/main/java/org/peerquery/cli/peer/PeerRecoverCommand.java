@@ -48,17 +48,21 @@ final class PeerRecoverCommand extends ReportingCommand {
     try (var _ = state.acquireLock()) {
       if (acceptsDataLoss) {
         new StateLocation(state).checkNotCopied();
+        long version =
+            NetworkRecovery.recoverNetwork(
+                Identity.loadFile(state.getIdentityFile()),
+                state.readSettings().getEgress(),
+                state.path(),
+                !skipsFence,
+                Deadline.afterMillis(FENCE_TIMEOUT_MILLIS));
+        // The registry now comes from this disk, so it cannot reveal that the disk was restored.
+        state.suspendRefresh();
         getOut()
             .println(
                 name
                     + " is the only voter as of version "
-                    + NetworkRecovery.recoverNetwork(
-                        Identity.loadFile(state.getIdentityFile()),
-                        state.readSettings().getEgress(),
-                        state.path(),
-                        !skipsFence,
-                        Deadline.afterMillis(FENCE_TIMEOUT_MILLIS))
-                    + "; start it, then the other peers, and grant the voter role to four of them");
+                    + version
+                    + "; start it, then the other peers, and grant the voter role to four of them. If it publishes snapshots, check its database and run `peerquery peer publish`");
       } else {
         getOut()
             .println(

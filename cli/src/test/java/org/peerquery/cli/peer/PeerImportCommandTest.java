@@ -184,6 +184,13 @@ class PeerImportCommandTest {
   }
 
   @Test
+  void importsAShortRowWithSemicolonsInProse() throws IOException {
+    assertThat(importText("title,sender,place\nOdes; songs; hymns,Goethe\nA;B;C,Herder,Jena\n"))
+        .as(output::toString)
+        .isZero();
+  }
+
+  @Test
   void refusesADateFormatWithMinutesOrDaysOfTheYear() throws IOException {
     assertThat(importText("written\n15/06/1793\n", "--date-format", "DD/mm/yyyy")).isEqualTo(1);
     assertThat(output.toString()).contains("d/M/yyyy");
@@ -225,6 +232,11 @@ class PeerImportCommandTest {
 
   static final List<AmbiguousFile> AMBIGUOUS_FILES =
       List.of(
+          new AmbiguousFile(
+              "title,sender,place\nA,Goethe,Jena\nB;Schiller;Gotha\n",
+              "line 3: the row has the header's 3 cells only with the delimiter `;`",
+              "--delimiter ,",
+              "[A, Goethe, Jena] [B;Schiller;Gotha, null, null]"),
           new AmbiguousFile(
               "id|title|place\n1|To\nSchiller|Jena\n",
               "line 3: the row may continue",

@@ -5,6 +5,9 @@ import static org.peerquery.Polling.waitUntil;
 
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -39,6 +42,29 @@ final class RenewableTlsContextTest {
 
     Files.writeString(chainFile, leaf.formatCertificate() + intermediate);
     waitUntil("the complete chain is in use", () -> !context.sessionContext().equals(initial));
+  }
+
+  @Test
+  void linkToAnInaccessibleCertificateIsLogged(@TempDir Path directory) throws Exception {
+    // A missing target stands for a denied one, since permissions do not restrict root.
+    Path chainFile =
+        Files.createSymbolicLink(
+            directory.resolve("chain.pem"), directory.resolve("live/chain.pem"));
+    SslContext generated = SslContextBuilder.forClient().build();
+    ByteArrayOutputStream log = new ByteArrayOutputStream();
+    PrintStream standardError = System.err;
+    System.setErr(new PrintStream(log, true, StandardCharsets.UTF_8));
+    try {
+      assertThat(
+              new RenewableTlsContext(chainFile, directory.resolve("key.pem"), () -> generated)
+                  .sessionContext())
+          .isSameAs(generated.sessionContext());
+    } finally {
+      System.setErr(standardError);
+    }
+
+    assertThat(log.toString(StandardCharsets.UTF_8))
+        .contains(chainFile + " is missing or inaccessible");
   }
 
   @Test

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Column;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Table;
@@ -47,6 +48,31 @@ public record AcceptedLayout(Map<String, Entry> tables) {
         merged.put(table.name(), new Entry(columns, viewsByName.getOrDefault(table.name(), "")));
       }
     }
+    return new AcceptedLayout(merged);
+  }
+
+  /**
+   * Adds the tables of {@code published} that have no accepted column, and would otherwise get all
+   * that the database has. So it accepts no name that is hidden.
+   */
+  public AcceptedLayout restrictNewTables(Layout published, PeerConfig config) {
+    List<String> names = published.tables().stream().map(Table::name).toList();
+    List<@Nullable String> listedNames =
+        Stream.concat(
+                Stream.ofNullable(config.tables()).flatMap(List::stream),
+                config.views().keySet().stream())
+            .<@Nullable String>map(name -> StoredTables.findName(names, name.text()))
+            .toList();
+    Map<String, Entry> merged = new HashMap<>(tables);
+    addLayout(published, config)
+        .tables
+        .forEach(
+            (name, added) -> {
+              Entry known = tables.get(name);
+              if (known == null ? listedNames.contains(name) : known.columns().isEmpty()) {
+                merged.put(name, added);
+              }
+            });
     return new AcceptedLayout(merged);
   }
 

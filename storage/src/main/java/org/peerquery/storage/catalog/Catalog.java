@@ -54,8 +54,8 @@ public final class Catalog {
 
   private final ReentrantLock schemaLock = new ReentrantLock();
 
-  /** Guarded by {@code schemaLock}. */
-  private @Nullable Acceptance acceptance;
+  /** Written under {@code schemaLock}. */
+  private volatile @Nullable Acceptance acceptance;
 
   private volatile @Nullable CodeRowCheck lastCheck;
 
@@ -185,6 +185,13 @@ public final class Catalog {
   public @Nullable Layout findLayout() {
     Schema current = schema;
     return current.equals(Schema.UNKNOWN) ? null : current.layout();
+  }
+
+  /** Returns the accepted names, also while the database cannot be read. */
+  public AcceptedLayout getAcceptedLayout() {
+    Acceptance current = acceptance;
+    AcceptedLayout accepted = current == null ? null : current.accepted();
+    return accepted == null ? AcceptedLayout.EMPTY : accepted;
   }
 
   public PeerConfig getConfig() {

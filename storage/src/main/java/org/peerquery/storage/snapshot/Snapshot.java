@@ -51,7 +51,7 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
 
   private static final long UNVERIFIED = -1;
 
-  /** A subquery waits this long for the verification of a file without page checksums. */
+  /** Subqueries wait for the verification of a file without page checksums until it is this old. */
   private static final long VERIFICATION_TIMEOUT_MILLIS = 5_000;
 
   private final Path file;
@@ -72,6 +72,9 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
 
   /** The latest verification of a file without page checksums. Guarded by {@code this}. */
   private @Nullable CompletableFuture<Boolean> contentVerification;
+
+  /** Completes with {@link #contentVerification}, or at its timeout. Guarded by {@code this}. */
+  private CompletableFuture<Boolean> verificationWait = CompletableFuture.completedFuture(true);
 
   /** Started by the first subquery, since a mirror may never get one. Guarded by {@code this}. */
   private @Nullable DatabaseEvaluator evaluator;
@@ -278,11 +281,7 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
     if (isReadable) {
       evaluateBatch(accepted, listener);
     } else {
-      var _ =
-          startContentVerification()
-              .copy()
-              .orTimeout(VERIFICATION_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
-              .whenComplete((_, _) -> evaluateBatch(accepted, listener));
+      var _ = joinContentVerification().whenComplete((_, _) -> evaluateBatch(accepted, listener));
     }
   }
 
@@ -405,8 +404,15 @@ public final class Snapshot extends DiffBase implements SubqueryEvaluator {
           isClosed || isDamaged || hasPageChecksums
               ? CompletableFuture.completedFuture(!isDamaged)
               : SnapshotContent.submitVerification(this::verifyContent);
+      verificationWait =
+          contentVerification.copy().orTimeout(VERIFICATION_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
     }
     return contentVerification;
+  }
+
+  private synchronized CompletableFuture<Boolean> joinContentVerification() {
+    var _ = startContentVerification();
+    return verificationWait;
   }
 
   /** Adds the page checksums if the file is intact, so that no later start repeats this. */

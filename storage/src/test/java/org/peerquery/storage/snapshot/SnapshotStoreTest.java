@@ -358,6 +358,29 @@ class SnapshotStoreTest {
   }
 
   @Test
+  void subqueryDoesNotWaitForALongVerification() throws Exception {
+    Goal values = Subqueries.createGoal(List.of(Subqueries.createAtom(0, 0)), 0);
+    SnapshotEvaluationTest.copyFileOfRevision0(directory.resolve("owner"));
+    store = openStore("owner");
+    Snapshot snapshot = store.listSnapshots().getFirst();
+    // Opening a named pipe blocks the verification until it has a writer.
+    Files.delete(snapshot.getFile());
+    assertThat(new ProcessBuilder("mkfifo", snapshot.getFile().toString()).start().waitFor())
+        .isZero();
+    assertThat(evaluateGoal(snapshot, values).result().failure()).isNotNull();
+
+    CompletableFuture<SubqueryEvaluator.Completion> completion = new CompletableFuture<>();
+    snapshot.submitBatch(
+        List.of(Subqueries.createTask(snapshot.getLayout(), Subqueries.selectAll(), values)),
+        completions -> completion.complete(completions.getFirst()));
+    boolean isDoneAtOnce = completion.isDone();
+    Files.write(snapshot.getFile(), new byte[0]);
+
+    assertThat(isDoneAtOnce).isTrue();
+    assertThat(completion.join().result().failure()).isNotNull();
+  }
+
+  @Test
   void equalRowsWithoutOrdinalsHashToTheirSnapshotId() throws Exception {
     Snapshot snapshot =
         exportSnapshot(

@@ -1,0 +1,17 @@
+# A view that was deleted during the upgrade stayed published
+
+**Found by.** The model that fixed [edited views](bug-view-edited-during-upgrade.md). A model testing that fix showed it on real processes.
+
+**Symptom.** With `tables: all`, `refresh: manual` and a snapshot of 0.2.0, a view that was deleted from `peer.yaml` before the first start of
+this release stayed readable.
+
+**Cause.** 0.2.0 recorded no views of an export, so the name passed for that of a stored table.
+
+**Fix.** `accepted-layout.json` of 0.2.0 says which names were views. Those that `peer.yaml` lacks are withdrawn, also while the database is down.
+Its SQL cannot spare the unedited views, since it is that of the last start, not of the last export.
+
+**Not covered.** The view stays until the next publish if that file is lost too, or if a stored table of its name takes its place.
+
+**Test.** `SnapshotFaultClusterTest.viewThatIsDeletedDuringTheUpgradeIsWithdrawn` failed before. So did `deleted_view_stays_after_upgrade.py`.
+
+**Cost.** None known.
