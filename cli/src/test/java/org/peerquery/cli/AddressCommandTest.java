@@ -274,6 +274,17 @@ class AddressCommandTest {
   }
 
   @Test
+  void copyFromBeforeTheUpgradeDoesNotJoinWithAnotherAddress() throws Exception {
+    String join = joinCommand + "--host 127.0.0.1";
+    checkSuccess(network.createState("gotha", join));
+    cloneState();
+    Files.delete(network.resolveFile("copy", "state/location.written"));
+    assertThat(network.createState("copy", join).err()).contains("may be a copy");
+    Files.delete(network.resolveFile("copy", "state/location"));
+    checkSuccess(network.createState("copy", join));
+  }
+
+  @Test
   @ExpectedToFail("a clone of a machine cannot be told from that machine at a new address")
   void cloneOfAMachineDoesNotAnswerForAStoppedMember() throws Exception {
     checkSuccess(network.createState("gotha", joinCommand + "--host 127.0.0.1"));

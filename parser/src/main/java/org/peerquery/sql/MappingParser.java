@@ -134,6 +134,25 @@ public final class MappingParser {
     }
   }
 
+  /**
+   * Returns the error of a comment that release 0.2.0 accepted and this one refuses, or null. It
+   * needs no layout, and reads the tokens only if {@code sql} has a Unicode line separator.
+   */
+  public static @Nullable String findCommentError(String name, String sql) {
+    if (!SqlLexer.hasTextAfterLineSeparator(sql)) {
+      return null;
+    }
+    try {
+      SqlLexer lexer = createLexer(sql);
+      while (lexer.readStatement() != null) {
+        // Reading a statement checks its comments.
+      }
+      return null;
+    } catch (PeerQueryException e) {
+      return "mapping '" + name + "', " + e.getMessage();
+    }
+  }
+
   private static PeerQueryException createMappingError(String prefix, PeerQueryException cause) {
     return new PeerQueryException(
         cause.getCode() == ErrorCode.TOO_LARGE ? ErrorCode.TOO_LARGE : ErrorCode.INVALID_MAPPING,

@@ -71,6 +71,14 @@ final class SqlLexer {
     return new SqlLexer(image).readToken();
   }
 
+  /** Returns whether more than white space follows a Unicode line separator in {@code text}. */
+  static boolean hasTextAfterLineSeparator(String text) {
+    return "\u0085\u2028\u2029"
+        .chars()
+        .map(text::indexOf)
+        .anyMatch(index -> index >= 0 && !text.substring(index).replace('\u0085', ' ').isBlank());
+  }
+
   /** Returns the next statement that is not empty, or null at the end of the text. */
   @Nullable SqlStatement readStatement() {
     List<Token> tokens = new ArrayList<>();
@@ -108,8 +116,7 @@ final class SqlLexer {
           "remove the unclosed one on this or an earlier line");
     }
     for (Token comment = token.specialToken; comment != null; comment = comment.specialToken) {
-      if (comment.image.startsWith("--")
-          && comment.image.chars().anyMatch(unit -> "\u0085\u2028\u2029".indexOf(unit) >= 0)) {
+      if (comment.image.startsWith("--") && hasTextAfterLineSeparator(comment.image)) {
         throw createInvalid(
             comment.beginLine,
             "a Unicode line separator does not end a comment; replace it with a line feed");

@@ -57,6 +57,12 @@ class MappingParserTest {
   }
 
   @Test
+  void acceptsAUnicodeLineSeparatorAtTheEndOfAComment() {
+    assertThat(parseMapping(COPY + " -- pasted\u2028 \u0085\nWHERE l.year = 1").rules())
+        .isEqualTo(parseMapping(COPY + "\nWHERE l.year = 1").rules());
+  }
+
+  @Test
   void ordersOutputsByTargetColumn() {
     Mapping mapping =
         parseMapping(

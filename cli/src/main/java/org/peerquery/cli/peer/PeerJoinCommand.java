@@ -80,7 +80,10 @@ final class PeerJoinCommand extends ReportingCommand {
     return Main.EXIT_SUCCESS;
   }
 
-  /** A repeated join saves a new address, which must not replace that of a running peer. */
+  /**
+   * A repeated join saves a new address, which must not be a copy's or replace that of a running
+   * peer.
+   */
   private static void checkNotRunningElsewhere(StateDirectory state, PeerSettings settings)
       throws IOException {
     MemberDirectory members;
@@ -99,6 +102,7 @@ final class PeerJoinCommand extends ReportingCommand {
               settings.getEgress(),
               transport -> transport.getAddressProber().probeAddress(saved).join())
           .checkNotDuplicate();
+      new StateLocation(state).checkFirstAddress(saved.address(), settings.address());
     }
   }
 

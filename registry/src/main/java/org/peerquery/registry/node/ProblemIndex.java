@@ -12,6 +12,7 @@ import org.peerquery.registry.MappingProblem;
 import org.peerquery.registry.state.Change;
 import org.peerquery.registry.state.RegistryState;
 import org.peerquery.registry.state.Revision;
+import org.peerquery.sql.MappingParser;
 import org.peerquery.wire.Messages;
 
 /** The suspended and broken mappings of one version, by target. Immutable. */
@@ -32,6 +33,13 @@ record ProblemIndex(
                 + revision.version()
                 + ": "
                 + mapping.suspensionReason());
+      } else if (revision.change() instanceof Change.MappingChange mapping) {
+        // An upgrade breaks such a mapping without a change, so no revision records the problem.
+        String error =
+            MappingParser.findCommentError(mapping.name(), Objects.requireNonNull(mapping.sql()));
+        if (error != null && !isRecordedAsBroken(state, mapping.name())) {
+          addProblem(problemsByTarget, mapping, error);
+        }
       } else if (revision.change() instanceof Change.SuspensionChange broken) {
         Revision saved =
             state.findLastRevision(new Change.Key(Change.Kind.MAPPING, broken.mapping()));
@@ -59,6 +67,11 @@ record ProblemIndex(
                     ? MappingProblem.State.SUSPENDED
                     : MappingProblem.State.BROKEN,
                 problem.getDetail()));
+  }
+
+  private static boolean isRecordedAsBroken(RegistryState state, String mapping) {
+    Revision revision = state.findLastRevision(new Change.Key(Change.Kind.SUSPENSION, mapping));
+    return revision != null && !revision.change().isDeletion();
   }
 
   private static void addProblem(
