@@ -6,4 +6,4 @@
 - **Fix:** A child that is narrower than its parent is scanned, unless the collation compares one character with one.
 - **Test:** `ServerSchemaTest.joinsAParentWhoseSpellingIsLongerThanTheChildColumn` failed before.
 - **Script:** `queries/mariadb_short_foreign_key_misses_index.py` exited with 1 before the fix, and with 0 after it.
-- **Cost:** Such a column uses no index until it is widened. Not timed.
+- **Cost:** Such a column used no index until [a later fix](bug-narrow-foreign-key-loses-index.md).

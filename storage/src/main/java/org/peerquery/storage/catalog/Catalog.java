@@ -274,10 +274,13 @@ public final class Catalog {
     return candidate.digest() == digest && matchesCodeRows(candidate, session);
   }
 
-  /** Returns whether the snapshot of {@code session} holds the code rows of {@code candidate}. */
+  /**
+   * Returns whether the snapshot of {@code session} holds the code rows of {@code candidate}, and
+   * no row that ends the uniqueness of one of its keys.
+   */
   @SuppressWarnings("ReferenceEquality")
   public boolean matchesCodeRows(Schema candidate, Session session) throws SQLException {
-    if (candidate.codeTables().isEmpty()) {
+    if (candidate.codeTables().isEmpty() && candidate.keyCheckSqls().isEmpty()) {
       return true;
     }
     long stateId = session.hasStableStateId() ? session.getStateId() : 0;
@@ -287,6 +290,11 @@ public final class Catalog {
     }
     if (!CodeRows.matchSchema(session, candidate)) {
       return false;
+    }
+    for (String sql : candidate.keyCheckSqls()) {
+      if (!session.createSchemaReader().passesKeyCheck(sql)) {
+        return false;
+      }
     }
     if (stateId != 0 && candidate.codeTables().stream().noneMatch(PublishedTable::isVolatile)) {
       lastCheck = new CodeRowCheck(candidate, stateId);

@@ -26,11 +26,8 @@ public final class ColumnPublisher {
   private final Set<TableColumn> respelledColumns = new HashSet<>();
   private final Set<String> publishedNames = new HashSet<>();
 
-  /** The columns that are not unique, and that each foreign key compares by a collation. */
-  private final Set<TableColumn> nonuniqueParents = new HashSet<>();
-
-  /** Those {@code nonuniqueParents} whose equal values are all read in their first spelling. */
-  private final Set<TableColumn> unifiedColumns = new HashSet<>();
+  /** The {@code referencedColumns} that several published columns reference. */
+  private final Set<TableColumn> parentsOfSiblings = new HashSet<>();
 
   /** The columns whose foreign key is being followed, which ends a cycle of foreign keys. */
   private final Set<TableColumn> activeColumns = new HashSet<>();
@@ -46,23 +43,15 @@ public final class ColumnPublisher {
     this.reader = reader;
     this.settings = settings;
     this.spellingGroups = new SpellingGroups(reader, settings, published);
-    Set<TableColumn> exactParents = new HashSet<>();
     for (StoredTable table : published) {
       publishedNames.add(table.name());
       for (TableColumn column : table.listColumns()) {
         TableColumn parent = settings.findReference(column);
-        if (parent != null) {
-          referencedColumns.add(parent);
-        }
-        for (List<Settings.KeyPart> parts : settings.listForeignKeys(column)) {
-          TableColumn key = parts.getFirst().parent();
-          if (parts.size() == 1 && key.column().indexed() && !key.column().unique()) {
-            (reader.findCollation(column, key) != null ? nonuniqueParents : exactParents).add(key);
-          }
+        if (parent != null && !referencedColumns.add(parent)) {
+          parentsOfSiblings.add(parent);
         }
       }
     }
-    nonuniqueParents.removeAll(exactParents);
   }
 
   public PublishedTable publishTable(int tableIndex, StoredTable table, List<TableColumn> columns)
@@ -100,10 +89,6 @@ public final class ColumnPublisher {
         respelled = readParentSpelling(column, published, parts);
       }
     }
-    if (respelled == null && nonuniqueParents.contains(column)) {
-      respelled =
-          readParentSpelling(column, published, List.of(new Settings.KeyPart(column, column)));
-    }
     activeColumns.remove(column);
     return respelled != null ? respelled : published;
   }
@@ -114,6 +99,7 @@ public final class ColumnPublisher {
       throws SQLException {
     StringJoiner spellings = new StringJoiner(", ", "coalesce(", ")");
     boolean matchesProbes = true;
+    int maxKeyLength = Integer.MAX_VALUE;
     for (SpellingGroups.Source source : sources) {
       TableColumn parent = source.column();
       SchemaReader.Collation collation =
@@ -124,11 +110,8 @@ public final class ColumnPublisher {
         keys.add(formatKeyAlias(source.keyColumns().get(index), index));
         order.add("peerquery_key" + index);
       }
-      if (source.keyColumns().size() == 1 && !parent.column().unique()) {
-        order.add(reader.formatExactText("peerquery_value"));
-      }
       String indexHint = reader.findIndexHint(parent);
-      spellings.add(
+      String lookupSql =
           "(SELECT peerquery_value FROM (SELECT %s, %s AS peerquery_value FROM %s) AS peerquery_parent WHERE peerquery_key%d %s %s%s LIMIT 1)"
               .formatted(
                   keys,
@@ -137,12 +120,21 @@ public final class ColumnPublisher {
                   source.keyColumns().indexOf(parent),
                   collation.operatorSql(),
                   collation.operandSql(),
-                  indexHint.isEmpty() ? " ORDER BY " + order : ""));
+                  indexHint.isEmpty() ? " ORDER BY " + order : "");
+      String cacheSql =
+          parent.column().unique()
+              ? null
+              : reader.formatCachedLookup(column, parent, collation, lookupSql);
+      spellings.add(cacheSql == null ? lookupSql : cacheSql + ", " + lookupSql);
+      maxKeyLength = Math.min(maxKeyLength, collation.maxKeyLength());
       matchesProbes &= collation.matchesProbes();
       recordSource(column, parent);
     }
     return replaceSpelling(
-        published, spellings.add(published.stored().readSql()).toString(), matchesProbes);
+        published,
+        spellings.add(published.stored().readSql()).toString(),
+        matchesProbes,
+        maxKeyLength);
   }
 
   private String formatKeyAlias(TableColumn key, int index) {
@@ -157,10 +149,13 @@ public final class ColumnPublisher {
 
   /** LIKE and ranges need not agree with equality, so at most the probes for keys remain. */
   private static PublishedColumn replaceSpelling(
-      PublishedColumn published, String readSql, boolean matchesProbes) {
+      PublishedColumn published, String readSql, boolean matchesProbes, int maxKeyLength) {
     boolean probesKeys = matchesProbes && published.probeMethod() != ProbeMethod.NONE;
     return new PublishedColumn(
-        published.stored().withReadSql(published.stored().storage(), readSql, probesKeys),
+        published
+            .stored()
+            .withReadSql(published.stored().storage(), readSql, probesKeys)
+            .withMaxKeyLength(maxKeyLength),
         published.type(),
         published.nullValues(),
         probesKeys ? ProbeMethod.TEXT_KEYS : ProbeMethod.NONE);
@@ -210,9 +205,20 @@ public final class ColumnPublisher {
   }
 
   /**
+   * Siblings join only in the spelling of their unpublished {@code parent}. That is read only if it
+   * stays local, or if {@code peer.yaml} shares it.
+   */
+  private boolean needsUnpublishedSpelling(TableColumn child, TableColumn parent)
+      throws SQLException {
+    return parentsOfSiblings.contains(parent)
+        && settings.listForeignKeys(child).size() == 1
+        && (!settings.localOverrides.getOrDefault(parent, true)
+            || new ColumnClassifier(settings).classifyColumn(child).local());
+  }
+
+  /**
    * Returns {@code child} read as the referenced row spells it, or null if the spellings cannot
-   * differ. A value that references no row keeps its own. If {@code child} is its own parent, its
-   * equal values all get the spelling that sorts first.
+   * differ. A value that references no row, or several spellings, keeps its own.
    */
   private @Nullable PublishedColumn readParentSpelling(
       TableColumn child, PublishedColumn published, List<Settings.KeyPart> declaredParts)
@@ -220,7 +226,8 @@ public final class ColumnPublisher {
     TableColumn declaredParent = Settings.getParent(declaredParts, child);
     TableColumn visibleParent = settings.findVisibleColumn(declaredParent);
     // Without an index, which only `references` can lack, each row would scan the parent.
-    if (!publishedNames.contains(visibleParent.table().name())
+    if (!(publishedNames.contains(visibleParent.table().name())
+            || needsUnpublishedSpelling(child, visibleParent))
         || settings.findType(declaredParent) != ValueType.TEXT
         || declaredParts.stream()
             .noneMatch(
@@ -253,33 +260,25 @@ public final class ColumnPublisher {
                       ? partCollation.operandSql()
                       : reader.quoteIdentifier(part.child().column().name())));
     }
-    if (child.equals(parent)) {
-      unifiedColumns.add(child);
-    }
-    boolean takesFirstSpelling = parts.size() == 1 && unifiedColumns.contains(parent);
     // The derived table hides the parent's column names, so the child's need no qualifier.
-    String rowsSql =
-        "(SELECT %s, %s AS peerquery_value FROM %s) AS peerquery_parent WHERE %s"
+    String readSql =
+        "coalesce((SELECT CASE count(DISTINCT %s) WHEN 1 THEN min(peerquery_value) END FROM (SELECT %s, %s AS peerquery_value FROM %s) AS peerquery_parent WHERE %s), %s)"
             .formatted(
+                reader.formatExactText("peerquery_value"),
                 keys,
-                (takesFirstSpelling ? publishStoredSpelling(parent) : publishedParent)
-                    .stored()
-                    .readSql(),
+                publishedParent.stored().readSql(),
                 parent.table().fromSql(),
-                conditions);
-    String exactSql = reader.formatExactText("peerquery_value");
-    String spellingSql =
-        takesFirstSpelling
-            ? "SELECT peerquery_value FROM %s ORDER BY %s LIMIT 1".formatted(rowsSql, exactSql)
-            : "SELECT CASE count(DISTINCT %s) WHEN 1 THEN min(peerquery_value) END FROM %s"
-                .formatted(exactSql, rowsSql);
-    String readSql = "coalesce((%s), %s)".formatted(spellingSql, published.stored().readSql());
+                conditions,
+                published.stored().readSql());
     recordSource(child, parent);
     return replaceSpelling(
         published,
         readSql,
         collation != null
             && collation.matchesProbes()
-            && !(isParentRespelled && publishedParent.probeMethod() == ProbeMethod.NONE));
+            && !(isParentRespelled && publishedParent.probeMethod() == ProbeMethod.NONE),
+        Math.min(
+            collation != null ? collation.maxKeyLength() : Integer.MAX_VALUE,
+            publishedParent.stored().maxKeyLength()));
   }
 }

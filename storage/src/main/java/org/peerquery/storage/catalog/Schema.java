@@ -8,6 +8,7 @@ import org.peerquery.model.Layout;
  *
  * @param fingerprint the fingerprint of {@code layout}
  * @param codeTables those of {@code tables} that are code tables
+ * @param keyCheckSqls the results of {@link SchemaReader#formatKeyCheck} for the primary keys
  */
 public record Schema(
     long digest,
@@ -15,12 +16,14 @@ public record Schema(
     long fingerprint,
     List<PublishedTable> tables,
     List<PublishedTable> codeTables,
+    List<String> keyCheckSqls,
     Omissions omissions) {
   public static final Schema UNKNOWN =
       new Schema(
           0,
           new Layout(List.of()),
           0,
+          List.of(),
           List.of(),
           List.of(),
           new Omissions(AcceptedLayout.EMPTY, List.of(), List.of()));

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -46,6 +47,7 @@ final class SchemaBuilder {
   private final Map<String, String> viewDefinitions = new HashMap<>();
   private final Map<String, List<TableColumn>> publishedColumns = new HashMap<>();
   private final List<String> problems = new ArrayList<>();
+  private final List<String> keyCheckSqls = new ArrayList<>();
   private long retryIntervalMillis;
 
   /**
@@ -79,6 +81,7 @@ final class SchemaBuilder {
     while (true) {
       published.keySet().removeAll(withheldNames);
       withheldNames.clear();
+      keyCheckSqls.clear();
       ColumnPublisher publisher = new ColumnPublisher(reader, settings, published.values());
       List<Table> tables = new ArrayList<>();
       List<PublishedTable> publishedTables = new ArrayList<>();
@@ -100,6 +103,7 @@ final class SchemaBuilder {
             publishedTables.stream()
                 .filter(table -> tables.get(table.index()).isCodeTable())
                 .toList(),
+            List.copyOf(keyCheckSqls),
             new Schema.Omissions(
                 filter.getAccepted(), filter.getHiddenNames(), List.copyOf(problems)));
       }
@@ -187,17 +191,26 @@ final class SchemaBuilder {
    */
   private List<String> findUniquePrimaryKey(Settings settings, StoredTable table)
       throws SQLException {
-    boolean convertsTextOfKey = false;
-    for (TableColumn column : table.listColumns()) {
-      convertsTextOfKey |=
-          table.primaryKey().contains(column.column().name())
-              && settings.findType(column) != ValueType.TEXT
-              && reader.holdsNoncanonicalText(column);
+    if (settings.primaryKeys.containsKey(table)) {
+      return settings.getPrimaryKey(table);
     }
-    return !settings.primaryKeys.containsKey(table)
-            && (convertsTextOfKey || reader.hasInheritingTables(table))
-        ? List.of()
-        : settings.getPrimaryKey(table);
+    List<TableColumn> convertedColumns = new ArrayList<>();
+    for (TableColumn column : table.listColumns()) {
+      if (table.primaryKey().contains(column.column().name())
+          && settings.findType(column) != ValueType.TEXT) {
+        if (reader.holdsNoncanonicalText(column)) {
+          return List.of();
+        }
+        convertedColumns.add(column);
+      }
+    }
+    if (reader.hasInheritingTables(table)) {
+      return List.of();
+    }
+    for (TableColumn column : convertedColumns) {
+      Optional.ofNullable(reader.formatKeyCheck(column)).ifPresent(keyCheckSqls::add);
+    }
+    return table.primaryKey();
   }
 
   private @Nullable List<Row> readCodeRows(
@@ -394,13 +407,29 @@ final class SchemaBuilder {
     }
   }
 
-  /** Prefers to an unpublished parent the peer_scoped key that {@code column} leads to. */
+  /**
+   * A column of the layout has one reference. It prefers a peer_scoped key that {@code column}
+   * leads to, unless its first parent is published and has that scope, or names its record.
+   */
   private @Nullable TableColumn findLayoutParent(Settings settings, TableColumn column)
       throws SQLException {
     TableColumn parent = settings.findReference(column);
-    if (parent == null || isPublished(parent)) {
+    if (parent == null
+        || (isPublished(parent)
+            && (settings.peerScoped.containsKey(column)
+                || settings.peerScoped.containsKey(parent)
+                || findScopedAncestor(settings, parent) != null
+                || !canLinkNaturalKey(settings, column)
+                || settings.codeTables.containsKey(parent.table())
+                || List.of(column.column().name()).equals(settings.records.get(column.table()))))) {
       return parent;
     }
+    return Objects.requireNonNullElse(findScopedAncestor(settings, column), parent);
+  }
+
+  /** Returns the nearest peer_scoped key that the foreign keys of {@code column} lead to. */
+  private static @Nullable TableColumn findScopedAncestor(Settings settings, TableColumn column)
+      throws SQLException {
     List<TableColumn> children = new ArrayList<>(List.of(column));
     for (int index = 0; index < children.size(); index++) {
       TableColumn child = children.get(index);
@@ -414,7 +443,7 @@ final class SchemaBuilder {
         }
       }
     }
-    return parent;
+    return null;
   }
 
   /** Lists the published foreign keys to {@code key} if that is peer_scoped, and otherwise none. */

@@ -13,12 +13,20 @@ public interface SchemaReader {
    * @param operandSql the referencing column, converted for that comparison
    * @param matchesProbes whether probes of the referencing column compare in the same way
    * @param operatorSql the equality operator of that comparison
+   * @param maxKeyLength see {@link StoredColumn#maxKeyLength}
    */
-  record Collation(String operandSql, boolean matchesProbes, String operatorSql) {
+  record Collation(String operandSql, boolean matchesProbes, String operatorSql, int maxKeyLength) {
+    public Collation(String operandSql, boolean matchesProbes, String operatorSql) {
+      this(operandSql, matchesProbes, operatorSql, Integer.MAX_VALUE);
+    }
+
     public Collation(String operandSql, boolean matchesProbes) {
       this(operandSql, matchesProbes, "=");
     }
   }
+
+  /** The number of distinct values that {@link #formatCachedLookup} covers. */
+  int CACHED_LOOKUP_COUNT = 256;
 
   /**
    * Returns the hash of the schema that this describes. A server's can be later than the one that
@@ -65,6 +73,19 @@ public interface SchemaReader {
     return "";
   }
 
+  /**
+   * Returns an expression that equals {@code lookupSql} or is NULL, and that runs it only once in a
+   * statement for each of the first values of {@code parent}. Returns null if the engine needs
+   * none.
+   *
+   * @param lookupSql a subquery that depends on the unqualified {@code child} alone
+   */
+  default @Nullable String formatCachedLookup(
+      TableColumn child, TableColumn parent, Collation collation, String lookupSql)
+      throws SQLException {
+    return null;
+  }
+
   String quoteIdentifier(String name);
 
   /** Returns whether a table that {@link #listTables} omits is denied to the database user. */
@@ -82,6 +103,19 @@ public interface SchemaReader {
   /** Returns whether {@code column} may hold different texts that convert to one value. */
   default boolean holdsNoncanonicalText(TableColumn column) throws SQLException {
     return column.column().type() == ValueType.TEXT;
+  }
+
+  /**
+   * Returns a cheap query that finds a row once a commit has made {@link #holdsNoncanonicalText}
+   * true for {@code column}, or null if no commit can.
+   */
+  default @Nullable String formatKeyCheck(TableColumn column) throws SQLException {
+    return null;
+  }
+
+  /** Returns whether {@code sql}, a result of {@link #formatKeyCheck}, finds no row. */
+  default boolean passesKeyCheck(String sql) throws SQLException {
+    return true;
   }
 
   /** Returns whether row-level security filters the rows that the database user reads. */

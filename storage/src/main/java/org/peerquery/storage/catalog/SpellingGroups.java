@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.peerquery.model.ValueType;
 
@@ -18,7 +19,7 @@ import org.peerquery.model.ValueType;
  * a group take each value's spelling from the first parent that has the value.
  */
 final class SpellingGroups {
-  /** A referenced {@code column}, and all columns of the key that it belongs to. */
+  /** A referenced {@code column}, and all columns of a key that it belongs to. */
   record Source(TableColumn column, List<TableColumn> keyColumns) {}
 
   private final Map<TableColumn, Set<TableColumn>> groupsByColumn = new HashMap<>();
@@ -58,8 +59,7 @@ final class SpellingGroups {
         childrenOfViews.add(child);
       }
       parents.add(parent);
-      sourcesByColumn.putIfAbsent(
-          parent, new Source(parent, parts.stream().map(Settings.KeyPart::parent).toList()));
+      sourcesByColumn.putIfAbsent(parent, createSource(parent, parts));
       Set<TableColumn> group = new HashSet<>(groupsByColumn.getOrDefault(child, Set.of(child)));
       group.addAll(groupsByColumn.getOrDefault(parent, Set.of(parent)));
       group.forEach(column -> groupsByColumn.put(column, group));
@@ -67,6 +67,19 @@ final class SpellingGroups {
     if (parents.size() > 1 || parents.contains(child)) {
       conflictingColumns.add(child);
     }
+  }
+
+  /** Prefers the primary key if it starts with {@code parent}, since its index has that order. */
+  private static Source createSource(TableColumn parent, List<Settings.KeyPart> parts) {
+    List<TableColumn> primaryKey =
+        parent.table().primaryKey().stream()
+            .map(name -> Objects.requireNonNull(StoredTables.findColumn(parent.table(), name)))
+            .toList();
+    return new Source(
+        parent,
+        primaryKey.indexOf(parent) == 0
+            ? primaryKey
+            : parts.stream().map(Settings.KeyPart::parent).toList());
   }
 
   /**
@@ -85,14 +98,24 @@ final class SpellingGroups {
     return supportsLookups(group, sources) ? sources : List.of();
   }
 
+  /** Without an index in a fixed order, each lookup would sort all rows with its value. */
+  private boolean hasOrderedIndex(Source source) throws SQLException {
+    TableColumn parent = source.column();
+    return parent.column().indexed()
+        && (parent.column().unique()
+            || (source.keyColumns().size() > 1 && source.keyColumns().getFirst().equals(parent))
+            || !reader.findIndexHint(parent).isEmpty());
+  }
+
   private boolean supportsLookups(Set<TableColumn> group, List<Source> sources)
       throws SQLException {
     Boolean known = supportByGroup.get(group);
     if (known != null) {
       return known;
     }
-    boolean isSupported = sources.stream().allMatch(source -> source.column().column().indexed());
+    boolean isSupported = true;
     for (Source source : sources) {
+      isSupported = isSupported && hasOrderedIndex(source);
       for (TableColumn member : group) {
         isSupported = isSupported && reader.findCollation(member, source.column()) != null;
       }

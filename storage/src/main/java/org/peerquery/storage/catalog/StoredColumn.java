@@ -13,6 +13,7 @@ import org.peerquery.model.ValueType;
  * @param parameterSql the placeholder for a value that is compared with {@code probeSql}
  * @param indexLimit the most that its indexes serve, by their kind and collation
  * @param textOrder null unless it is text that a server can compare by code point
+ * @param maxKeyLength the length in code points above which its index can miss an equal key
  */
 public record StoredColumn(
     String name,
@@ -24,7 +25,8 @@ public record StoredColumn(
     boolean indexed,
     boolean unique,
     IndexUse indexLimit,
-    @Nullable TextOrder textOrder) {
+    @Nullable TextOrder textOrder,
+    int maxKeyLength) {
   /**
    * The {@code probeSql} of a column on which a condition is slower than a scan, or misses rows.
    */
@@ -57,7 +59,8 @@ public record StoredColumn(
         indexed,
         unique,
         IndexUse.ORDER,
-        null);
+        null,
+        Integer.MAX_VALUE);
   }
 
   /** Returns this column as {@code sql} reads it, without its index unless {@code keepsIndex}. */
@@ -72,7 +75,8 @@ public record StoredColumn(
         indexed && keepsIndex,
         unique,
         indexLimit,
-        null);
+        null,
+        maxKeyLength);
   }
 
   public StoredColumn withIndex(boolean uniqueIndex) {
@@ -86,11 +90,37 @@ public record StoredColumn(
         true,
         uniqueIndex,
         indexLimit,
-        textOrder);
+        textOrder,
+        maxKeyLength);
   }
 
   public StoredColumn withComparison(String operandSql, IndexUse limit, @Nullable TextOrder order) {
     return new StoredColumn(
-        name, type, storage, readSql, operandSql, parameterSql, indexed, unique, limit, order);
+        name,
+        type,
+        storage,
+        readSql,
+        operandSql,
+        parameterSql,
+        indexed,
+        unique,
+        limit,
+        order,
+        maxKeyLength);
+  }
+
+  public StoredColumn withMaxKeyLength(int length) {
+    return new StoredColumn(
+        name,
+        type,
+        storage,
+        readSql,
+        probeSql,
+        parameterSql,
+        indexed,
+        unique,
+        indexLimit,
+        textOrder,
+        length);
   }
 }

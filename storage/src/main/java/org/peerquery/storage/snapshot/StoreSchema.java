@@ -139,6 +139,7 @@ final class StoreSchema {
         layout.computeFingerprint(),
         List.copyOf(tables),
         List.of(),
+        List.of(),
         Schema.UNKNOWN.omissions());
   }
 }

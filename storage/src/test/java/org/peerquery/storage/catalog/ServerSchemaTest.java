@@ -91,7 +91,7 @@ class ServerSchemaTest {
       assertThat(catalog.countInvalidValues(0, Long.MAX_VALUE)).containsExactly(1);
     }
 
-    void assertJoinsSeveralSpellings(String setupSql, String type) throws Exception {
+    void assertKeepsSeveralSpellings(String setupSql, String type) throws Exception {
       String sql =
           """
           CREATE TABLE child (name VARCHAR(9), code %1$s); CREATE TABLE parent (name VARCHAR(9), code %1$s);
@@ -99,13 +99,14 @@ class ServerSchemaTest {
           INSERT INTO child VALUES ('a', 'sta'); INSERT INTO parent VALUES ('p', 'sta'), ('q', 'StA'), ('r', 'other')
           """
               .formatted(type);
-      assertJoinedRows(
+      Catalog catalog =
           openCatalog(
               directory,
               createDatabase(setupSql + sql)
-                  + "tables: all\nreferences: {child.code: parent.code}"),
-          "[a, p, StA]",
-          "[a, q, StA]");
+                  + "tables: all\nreferences: {child.code: parent.code}");
+      assertThat(scanRows(catalog, 1))
+          .containsExactlyInAnyOrder("[p, sta]", "[q, StA]", "[r, other]");
+      assertJoinedRows(catalog, "[a, p, sta]");
     }
 
     @Test
@@ -178,8 +179,8 @@ class ServerSchemaTest {
     }
 
     @Test
-    void joinsAParentValueThatHasSeveralSpellings() throws Exception {
-      assertJoinsSeveralSpellings("", "VARCHAR(9) COLLATE utf8mb4_general_ci");
+    void parentThatIsNotUniqueKeepsEachSpelling() throws Exception {
+      assertKeepsSeveralSpellings("", "VARCHAR(9) COLLATE utf8mb4_general_ci");
     }
 
     @ParameterizedTest
@@ -240,8 +241,10 @@ class ServerSchemaTest {
                   "VARCHAR(6) COLLATE utf8mb4_unicode_ci", "VARCHAR(20) COLLATE utf8mb4_unicode_ci")
               + "INSERT INTO parent VALUES ('p', 'Strasse'); SET foreign_key_checks = 0; INSERT INTO child VALUES ('a', 'Straße');"
               + "INSERT INTO child SELECT NULL, NULL FROM seq_1_to_500";
-      assertJoinedRows(
-          openCatalog(directory, createDatabase(sql) + "tables: all"), "[a, p, Strasse]");
+      Catalog catalog = openCatalog(directory, createDatabase(sql) + "tables: all");
+      assertJoinedRows(catalog, "[a, p, Strasse]");
+      assertThat(catalog.getSchema().tables().getFirst().columns().get(1).supportsLookups())
+          .isTrue();
     }
 
     @Test
@@ -353,8 +356,24 @@ class ServerSchemaTest {
     }
 
     @Test
-    void joinsAParentValueThatHasSeveralSpellings() throws Exception {
-      assertJoinsSeveralSpellings("CREATE EXTENSION citext;", "citext");
+    void parentThatIsNotUniqueKeepsEachSpelling() throws Exception {
+      assertKeepsSeveralSpellings("CREATE EXTENSION citext;", "citext");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+        delimiter = '|',
+        quoteCharacter = '"',
+        textBlock =
+            """
+        CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false) | VARCHAR(9) COLLATE caseless
+        CREATE EXTENSION citext; CREATE DOMAIN siglum AS citext NOT NULL | siglum
+        CREATE SCHEMA extra; GRANT USAGE ON SCHEMA extra TO PUBLIC; CREATE EXTENSION citext SCHEMA extra | extra.citext
+        """)
+    void joinsCompositeKeysOfEachCaselessType(String setupSql, String type) throws Exception {
+      String sql = setupSql + ";" + ForeignKeyJoins.formatCompositeKeys(type);
+      ForeignKeyJoins.assertCompositeKeysJoin(
+          openCatalog(directory, createDatabase(sql) + "tables: all"));
     }
 
     @Test

@@ -8,6 +8,8 @@ import static org.peerquery.storage.catalog.ForeignKeyJoins.assertJoinedRows;
 import static org.peerquery.storage.catalog.ForeignKeyJoins.formatTables;
 
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,6 +18,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.keys.KeyLinks;
 import org.peerquery.model.ColumnId;
 import org.peerquery.model.Layout;
+import org.peerquery.storage.connector.Jdbc;
 
 class SqliteKeysTest {
   @TempDir Path directory;
@@ -68,6 +71,32 @@ class SqliteKeysTest {
     ForeignKeyJoins.assertCompositeKeysJoin(
         createCatalog(
             directory, ForeignKeyJoins.formatCompositeKeys("TEXT COLLATE NOCASE"), "tables: all"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'num, fonds', ''", "'num, fonds', WITHOUT ROWID", "'fonds, num', WITHOUT ROWID"})
+  void hierarchyLooksUpASpellingWithoutSorting(String key, String options) throws Exception {
+    String sql =
+        """
+        CREATE TABLE u (fonds TEXT COLLATE NOCASE, num INT, parent_num INT, PRIMARY KEY (%s),
+          FOREIGN KEY (parent_num, fonds) REFERENCES u (num, fonds)) %s;
+        CREATE INDEX u_fonds ON u (fonds, parent_num); INSERT INTO u VALUES ('StA', 1, NULL), ('STA', 2, 1), ('STA', 3, 2)
+        """
+            .formatted(key, options);
+    Catalog catalog = createCatalog(directory, sql, "tables: all");
+    assertThat(scanRows(catalog, 0))
+        .containsExactlyInAnyOrder("[StA, 1, null]", "[StA, 2, 1]", "[StA, 3, 2]");
+    PublishedTable table = catalog.getSchema().tables().getFirst();
+    try (Connection connection =
+        DriverManager.getConnection("jdbc:sqlite:" + Catalog.resolveFile(catalog.getConfig()))) {
+      assertThat(
+              Jdbc.queryRows(
+                  connection,
+                  "EXPLAIN QUERY PLAN " + table.formatSelect(TableScan.selectAllColumns(table))))
+          .extracting(step -> step[3])
+          .noneMatch(step -> step.contains("TEMP B-TREE"))
+          .anyMatch(step -> step.startsWith("SEARCH"));
+    }
   }
 
   @ParameterizedTest
@@ -127,13 +156,11 @@ class SqliteKeysTest {
   }
 
   @Test
-  @ExpectedToFail("a column of the layout has one reference, which is its first published parent")
   void scopeHoldsThroughTheSecondOfTwoPublishedParents() throws Exception {
     assertScopedChildren("REFERENCES other REFERENCES letter", "a, b, letter, other");
   }
 
   @Test
-  @ExpectedToFail("the rows of an SQLite key are checked only when the schema is read")
   void dateKeyThatGetsATimeLaterIsNoKey() throws Exception {
     Catalog catalog =
         createCatalog(
@@ -144,8 +171,61 @@ class SqliteKeysTest {
     assertThat(catalog.refreshLayout().tables().getFirst().primaryKey()).isEmpty();
   }
 
+  private void assertKeyEnds(String tableSql, String types, String keySql, String changeSql)
+      throws Exception {
+    Catalog catalog =
+        createCatalog(
+            directory,
+            "CREATE TABLE entry %s; WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 20000) INSERT INTO entry SELECT %s FROM n"
+                .formatted(tableSql, keySql),
+            "tables: all\n" + types);
+    assertThat(catalog.refreshLayout().tables().getFirst().primaryKey()).isNotEmpty();
+    executeSql(directory, changeSql);
+    assertThat(catalog.refreshLayout().tables().getFirst().primaryKey()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      (k DATE PRIMARY KEY) | "" | date(2400000 + i) | '1870-07-13 18:30:00'
+      (k DATE PRIMARY KEY) | "" | datetime(2400000.5 + i) | '1870-07-13'
+      (k DATE PRIMARY KEY) WITHOUT ROWID | "" | date(2400000 + i) | '1910-07-13 18:30:00'
+      (k PRIMARY KEY) | types: {entry.k: integer} | i | '007'
+      """)
+  void largeTableLosesItsKeyWithAnInsertedSpelling(
+      String tableSql, String types, String keySql, String insertedKey) throws Exception {
+    assertKeyEnds(tableSql, types, keySql, "INSERT INTO entry VALUES (" + insertedKey + ")");
+  }
+
   @Test
-  @ExpectedToFail("a spelling is taken only from a published parent")
+  @ExpectedToFail("after a commit, only the last 10,000 rows of a DATE key are checked")
+  void earlyRowOfALargeTableThatGetsATimeEndsItsDateKey() throws Exception {
+    assertKeyEnds(
+        "(k DATE PRIMARY KEY)",
+        "",
+        "date(2400000 + i)",
+        "UPDATE entry SET k = '1870-07-13 18:30:00' WHERE rowid = 100");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PRIMARY KEY, '', Box", "UNIQUE, 'shared: [unit.code]', Box", "UNIQUE, '', BOX"})
+  void unpublishedParentGivesOnlyALocalOrListedSpelling(
+      String key, String settings, String expectedKey) throws Exception {
+    String sql =
+        """
+        CREATE TABLE unit (code TEXT COLLATE NOCASE %s); INSERT INTO unit VALUES ('Box');
+        CREATE TABLE a (code TEXT REFERENCES unit (code)); CREATE TABLE b (code TEXT REFERENCES unit (code));
+        INSERT INTO a VALUES ('BOX')
+        """
+            .formatted(key);
+    assertThat(scanRows(createCatalog(directory, sql, "tables: [a, b]\n" + settings), 0))
+        .containsExactly("[" + expectedKey + "]");
+  }
+
+  @Test
   void joinsChildrenOfAnUnpublishedParentThatDifferInSpelling() throws Exception {
     String sql =
         """
@@ -209,6 +289,19 @@ class SqliteKeysTest {
   }
 
   @Test
+  void parentThatIsNotUniqueKeepsEachSpelling() throws Exception {
+    String sql =
+        """
+        CREATE TABLE child (code TEXT); CREATE TABLE parent (code TEXT COLLATE NOCASE);
+        CREATE INDEX parent_code ON parent (code); INSERT INTO parent VALUES ('StA'), ('sta');
+        """;
+    Catalog catalog =
+        createCatalog(directory, sql, "tables: all\nreferences: {child.code: parent.code}");
+    assertThat(scanRows(catalog, 1)).containsExactly("[StA]", "[sta]");
+  }
+
+  @Test
+  @ExpectedToFail("a foreign key has one value, which cannot equal two spellings of its parent")
   void joinsAParentValueThatHasSeveralSpellings() throws Exception {
     assertJoinsRepeatedParent("sta");
   }

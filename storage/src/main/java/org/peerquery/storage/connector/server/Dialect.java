@@ -176,6 +176,15 @@ sealed interface Dialect permits PostgresDialect, MariaDbDialect {
     return "";
   }
 
+  /** See {@link SchemaReader#formatCachedLookup}. */
+  @Nullable String formatCachedLookup(
+      Connection connection,
+      TableColumn child,
+      TableColumn parent,
+      SchemaReader.Collation collation,
+      String lookupSql)
+      throws SQLException;
+
   /** See {@link SchemaReader#lacksPrivilege}. */
   boolean lacksPrivilege(Connection connection, String name) throws SQLException;
 

@@ -497,14 +497,20 @@ final class MariaDbDialect implements Dialect {
       Connection connection, TableColumn child, TableColumn parent) throws SQLException {
     String collation =
         readCollation(connection, parent.table().fromSql(), parent.column().name())[1];
-    return !collation.equals("binary")
-            && collation.equals(
-                readCollation(connection, child.table().fromSql(), child.column().name())[1])
-        ? new SchemaReader.Collation(
-            quoteIdentifier(child.column().name()),
-            collation.matches(".*_(bin|general_ci|swedish_ci)")
-                || readMaxLength(connection, child) >= readMaxLength(connection, parent))
-        : null;
+    if (collation.equals("binary")
+        || !collation.equals(
+            readCollation(connection, child.table().fromSql(), child.column().name())[1])) {
+      return null;
+    }
+    int childLength = readMaxLength(connection, child);
+    boolean findsAllSpellings =
+        collation.matches(".*_(bin|general_ci|swedish_ci)")
+            || childLength >= readMaxLength(connection, parent);
+    return new SchemaReader.Collation(
+        quoteIdentifier(child.column().name()),
+        true,
+        "=",
+        findsAllSpellings ? Integer.MAX_VALUE : childLength);
   }
 
   /**
@@ -538,6 +544,42 @@ final class MariaDbDialect implements Dialect {
     return indexNames.isEmpty()
         ? ""
         : " FORCE INDEX (" + quoteIdentifier(indexNames.getFirst()) + ")";
+  }
+
+  /**
+   * MySQL fetches up to 100 equal rows for each lookup, while MariaDB caches subqueries itself.
+   * Only an index of whole values lets {@code DISTINCT} skip the equal ones.
+   */
+  @Override
+  public @Nullable String formatCachedLookup(
+      Connection connection,
+      TableColumn child,
+      TableColumn parent,
+      SchemaReader.Collation collation,
+      String lookupSql)
+      throws SQLException {
+    if (connection.getMetaData().getDatabaseProductVersion().contains("MariaDB")
+        || Jdbc.queryRows(
+                connection,
+                "SELECT 1 FROM information_schema.statistics WHERE table_schema = database() AND table_name = ? AND column_name = ? AND seq_in_index = 1 AND index_type = 'BTREE' AND sub_part IS NULL AND NOT ("
+                    + ignoredIndexSql
+                    + ")",
+                parent.table().name(),
+                parent.column().name())
+            .isEmpty()) {
+      return null;
+    }
+    return """
+        (SELECT peerquery_value FROM (SELECT %1$s AS peerquery_key, %2$s AS peerquery_value
+          FROM (SELECT DISTINCT %3$s AS %1$s FROM %4$s LIMIT %5$s) AS peerquery_keys LIMIT %5$s) AS peerquery_cache
+        WHERE peerquery_key = %1$s LIMIT 1)\
+        """
+        .formatted(
+            quoteIdentifier(child.column().name()),
+            lookupSql,
+            quoteIdentifier(parent.column().name()),
+            parent.table().fromSql(),
+            SchemaReader.CACHED_LOOKUP_COUNT);
   }
 
   @Override
@@ -625,7 +667,17 @@ final class MariaDbDialect implements Dialect {
       }
     }
     return new StoredColumn(
-        name, type, storage, readSql, quoted, parameterSql, false, false, indexLimit, order);
+        name,
+        type,
+        storage,
+        readSql,
+        quoted,
+        parameterSql,
+        false,
+        false,
+        indexLimit,
+        order,
+        Integer.MAX_VALUE);
   }
 
   /**
@@ -662,6 +714,12 @@ final class MariaDbDialect implements Dialect {
   public String formatClauses(PublishedTable table, Probe probe) {
     String clauses = Dialect.super.formatClauses(table, probe);
     int keyCount = probe.kind() == Probe.Kind.KEYS ? probe.parameters().size() : 0;
+    if (keyCount > 0 && hasOverlongKey(table.columns().get(probe.column()).stored(), probe)) {
+      // A function of the column keeps the server from using its index.
+      String operand = table.columns().get(probe.column()).stored().probeSql();
+      clauses =
+          " WHERE concat(" + operand + ")" + clauses.substring((" WHERE " + operand).length());
+    }
     if (keyCount > (table.isVolatile() ? 0 : 1)
         && probe.parameters().getFirst() instanceof String) {
       clauses = clauses.replaceFirst("\\)$", ", NULL)");
@@ -672,5 +730,13 @@ final class MariaDbDialect implements Dialect {
             + table.columns().get(probe.column()).stored().probeSql()
             + ") = 0"
         : clauses;
+  }
+
+  private static boolean hasOverlongKey(StoredColumn column, Probe probe) {
+    return probe.parameters().stream()
+        .anyMatch(
+            key ->
+                key instanceof String text
+                    && text.codePointCount(0, text.length()) > column.maxKeyLength());
   }
 }

@@ -620,6 +620,31 @@ final class PostgresDialect implements Dialect {
         .getFirst();
   }
 
+  /** Each lookup compares all equal entries of an index page. The recursion skips those entries. */
+  @Override
+  public String formatCachedLookup(
+      Connection connection,
+      TableColumn child,
+      TableColumn parent,
+      SchemaReader.Collation collation,
+      String lookupSql) {
+    return """
+        (WITH RECURSIVE peerquery_keys (%1$s) AS (
+          (SELECT %2$s FROM %3$s ORDER BY 1 LIMIT 1)
+          UNION ALL SELECT (SELECT peerquery_next.%2$s FROM %3$s AS peerquery_next WHERE peerquery_next.%2$s %4$s peerquery_keys.%1$s ORDER BY 1 LIMIT 1)
+          FROM peerquery_keys WHERE %1$s IS NOT NULL)
+        SELECT jsonb_object_agg(%1$s::text, %5$s)
+        FROM (SELECT * FROM peerquery_keys WHERE %1$s IS NOT NULL LIMIT %6$s) AS peerquery_cache) ->> (%1$s::text)\
+        """
+        .formatted(
+            quoteIdentifier(child.column().name()),
+            quoteIdentifier(parent.column().name()),
+            parent.table().fromSql(),
+            collation.operatorSql().replaceFirst("=(\\)?)$", ">$1"),
+            lookupSql,
+            SchemaReader.CACHED_LOOKUP_COUNT);
+  }
+
   @Override
   public boolean lacksPrivilege(Connection connection, String name) throws SQLException {
     return !Jdbc.queryRows(
@@ -722,6 +747,7 @@ final class PostgresDialect implements Dialect {
         false,
         false,
         IndexUse.ORDER,
-        hasTextOrder ? new TextOrder(textSql + " COLLATE \"C\"", "?", false) : null);
+        hasTextOrder ? new TextOrder(textSql + " COLLATE \"C\"", "?", false) : null,
+        Integer.MAX_VALUE);
   }
 }

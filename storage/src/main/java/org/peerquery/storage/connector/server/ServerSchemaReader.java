@@ -140,6 +140,13 @@ final class ServerSchemaReader implements SchemaReader {
   }
 
   @Override
+  public @Nullable String formatCachedLookup(
+      TableColumn child, TableColumn parent, Collation collation, String lookupSql)
+      throws SQLException {
+    return dialect.formatCachedLookup(connection, child, parent, collation, lookupSql);
+  }
+
+  @Override
   public String quoteIdentifier(String name) {
     return dialect.quoteIdentifier(name);
   }

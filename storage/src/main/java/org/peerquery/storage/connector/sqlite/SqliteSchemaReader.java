@@ -30,6 +30,9 @@ final class SqliteSchemaReader implements SchemaReader {
    */
   private static final String PARAMETER_SQL = "+?";
 
+  /** A scan of more rows after each commit would delay the subqueries of a large member. */
+  private static final int KEY_CHECK_ROW_COUNT = 10_000;
+
   private static final String BINARY = "BINARY";
   private static final String NOCASE = "NOCASE";
 
@@ -148,16 +151,55 @@ final class SqliteSchemaReader implements SchemaReader {
   /** Any column can hold any text, so the rows of one without a type or with dates decide. */
   @Override
   public boolean holdsNoncanonicalText(TableColumn column) throws SQLException {
-    ValueType type = column.column().type();
-    if (type != null && type != ValueType.DATE) {
-      return SchemaReader.super.holdsNoncanonicalText(column);
+    return dependsOnRows(column)
+        ? !passesKeyCheck(formatNoncanonicalSearch(column, column.table().fromSql()))
+        : SchemaReader.super.holdsNoncanonicalText(column);
+  }
+
+  private static boolean dependsOnRows(TableColumn column) {
+    return column.column().type() == null || column.column().type() == ValueType.DATE;
+  }
+
+  /**
+   * Text sorts after numbers and before blobs. Dates stay distinct if all have the same time or
+   * none.
+   */
+  private static String formatNoncanonicalSearch(TableColumn column, String rowsSql) {
+    String conditionSql =
+        column.column().type() == null
+            ? "%2$s >= '' AND %2$s < x''"
+            : "substr(%2$s, 11) <> (SELECT substr(%2$s, 11) FROM %3$s WHERE %2$s IS NOT NULL)";
+    return ("SELECT 1 FROM %1$s WHERE " + conditionSql + " LIMIT 1")
+        .formatted(rowsSql, column.column().probeSql(), column.table().fromSql());
+  }
+
+  /** An index finds any text. Other searches scan, and so read only the last rows. */
+  @Override
+  public @Nullable String formatKeyCheck(TableColumn column) throws SQLException {
+    if (!dependsOnRows(column)) {
+      return null;
     }
-    // Text sorts after numbers and before blobs.
-    String conditionSql = type == null ? "%2$s >= '' AND %2$s < x''" : "length(%2$s) > 10";
-    String sql =
-        ("SELECT 1 FROM %1$s WHERE " + conditionSql + " LIMIT 1")
-            .formatted(column.table().fromSql(), column.column().probeSql());
-    return !Jdbc.queryRows(connection, sql).isEmpty();
+    StoredTable table = column.table();
+    if (column.column().type() == null && column.column().indexed()) {
+      return formatNoncanonicalSearch(column, table.fromSql());
+    }
+    boolean hasRowid =
+        Jdbc.queryRows(connection, "SELECT 1 FROM pragma_table_list(?) WHERE wr", table.name())
+            .isEmpty();
+    return formatNoncanonicalSearch(
+        column,
+        "(SELECT %s AS %s FROM %s ORDER BY %s DESC LIMIT %s)"
+            .formatted(
+                column.column().probeSql(),
+                quoteIdentifier(column.column().name()),
+                table.fromSql(),
+                hasRowid ? "_rowid_" : quoteIdentifier(table.primaryKey().getFirst()),
+                KEY_CHECK_ROW_COUNT));
+  }
+
+  @Override
+  public boolean passesKeyCheck(String sql) throws SQLException {
+    return Jdbc.queryRows(connection, sql).isEmpty();
   }
 
   /** A column with text affinity is probed by ranges of text, which hold no blob. */
@@ -207,6 +249,23 @@ final class SqliteSchemaReader implements SchemaReader {
       // Only the member's application defines the collation.
       return false;
     }
+  }
+
+  @Override
+  public String findIndexHint(TableColumn column) throws SQLException {
+    List<String> indexNames =
+        Jdbc.queryColumn(
+            connection,
+            """
+            SELECT i.name FROM pragma_index_list(?) i, pragma_index_xinfo(i.name) c
+            WHERE c.seqno = 0 AND c.name = ? AND upper(c.coll) = 'NOCASE' AND NOT i.partial
+            ORDER BY i.origin <> 'pk', NOT i."unique", i.name
+            """,
+            column.table().name(),
+            column.column().name());
+    return indexNames.isEmpty() || column.table().view()
+        ? ""
+        : " INDEXED BY " + quoteIdentifier(indexNames.getFirst());
   }
 
   @Override
