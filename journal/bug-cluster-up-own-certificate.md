@@ -8,6 +8,6 @@
 
 **Fix.** For such a peer of this host, the cluster commands trust that chain. If it is expired or not valid for the peer's host, the start fails at once with the reason.
 
-**Test.** `MultipleHostsTest.upTrustsTheOwnCertificateOfAPeerOrNamesItsMismatch`. `cluster_up_hangs_with_own_certificate.py` failed before.
+**Test.** `MultipleHostsTest.upTrustsTheOwnCertificateOfAPeerOrNamesItsMismatch` failed before. So did `cluster_up_hangs_with_own_certificate.py`.
 
 **Cost.** One more request for each poll of such a peer while it starts.

@@ -25,4 +25,4 @@ structure, can hide rows until the next publish. If the disk has no room for the
 
 **Cost.** 0.1% of the file's size. A scan of a million rows took 0.72 to 0.98 s, against 0.75 to 0.88 s on 0.2.0, in six warm runs on a
 loaded machine. A copy of 0.2.0 answers nothing during its one verification: with a file of 248 MB, the first answer came 9.7 s after the
-start (`snapshots/time_verification.py`). Larger files were not timed.
+start (`snapshots/time_verification.py`), and with one of 2.3 GB about 30 s after it.
