@@ -3,6 +3,7 @@ package org.peerquery.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerquery.cli.CommandResult.runCommand;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
@@ -11,11 +12,14 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerquery.model.Json;
 
 class ClientCommandTest {
   @ParameterizedTest
@@ -39,6 +43,22 @@ class ClientCommandTest {
     HttpHandler handler = HttpHandlers.of(200, new Headers(), "{\"status\":\"complete\"}");
     assertThat(callMockPeer(handler, "query", "--format=json", "-- letters\nSELECT").exitStatus())
         .isEqualTo(Main.EXIT_SUCCESS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1e1", "1.0E7", "1.5e1", "-7e0", "2.0", "7", "0.25"})
+  void numberParameterKeepsItsType(String number) throws IOException {
+    AtomicReference<JsonNode> request = new AtomicReference<>();
+    HttpHandler handler =
+        exchange -> {
+          request.set(Json.MAPPER.readTree(exchange.getRequestBody().readAllBytes()));
+          HttpHandlers.of(200, new Headers(), "{\"status\":\"complete\"}").handle(exchange);
+        };
+    callMockPeer(handler, "query", "--format=json", "--params=[" + number + "]", "SELECT");
+    JsonNode expected = Json.MAPPER.readTree(number);
+    JsonNode actual = Objects.requireNonNull(request.get()).at("/params/0");
+    assertThat(actual.isIntegralNumber()).isEqualTo(expected.isIntegralNumber());
+    assertThat(actual.decimalValue()).isEqualByComparingTo(expected.decimalValue());
   }
 
   @Test

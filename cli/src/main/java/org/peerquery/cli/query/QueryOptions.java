@@ -1,6 +1,10 @@
 package org.peerquery.cli.query;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import java.math.BigDecimal;
 import java.time.Duration;
 import org.peerquery.cli.GraphVersionOption;
 import org.peerquery.model.Json;
@@ -32,7 +36,16 @@ final class QueryOptions {
 
   ObjectNode createRequest() {
     ObjectNode request = Json.MAPPER.createObjectNode().put("sql", sql);
-    request.set("params", params.parseValues());
+    ArrayNode values = request.putArray("params");
+    for (JsonNode value : params.parseValues()) {
+      if (value.isBigDecimal() && value.decimalValue().scale() <= 0) {
+        // Without an exponent, the peer would read 1e1 as the integer 10.
+        BigDecimal number = value.decimalValue();
+        values.addRawValue(new RawValue(number.unscaledValue() + "e" + -(long) number.scale()));
+      } else {
+        values.add(value);
+      }
+    }
     request.put("timeout_ms", timeoutMillis);
     if (graphVersion.version != null) {
       request.put("version", graphVersion.version);
