@@ -60,7 +60,10 @@ public final class Binding {
   public @Nullable Object evaluateExpression(Expression expression) {
     return switch (expression) {
       case Expression.Literal literal -> literal.value();
-      case Expression.WholeRow wholeRow -> rows[wholeRow.fromIndex()];
+      case Expression.WholeRow wholeRow -> {
+        Row row = rows[wholeRow.fromIndex()];
+        yield row == null ? null : Instance.removePathIndex(row);
+      }
       case Expression.ColumnRef column -> {
         Row row = rows[column.fromIndex()];
         yield row == null ? null : row.get(column.columnIndex());
