@@ -98,6 +98,33 @@ final class TemplateTerms {
     return !SymbolicText.hasSymbol(literal);
   }
 
+  /**
+   * Returns whether a template in {@code term} has a literal that starts with a combining mark. NFC
+   * can merge it with the text before it, so such templates cannot be read as one text.
+   */
+  static boolean hasCombiningLiteral(Term term) {
+    if (!(term instanceof Term.Call call)) {
+      return false;
+    }
+    List<String> segments =
+        switch (call.function()) {
+          case FormatText format -> format.segments();
+          case ParseText parse -> parse.segments();
+          default -> List.of();
+        };
+    for (int index = 0; index < segments.size(); index++) {
+      if (TemplateComposition.canComposeAtStart(segments.get(index))) {
+        return true;
+      }
+    }
+    for (int index = 0; index < call.getArgumentCount(); index++) {
+      if (hasCombiningLiteral(call.getArgument(index))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns true only if {@code call} is NULL for all values of its variables. */
   static boolean isAlwaysNull(Term.Call call) {
     Term first = call.getArgument(0);

@@ -101,12 +101,17 @@ public final class TermSimplifier {
         && inner.function() instanceof CodeList codeList) {
       return composeCodeList(function, arguments, codeList, inner.arguments());
     }
+    Term.Call call = new Term.Call(function, arguments);
+    if ((function instanceof FormatText || function instanceof ParseText)
+        && TemplateTerms.hasCombiningLiteral(call)) {
+      return call;
+    }
     if (function instanceof ParseText parse
         && first instanceof Term.Call inner
         && inner.function() instanceof FormatText format) {
       if (TemplateComposition.canBeComposed(
           format.segments(), parse.segments().getFirst(), false)) {
-        return new Term.Call(function, arguments);
+        return call;
       }
       if (Templates.areDisjoint(parse.segments(), format.segments())
           || !addPrefixGuard(parse, format, inner.getArgument(0), guards)) {
@@ -122,7 +127,6 @@ public final class TermSimplifier {
         return simplifyAffix(merged, getFirstArgument(inner), guards);
       }
     }
-    Term.Call call = new Term.Call(function, arguments);
     if (TemplateTerms.isAlwaysNull(call) || TemplateLanguage.isEmpty(call)) {
       return null;
     }
