@@ -46,6 +46,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.coordinate.QueryRequest;
 import org.peerquery.coordinate.QueryResponse;
 import org.peerquery.coordinate.admission.ClientQuota;
@@ -606,6 +607,18 @@ class PostgresServerTest {
   @ValueSource(strings = {"1 % 0", "1 / (2 - 2)", "1.5 / -0.0", "1 / '0'::int"})
   void divisionByZeroIsAnError(String expression) {
     assertError(() -> readCell("SELECT " + expression), "22012", "division by zero");
+  }
+
+  @Test
+  @ExpectedToFail("the divisor is checked without the dividend")
+  void nullDividedByZeroIsNull() throws SQLException {
+    assertThat(readCell("SELECT NULL / 0")).isNull();
+  }
+
+  @Test
+  @ExpectedToFail("SQLite passes a boolean to the cast as an integer")
+  void booleanCastToTextIsAWord() throws SQLException {
+    assertThat(readCell("SELECT (1 < 2)::text")).isEqualTo("true");
   }
 
   private Socket openRawSession() throws IOException {
