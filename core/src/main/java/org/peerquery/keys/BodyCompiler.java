@@ -12,6 +12,7 @@ import org.peerquery.model.Expression;
 import org.peerquery.model.Expression.ColumnRef;
 import org.peerquery.model.Expressions;
 import org.peerquery.model.Select;
+import org.peerquery.model.ValueFunction;
 
 /** Rewrites the conditions of one {@link Select} to read hidden columns. */
 final class BodyCompiler {
@@ -36,11 +37,11 @@ final class BodyCompiler {
   }
 
   Select compileSelect() {
-    if (select.storedOnly()) {
-      return select;
-    }
     List<Select.From> compiled = new ArrayList<>(entries);
-    for (int index = 0; index < select.from().size(); index++) {
+    if (select.storedOnly()) {
+      return new Select(compiled, select.where(), select.outputs(), true);
+    }
+    for (int index = 0; index < (readsUnion ? entries : select.from()).size(); index++) {
       Select.From from = entries.get(index);
       compiled.set(
           index, new Select.From(from.tableIndex(), from.optional(), compileCondition(from.on())));
@@ -48,14 +49,16 @@ final class BodyCompiler {
     return new Select(compiled, compileCondition(select.where()), select.outputs(), false);
   }
 
-  /** Returns whether the select reads derived rows, and those of a single path. */
-  boolean readsDerivedPath() {
-    return !readsUnion && !select.storedOnly();
+  /**
+   * Returns false for an {@code ONLY} rule of one path, which has no rows if that path has links.
+   */
+  boolean canReadLinkedRows() {
+    return readsUnion || !select.storedOnly();
   }
 
   /**
-   * Appends a {@code LEFT JOIN} that compares published values alone, and returns its {@code FROM}
-   * index, which is also the argument of {@code createCondition}.
+   * Appends a {@code LEFT JOIN} that compares published values within one path, and returns its
+   * {@code FROM} index, which is also the argument of {@code createCondition}.
    */
   int addOptionalEntry(int tableIndex, IntFunction<Condition> createCondition) {
     int fromIndex = entries.size();
@@ -125,8 +128,16 @@ final class BodyCompiler {
     return equality;
   }
 
-  /** A join on a function of a {@code peer_scoped} key holds by value within one path. */
+  /**
+   * A join that holds only for equal values of two linked columns also compares their hidden keys.
+   * Any other join on a function of a {@code peer_scoped} key holds by value within one path.
+   */
   private Condition compileComputedJoin(Condition.Equal equality) {
+    if (removeInjectiveCalls(equality.left(), equality.right())
+            instanceof Condition.Equal(ColumnRef left, ColumnRef right)
+        && links.linksColumns(getColumnId(left), getColumnId(right))) {
+      return new Condition.And(List.of(equality, equateHiddenColumns(Kind.KEY, left, right)));
+    }
     List<Expression> operands = List.of(equality.left(), equality.right());
     if (!readsUnion
         || Expressions.listColumns(operands).stream().allMatch(each -> findLink(each) == null)) {
@@ -144,6 +155,29 @@ final class BodyCompiler {
         .skip(1)
         .forEach(column -> conditions.add(new Condition.Equal(pathColumns.getFirst(), column)));
     return new Condition.And(conditions);
+  }
+
+  /** Returns an equality of inner expressions that follows from {@code left = right}. */
+  private static Condition.Equal removeInjectiveCalls(Expression left, Expression right) {
+    Expression leftValue = removeIdentityCalls(left);
+    Expression rightValue = removeIdentityCalls(right);
+    return leftValue instanceof Expression.Call leftCall
+            && rightValue instanceof Expression.Call rightCall
+            && leftCall.function().equals(rightCall.function())
+            && leftCall.arguments().size() == 1
+            && (leftCall.function() instanceof ValueFunction.Cast
+                || leftCall.function() instanceof ValueFunction.FormatText)
+        ? removeInjectiveCalls(leftCall.arguments().getFirst(), rightCall.arguments().getFirst())
+        : new Condition.Equal(leftValue, rightValue);
+  }
+
+  /** Removes the outer calls that return their argument or NULL. */
+  private static Expression removeIdentityCalls(Expression expression) {
+    return expression instanceof Expression.Call call
+            && (call.function() instanceof ValueFunction.NullIf
+                || call.function().equals(new ValueFunction.FormatText(List.of("", ""))))
+        ? removeIdentityCalls(call.arguments().getFirst())
+        : expression;
   }
 
   private @Nullable ColumnRef findPathValue(ColumnRef column, ColumnId scopedKey) {

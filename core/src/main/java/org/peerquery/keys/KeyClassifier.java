@@ -75,11 +75,10 @@ public final class KeyClassifier {
   }
 
   private KeyClause selectClause(List<KeyUse> uses, List<List<KeyUse>> groups) {
-    int tableIndex = uses.getFirst().findTableIndex();
+    List<Integer> tableIndexes = uses.getFirst().listTableIndexes();
     if (keyMode == KeyMode.BY_VALUE
         || uses.stream().anyMatch(use -> use.rule().valueKeyColumns().contains(use.column()))
-        || tableIndex < 0
-        || uses.stream().anyMatch(use -> use.findTableIndex() != tableIndex)) {
+        || uses.stream().anyMatch(use -> !use.listTableIndexes().equals(tableIndexes))) {
       return KeyClause.VALUE;
     }
     if (uses.stream().allMatch(this::identifiesRow)) {
@@ -110,7 +109,7 @@ public final class KeyClassifier {
   /** Returns whether a parent rule and another rule make the key from the same shared columns. */
   private boolean splitsRow(List<KeyUse> group) {
     return hasSeveralRules(group)
-        && group.stream().allMatch(use -> use.readsSharedColumns(sourceLayout))
+        && group.stream().allMatch(use -> use.readsSharedColumns(sourceLayout, keyMode))
         && group.stream().anyMatch(this::isParent);
   }
 
@@ -133,7 +132,7 @@ public final class KeyClassifier {
                                     entry.getKey(), entry.getValue())));
       }
     }
-    if (!hasSeveralRules(group) || !group.getFirst().readsSharedColumns(sourceLayout)) {
+    if (!hasSeveralRules(group) || !group.getFirst().readsSharedColumns(sourceLayout, keyMode)) {
       return false;
     }
     List<Projection> projections =
@@ -241,7 +240,10 @@ public final class KeyClassifier {
     return classifyKeys(mapping, sourceLayout, targetLayout).stream()
         .filter(key -> key.getClause() != KeyClause.PRIMARY_KEY)
         .map(MappingKey::getUses)
-        .filter(uses -> uses.stream().allMatch(use -> use.readsSharedColumns(sourceLayout)))
+        .filter(
+            uses ->
+                uses.stream()
+                    .allMatch(use -> use.readsSharedColumns(sourceLayout, mapping.keyMode())))
         .flatMap(List::stream)
         .toList();
   }

@@ -13,6 +13,7 @@ import org.peerquery.model.Condition;
 import org.peerquery.model.Conditions;
 import org.peerquery.model.Expression;
 import org.peerquery.model.Expressions;
+import org.peerquery.model.KeyMode;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Mapping;
 import org.peerquery.model.Rule;
@@ -96,6 +97,11 @@ public record KeyUse(int ruleIndex, Rule rule, int column) {
     return fromIndex < 0 ? -1 : getTableIndex(fromIndex);
   }
 
+  /** Lists the table of each {@code FROM} entry that the arguments read, in their order. */
+  List<Integer> listTableIndexes() {
+    return Expressions.listFromIndexes(getArguments()).stream().map(this::getTableIndex).toList();
+  }
+
   int getTableIndex(int fromIndex) {
     return rule.select().from().get(fromIndex).tableIndex();
   }
@@ -137,10 +143,14 @@ public record KeyUse(int ruleIndex, Rule rule, int column) {
                 .allMatch(index -> arguments.contains(new Expression.ColumnRef(fromIndex, index))));
   }
 
-  boolean readsSharedColumns(Layout sourceLayout) {
-    int fromIndex = findFromIndex();
-    return fromIndex >= 0
-        && !getArguments().contains(new Expression.WholeRow(fromIndex))
+  /**
+   * Returns whether the arguments read shared columns alone. Unless {@code keyMode} is {@code
+   * BY_ROW}, those must belong to one row.
+   */
+  boolean readsSharedColumns(Layout sourceLayout, KeyMode keyMode) {
+    int entryCount = listTableIndexes().size();
+    return (entryCount == 1 || (entryCount > 1 && keyMode == KeyMode.BY_ROW))
+        && getArguments().stream().noneMatch(Expression.WholeRow.class::isInstance)
         && listSourceColumns().stream().noneMatch(id -> sourceLayout.getColumn(id).local());
   }
 

@@ -1,8 +1,11 @@
 package org.peerquery.keys;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -56,13 +59,16 @@ final class KeyVariants {
   private List<KeyUse> listLinkedUses() {
     List<KeyUse> uses =
         KeyUse.groupBySignature(
-                key.getUses().stream().filter(use -> bodies.apply(use).readsDerivedPath()).toList())
+                key.getUses().stream()
+                    .filter(use -> bodies.apply(use).canReadLinkedRows())
+                    .toList())
             .stream()
             .map(List::getFirst)
             .filter(use -> !listLinks(use).isEmpty())
             .toList();
     return uses.stream()
-            .allMatch(use -> Expressions.listFromIndexes(listLinkedArguments(use)).size() == 1)
+            .flatMap(use -> listLinkedArguments(use).stream())
+            .allMatch(argument -> Expressions.listFromIndexes(List.of(argument)).size() == 1)
         ? uses
         : List.of();
   }
@@ -76,7 +82,7 @@ final class KeyVariants {
 
   /** Lists the variants of {@code use}, in one order for all uses with {@code lookupParent}. */
   List<Variant> listVariants(KeyUse use, @Nullable KeyUse lookupParent) {
-    if (!linkedUses.isEmpty() && bodies.apply(use).readsDerivedPath()) {
+    if (!linkedUses.isEmpty() && bodies.apply(use).canReadLinkedRows()) {
       return listMixedKeys(use).stream().map(each -> new Variant(each, List.of(), false)).toList();
     }
     List<Expression> arguments = listArguments(use);
@@ -117,30 +123,45 @@ final class KeyVariants {
 
   /**
    * Joins to the rule of {@code use} the rows from which {@code linked} makes equal linked
-   * arguments. Returns the linked columns of the new entry.
+   * arguments. Returns the linked columns of the new entries.
    */
   private List<ColumnRef> joinLinkedRow(KeyUse use, KeyUse linked) {
-    List<ColumnRef> columns = listLinkedColumns(linked);
+    Map<Integer, Integer> addedIndexes = new HashMap<>();
+    for (int fromIndex : Expressions.listFromIndexes(listLinkedArguments(linked))) {
+      addedIndexes.put(fromIndex, joinLinkedEntry(use, linked, fromIndex));
+    }
+    return listLinkedColumns(linked).stream()
+        .map(
+            column ->
+                new ColumnRef(
+                    Objects.requireNonNull(addedIndexes.get(column.fromIndex())),
+                    column.columnIndex()))
+        .toList();
+  }
+
+  /**
+   * Joins the table of the entry {@code fromIndex} of {@code linked}, and returns its new index.
+   */
+  private int joinLinkedEntry(KeyUse use, KeyUse linked, int fromIndex) {
     List<Expression> linkedArguments = listLinkedArguments(linked);
-    int fromIndex =
-        bodies
-            .apply(use)
-            .addOptionalEntry(
-                linked.getTableIndex(columns.getFirst().fromIndex()),
-                entry -> {
-                  List<Condition> conditions = new ArrayList<>();
-                  for (int index = 0; index < linked.getArguments().size(); index++) {
-                    Expression argument = linked.getArguments().get(index);
-                    if (linkedArguments.contains(argument)) {
-                      conditions.add(
-                          new Condition.Equal(
-                              Expressions.renameEntries(argument, _ -> entry),
-                              use.getArguments().get(index)));
-                    }
-                  }
-                  return new Condition.And(conditions);
-                });
-    return columns.stream().map(column -> new ColumnRef(fromIndex, column.columnIndex())).toList();
+    return bodies
+        .apply(use)
+        .addOptionalEntry(
+            linked.getTableIndex(fromIndex),
+            entry -> {
+              List<Condition> conditions = new ArrayList<>();
+              for (int index = 0; index < linked.getArguments().size(); index++) {
+                Expression argument = linked.getArguments().get(index);
+                if (linkedArguments.contains(argument)
+                    && Expressions.listFromIndexes(List.of(argument)).contains(fromIndex)) {
+                  conditions.add(
+                      new Condition.Equal(
+                          Expressions.renameEntries(argument, _ -> entry),
+                          use.getArguments().get(index)));
+                }
+              }
+              return new Condition.And(conditions);
+            });
   }
 
   /** Returns the arguments of {@code use}, followed by the hidden keys of {@code columns}. */
@@ -165,7 +186,8 @@ final class KeyVariants {
           .filter(this::differsBetweenUses)
           .forEach(index -> arguments.add(use.getArguments().get(index)));
     }
-    arguments.add(new Expression.WholeRow(use.findFromIndex()));
+    Expressions.listFromIndexes(use.getArguments())
+        .forEach(fromIndex -> arguments.add(new Expression.WholeRow(fromIndex)));
     return arguments;
   }
 
