@@ -1,6 +1,5 @@
 package org.peerquery.execute;
 
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -22,10 +21,12 @@ import org.peerquery.logic.Constraint;
 import org.peerquery.logic.Domain;
 import org.peerquery.logic.EncodedSubquery;
 import org.peerquery.logic.Goal;
+import org.peerquery.logic.GoalCodec;
 import org.peerquery.logic.Output;
 import org.peerquery.logic.PeerSubquery;
 import org.peerquery.logic.RowOrder;
 import org.peerquery.logic.Selection;
+import org.peerquery.logic.Subquery;
 import org.peerquery.logic.SubqueryResult;
 import org.peerquery.logic.Term;
 import org.peerquery.model.Deadline;
@@ -41,6 +42,9 @@ import org.peerquery.rewrite.RootGoal;
 
 /** Root goals with given rows on each peer, and a dispatcher that applies selections to them. */
 final class FakeNetwork implements Dispatcher {
+  private static final Goal ANY_GOAL =
+      new Goal(0, 0, new Conjunction(List.of(), List.of(), List.of()), List.of());
+
   final Map<String, UnreachedReason> failures = new HashMap<>();
 
   /** Peers that reply only when their deadline passes. */
@@ -102,8 +106,9 @@ final class FakeNetwork implements Dispatcher {
     new TreeMap<>(rowsByPeer)
         .forEach(
             (peer, rows) -> {
+              // The layout fingerprint tells the subqueries apart.
               EncodedSubquery subquery =
-                  new EncodedSubquery((goalPlans.size() + peer).getBytes(StandardCharsets.UTF_8));
+                  GoalCodec.encodeSubquery(new Subquery(rowsBySubquery.size(), List.of(ANY_GOAL)));
               rowsBySubquery.put(subquery, rows);
               subqueries.add(
                   new PeerSubquery(
