@@ -263,6 +263,13 @@ final class ChangeProcessor {
       if (problem != null) {
         return new ChangeReply.Refused(ErrorCode.UNAVAILABLE, problem);
       }
+      String gatewayProblem =
+          change.getCommand() instanceof ChangeCommand.RemoveMember
+              ? leadership.findGatewayRemovalProblem(peer)
+              : null;
+      if (gatewayProblem != null) {
+        return new ChangeReply.Refused(ErrorCode.SPLITS_NETWORK, gatewayProblem);
+      }
       if (!grants && leadership.isInGroup(peer) && !leadership.advanceRemoval(peer)) {
         return redirects.apply(true);
       }

@@ -18,7 +18,9 @@ import org.peerquery.registry.protocol.NodeStatus;
 import org.peerquery.registry.protocol.QuorumReader;
 import org.peerquery.registry.protocol.Tasks;
 import org.peerquery.registry.state.Delta;
+import org.peerquery.registry.state.Directory;
 import org.peerquery.registry.state.RegistryState;
+import org.peerquery.transport.Member;
 
 /**
  * What the leader of one term can do. Methods block, and throw a {@link PeerQueryException} if the
@@ -123,6 +125,35 @@ final class Leadership {
       changeGroup(endpoint, MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
     }
     return true;
+  }
+
+  /**
+   * Returns why no running majority would remain without the voters whose last gateway is {@code
+   * peer}, or null if one would, or if there is no such voter.
+   */
+  @Nullable String findGatewayRemovalProblem(String peer) {
+    Directory directory = applied.getState().getDirectory();
+    List<Member> remainingVoters =
+        directory.listVoters().stream().filter(voter -> !voter.name().equals(peer)).toList();
+    List<String> reachableVoters =
+        remainingVoters.stream()
+            .filter(voter -> !AddressValidator.isLastGateway(directory, peer, voter))
+            .map(Member::name)
+            .toList();
+    if (reachableVoters.size() == remainingVoters.size()) {
+      return null;
+    }
+    List<String> liveVoters =
+        readStatuses(reachableVoters).entrySet().stream()
+            .filter(entry -> entry.getValue().canConfirm())
+            .map(Map.Entry::getKey)
+            .sorted()
+            .toList();
+    List<String> names = remainingVoters.stream().map(Member::name).toList();
+    return new Configuration(0, names).isMajorityIn(liveVoters)
+        ? null
+        : "peer '%s' is the last gateway of a voter, and without it only %s of the voters %s would be up; first start the stopped voters, or give that voter another gateway"
+            .formatted(peer, liveVoters, names);
   }
 
   /** Removes {@code peer} from the group, and returns false if a new leader has to do that. */
