@@ -1,5 +1,7 @@
 package org.peerquery.storage.connector;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.sql.SQLTransientException;
 import java.util.BitSet;
@@ -38,6 +40,15 @@ public interface Session extends AutoCloseable {
 
   /** Asks that no write invalidate the next snapshot, even if that delays a writer. */
   default void preferLocks() {}
+
+  /**
+   * If the open snapshot's lock keeps writers from committing, copies the database to {@code file},
+   * continues the snapshot on that copy, and releases the lock. The caller deletes {@code file}.
+   * Requires that no cursor is open.
+   *
+   * @throws IOException if the copy cannot be made; the snapshot then keeps its lock
+   */
+  default void detachSnapshot(Path file) throws IOException, SQLException {}
 
   /**
    * Prepares the open snapshot for reading {@code tables}. It may be replaced by a later one, with

@@ -22,6 +22,7 @@ import org.peerquery.storage.catalog.Schema;
 import org.peerquery.storage.catalog.TableScan;
 import org.peerquery.storage.connector.Session;
 import org.peerquery.storage.connector.ValueLimit;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads the published tables in one transaction, on one connection, and writes the diff from a base
@@ -38,6 +39,7 @@ final class SnapshotExporter {
       Math.max(ValueLimit.MAX_BYTES, Runtime.getRuntime().maxMemory() / 12);
 
   private static final int MAX_LOCK_FREE_ATTEMPTS = 2;
+  private static final int MAX_ATTEMPTS_WITHOUT_COPY = 3;
   private static final int MAX_ATTEMPTS = 6;
   private static final long LOCK_TIMEOUT_MILLIS = 30_000;
   private static final long RETRY_MILLIS = 50;
@@ -55,6 +57,9 @@ final class SnapshotExporter {
   private long rowCount;
   private long resumeNanos;
   private @Nullable Deadline writerDeadline;
+
+  /** The temporary file for a copy of an SQLite database, or null if there is none. */
+  private @Nullable Path copyFile;
 
   SnapshotExporter(
       Catalog catalog, @Nullable Snapshot base, Path diffFile, SnapshotProgress progress) {
@@ -76,7 +81,7 @@ final class SnapshotExporter {
           if (attemptCount >= MAX_LOCK_FREE_ATTEMPTS) {
             session.preferLocks();
           }
-          return exportState(session, previous);
+          return exportState(session, previous, attemptCount >= MAX_ATTEMPTS_WITHOUT_COPY);
         } catch (SQLException e) {
           if (session.isLockConflict(e)) {
             lockDeadline =
@@ -104,15 +109,44 @@ final class SnapshotExporter {
       }
     } catch (SQLException e) {
       throw Catalog.createReadError(catalog.getConfig(), e);
+    } finally {
+      deleteCopy();
     }
   }
 
-  private ExportedState exportState(Session session, @Nullable ExportedState previous)
+  /** Copying a file blocks its writers much more briefly than reading its rows. */
+  private void detachSnapshot(Session session) throws IOException, SQLException {
+    deleteCopy();
+    copyFile = SnapshotStore.createTemporaryFile(Objects.requireNonNull(diffFile.getParent()));
+    try {
+      session.detachSnapshot(copyFile);
+    } catch (IOException e) {
+      LoggerFactory.getLogger(SnapshotExporter.class)
+          .warn(
+              "Cannot copy the database to {}, so the export keeps its lock: {}",
+              copyFile,
+              e.toString());
+      deleteCopy();
+    }
+  }
+
+  private void deleteCopy() throws IOException {
+    if (copyFile != null) {
+      Files.deleteIfExists(copyFile);
+      copyFile = null;
+    }
+  }
+
+  private ExportedState exportState(
+      Session session, @Nullable ExportedState previous, boolean copiesFile)
       throws IOException, SQLException {
     rowCount = 0;
     writerDeadline = null;
     resumeNanos = System.nanoTime();
     long digest = session.beginSnapshot(Thread.currentThread()::isInterrupted);
+    if (copiesFile && session.isEmbedded()) {
+      detachSnapshot(session);
+    }
     Schema schema = catalog.resolveSchema(session, digest);
     // This can replace the transaction, so the code rows are compared again.
     session.prepareScans(schema.tables());

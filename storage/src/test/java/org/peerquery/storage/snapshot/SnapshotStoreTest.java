@@ -2,6 +2,7 @@ package org.peerquery.storage.snapshot;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.peerquery.Polling.waitUntil;
 
 import java.io.File;
 import java.io.IOException;
@@ -11,15 +12,20 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -547,6 +553,45 @@ class SnapshotStoreTest {
             });
     assertThat(snapshot.getRowCount()).isEqualTo(5000);
     assertThat(Set.copyOf(readTitles(snapshot)).size()).isEqualTo(4999);
+  }
+
+  /** With a lock, the export would block the writer for 4 checks of 1.2 s each. */
+  @Test
+  void slowExportEndsBesideAWriterWithARollbackJournal() throws Exception {
+    Catalog catalog = createLargeCatalog(5000);
+    String update =
+        "PRAGMA busy_timeout = 60000; UPDATE letter SET title = (SELECT hex(randomblob(8))) WHERE id IN (1, 5000)";
+    SqliteFixture.executeSql(directory, update);
+    List<Future<?>> writes = new ArrayList<>();
+    Snapshot snapshot;
+    try (ExecutorService writer = Executors.newSingleThreadExecutor()) {
+      snapshot =
+          store.exportSnapshot(
+              catalog,
+              null,
+              (phase, _, _) -> {
+                if (phase != SnapshotProgress.Phase.EXPORTING) {
+                  return;
+                }
+                if (writes.isEmpty() || writes.getLast().isDone()) {
+                  writes.add(
+                      writer.submit(
+                          () -> {
+                            SqliteFixture.executeSql(directory, update);
+                            return null;
+                          }));
+                }
+                Deadline deadline = Deadline.afterMillis(1200);
+                waitUntil(
+                    "the write has ended", () -> writes.getLast().isDone() || deadline.isExpired());
+              });
+    }
+    assertThat(writes).extracting(Future::state).containsOnly(Future.State.SUCCESS);
+    assertThat(snapshot.getRowCount()).isEqualTo(5000);
+    assertThat(Set.copyOf(readTitles(snapshot))).hasSize(4999);
+    try (Stream<Path> files = Files.list(directory.resolve("owner"))) {
+      assertThat(files).containsExactly(snapshot.getFile());
+    }
   }
 
   /** Each title ends with a marker of 12 characters that no other has. */

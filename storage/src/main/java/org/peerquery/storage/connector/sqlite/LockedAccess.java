@@ -58,6 +58,11 @@ final class LockedAccess {
     return lock != null;
   }
 
+  /** Returns the database file under the lock, or null if there is no lock or it is in WAL mode. */
+  @Nullable FileStatus findJournaledDatabase() {
+    return observation == null || observation.isWal() ? null : observation.database();
+  }
+
   /** Throws if a connection would create a file that the database's owner cannot write. */
   static void checkConnectable(Observation observation) throws IOException, SQLException {
     FileStatus database = observation.database();

@@ -1,6 +1,8 @@
 package org.peerquery.storage.connector.sqlite;
 
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.BitSet;
@@ -34,11 +36,15 @@ public final class OptimisticSession implements Session {
   private static final long MAX_WRITER_WAIT_MILLIS = 2000;
 
   private static final long WRITER_CHECK_MILLIS = 50;
+  private static final int COPY_BUFFER_BYTES = 256 << 10;
 
   private final SqliteFileWatch watch;
   private final LockedAccess access;
   private final SqliteSession locking;
   private final SqliteSession immutable;
+
+  /** Reads the copy of a {@linkplain #detachSnapshot detached} snapshot. */
+  private @Nullable SqliteSession detached;
 
   /** The source of the open snapshot's rows, or null if it has none yet. */
   private @Nullable SqliteSession reader;
@@ -110,6 +116,39 @@ public final class OptimisticSession implements Session {
     return schemaDigest;
   }
 
+  /** Under SQLite's own SHARED lock, a file with a rollback journal is one committed state. */
+  @Override
+  public void detachSnapshot(Path file) throws IOException, SQLException {
+    FileStatus database = access.findJournaledDatabase();
+    if (reader != locking || database == null) {
+      return;
+    }
+    copyDatabase(database, file);
+    if (!database.equals(FileStatus.readStatus(watch.getPath()))) {
+      // A program that takes no lock, such as cp, has written the file.
+      throw new RewrittenException();
+    }
+    endSnapshot();
+    SqliteSession copy = new SqliteSession(file, SqliteSession.Mode.IMMUTABLE);
+    detached = copy;
+    copy.beginSnapshot(this::shouldInterrupt);
+    reader = copy;
+  }
+
+  private void copyDatabase(FileStatus database, Path file) throws IOException, SQLException {
+    byte[] buffer = new byte[COPY_BUFFER_BYTES];
+    try (OutputStream output = Files.newOutputStream(file)) {
+      long offset = 0;
+      for (int length; (length = watch.readContent(database.fileKey(), offset, buffer)) >= 0; ) {
+        if (shouldInterrupt()) {
+          throw new RewrittenException();
+        }
+        output.write(buffer, 0, length);
+        offset += length;
+      }
+    }
+  }
+
   @Override
   public long getStateId() {
     return stateId;
@@ -137,6 +176,10 @@ public final class OptimisticSession implements Session {
   @Override
   public void endSnapshot() {
     reader = null;
+    if (detached != null) {
+      detached.close();
+      detached = null;
+    }
     locking.close();
     access.releaseLock();
   }
@@ -177,6 +220,9 @@ public final class OptimisticSession implements Session {
    */
   @Override
   public boolean isBlockingWriter() {
+    if (detached != null) {
+      return false;
+    }
     try {
       return reader == immutable
           ? access.holdsLock() && watch.hasPendingWriter()

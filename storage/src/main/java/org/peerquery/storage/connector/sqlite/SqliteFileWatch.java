@@ -308,6 +308,18 @@ public final class SqliteFileWatch implements StateWatch {
     };
   }
 
+  /**
+   * Reads the database file {@code fileKey} at {@code offset}, without opening a descriptor.
+   * Returns the number of bytes, or -1 at its end. Throws if another file has replaced it.
+   */
+  synchronized int readContent(Object fileKey, long offset, byte[] buffer) throws IOException {
+    if (file == null || !file.fileKey.equals(fileKey)) {
+      throw new IOException("the file " + path + " was replaced");
+    }
+    file.content.seek(offset);
+    return file.content.read(buffer);
+  }
+
   /** Keeps all descriptors open until {@link #endLocking}. */
   synchronized void beginLocking() {
     lockingSessionCount++;
