@@ -34,6 +34,7 @@ public record NetworkView(
   /**
    * Returns the view of a query that names the version of {@code earlierGraph}. It still reads the
    * current snapshots, so neither a member that has left nor a snapshot of another layout is read.
+   * Other indexes, such as those from a switch to snapshots, do not change the fingerprint.
    */
   public NetworkView replaceGraph(MappingGraph earlierGraph) {
     Map<String, UnreachedReason> reasons = new HashMap<>(unreadablePeers);
@@ -45,7 +46,8 @@ public record NetworkView(
               if (currentLayout == null) {
                 reasons.put(peer, UnreachedReason.UNREACHABLE);
               } else if (manifests.findSnapshotManifest(peer) != null
-                  && !currentLayout.equals(layout)) {
+                  && !currentLayout.equals(layout)
+                  && currentLayout.computeFingerprint() != layout.computeFingerprint()) {
                 reasons.put(peer, UnreachedReason.LAYOUT_CHANGED);
               }
             });

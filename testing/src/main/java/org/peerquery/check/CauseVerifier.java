@@ -119,10 +119,9 @@ final class CauseVerifier {
     if (reason.equals("layout_changed") && isBehindBrokenMapping(peer, graph)) {
       return "broken mapping";
     }
-    // A layout also tells which columns are indexed, and a snapshot indexes all of them.
     if (reason.equals("layout_changed")
         && ask.version() != null
-        && (hasLaterLayout(peer, graph.version()) || publishes.hasSwitchedMode(peer, query))) {
+        && hasLaterLayout(peer, graph.version())) {
       return "other layout after the requested version";
     }
     if (!window.isSnapshot()

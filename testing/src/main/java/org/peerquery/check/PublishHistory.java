@@ -139,15 +139,6 @@ final class PublishHistory {
         != null;
   }
 
-  boolean hasSwitchedMode(String peer, Operation query) {
-    return findEvent(
-            peer,
-            event ->
-                event.request() instanceof Request.SwitchMode
-                    && !query.endsBefore(event, skewMicros))
-        != null;
-  }
-
   /** If the recorder of {@code leave} died before the join, the next one's start joins the peer. */
   private static boolean canRejoin(Operation event, Operation leave) {
     return event.request() instanceof Request.Join

@@ -13,18 +13,24 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.peerquery.model.Column;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Manifest;
 import org.peerquery.model.Manifests;
 import org.peerquery.model.MirrorSet;
 import org.peerquery.model.NetworkView;
+import org.peerquery.model.Row;
+import org.peerquery.model.Table;
 import org.peerquery.model.UnreachedReason;
+import org.peerquery.model.ValueType;
 import org.peerquery.model.Versions;
 import org.peerquery.proto.RegistryProto;
 import org.peerquery.registry.SavedChange;
@@ -119,6 +125,44 @@ final class ManifestTest {
     jena.publishLayout(LAYOUT, createDeadline()).join();
     assertThat(jena.getLayout("jena", NO_VERSION, createDeadline()).join()).isEqualTo(LAYOUT);
     assertThat(readManifests().findSnapshotManifest("jena")).isNull();
+  }
+
+  @Test
+  void versionFromBeforeASwitchToSnapshotsReadsTheMember() {
+    RegistryNode jena = network.getNode("jena");
+    long liveVersion =
+        jena.publishLayout(createCodeLayout(false, List.of()), createDeadline()).join().version();
+    jena.commitManifest(
+            0,
+            Manifest.createDraft("jena", 1, FIRST_ID, 0, 0, MirrorSet.NONE),
+            createCodeLayout(true, List.of()),
+            createDeadline())
+        .join();
+    NetworkView current = jena.getCurrentView(createDeadline()).join();
+    assertThat(current.graph().version()).isGreaterThan(liveVersion);
+    assertThat(
+            current
+                .replaceGraph(jena.getGraph(liveVersion, createDeadline()).join())
+                .unreadablePeers())
+        .isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("code rows are part of a layout, which each retained version keeps")
+  void earlierVersionHasNoWithdrawnCodeRow() {
+    RegistryNode jena = network.getNode("jena");
+    Row withdrawn = new Row(new Object[] {"withdrawn"});
+    long version =
+        jena.publishLayout(createCodeLayout(false, List.of(withdrawn)), createDeadline())
+            .join()
+            .version();
+    jena.publishLayout(createCodeLayout(false, List.of()), createDeadline()).join();
+    Layout earlier =
+        network
+            .getNode("halle")
+            .getLayout("jena", OptionalLong.of(version), createDeadline())
+            .join();
+    assertThat(earlier.tables().getFirst().codeRows()).doesNotContain(withdrawn);
   }
 
   @Test
@@ -257,6 +301,12 @@ final class ManifestTest {
             Manifest.createDraft("jena", baseVersion + 1, snapshotId, 5, 100, mirrors),
             LAYOUT,
             createDeadline());
+  }
+
+  private static Layout createCodeLayout(boolean isIndexed, List<Row> codeRows) {
+    Column label = new Column("label", ValueType.TEXT, false, false, isIndexed, null);
+    return new Layout(
+        List.of(new Table("kind", List.of(label), List.of(), List.of(), codeRows, null)));
   }
 
   private Manifests readManifests() {
