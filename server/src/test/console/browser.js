@@ -30,13 +30,18 @@ export function launchFirefox() {
   return executablePath ? firefox.launch({ executablePath, channel: "moz-firefox" }) : undefined;
 }
 
-export function launchBrowser() {
+/** @param {string[]} ignoreDefaultArgs the arguments of Playwright that Chromium must not get */
+export function launchBrowser(ignoreDefaultArgs = []) {
   const executablePath = process.env.CHROMIUM ?? findProgram("chromium");
   assert.ok(
     executablePath,
     "chromium is not on PATH; install it, or set CHROMIUM to its executable",
   );
-  return chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
+  return chromium.launch({
+    executablePath,
+    ignoreDefaultArgs,
+    args: ["--disable-gpu", "--disable-quic"],
+  });
 }
 
 /**

@@ -21,11 +21,16 @@ const GOETHE_SEARCH = { search: "Letters by a person", param: "Goethe, Johann Wo
 const PARTIAL_EXIT_STATUS = 3;
 const demo = new DemoNetwork();
 const browser = await launchBrowser();
-/** A peer that repeats a request during a slow start adds a version. */
+/** A peer that repeats a request during a slow start adds a version, which changes nothing. */
 let firstVersion = 0;
 before(async () => {
   await demo.startPeers();
-  firstVersion = (await demo.requestJson("GET", "/v1/network")).version;
+  const network = await demo.requestJson("GET", "/v1/network");
+  firstVersion = network.version;
+  assert.deepEqual(
+    { ...network, version: 1 },
+    await demo.requestJson("GET", "/v1/network?version=1"),
+  );
 });
 after(() => Promise.all([browser.close(), demo.stopPeers()]));
 

@@ -66,6 +66,35 @@ for (const [browserName, browser] of Object.entries(browsers)) {
   }
 }
 
+test("a page from the back-forward cache ends after a sign-out in its tab", async (context) => {
+  const browser = await launchBrowser(["--disable-back-forward-cache"]);
+  context.after(() => browser.close());
+  const { url, admin_token } = demo.getPeer("bonn");
+  const page = await (await browser.newContext()).newPage();
+  // Chromium caches no page that has received a response with no-store. Other browsers can.
+  await page.route("**", async (route) => {
+    const response = await route.fetch();
+    const headers = { ...response.headers(), "cache-control": "no-cache" };
+    await route.fulfill({ response, headers });
+  });
+  await signIn(page, url, admin_token);
+  await findButton(page, "Sign out").waitFor();
+  // Playwright cannot inspect a restored page, so the page records its own state.
+  await page.evaluate(() =>
+    addEventListener("pageshow", (event) => {
+      if (event.persisted) localStorage.setItem("restored", document.body.textContent);
+    }),
+  );
+  await page.goto(`${url}/?second`);
+  await findButton(page, "Sign out").click();
+  await page.getByLabel("Access token").waitFor();
+  const observer = await page.context().newPage();
+  await observer.goto(url);
+  await page.evaluate(() => history.back());
+  const text = await observer.waitForFunction(() => localStorage.getItem("restored"));
+  assert.match((await text.jsonValue()) ?? "", /^You have signed out/);
+});
+
 test("signing out ends the requests of a page whose reload is cancelled", async (context) => {
   const { page } = await editMapping(context, "not_reloaded");
   await blockRequest(page, "**/check", () => findButton(page, "Check").click());

@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.tuple;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -20,6 +22,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.lint.MappingChecker;
 import org.peerquery.logic.GoalCodec;
 import org.peerquery.logic.PeerSubquery;
@@ -96,6 +99,57 @@ final class PlannerTest {
         .containsExactly("SELECT DISTINCT t1.x FROM t t1 WHERE t1.n = 1");
     mappings.remove("c_to_b");
     assertThat(printGoals(planGoal("SELECT x FROM t"), "c")).isEmpty();
+  }
+
+  /** The hash of a goal covers the order of a function's arguments by {@link List#hashCode}. */
+  @Test
+  void repairKeepsBothGoalsWithTheSameHash() {
+    List<Integer> order = new ArrayList<>(IntStream.range(0, 12).boxed().toList());
+    Layout wide = TestLayouts.parseLayout("t: " + formatColumns("c", order));
+    List.of("b", "c", "d").forEach(peer -> layouts.put(peer, wide));
+    Map<Integer, List<Integer>> ordersByHash = new HashMap<>();
+    Random random = new Random(1);
+    List<Integer> colliding;
+    do {
+      Collections.shuffle(order, random);
+      colliding = ordersByHash.put(order.hashCode(), List.copyOf(order));
+    } while (colliding == null || colliding.equals(order));
+    String select =
+        "SELECT l.c0, FORMAT_TEXT('"
+            + "{}/".repeat(order.size())
+            + "', %s) FROM b.t l JOIN b.t r ON r.c0 = l.c1";
+    // A repair unfolds the asker's own goal anew, so the two goals arise one mapping further.
+    layouts.put("e", LAYOUT);
+    addMapping("e", "a", "SELECT * FROM e.t");
+    addMapping(
+        "b",
+        "e",
+        "(x, y) "
+            + select.formatted(formatColumns("r.c", order))
+            + " UNION "
+            + select.formatted(formatColumns("r.c", colliding)));
+    addMapping("d", "b", "SELECT * FROM d.t");
+    List<String> expected = printGoals(planGoal("SELECT x, y FROM t"), "d", wide);
+    assertThat(expected).hasSize(2);
+
+    addMapping("c", "b", "SELECT * FROM c.t");
+    assertThat(printGoals(planGoal("SELECT x, y FROM t"), "c", wide))
+        .containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  private static String formatColumns(String prefix, List<Integer> indexes) {
+    return indexes.stream().map(index -> prefix + index).collect(Collectors.joining(", "));
+  }
+
+  @Test
+  @ExpectedToFail("a broken mapping has no rules, so the planner assumes that it could add any row")
+  void brokenTwoWayLinkListsOnlyItsLeaf() {
+    addMapping("b", "a", "SELECT * FROM b.t");
+    brokenMappings.put("a_to_c", new BrokenMapping("a_to_c", "a", "c", "unknown column 'z'"));
+    brokenMappings.put("c_to_a", new BrokenMapping("c_to_a", "c", "a", "unknown column 'z'"));
+    assertThat(planGoal("SELECT x FROM t").unplanned())
+        .extracting(GoalPlan.UnplannedPeer::peer)
+        .containsOnly("c");
   }
 
   @Test
@@ -310,10 +364,14 @@ final class PlannerTest {
   }
 
   private static List<String> printGoals(GoalPlan plan, String peer) {
+    return printGoals(plan, peer, LAYOUT);
+  }
+
+  private static List<String> printGoals(GoalPlan plan, String peer, Layout layout) {
     return plan.subqueries().stream()
         .filter(subquery -> subquery.peer().equals(peer))
         .flatMap(subquery -> GoalCodec.decodeSubquery(subquery.subquery()).goals().stream())
-        .map(goal -> PlanPrinter.formatGoal(goal, LAYOUT))
+        .map(goal -> PlanPrinter.formatGoal(goal, layout))
         .toList();
   }
 }

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PersonalTokensTest {
   private final Path file;
@@ -35,6 +36,16 @@ class PersonalTokensTest {
           .containsExactly("a@example.org");
     }
     assertThat(file).content().doesNotContain(kept);
+  }
+
+  @Test
+  @ExpectedToFail("only the state directory records a revocation, and a restore replaces it")
+  void restoredBackupRevivesNoRevokedToken() throws IOException {
+    String revoked = tokens.createToken("reader");
+    byte[] backup = Files.readAllBytes(file);
+    tokens.revokeToken("reader");
+    Files.write(file, backup);
+    assertThat(new PersonalTokens(file).authenticateToken(revoked)).isEqualTo(Client.ANONYMOUS);
   }
 
   @Test
