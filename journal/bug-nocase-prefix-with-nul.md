@@ -5,5 +5,5 @@
 - **Cause:** The probe was the range of the whole prefix. `NOCASE` stops comparing at a NUL, and then orders by length.
 - **Fix:** Under `NOCASE` the range covers the text before the first NUL.
 - **Test:** `SqliteEvaluationTest.prefixWithNulFindsEveryRowUnderNocase` failed before.
-- **Script:** `connectors/sqlite_nocase_prefix_with_nul_misses_rows.py` exited with 1 before the fix, and with 0 after it.
+- **Script:** `queries/sqlite_nocase_prefix_with_nul_misses_rows.py` exited with 1 before the fix, and with 0 after it.
 - **Cost:** Such a prefix reads a wider range; not timed.

@@ -11,6 +11,7 @@ import static org.peerquery.storage.Subqueries.runTask;
 import static org.peerquery.storage.Subqueries.selectValue;
 
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -359,6 +360,26 @@ class ServerProbeTest extends ServerEngineFixture {
     } finally {
       server.executeSql(mode, "SET GLOBAL sql_mode = DEFAULT");
     }
+  }
+
+  /** Together the keys need more than the 65 digits of a MariaDB decimal. */
+  @Test
+  void ofABatchOfDecimalKeysWithDifferentScales() throws Exception {
+    List<BigDecimal> keys = new ArrayList<>(List.of(new BigDecimal("1".repeat(30) + ".5")));
+    IntStream.range(0, 1010).forEach(index -> keys.add(new BigDecimal(index + ".5")));
+    server.createDatabase("decimal_batch", "SELECT 1");
+    try (Connection connection = server.openConnection("decimal_batch")) {
+      createTable(
+          connection, "t", "DECIMAL(38, 2)", keys.stream().map(BigDecimal::toString).toList());
+    }
+    keys.add(new BigDecimal("0." + "1".repeat(37)));
+    Catalog catalog =
+        SqliteFixture.openCatalog(
+            directory, server.formatSettings("decimal_batch") + "tables: all");
+    assertThat(
+            ProbeChecker.findMisses(
+                catalog, _ -> keys.stream().map(key -> Domain.ofPoints(List.of(key))).toList()))
+        .isEmpty();
   }
 
   @Test

@@ -287,12 +287,30 @@ class ServerSchemaTest {
         VARCHAR(9) CHARSET utf8mb4 COLLATE utf8mb4_unicode_ci | 'strasse' | 'Straße' | Straße
         VARCHAR(9) CHARSET utf8mb4 COLLATE utf8mb4_bin | 'StA ' | 'StA' | StA
         TINYINT(1) | 2 | 2 | 2
+        BIT(64) | 18446744073709551615 | 18446744073709551615 | 18446744073709551615
         ENUM('x', 'y') | 'y' | 'y' | y
         UUID | '123e4567-e89b-12d3-a456-426614174000' | '123e4567-e89b-12d3-a456-426614174000' | 123e4567-e89b-12d3-a456-426614174000
         """)
     void joinsRowsThatAForeignKeyLinks(
         String type, String childKey, String parentKey, String expectedKey) throws Exception {
       assertKeysJoin("", type, type, childKey, parentKey, expectedKey);
+    }
+
+    @Test
+    void joinsATinyintInACompositeUniqueKey() throws Exception {
+      String sql =
+          """
+          CREATE TABLE child (name VARCHAR(9), part TINYINT(1), box INT);
+          CREATE TABLE parent (name VARCHAR(9), part TINYINT(1), box INT, UNIQUE (box, part));
+          ALTER TABLE child ADD FOREIGN KEY (box, part) REFERENCES parent (box, part);
+          CREATE TABLE other (is_main TINYINT(1), box INT, UNIQUE (box, is_main));
+          INSERT INTO parent VALUES ('p', 2, 1), ('q', 3, 1); INSERT INTO child VALUES ('a', 2, 1);
+          INSERT INTO other VALUES (1, 1)
+          """;
+      Catalog catalog = openCatalog(directory, createDatabase(sql) + "tables: all");
+      assertThat(scanRows(catalog, 0)).containsExactly("[a, 2, 1]");
+      assertThat(scanRows(catalog, 1)).containsExactly("[true, 1]");
+      assertThat(scanRows(catalog, 2)).containsExactlyInAnyOrder("[p, 2, 1]", "[q, 3, 1]");
     }
   }
 
@@ -316,6 +334,11 @@ class ServerSchemaTest {
         CHAR(9) | CHAR(5) | 'StA' | 'StA' | StA
         siglum | siglum | 'STA' | 'StA' | StA
         VARCHAR(9) | padded | 'StA ' | 'StA' | StA
+        INTERVAL | INTERVAL | '24 hours' | '1 day' | 1 day
+        JSONB | JSONB | '[1.0]' | '[1]' | [1]
+        NUMERIC[] | NUMERIC[] | '{1.0}' | '{1}' | {1}
+        NUMRANGE | NUMRANGE | '[1.0,2.0)' | '[1,2)' | [1,2)
+        CITEXT[] | CITEXT[] | '{STA}' | '{StA}' | {StA}
         """)
     void joinsRowsThatAForeignKeyLinks(
         String childType, String parentType, String childKey, String parentKey, String expectedKey)

@@ -171,6 +171,11 @@ final class MariaDbDialect implements Dialect {
         .contains("condition_pushdown_from_having=on")) {
       Jdbc.executeSql(connection, "SET optimizer_switch = 'condition_pushdown_from_having=off'");
     }
+    // This one turns a long IN list into a table, whose common type can truncate a key.
+    if (!Jdbc.queryRows(connection, "SHOW VARIABLES LIKE 'in_predicate_conversion_threshold'")
+        .isEmpty()) {
+      Jdbc.executeSql(connection, "SET in_predicate_conversion_threshold = 0");
+    }
     List<String> indexFields =
         ServerSchemaReader.readSignature(connection, "information_schema.statistics");
     ignoredIndexSql =
@@ -483,6 +488,18 @@ final class MariaDbDialect implements Dialect {
     if (typeName.equalsIgnoreCase("BIGINT UNSIGNED")) {
       return column.withReadSql(Storage.UNSIGNED_KEY, column.readSql(), true);
     }
+    if (typeName.equalsIgnoreCase("BIT")) {
+      // The server compares bits as a number or as bytes, so they are never probed.
+      return new StoredColumn(
+          column.name(),
+          column.type(),
+          Storage.UNSIGNED_KEY,
+          "CAST(" + quoted + " + 0 AS CHAR)",
+          StoredColumn.NO_PROBE,
+          column.parameterSql(),
+          false,
+          false);
+    }
     return isBinary(typeName)
         ? column.withReadSql(
             Storage.BINARY_KEY,
@@ -592,6 +609,28 @@ final class MariaDbDialect implements Dialect {
     }
   }
 
+  /** Returns whether a foreign key references the column {@code name} of {@code fromSql}. */
+  private static boolean isReferenced(Connection connection, String fromSql, String name)
+      throws SQLException {
+    if (!fromSql.startsWith("`")) {
+      return false;
+    }
+    String tableName = fromSql.substring(1, fromSql.length() - 1).replace("``", "`");
+    // A referenced column is in an index. That test is cheap, while the second opens every table.
+    return !Jdbc.queryRows(
+                connection,
+                "SELECT 1 FROM information_schema.statistics WHERE table_schema = database() AND table_name = ? AND column_name = ?",
+                tableName,
+                name)
+            .isEmpty()
+        && !Jdbc.queryRows(
+                connection,
+                "SELECT 1 FROM information_schema.key_column_usage WHERE table_schema = database() AND referenced_table_schema = database() AND referenced_table_name = ? AND referenced_column_name = ?",
+                tableName,
+                name)
+            .isEmpty();
+  }
+
   private static boolean isBinary(String typeName) {
     return typeName.matches("(?i).*(BLOB|BINARY)|GEOM.*|(MULTI)?(POINT|LINESTRING|POLYGON)|VECTOR");
   }
@@ -625,7 +664,8 @@ final class MariaDbDialect implements Dialect {
     ValueType type =
         switch (baseName) {
           case "FLOAT", "DOUBLE" -> ValueType.DECIMAL;
-          case "BOOLEAN" -> ValueType.BOOLEAN;
+          case "BOOLEAN" ->
+              isReferenced(connection, fromSql, name) ? ValueType.INTEGER : ValueType.BOOLEAN;
           case "YEAR", "BIT" -> ValueType.INTEGER;
           default -> storage.getDefaultType();
         };

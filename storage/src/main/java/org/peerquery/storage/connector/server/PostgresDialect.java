@@ -178,6 +178,13 @@ final class PostgresDialect implements Dialect {
       WHERE atttypid IN (SELECT oid FROM inexact_type) OR attcollation IN (SELECT oid FROM inexact_collation)
       """;
 
+  /**
+   * The types other than text whose equal values can differ in spelling, as 1 day and 24 hours do.
+   */
+  private static final Pattern MULTIPLE_SPELLING_TYPE =
+      Pattern.compile(
+          "(interval|jsonb|numrange|nummultirange)(\\[])?|(numeric|(.*\\.)?citext)\\[]");
+
   private static final Pattern GROUPING_STEP =
       Pattern.compile("(Group|Hash) Key:|Unique|WindowAgg|SetOp|Recursive Union");
 
@@ -591,7 +598,9 @@ final class PostgresDialect implements Dialect {
     boolean isExact =
         parentKind[1].isEmpty()
             && !parentKind[0].endsWith("citext")
-            && (isSameKind || !parentKind[0].equals("bpchar"));
+            && (isSameKind
+                ? !MULTIPLE_SPELLING_TYPE.matcher(parentKind[0]).matches()
+                : !parentKind[0].equals("bpchar"));
     return isExact
         ? null
         : new SchemaReader.Collation(
