@@ -13,6 +13,6 @@
   then the proxy delivers the `DELETE`. Run 2: the client saves the mapping, then sends the same `DELETE`. Each peer receives the same bytes at the same times, on open connections.
   The documents of 0.2.0 require the deletion in run 2, so it happens in run 1. Only refusing such clients would prevent that. `If-Match` protects them, unless the later change made no version.
 - **Test.** `DelayedRequestTest` delays each request of a command in turn, and `DelayedChangeTest.silentCallerNeitherSavesNorBlocksALaterEdit` a confirmation. They fail without the check.
-  `delayedRequestOfAPlainClientKeepsALaterSave` is run 1, and is expected to fail. The question to the kernel has no test of its own.
+  `delayedRequestOfAPlainClientKeepsALaterSave` is run 1, and is expected to fail. `TcpStateTest` covers the question to the kernel, but no test covers its use for a change.
 - **Script.** `registry/change_delayed_before_peer.py` exits with 1 before the fix, and with 0 after it.
 - **Cost.** One more HTTP request for each attempt of a change; not timed. A silent client delays its peer's next change of that mapping by 1 s. `mapping apply` needs a leader and the admin token even if nothing differs.
