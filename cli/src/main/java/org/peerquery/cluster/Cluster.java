@@ -158,7 +158,7 @@ public final class Cluster implements AutoCloseable {
       checkNotCopied(
           cluster,
           cluster.peers().stream().filter(peer -> isOnHost(peer, cluster.localHost())).toList());
-      joinPeer(addPeer(cluster, name));
+      joinNewPeer(cluster, name);
     } else {
       checkNotCopied(cluster, List.of(known.get()));
     }
@@ -170,7 +170,13 @@ public final class Cluster implements AutoCloseable {
       watcher.awaitListening(peer, Deadline.afterMillis(RUNNING_PEER_TIMEOUT_MILLIS));
     }
     PeerPhase phase = watcher.awaitRestart(peer);
-    if (phase == PeerPhase.NOT_MEMBER && joinPeer(peer)) {
+    if (phase == PeerPhase.NOT_MEMBER) {
+      String invitation = requestInvitation(name);
+      if (invitation == null) {
+        stopPeers(List.of(peer), STOP_GRACE_MILLIS);
+        throw createNameTakenError(name);
+      }
+      joinPeer(peer, invitation);
       peer = restartPeer(name);
       phase = watcher.awaitRestart(peer);
     }
@@ -282,7 +288,7 @@ public final class Cluster implements AutoCloseable {
             .toList();
     if (!newNames.isEmpty()) {
       log.accept(
-          "not members of this cluster; join each with 'cluster start': "
+          "not members of this cluster; unless another host runs it, join each with 'cluster start': "
               + String.join(", ", newNames));
     }
     return cluster.peers().stream()
@@ -396,10 +402,29 @@ public final class Cluster implements AutoCloseable {
     return configured.withProcess(process.pid(), state.path()).withRoles(roles);
   }
 
-  private Peer addPeer(ClusterFile cluster, String name) throws IOException {
+  private void joinNewPeer(ClusterFile cluster, String name)
+      throws IOException, InterruptedException {
     Catalog.openCatalog(
         PeerConfig.loadFile(
             NetworkDirectory.scanDirectory(Path.of(cluster.network())).getPeerConfigFile(name)));
+    String invitation = requestInvitation(name);
+    if (invitation != null) {
+      joinPeer(addPeer(name), invitation);
+    } else if (Files.exists(directory.getCredentials(name).getIdentityFile())) {
+      addPeer(name);
+    } else {
+      throw createNameTakenError(name);
+    }
+  }
+
+  private PeerQueryException createNameTakenError(String name) {
+    return new PeerQueryException(
+        ErrorCode.NAME_TAKEN,
+        "peer '%s' is a member with a key that %s lacks; run the command on the host that joined it"
+            .formatted(name, directory.root()));
+  }
+
+  private Peer addPeer(String name) throws IOException {
     return ClusterFile.updateFile(
             directory.root(),
             current -> {
@@ -423,14 +448,14 @@ public final class Cluster implements AutoCloseable {
         .getPeer(name);
   }
 
-  /** Stops {@code peer} and makes it a member. Returns false if it is one already. */
-  private boolean joinPeer(Peer peer) throws IOException, InterruptedException {
-    String invitation =
-        client.requestInvitation(
-            client.findInviter(ClusterFile.readFile(directory.root()), peer.name()), peer.name());
-    if (invitation == null) {
-      return false;
-    }
+  /** Returns null if {@code name} is a member already. */
+  private @Nullable String requestInvitation(String name) throws IOException {
+    return client.requestInvitation(
+        client.findInviter(ClusterFile.readFile(directory.root()), name), name);
+  }
+
+  /** Stops {@code peer} and makes it a member. */
+  private void joinPeer(Peer peer, String invitation) throws IOException, InterruptedException {
     stopPeers(List.of(peer), STOP_GRACE_MILLIS);
     StateDirectory state = directory.getPeerState(peer.name());
     NetworkJoiner.joinNetwork(
@@ -439,6 +464,5 @@ public final class Cluster implements AutoCloseable {
         new Address(peer.host(), peer.port()),
         null,
         state.path());
-    return true;
   }
 }

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
@@ -115,10 +116,12 @@ final class ClusterClient implements AutoCloseable {
   }
 
   /** Saves the bootstrap mappings that could not be compiled before the layouts were published. */
-  void savePendingMappings(List<ClusterFile.Peer> targets, ClusterFile cluster, Deadline deadline)
+  void savePendingMappings(
+      List<ClusterFile.Peer> targets, ClusterFile cluster, Deadline deadline, Consumer<String> log)
       throws IOException, InterruptedException {
     Map<String, String> sqlByName =
         NetworkDirectory.scanDirectory(Path.of(cluster.network())).readMappings();
+    boolean hasMappingDirectory = Files.isDirectory(Path.of(cluster.network(), "mappings"));
     boolean hasLayouts = false;
     for (ClusterFile.Peer target : targets) {
       if (!hasLayouts && !readUnsavedMappings(target, deadline).isEmpty()) {
@@ -126,6 +129,14 @@ final class ClusterClient implements AutoCloseable {
         hasLayouts = true;
       }
       Map<String, String> mappings = readUnsavedMappings(target, deadline);
+      if (hasMappingDirectory) {
+        for (String name : List.copyOf(mappings.keySet())) {
+          if (!sqlByName.containsKey(name)) {
+            mappings.remove(name);
+            log.accept("mapping '" + name + "' was not saved, because its file was deleted");
+          }
+        }
+      }
       mappings.replaceAll(sqlByName::getOrDefault);
       if (!mappings.isEmpty()) {
         retryCall(

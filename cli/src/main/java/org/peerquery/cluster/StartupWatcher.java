@@ -87,7 +87,7 @@ final class StartupWatcher {
       }
     }
     if (!pendingTargets.isEmpty()) {
-      client.savePendingMappings(pendingTargets, cluster, deadline);
+      client.savePendingMappings(pendingTargets, cluster, deadline, log);
     }
     if (running.size() == cluster.peers().size()) {
       awaitMirrors(running);

@@ -8,8 +8,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
@@ -26,11 +28,14 @@ final class Dialer {
   /** The gateway that a tunnel passes, if another one could replace it. */
   static final AttributeKey<String> REPLACEABLE_GATEWAY = AttributeKey.valueOf("gateway");
 
+  private static final long FORMER_GATEWAY_DELAY_MILLIS = 5_000;
+
   private static final long TUNNEL_TIMEOUT_MILLIS = 10_000;
 
   private final TransportContext context;
   private final NettyTransport transport;
   private final List<String> ownGateways;
+  private final Map<Channel, String> gatewaysByTunnel = new ConcurrentHashMap<>();
   private final SocketOpener sockets;
 
   Dialer(TransportContext context, NettyTransport transport, Egress egress) {
@@ -69,6 +74,24 @@ final class Dialer {
         .thenCombine(transport.measureRoundTripNanos(gateway), (_, nanos) -> nanos);
   }
 
+  /** Closes the tunnels through former members, after a delay in which a leave gets its reply. */
+  void closeFormerGatewayTunnels() {
+    gatewaysByTunnel.forEach(
+        (channel, gateway) -> {
+          if (context.addressBook().findMember(gateway) == null) {
+            var _ =
+                context.scheduleTask(
+                    () -> Gateway.closeChannel(channel), FORMER_GATEWAY_DELAY_MILLIS);
+          }
+        });
+  }
+
+  private Channel recordTunnel(Channel channel, String gateway) {
+    gatewaysByTunnel.put(channel, gateway);
+    var _ = channel.closeFuture().addListener(_ -> gatewaysByTunnel.remove(channel));
+    return channel;
+  }
+
   /** Connects to {@code gateway}, and presents the encoded {@code ticket} that it has issued. */
   CompletableFuture<Channel> redeemTicket(String gateway, byte[] ticket) {
     var parsed = parseMessage(TransportProto.Ticket.parser(), ticket);
@@ -79,8 +102,8 @@ final class Dialer {
     return sockets
         .openChannel(member.address())
         .thenCompose(
-            channel ->
-                Preamble.presentTicket(channel, new UUID(parsed.getHigh(), parsed.getLow())));
+            channel -> Preamble.presentTicket(channel, new UUID(parsed.getHigh(), parsed.getLow())))
+        .thenApply(channel -> recordTunnel(channel, gateway));
   }
 
   private CompletableFuture<Channel> tryGateways(

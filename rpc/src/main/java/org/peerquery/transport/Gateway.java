@@ -220,7 +220,7 @@ final class Gateway {
         .toByteArray();
   }
 
-  private static void closeChannel(Channel channel) {
+  static void closeChannel(Channel channel) {
     var _ = channel.close();
   }
 }

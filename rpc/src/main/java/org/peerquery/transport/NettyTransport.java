@@ -362,5 +362,6 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private void checkMembers() {
     acceptor.listConnections().forEach(InboundConnection::checkMembership);
     linksByName.values().forEach(PeerLink::checkDestination);
+    dialer.closeFormerGatewayTunnels();
   }
 }

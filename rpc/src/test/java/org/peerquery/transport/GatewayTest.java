@@ -96,6 +96,19 @@ class GatewayTest {
   }
 
   @Test
+  void tunnelThroughAFormerMemberIsClosed() {
+    startPrivateMember("gotha", null, "bonn");
+    sendRequest(voter, "gotha", ECHO, PAYLOAD).join();
+    addressBook.removeMember("bonn");
+    waitUntil(
+        "gotha is unreachable",
+        () ->
+            sendRequest(voter, "gotha", ECHO, PAYLOAD)
+                .handle((_, failure) -> failure != null)
+                .join());
+  }
+
+  @Test
   void memberAttachesToARestartedGateway() {
     TestPeer gotha = startPrivateMember("gotha", null, "bonn");
     bonn.close();

@@ -9,8 +9,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.peerquery.model.DaemonThreads;
+import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.registry.Registry;
 import org.peerquery.server.http.Access;
 import org.peerquery.server.http.ApiCall;
 import org.peerquery.server.http.ApiResponse;
@@ -24,13 +26,16 @@ import org.peerquery.storage.catalog.Schema;
 final class LayoutRoutes {
   private static final int DEFAULT_SCAN_SECONDS = 2;
   private static final int MAX_SCAN_SECONDS = 3600;
+  private static final long QUORUM_CHECK_INTERVAL_MILLIS = 2_000;
 
   private final LayoutSource source;
   private final Catalog catalog;
   private final RegistryPublisher publisher;
+  private final Registry registry;
   private final AtomicBoolean isScanning = new AtomicBoolean();
 
-  LayoutRoutes(LayoutSource source, RegistryPublisher publisher) {
+  LayoutRoutes(LayoutSource source, RegistryPublisher publisher, Registry registry) {
+    this.registry = registry;
     this.source = source;
     this.catalog = source.getCatalog();
     this.publisher = publisher;
@@ -106,23 +111,51 @@ final class LayoutRoutes {
   private CompletableFuture<ApiResponse> acceptLayout(ApiCall call) {
     source.checkRestricted(/* allowsProvisional= */ false);
     List<String> acceptedNames = catalog.acceptLayout();
-    return publisher
-        .awaitPublication()
-        .thenApply(
-            change ->
-                ApiResponse.ofFields(
-                    200,
-                    json -> {
-                      json.writeNumberField("version", change.version());
-                      writeStrings(json, "accepted", acceptedNames);
-                      json.writeBooleanField(
-                          "awaits_publish", catalog.getConfig().publishesSnapshots());
-                    }))
-        .completeOnTimeout(
-            ApiResponse.ofError(
-                ErrorCode.UNAVAILABLE,
-                "the layout is accepted, and will be published once the voters can save it"),
-            call.createChangeDeadline().getRemainingMillis(),
-            TimeUnit.MILLISECONDS);
+    CompletableFuture<ApiResponse> response =
+        publisher
+            .awaitPublication()
+            .thenApply(
+                change ->
+                    ApiResponse.ofFields(
+                        200,
+                        json -> {
+                          json.writeNumberField("version", change.version());
+                          writeStrings(json, "accepted", acceptedNames);
+                          json.writeBooleanField(
+                              "awaits_publish", catalog.getConfig().publishesSnapshots());
+                        }));
+    Deadline deadline = call.createChangeDeadline();
+    scheduleQuorumCheck(response, deadline);
+    return response.completeOnTimeout(
+        createUnsavedError(), deadline.getRemainingMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * Ends {@code response} once no majority answers, since the publisher retries without a limit.
+   */
+  private void scheduleQuorumCheck(CompletableFuture<ApiResponse> response, Deadline deadline) {
+    CompletableFuture.delayedExecutor(QUORUM_CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)
+        .execute(
+            () -> {
+              if (!response.isDone()) {
+                var _ =
+                    registry
+                        .confirmVersions(deadline)
+                        .whenComplete(
+                            (_, failure) -> {
+                              if (failure == null) {
+                                scheduleQuorumCheck(response, deadline);
+                              } else {
+                                response.complete(createUnsavedError());
+                              }
+                            });
+              }
+            });
+  }
+
+  private static ApiResponse createUnsavedError() {
+    return ApiResponse.ofError(
+        ErrorCode.UNAVAILABLE,
+        "the layout is accepted, and will be published once the voters can save it");
   }
 }

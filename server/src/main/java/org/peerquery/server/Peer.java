@@ -171,7 +171,7 @@ public final class Peer implements AutoCloseable {
           CheckService.startService(
               transport, members, registry, dispatcher, catalog, sampleRows.join()));
 
-      new LayoutRoutes(layoutSource, publisher).addRoutes(routes);
+      new LayoutRoutes(layoutSource, publisher, registry).addRoutes(routes);
       PublishRoutes.addRoutes(routes, snapshotPublisher);
       ConsoleRoutes.addRoutes(routes, catalog.getConfig().searches());
       PublicSearchRoutes.addRoutes(routes, settings.name(), router, catalog.getConfig().searches());

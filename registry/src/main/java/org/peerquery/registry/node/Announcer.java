@@ -56,6 +56,7 @@ final class Announcer implements AutoCloseable {
    */
   void startAnnouncing(Address address, @Nullable Address replaced) {
     if (hasStarted.compareAndSet(false, true)) {
+      follower.storeLocalAddress(address);
       if (directory.listVoterNames().equals(List.of(transport.getLocalName()))) {
         directory.listMembers().forEach(member -> uninformedMembers.add(member.name()));
       }

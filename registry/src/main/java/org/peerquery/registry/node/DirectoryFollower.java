@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
@@ -14,6 +15,7 @@ import org.peerquery.registry.protocol.QuorumReader;
 import org.peerquery.registry.protocol.Tasks;
 import org.peerquery.registry.state.Directory;
 import org.peerquery.registry.witness.MarkStore;
+import org.peerquery.transport.Address;
 import org.peerquery.transport.Message;
 import org.peerquery.transport.Role;
 import org.peerquery.transport.Transport;
@@ -43,6 +45,7 @@ final class DirectoryFollower implements AutoCloseable {
   // One waiting task is enough, since it acts on the newest directory.
   private final ExecutorService directoryThread = Tasks.createPool("registry-directory", 1, 1);
   private final AtomicBoolean isRetryScheduled = new AtomicBoolean();
+  private volatile @Nullable Address localAddress;
   // Confined to directoryThread.
   private long failedVersion;
 
@@ -62,6 +65,14 @@ final class DirectoryFollower implements AutoCloseable {
   void startFollowing() throws IOException {
     directory.addChangeListener(this::submitDirectoryTask);
     roleApplier.applyRoles();
+  }
+
+  /** Has the stored directory include this process's {@code address}. It does not block. */
+  void storeLocalAddress(Address address) {
+    localAddress = address;
+    if (directory.lacksStoredAddress(transport.getLocalName(), address)) {
+      submitDirectoryTask();
+    }
   }
 
   /** Fetches the directory from the voter of {@code reply}, if that reports a newer one. */
@@ -129,7 +140,7 @@ final class DirectoryFollower implements AutoCloseable {
   private boolean applyDirectory() {
     try {
       try {
-        MemberDirectory.saveDirectory(directory.getStateDirectory(), directory.getDirectory());
+        directory.saveFile(transport.getLocalName(), localAddress);
       } finally {
         roleApplier.applyRoles();
       }

@@ -36,6 +36,12 @@ public final class MemberDirectory implements AddressBook {
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private final Map<String, AddressOverride> overrides = new ConcurrentHashMap<>();
   private volatile Index index;
+
+  /**
+   * The file's second record: its writer's entry, with an address that the voters have not saved.
+   */
+  private List<Member> storedMovedMembers = List.of();
+
   private volatile Supplier<CompletableFuture<?>> refresher =
       () ->
           CompletableFuture.failedFuture(
@@ -46,9 +52,10 @@ public final class MemberDirectory implements AddressBook {
    * changes.
    *
    * @param isFirstHand whether the member itself announced it
+   * @param expiry null for an address from the file, which no announcement renews
    */
   private record AddressOverride(
-      Member saved, Member moved, boolean isFirstHand, Deadline expiry) {}
+      Member saved, Member moved, boolean isFirstHand, @Nullable Deadline expiry) {}
 
   private record Index(
       Directory directory, Map<String, Member> membersByName, List<String> voters) {
@@ -83,7 +90,11 @@ public final class MemberDirectory implements AddressBook {
           file
               + " is missing or damaged; run 'peerquery peer join' with an invitation, or copy the file from any member");
     }
-    return new MemberDirectory(stateDirectory, Directory.decodeDirectory(records.getFirst()));
+    var loaded = new MemberDirectory(stateDirectory, Directory.decodeDirectory(records.getFirst()));
+    if (records.size() > 1) {
+      loaded.storedMovedMembers = Directory.decodeDirectory(records.get(1)).members();
+    }
+    return loaded;
   }
 
   /** Gives a member that lost its state directory the directory of another. It holds no secret. */
@@ -93,9 +104,54 @@ public final class MemberDirectory implements AddressBook {
   }
 
   static void saveDirectory(Path stateDirectory, Directory directory) throws IOException {
+    writeRecords(stateDirectory, List.of(directory));
+  }
+
+  /**
+   * Stores the directory, and {@code localAddress} if the voters have saved another one. Members
+   * whose only gateway is {@code localName} learn its new address only from a copy of that file.
+   */
+  void saveFile(String localName, @Nullable Address localAddress) throws IOException {
+    Index current = index;
+    Member saved = current.membersByName.get(localName);
+    writeRecords(
+        stateDirectory,
+        saved == null || localAddress == null || saved.address().equals(localAddress)
+            ? List.of(current.directory)
+            : List.of(
+                current.directory,
+                new Directory(
+                    current.directory.version(), List.of(saved.replaceAddress(localAddress)))));
+  }
+
+  /** Returns whether the loaded file lacks {@code localAddress}, as saved or as unsaved. */
+  boolean lacksStoredAddress(String localName, Address localAddress) {
+    Member stored =
+        storedMovedMembers.stream()
+            .filter(member -> member.name().equals(localName))
+            .findAny()
+            .orElse(findSavedMember(localName));
+    return stored != null && !stored.address().equals(localAddress);
+  }
+
+  /** Uses the unsaved address in a file that was copied from another member. */
+  void applyStoredAddresses(String localName) {
+    for (Member moved : storedMovedMembers) {
+      Member saved = findSavedMember(moved.name());
+      if (saved != null && !moved.name().equals(localName)) {
+        overrides.put(
+            moved.name(),
+            new AddressOverride(saved, saved.replaceAddress(moved.address()), false, null));
+      }
+    }
+  }
+
+  private static void writeRecords(Path stateDirectory, List<Directory> records)
+      throws IOException {
     DurableFiles.replaceFile(
         resolveFile(stateDirectory),
-        RecordFile.encodeFile(List.of(directory.toProto().toByteArray())));
+        RecordFile.encodeFile(
+            records.stream().map(record -> record.toProto().toByteArray()).toList()));
   }
 
   @Override
@@ -169,7 +225,7 @@ public final class MemberDirectory implements AddressBook {
   private @Nullable AddressOverride findOverride(String name) {
     AddressOverride override = overrides.get(name);
     return override != null
-            && !override.expiry.isExpired()
+            && (override.expiry == null || !override.expiry.isExpired())
             && override.saved.equals(findSavedMember(name))
         ? override
         : null;

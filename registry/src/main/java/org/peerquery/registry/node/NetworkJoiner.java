@@ -16,6 +16,7 @@ import org.peerquery.registry.protocol.ChangeCommand;
 import org.peerquery.registry.protocol.ChangeReply;
 import org.peerquery.registry.protocol.Invitation;
 import org.peerquery.registry.state.Directory;
+import org.peerquery.registry.voter.ReceiptSaltFile;
 import org.peerquery.security.Identity;
 import org.peerquery.transport.Address;
 import org.peerquery.transport.Egress;
@@ -58,7 +59,8 @@ public final class NetworkJoiner {
                   invitation.peer(),
                   String.join(",", address.gateways())));
     }
-    if (!MemberDirectory.isStoredIn(stateDirectory)) {
+    boolean isFirstJoin = !MemberDirectory.isStoredIn(stateDirectory);
+    if (isFirstJoin) {
       SeenVersions.deleteFile(stateDirectory);
     }
     try (SeenVersions seenVersions = new SeenVersions(contacts)) {
@@ -76,6 +78,9 @@ public final class NetworkJoiner {
                       .sendChange(
                           new ChangeCommand.Join(invitation.secret(), address),
                           Deadline.afterMillis(TIMEOUT_MILLIS)));
+      if (isFirstJoin) {
+        new ReceiptSaltFile(stateDirectory).createSalt();
+      }
       MemberDirectory.saveDirectory(stateDirectory, Objects.requireNonNull(saved.directory()));
       return saved.change().version();
     }

@@ -96,6 +96,7 @@ public final class RegistryNode implements Registry, AutoCloseable {
       ScheduledExecutorService timer) {
     this.directory = directory;
     this.transport = transport;
+    directory.applyStoredAddresses(transport.getLocalName());
     seenVersions = new SeenVersions(directory);
     graphFollower = new GraphFollower(transport);
     directoryFollower = new DirectoryFollower(directory, transport, timer, this::applyRoles);

@@ -3,6 +3,7 @@ package org.peerquery.registry.node;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
@@ -19,9 +20,11 @@ import org.peerquery.registry.protocol.NodeStatus;
 import org.peerquery.registry.protocol.Protocol;
 import org.peerquery.registry.protocol.QuorumReader;
 import org.peerquery.registry.protocol.StateReads;
+import org.peerquery.registry.protocol.Tasks;
 import org.peerquery.registry.protocol.VersionStamp;
 import org.peerquery.registry.state.Directory;
 import org.peerquery.registry.state.RegistryState;
+import org.peerquery.registry.voter.DiskSpaceCheck;
 import org.peerquery.registry.voter.Voter;
 import org.peerquery.security.Identity;
 import org.peerquery.transport.Member;
@@ -47,6 +50,7 @@ final class RegistryService implements AutoCloseable {
   private final QuorumReader quorumReader;
   private final Consumer<RegistryState> stateListener;
   private final Watches watches;
+  private final ExecutorService diskPool = Tasks.createPool("registry-disk-space", 1, 4);
   private volatile @Nullable Voter voter;
   private boolean closed;
 
@@ -75,6 +79,11 @@ final class RegistryService implements AutoCloseable {
           checkSeenVersions(request.sender(), VersionStamp.decodeStamp(request.payload()));
           return CompletableFuture.completedFuture(getStatus().encodeStatus());
         });
+    transport.registerRequestHandler(
+        Protocol.DISK_SPACE,
+        _ ->
+            Tasks.submitTask(
+                diskPool, () -> DiskSpaceCheck.encodeDiskSpace(directory.getStateDirectory())));
     transport.registerRequestHandler(Protocol.WATCH, watches::handleWatch);
     transport.registerRequestHandler(
         Protocol.SURVEY, _ -> CompletableFuture.completedFuture(encodeSurveyReply()));
@@ -168,6 +177,7 @@ final class RegistryService implements AutoCloseable {
   @Override
   public synchronized void close() throws IOException {
     closed = true;
+    diskPool.shutdownNow();
     stopVoter();
   }
 

@@ -46,6 +46,9 @@ public final class Protocol {
   /** A process that a voter refuses as no member shows it the receipt of its join. */
   public static final MessageType JOIN_RECEIPT = new MessageType(30, "registry_join_receipt", true);
 
+  /** Any member answers with the free space of its disk, which a new voter needs. */
+  public static final MessageType DISK_SPACE = new MessageType(31, "registry_disk_space", true);
+
   /** The longest time for which a {@link #WATCH} request is held. */
   public static final long WATCH_MILLIS = 20_000;
 

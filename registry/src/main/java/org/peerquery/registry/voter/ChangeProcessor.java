@@ -260,6 +260,9 @@ final class ChangeProcessor {
         return refusal;
       }
       String problem = grants ? leadership.findAdditionProblem(peer) : null;
+      if (grants && problem == null) {
+        problem = diskSpaceCheck.findCandidateProblem(peer, draft);
+      }
       if (problem != null) {
         return new ChangeReply.Refused(ErrorCode.UNAVAILABLE, problem);
       }

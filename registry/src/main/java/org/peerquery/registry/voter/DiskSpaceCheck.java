@@ -1,5 +1,6 @@
 package org.peerquery.registry.voter;
 
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,18 +9,24 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
+import org.peerquery.proto.RegistryProto;
 import org.peerquery.registry.protocol.ChangeReply;
 import org.peerquery.registry.protocol.Configuration;
+import org.peerquery.registry.protocol.Protocol;
 import org.peerquery.registry.protocol.Tasks;
+import org.peerquery.registry.state.DurableFiles;
 import org.peerquery.registry.state.RegistryState;
 import org.peerquery.transport.Transport;
+import org.peerquery.wire.Messages;
 
 /**
  * Asks the voters for their free space before a change enters the log. An entry that no majority
  * can store would have an unknown outcome, and would stop the voters that fail to append it.
  */
-final class DiskSpaceCheck {
+public final class DiskSpaceCheck {
+  private static final long TIMEOUT_MILLIS = 2_000;
 
   private final Transport transport;
   private final LongSupplier localSpareByteCount;
@@ -55,6 +62,37 @@ final class DiskSpaceCheck {
           null, false, "the disk of voter '" + transport.getLocalName() + "' is full");
     }
     return null;
+  }
+
+  /** Encodes the reply to {@link Protocol#DISK_SPACE}. */
+  public static byte[] encodeDiskSpace(Path stateDirectory) {
+    return RegistryProto.DiskSpace.newBuilder()
+        .setSpareByteCount(
+            LogStore.readSpareByteCount(DurableFiles.resolveRegistryDirectory(stateDirectory)))
+        .build()
+        .toByteArray();
+  }
+
+  /**
+   * Returns why {@code peer} could not store the log of {@code draft}, or null. A member of release
+   * 0.2.0 refuses the request, and passes.
+   */
+  @Nullable String findCandidateProblem(String peer, RegistryState draft) {
+    long neededByteCount = 2 * draft.getTotalByteCount();
+    RegistryProto.DiskSpace space =
+        Tasks.awaitResultOrNull(
+            transport
+                .sendRequest(
+                    peer,
+                    Protocol.DISK_SPACE,
+                    Protocol.encodeEmptyRequest(),
+                    Deadline.afterMillis(TIMEOUT_MILLIS))
+                .thenApply(
+                    reply -> Messages.parseMessage(RegistryProto.DiskSpace.parser(), reply)));
+    return space == null || space.getSpareByteCount() >= neededByteCount
+        ? null
+        : "the disk of peer '%s' is full; a voter needs %s free bytes"
+            .formatted(peer, neededByteCount + LogStore.RESERVE_BYTES);
   }
 
   /** Returns as soon as a majority has space, so that a silent voter delays no change. */

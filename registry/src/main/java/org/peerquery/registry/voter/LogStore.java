@@ -121,7 +121,11 @@ final class LogStore implements RaftStore, AutoCloseable {
   }
 
   long getSpareByteCount() {
-    return getUsableByteCount() - RESERVE_BYTES;
+    return readSpareByteCount(file.resolveSibling("."));
+  }
+
+  static long readSpareByteCount(Path directory) {
+    return directory.toFile().getUsableSpace() - RESERVE_BYTES;
   }
 
   private long getUsableByteCount() {

@@ -8,7 +8,7 @@ import java.util.List;
 import org.peerquery.registry.state.DurableFiles;
 import org.peerquery.registry.state.RecordFile;
 
-/** Binds a founding voter's join receipts to its network, since its key can found another. */
+/** Binds a voter's join receipts to its network, since its key can found or join another. */
 public record ReceiptSaltFile(Path stateDirectory) {
   private static final int SALT_BYTES = 16;
 
@@ -18,7 +18,7 @@ public record ReceiptSaltFile(Path stateDirectory) {
     DurableFiles.replaceFile(resolveFile(), RecordFile.encodeFile(List.of(salt)));
   }
 
-  /** Returns an empty salt for a voter that joined, or founded its network with release 0.2.0. */
+  /** Returns an empty salt for a voter that joined or founded its network with release 0.2.0. */
   ByteString readSalt() throws IOException {
     return RecordFile.readRecords(resolveFile()).stream()
         .map(ByteString::copyFrom)

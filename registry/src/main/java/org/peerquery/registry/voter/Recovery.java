@@ -130,7 +130,7 @@ final class Recovery {
       throw StartRule.createWaitError(
           "the voters "
               + voters
-              + " are too few to detect an old disk, and no other member answered; start one, or see 'peerquery peer recover --help'");
+              + " are too few to detect an old disk, and no other member answered; start one, copy registry/members to a stopped one whose gateway has moved, or see 'peerquery peer recover --help'");
     }
   }
 

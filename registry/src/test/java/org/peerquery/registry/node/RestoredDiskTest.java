@@ -250,6 +250,42 @@ class RestoredDiskTest {
   }
 
   @Test
+  void receiptOfAnEarlierNetworkStopsNoVoterThatJoinedWithTheSameKey() throws IOException {
+    Identity identity = Identity.generateIdentity("halle");
+    byte[] receipt;
+    try (RegistryNetwork earlier = createNetworkWithJoinedVoter("earlier", identity)) {
+      earlier.joinPeer(
+          earlier.getNode("halle").invitePeer("ulm", false, List.of(), createDeadline()).join(),
+          Identity.generateIdentity("ulm"));
+      receipt =
+          RecordFile.readRecords(earlier.resolveLog("ulm").resolveSibling("join-receipt"))
+              .getFirst();
+    }
+    try (RegistryNetwork later = createNetworkWithJoinedVoter("later", identity)) {
+      later
+          .getTransport("founder")
+          .sendRequest("halle", Protocol.JOIN_RECEIPT, receipt, createDeadline())
+          .join();
+      assertThat(later.readStatus("founder", "halle").join().canConfirm()).isTrue();
+    }
+  }
+
+  private RegistryNetwork createNetworkWithJoinedVoter(String name, Identity identity)
+      throws IOException {
+    RegistryNetwork created =
+        new RegistryNetwork(Files.createDirectory(directory.resolve(name)), "founder", "");
+    RegistryNode founder = created.startNodes("founder").getNode("founder");
+    String voter = identity.getName();
+    created.joinPeer(
+        founder.invitePeer(voter, false, List.of(), createDeadline()).join(), identity);
+    created.startNodes(voter);
+    founder.setRole(voter, Role.VOTER, true, createDeadline()).join();
+    founder.setRole("founder", Role.VOTER, false, createDeadline()).join();
+    created.awaitConfirmation(voter);
+    return created;
+  }
+
+  @Test
   void founderRestoredFromBeforeAllJoinsStopsAlthoughNoMemberPollsIt() throws IOException {
     try (RegistryNetwork founded =
         new RegistryNetwork(Files.createDirectory(directory.resolve("new")), "founder", "")) {

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.peerquery.model.Deadline;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.registry.Registry;
+import org.peerquery.registry.RemovalMode;
 import org.peerquery.registry.protocol.ChangeCommand;
 import org.peerquery.registry.protocol.ChangeReply;
 import org.peerquery.registry.protocol.ChangeRequest;
@@ -109,6 +110,20 @@ class VoterProcessTest {
       assertThatThrownBy(() -> network.putEdit("voter", "jena", 0))
           .hasMessageContaining("is full; the change was not saved");
       assertThat(network.confirmVersion("jena")).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void leavingVoterIsReplacedByNoMemberWithAFullDisk() throws IOException {
+    try (RegistryNetwork network =
+        new RegistryNetwork(directory, "voter", "bonn jena").startNodes("voter jena")) {
+      processes.put("bonn", new NodeProcess(network, "bonn", "true", FULL_DISK_OPTION));
+      network.awaitConfirmation("jena");
+      waitUntil(
+          "bonn answers",
+          () -> network.readStatus("voter", "bonn").handle((_, failure) -> failure == null).join());
+      network.getNode("voter").removePeer("voter", RemovalMode.DELETE, createDeadline()).join();
+      assertThat(network.listVoters("jena")).containsExactly("jena");
     }
   }
 

@@ -50,6 +50,10 @@ public final class RenewableTlsContext extends SslContext {
   private final Path keyFile;
   private final ExecutorService checkPool = Tasks.createPool("certificate-check", 1, 1);
   private List<Map<String, Object>> loadedAttributes;
+
+  /** Each check repeats a failed load, and logs the failure only if the files differ from these. */
+  private List<Map<String, Object>> lastCheckedAttributes = List.of();
+
   private volatile SslContext current;
 
   /** Empty while the generated certificate is in use. */
@@ -132,14 +136,17 @@ public final class RenewableTlsContext extends SslContext {
   private SslContext reloadChangedFiles() {
     var attributes = List.of(readAttributes(chainFile), readAttributes(keyFile));
     if (!attributes.equals(loadedAttributes)) {
-      loadedAttributes = attributes;
       try {
         current = loadFiles(chainFile, keyFile);
+        loadedAttributes = attributes;
         LOGGER.info("New connections use the certificate in {}", chainFile);
       } catch (PeerQueryException exception) {
-        LOGGER.warn("The earlier certificate stays in use: {}", exception.getMessage());
+        if (!attributes.equals(lastCheckedAttributes)) {
+          LOGGER.warn("The earlier certificate stays in use: {}", exception.getMessage());
+        }
       }
     }
+    lastCheckedAttributes = attributes;
     return current;
   }
 
