@@ -38,6 +38,9 @@ public final class OptimisticSession implements Session {
   private static final long WRITER_CHECK_MILLIS = 50;
   private static final int COPY_BUFFER_BYTES = 256 << 10;
 
+  /** Free space that a copy leaves for the export's diff and the peer's other files. */
+  private static final long DISK_RESERVE_BYTES = 128 << 20;
+
   private final SqliteFileWatch watch;
   private final LockedAccess access;
   private final SqliteSession locking;
@@ -136,6 +139,10 @@ public final class OptimisticSession implements Session {
   }
 
   private void copyDatabase(FileStatus database, Path file) throws IOException, SQLException {
+    long neededByteCount = database.size() + DISK_RESERVE_BYTES;
+    if (file.toFile().getUsableSpace() < neededByteCount) {
+      throw new IOException("the copy needs " + neededByteCount + " free bytes");
+    }
     byte[] buffer = new byte[COPY_BUFFER_BYTES];
     try (OutputStream output = Files.newOutputStream(file)) {
       long offset = 0;

@@ -1,17 +1,21 @@
 package org.peerquery.storage.connector.sqlite;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.peerquery.Polling.waitUntil;
 import static org.peerquery.storage.Subqueries.createAtom;
 import static org.peerquery.storage.Subqueries.createGoal;
 import static org.peerquery.storage.Subqueries.formatRows;
 
+import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -93,6 +97,26 @@ class OptimisticSessionTest {
       Jdbc.executeSql(writer, "UPDATE person SET name = 'new' WHERE id = 1");
       assertThat(formatRows(findPerson())).containsExactly("[1, new]");
     }
+  }
+
+  /**
+   * The file is sparse, and the interruption ends a wrongly started copy before its first write.
+   */
+  @Test
+  void fileLargerThanTheFreeSpaceIsNotCopied() throws Exception {
+    adoptDatabase(PERSONS);
+    try (RandomAccessFile content = new RandomAccessFile(file.toFile(), "rw")) {
+      content.setLength(content.length() + directory.toFile().getTotalSpace());
+    }
+    AtomicBoolean isInterrupted = new AtomicBoolean();
+    session.preferLocks();
+    session.beginSnapshot(isInterrupted::get);
+    isInterrupted.set(true);
+    Path copyFile = Files.createFile(directory.resolve("copy.tmp"));
+    assertThatThrownBy(() -> session.detachSnapshot(copyFile))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("free bytes");
+    assertThat(watch.hasLockingSession()).isTrue();
   }
 
   @Test
