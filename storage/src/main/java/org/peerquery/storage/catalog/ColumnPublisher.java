@@ -26,7 +26,10 @@ public final class ColumnPublisher {
   private final Set<TableColumn> respelledColumns = new HashSet<>();
   private final Set<String> publishedNames = new HashSet<>();
 
-  /** The {@code referencedColumns} that several published columns reference. */
+  /**
+   * The {@code referencedColumns} that several published columns reference, none of which has
+   * another source of spellings. Respelling only some would separate equal stored values.
+   */
   private final Set<TableColumn> parentsOfSiblings = new HashSet<>();
 
   /** The columns whose foreign key is being followed, which ends a cycle of foreign keys. */
@@ -43,6 +46,7 @@ public final class ColumnPublisher {
     this.reader = reader;
     this.settings = settings;
     this.spellingGroups = new SpellingGroups(reader, settings, published);
+    Set<TableColumn> excludedParents = new HashSet<>();
     for (StoredTable table : published) {
       publishedNames.add(table.name());
       for (TableColumn column : table.listColumns()) {
@@ -50,8 +54,15 @@ public final class ColumnPublisher {
         if (parent != null && !referencedColumns.add(parent)) {
           parentsOfSiblings.add(parent);
         }
+        List<List<Settings.KeyPart>> keys = settings.listForeignKeys(column);
+        if (keys.size() > 1 || !spellingGroups.listSources(column).isEmpty()) {
+          for (List<Settings.KeyPart> parts : keys) {
+            excludedParents.add(settings.findVisibleColumn(Settings.getParent(parts, column)));
+          }
+        }
       }
     }
+    parentsOfSiblings.removeAll(excludedParents);
   }
 
   public PublishedTable publishTable(int tableIndex, StoredTable table, List<TableColumn> columns)
@@ -211,7 +222,6 @@ public final class ColumnPublisher {
   private boolean needsUnpublishedSpelling(TableColumn child, TableColumn parent)
       throws SQLException {
     return parentsOfSiblings.contains(parent)
-        && settings.listForeignKeys(child).size() == 1
         && (!settings.localOverrides.getOrDefault(parent, true)
             || new ColumnClassifier(settings).classifyColumn(child).local());
   }

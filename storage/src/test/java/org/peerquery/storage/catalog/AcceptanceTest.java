@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.storage.config.PeerConfig;
 
 class AcceptanceTest {
@@ -219,6 +220,18 @@ class AcceptanceTest {
       })
   void otherTextNamesNoColumn(String sql) {
     assertThat(SelectList.findNamedColumns(sql, List.of("note"))).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("acceptance is by name, and SQLite gives a repeated name to its first column")
+  void newColumnDoesNotTakeTheAcceptedNameOfALaterColumn() throws Exception {
+    executeSql(directory, "CREATE TABLE loan (note TEXT); INSERT INTO loan VALUES ('public')");
+    Catalog catalog = startCatalog("tables: []\nviews: {v: SELECT * FROM person JOIN loan}");
+    executeSql(directory, "ALTER TABLE person ADD note TEXT DEFAULT 'private'");
+
+    if (!listPublished(catalog).isEmpty()) {
+      assertThat(scanRows(catalog, 0)).noneMatch(row -> row.contains("private"));
+    }
   }
 
   @Test

@@ -225,6 +225,56 @@ class SqliteKeysTest {
         .containsExactly("[" + expectedKey + "]");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "REFERENCES unit REFERENCES other, '', 'a, b'",
+    "REFERENCES other REFERENCES unit, '', 'a, b, c'",
+    "REFERENCES unit REFERENCES other, '', 'a, b, other'",
+    "PRIMARY KEY REFERENCES unit, REFERENCES a REFERENCES other, 'a, b, other, detail'"
+  })
+  void siblingsThatStoreOneTextReadAlikeIfOneHasAnotherSpellingSource(
+      String siblingKeys, String detailKeys, String tables) throws Exception {
+    String sql =
+        """
+        CREATE TABLE unit (code TEXT COLLATE NOCASE PRIMARY KEY); INSERT INTO unit VALUES ('Box');
+        CREATE TABLE other (code TEXT COLLATE NOCASE PRIMARY KEY); INSERT INTO other VALUES ('BOX');
+        CREATE TABLE a (code TEXT COLLATE NOCASE %s); INSERT INTO a VALUES ('BOX');
+        CREATE TABLE b (code TEXT REFERENCES unit); INSERT INTO b VALUES ('BOX');
+        CREATE TABLE c (code TEXT REFERENCES unit); CREATE TABLE detail (code TEXT %s)
+        """
+            .formatted(siblingKeys, detailKeys);
+    Catalog catalog = createCatalog(directory, sql, "tables: [" + tables + "]");
+    assertThat(scanRows(catalog, 0)).hasSize(1).isEqualTo(scanRows(catalog, 1));
+  }
+
+  @Test
+  @ExpectedToFail("a primary key stays the key if its values read in their parent's spelling")
+  void respelledPrimaryKeyStaysUnique() throws Exception {
+    String sql =
+        """
+        CREATE TABLE item (code TEXT REFERENCES unit, num INT, PRIMARY KEY (code, num));
+        CREATE TABLE unit (code TEXT COLLATE NOCASE PRIMARY KEY);
+        INSERT INTO unit VALUES ('Box'); INSERT INTO item VALUES ('Box', 1), ('BOX', 1)
+        """;
+    Catalog catalog = createCatalog(directory, sql, "tables: all");
+    if (!catalog.getLayout().tables().getFirst().primaryKey().isEmpty()) {
+      assertThat(scanRows(catalog, 0)).doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("an index under RTRIM does not count, so the hierarchy gets no spelling group")
+  void hierarchyUnderRtrimReadsInOneSpelling() throws Exception {
+    String sql =
+        """
+        CREATE TABLE u (fonds TEXT COLLATE RTRIM, num INT, parent_num INT, PRIMARY KEY (fonds, num),
+          FOREIGN KEY (fonds, parent_num) REFERENCES u (fonds, num));
+        INSERT INTO u VALUES ('StA', 1, NULL), ('StA ', 2, 1), ('StA', 3, 2)
+        """;
+    assertThat(scanRows(createCatalog(directory, sql, "tables: all"), 0))
+        .containsExactlyInAnyOrder("[StA, 1, null]", "[StA, 2, 1]", "[StA, 3, 2]");
+  }
+
   @Test
   void joinsChildrenOfAnUnpublishedParentThatDifferInSpelling() throws Exception {
     String sql =

@@ -1,0 +1,8 @@
+# An SQLite hierarchy under `RTRIM` missed rows
+
+- **Found by:** a model testing the catalog fixes.
+- **How it showed:** In a table that references its own composite key, rows that differ in trailing spaces did not join. 0.2.0 does the same.
+- **Cause:** A spelling group needs an index, and only those under `BINARY` and `NOCASE` count.
+- **Fix:** **Still open**, and not tried.
+- **Test:** `SqliteKeysTest.hierarchyUnderRtrimReadsInOneSpelling` is expected to fail.
+- **Script:** `rtrim_hierarchy_misses_rows.py`.
