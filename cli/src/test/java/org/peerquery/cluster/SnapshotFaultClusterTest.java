@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.TestPorts;
 import org.peerquery.cli.CommandResult;
 import org.peerquery.cli.Main;
@@ -229,6 +230,50 @@ final class SnapshotFaultClusterTest {
     cluster.getClient("bonn").postJson("/v1/publish", Map.of());
     assertThat(runQuery("SELECT title FROM letter").path("unreached").findValuesAsText("peer"))
         .doesNotContain("bonn");
+  }
+
+  @Test
+  @ExpectedToFail("the recovered registry is as old as the member's record of publishes")
+  void memberThatIsRestoredWithTheVoterPublishesOnlyOnCommand() throws Exception {
+    Files.writeString(
+        resolveOwner().resolve("peer.yaml"), "tables: all\npublish: snapshot\nmirrors: [jena]\n");
+    startCurrentRelease();
+    List<String> names = List.of("weimar", "bonn");
+    cluster.stopPeer("jena");
+    for (String name : names) {
+      cluster.stopPeer(name);
+      CopiedClusterTest.copyTree(
+          Path.of(cluster.getPeer(name).stateDir()), directory.resolve(name));
+    }
+    cluster.startPeer("bonn");
+    cluster.startPeer("weimar");
+    SqliteFixture.executeSql(resolveOwner(), "DELETE FROM note");
+    cluster.getClient("weimar").postJson("/v1/publish", Map.of());
+
+    for (String name : names) {
+      cluster.stopPeer(name);
+      Path state = Path.of(cluster.getPeer(name).stateDir());
+      DemoNetwork.deleteTree(state);
+      CopiedClusterTest.copyTree(directory.resolve(name), state);
+    }
+    SqliteFixture.executeSql(resolveOwner(), "INSERT INTO note VALUES ('x'), ('x')");
+    CommandResult recovery =
+        CommandResult.runCommand(
+            "peer", "recover", "--state", cluster.getPeer("bonn").stateDir(), "--accept-data-loss");
+    assertThat(recovery.exitStatus()).as(recovery.err()).isZero();
+    cluster.startPeer("bonn");
+    cluster.startPeer("weimar");
+
+    waitUntil(
+        "weimar has published or suspended its refresh",
+        () ->
+            !runQuery("SELECT title FROM note").path("rows").isEmpty()
+                || cluster
+                    .getClient("weimar")
+                    .getJson("/v1/publish")
+                    .toString()
+                    .contains("nothing is published by itself"));
+    assertThat(runQuery("SELECT title FROM note").path("rows")).isEmpty();
   }
 
   private List<String> listOwnerTables() throws IOException {
