@@ -2,7 +2,9 @@ package org.peerquery.keys;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.keys.KeyedLayout.Kind;
 import org.peerquery.model.ColumnId;
@@ -13,9 +15,14 @@ import org.peerquery.model.Expression.ColumnRef;
 import org.peerquery.model.Expressions;
 import org.peerquery.model.Select;
 import org.peerquery.model.ValueFunction;
+import org.peerquery.model.ValueFunction.OneWay;
+import org.peerquery.model.ValueType;
 
 /** Rewrites the conditions of one {@link Select} to read hidden columns. */
 final class BodyCompiler {
+  private static final Set<ValueFunction> SPELLING_FUNCTIONS =
+      Set.of(OneWay.TRIM, OneWay.UPPER, OneWay.LOWER, OneWay.REPLACE);
+
   private final Select select;
   private final KeyedLayout layout;
   private final KeyLinks links;
@@ -130,14 +137,50 @@ final class BodyCompiler {
 
   /**
    * A join that holds only for equal values of two linked columns also compares their hidden keys.
-   * Any other join on a function of a {@code peer_scoped} key holds by value within one path.
+   * A join that normalizes their spelling compares those wherever the two values are equal.
    */
   private Condition compileComputedJoin(Condition.Equal equality) {
-    if (removeInjectiveCalls(equality.left(), equality.right())
+    if (removeInjectiveCalls(equality.left(), equality.right(), BodyCompiler::isIdentity)
             instanceof Condition.Equal(ColumnRef left, ColumnRef right)
         && links.linksColumns(getColumnId(left), getColumnId(right))) {
       return new Condition.And(List.of(equality, equateHiddenColumns(Kind.KEY, left, right)));
     }
+    Condition byValue = restrictToOnePath(equality);
+    if (removeInjectiveCalls(equality.left(), equality.right(), BodyCompiler::normalizesSpelling)
+            instanceof Condition.Equal(ColumnRef left, ColumnRef right)
+        && left.fromIndex() != right.fromIndex()
+        && links.linksColumns(getColumnId(left), getColumnId(right))
+        && isText(left)
+        && isText(right)) {
+      Condition keyEquality = equateHiddenColumns(Kind.KEY, left, right);
+      return new Condition.And(
+          List.of(
+              byValue, new Condition.Or(List.of(keyEquality, createTextInequality(left, right)))));
+    }
+    return byValue;
+  }
+
+  private boolean isText(ColumnRef column) {
+    return layout.getPublishedLayout().getColumn(getColumnId(column)).type() == ValueType.TEXT;
+  }
+
+  /**
+   * Returns {@code left <> right} in functions that peers of all releases evaluate. Removing each
+   * text from the other leaves nothing only if each is a repetition of the other, and so equal.
+   */
+  private static Condition createTextInequality(ColumnRef left, ColumnRef right) {
+    Expression empty = new Expression.Literal("");
+    Expression remainders =
+        new Expression.Call(
+            OneWay.CONCAT,
+            List.of(
+                new Expression.Call(OneWay.REPLACE, List.of(left, right, empty)),
+                new Expression.Call(OneWay.REPLACE, List.of(right, left, empty))));
+    return new Condition.Compare(remainders, Condition.ComparisonOperator.NOT_EQUAL, "");
+  }
+
+  /** A join on a function of a {@code peer_scoped} key holds within one path. */
+  private Condition restrictToOnePath(Condition.Equal equality) {
     List<Expression> operands = List.of(equality.left(), equality.right());
     if (!readsUnion
         || Expressions.listColumns(operands).stream().allMatch(each -> findLink(each) == null)) {
@@ -157,27 +200,44 @@ final class BodyCompiler {
     return new Condition.And(conditions);
   }
 
-  /** Returns an equality of inner expressions that follows from {@code left = right}. */
-  private static Condition.Equal removeInjectiveCalls(Expression left, Expression right) {
-    Expression leftValue = removeIdentityCalls(left);
-    Expression rightValue = removeIdentityCalls(right);
+  /**
+   * Returns an equality of inner expressions that follows from {@code left = right} wherever the
+   * calls that satisfy {@code isSkipped} return their first argument.
+   */
+  private static Condition.Equal removeInjectiveCalls(
+      Expression left, Expression right, Predicate<Expression.Call> isSkipped) {
+    Expression leftValue = removeOuterCalls(left, isSkipped);
+    Expression rightValue = removeOuterCalls(right, isSkipped);
     return leftValue instanceof Expression.Call leftCall
             && rightValue instanceof Expression.Call rightCall
             && leftCall.function().equals(rightCall.function())
             && leftCall.arguments().size() == 1
             && (leftCall.function() instanceof ValueFunction.Cast
                 || leftCall.function() instanceof ValueFunction.FormatText)
-        ? removeInjectiveCalls(leftCall.arguments().getFirst(), rightCall.arguments().getFirst())
+        ? removeInjectiveCalls(
+            leftCall.arguments().getFirst(), rightCall.arguments().getFirst(), isSkipped)
         : new Condition.Equal(leftValue, rightValue);
   }
 
-  /** Removes the outer calls that return their argument or NULL. */
-  private static Expression removeIdentityCalls(Expression expression) {
-    return expression instanceof Expression.Call call
-            && (call.function() instanceof ValueFunction.NullIf
-                || call.function().equals(new ValueFunction.FormatText(List.of("", ""))))
-        ? removeIdentityCalls(call.arguments().getFirst())
+  private static Expression removeOuterCalls(
+      Expression expression, Predicate<Expression.Call> isSkipped) {
+    return expression instanceof Expression.Call call && isSkipped.test(call)
+        ? removeOuterCalls(call.arguments().getFirst(), isSkipped)
         : expression;
+  }
+
+  /** Returns whether {@code call} returns its argument or NULL. */
+  private static boolean isIdentity(Expression.Call call) {
+    return call.function() instanceof ValueFunction.NullIf
+        || call.function().equals(new ValueFunction.FormatText(List.of("", "")));
+  }
+
+  /**
+   * Returns whether {@code call} returns a spelling of its whole first argument, or NULL. A join on
+   * a part, as by {@code SUBSTR}, is meant to pair different records.
+   */
+  private static boolean normalizesSpelling(Expression.Call call) {
+    return isIdentity(call) || SPELLING_FUNCTIONS.contains(call.function());
   }
 
   private @Nullable ColumnRef findPathValue(ColumnRef column, ColumnId scopedKey) {

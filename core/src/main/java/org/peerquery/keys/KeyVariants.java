@@ -57,20 +57,12 @@ final class KeyVariants {
   }
 
   private List<KeyUse> listLinkedUses() {
-    List<KeyUse> uses =
-        KeyUse.groupBySignature(
-                key.getUses().stream()
-                    .filter(use -> bodies.apply(use).canReadLinkedRows())
-                    .toList())
-            .stream()
-            .map(List::getFirst)
-            .filter(use -> !listLinks(use).isEmpty())
-            .toList();
-    return uses.stream()
-            .flatMap(use -> listLinkedArguments(use).stream())
-            .allMatch(argument -> Expressions.listFromIndexes(List.of(argument)).size() == 1)
-        ? uses
-        : List.of();
+    return KeyUse.groupBySignature(
+            key.getUses().stream().filter(use -> bodies.apply(use).canReadLinkedRows()).toList())
+        .stream()
+        .map(List::getFirst)
+        .filter(use -> !listLinks(use).isEmpty())
+        .toList();
   }
 
   /** Returns the use that writes the lookup row of {@code group}, or null under another clause. */
@@ -127,8 +119,21 @@ final class KeyVariants {
    */
   private List<ColumnRef> joinLinkedRow(KeyUse use, KeyUse linked) {
     Map<Integer, Integer> addedIndexes = new HashMap<>();
-    for (int fromIndex : Expressions.listFromIndexes(listLinkedArguments(linked))) {
-      addedIndexes.put(fromIndex, joinLinkedEntry(use, linked, fromIndex));
+    List<Condition.Equal> equalities = new ArrayList<>();
+    for (int index = 0; index < linked.getArguments().size(); index++) {
+      addEqualities(
+          linked, linked.getArguments().get(index), use.getArguments().get(index), equalities);
+    }
+    for (int fromIndex :
+        Expressions.listFromIndexes(equalities.stream().map(Condition.Equal::left).toList())) {
+      bodies
+          .apply(use)
+          .addOptionalEntry(
+              linked.getTableIndex(fromIndex),
+              entry -> {
+                addedIndexes.put(fromIndex, entry);
+                return createJoinCondition(equalities, fromIndex, addedIndexes);
+              });
     }
     return listLinkedColumns(linked).stream()
         .map(
@@ -140,28 +145,51 @@ final class KeyVariants {
   }
 
   /**
-   * Joins the table of the entry {@code fromIndex} of {@code linked}, and returns its new index.
+   * Adds to {@code equalities} what {@code argument = value} requires of the linked columns in
+   * {@code argument}, an expression of {@code linked}. A template that reads several entries gives
+   * an equality for each placeholder, so that each entry is joined without a product of the tables.
    */
-  private int joinLinkedEntry(KeyUse use, KeyUse linked, int fromIndex) {
-    List<Expression> linkedArguments = listLinkedArguments(linked);
-    return bodies
-        .apply(use)
-        .addOptionalEntry(
-            linked.getTableIndex(fromIndex),
-            entry -> {
-              List<Condition> conditions = new ArrayList<>();
-              for (int index = 0; index < linked.getArguments().size(); index++) {
-                Expression argument = linked.getArguments().get(index);
-                if (linkedArguments.contains(argument)
-                    && Expressions.listFromIndexes(List.of(argument)).contains(fromIndex)) {
-                  conditions.add(
-                      new Condition.Equal(
-                          Expressions.renameEntries(argument, _ -> entry),
-                          use.getArguments().get(index)));
-                }
-              }
-              return new Condition.And(conditions);
-            });
+  private void addEqualities(
+      KeyUse linked, Expression argument, Expression value, List<Condition.Equal> equalities) {
+    if (listLinkedColumns(linked, argument).isEmpty()) {
+      return;
+    }
+    if (Expressions.listFromIndexes(List.of(argument)).size() > 1
+        && !(value instanceof Expression.WholeRow)
+        && argument instanceof Expression.Call(ValueFunction.FormatText format, var parts)) {
+      // CONCAT converts a value of any type to text.
+      Expression text =
+          new Expression.Call(
+              ValueFunction.OneWay.CONCAT, List.of(value, new Expression.Literal("")));
+      for (int index = 0; index < parts.size(); index++) {
+        Expression part =
+            new Expression.Call(
+                new ValueFunction.ParseText(format.segments(), index), List.of(text));
+        addEqualities(linked, parts.get(index), part, equalities);
+      }
+    } else {
+      equalities.add(new Condition.Equal(argument, value));
+    }
+  }
+
+  /**
+   * Returns the {@code equalities} whose left side reads the entry {@code fromIndex}, and only
+   * entries that {@code addedIndexes} maps to their new indexes.
+   */
+  private static Condition createJoinCondition(
+      List<Condition.Equal> equalities, int fromIndex, Map<Integer, Integer> addedIndexes) {
+    List<Condition> conditions = new ArrayList<>();
+    for (Condition.Equal equality : equalities) {
+      List<Integer> indexes = Expressions.listFromIndexes(List.of(equality.left()));
+      if (indexes.contains(fromIndex) && addedIndexes.keySet().containsAll(indexes)) {
+        conditions.add(
+            new Condition.Equal(
+                Expressions.renameEntries(
+                    equality.left(), index -> Objects.requireNonNull(addedIndexes.get(index))),
+                equality.right()));
+      }
+    }
+    return new Condition.And(conditions);
   }
 
   /** Returns the arguments of {@code use}, followed by the hidden keys of {@code columns}. */
@@ -211,14 +239,15 @@ final class KeyVariants {
   }
 
   private List<ColumnRef> listLinkedColumns(KeyUse use, Expression argument) {
-    return Expressions.listColumns(isReversible(argument) ? List.of(argument) : List.of()).stream()
+    if (!isReversible(argument)) {
+      return List.of();
+    }
+    // A repeated column counts each time, to match a use that fills those placeholders from two
+    // rows.
+    return Expressions.streamNodes(argument)
+        .filter(ColumnRef.class::isInstance)
+        .map(ColumnRef.class::cast)
         .filter(column -> bodies.apply(use).findLink(column) != null)
-        .toList();
-  }
-
-  private List<Expression> listLinkedArguments(KeyUse use) {
-    return use.getArguments().stream()
-        .filter(argument -> !listLinkedColumns(use, argument).isEmpty())
         .toList();
   }
 

@@ -7,10 +7,8 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.execute.Answer;
 import org.peerquery.execute.ExecutionLimits;
 import org.peerquery.reference.CaseFile;
@@ -52,21 +50,6 @@ final class CaseFilesTest {
   Stream<DynamicTest> plannerAndExecutorGiveTheExpectedRowsCompletely() {
     return CaseFile.readAllCases().stream()
         .map(caseFile -> dynamicTest(caseFile.name(), () -> assertCompleteRows(caseFile)));
-  }
-
-  @Test
-  @ExpectedToFail("such a join also holds for unequal values, whose hidden keys differ")
-  void joinThroughAOneWayFunctionKeepsRowsApart() {
-    assertCompleteRows(
-        CaseFile.readCase(Path.of("testing/cases/open/key_join_through_one_way_function.json")));
-  }
-
-  @Test
-  @ExpectedToFail("an unlinked use could find the hidden keys only in a product of both tables")
-  void mixedKeyWithAnArgumentFromTwoTablesKeepsRowsApart() {
-    assertCompleteRows(
-        CaseFile.readCase(
-            Path.of("testing/cases/open/key_mixed_with_argument_from_two_tables.json")));
   }
 
   private void assertCompleteRows(CaseFile caseFile) {
