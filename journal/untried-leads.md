@@ -4,25 +4,28 @@ Models that attacked the fixes since 0.2.0 listed these. They come from reading 
 
 | Area | Lead |
 | --- | --- |
-| Registry | Fencing starts at the peer, so a request that waits in a paused peer's socket runs after its client gave up. |
-| | A distant voter's suspension may lose its fencing token each time to a member that saves the same mapping in a loop. |
-| | `RegistryPublisher.publishChanges` drops a notice that arrives during a publication. |
-| | A copy made between `peer join` and the first `peer run` has no `location`. |
-| | A founder whose backup lists no other member sees no join receipt if the members poll other voters. |
-| Snapshots | A delayed commit of the first of three failed attempts names a deleted file. |
-| | A mirror that is cut off from the voters misses a switch to live, a leave, or its own removal. |
-| | An owner without its snapshot file, whose mirrors are down, withdraws no removed table. |
-| | An owner may be unable to fetch a snapshot with equal rows from a mirror of 0.2.0. |
-| | MariaDB's driver may hold a wide row before any limit applies. |
-| Mappings | Any administrator can skip the refusals of a member's first mappings with `first_load=true`. |
-| | Seen: line endings of CR alone change a literal that spans lines. |
+| Registry | A founder whose backup lists no other member needs a voter whose join it signed, to notice the restore. |
+| | A voter that is stopped as reverted logs no reason. |
+| | A clone with a changed address could be refused if `location` held the address. Every change of address would then need an operator's step. |
+| | A crash of `peer recover` between rewriting the log and deleting `publish.state` leaves the refresh on. |
+| Snapshots | Damage that a file of 0.2.0 already had in its Bloom filters or word index can hide rows until the next publish. |
+| | A delayed commit of the first of three failed first publishes can name a deleted file. |
+| | A view that is deleted during the upgrade stays if `accepted-layout.json` is lost too, or a stored table takes its name. |
+| | `ChecksumVfs` has run only on x86-64 Linux. |
+| | Seen: a MariaDB row that is too wide gives only "Error while streaming resultSet data". |
+| Mappings | Seen: `MAKE_KEY('l', TRIM(code))` in every use groups by value, and crosses two letters with one shelfmark. The manual keeps links only through reversible functions. |
+| | Without `SET KEYS`, a key from two joined tables groups by value, and only the sample checks it. So it does under `SET KEYS BY ROW` if no rule is its parent rule. |
+| | Joins through `TRIM` or `UPPER` have not run beside 0.2.0, nor as a self-join. |
 | | Seen once in nine runs under load, cause unknown: the script for a drafted table that is withheld failed. |
-| | The `cards` mappings of the letters example turn a name of one part into NULL. |
-| Databases | A replaced function behind a user-defined cast; a reloaded time zone behind PgBouncer; a load balancer that sends the check of a silent statement to another server. |
-| | Seen: `ofViewsThatMergeSpellings` with `-DprobeSeed=2 -DprobeValueCount=200` is refused on MySQL. |
-| Load | Seen on a saturated machine: overload gave 20,809 `deadline_exceeded` and only 7,467 refusals with 429. |
-| | Seen: the accept gate also refuses `/ready`. While threads are refused, blocking routes answer 500, not 429. |
-| | Seen on a saturated machine, also with 0.2.0: a join of 50,000 rows with six `OR` alternatives reached its timeout of 60 s. |
-| | Four busy PostgreSQL sessions may occupy all carrier threads, which mapping samples need too. |
-| Tools | Seen: `1962.00` and `1962.0` both import as 1962. |
-| | A chain file that is cut between two certificates still serves the first alone. |
+| Views | Dropping the first of two equally named columns of an SQLite `SELECT *` view gives the accepted name to the second. |
+| | Renaming a `SELECT *` view in `peer.yaml` accepts all its columns. |
+| | A statement that meets a repeated local time in a MySQL view scans its table, so it may be `partial` at a few million rows. |
+| | A `UNION` view over MyISAM on MySQL may be refused when its repeated read picks other spellings. |
+| Foreign keys | A hierarchy or a column with two parents misses spellings if a referenced column starts no index, the collations differ, or a view replaces a parent. In PostgreSQL it also does if the case-insensitive column is not first in its key. |
+| | Siblings of an unpublished parent miss spellings if that parent is shared but not listed in `peer.yaml`, or if they have a second foreign key. |
+| | A PostgreSQL foreign key on a composite type, a user-defined range or an array of a domain, or from `time` to `interval`, compares as text. |
+| Load | Seen on a saturated machine, also with 0.2.0: a join of 50,000 rows with six `OR` alternatives reached its timeout of 60 s. |
+| | Whether a long query takes a detour that is found while it waits for a silent member. |
+| Tools | `peer import` takes a row such as `1; Goethe; 1793` in a file with commas for a short row. |
+| | The cluster commands do not trust the own certificate of a peer on another host. |
+| | Seen: concurrent commands can log a harmless `Failed to delete old native lib` of sqlite-jdbc. |
