@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.peerquery.storage.catalog.AcceptedLayout.Entry;
 
@@ -13,6 +14,8 @@ import org.peerquery.storage.catalog.AcceptedLayout.Entry;
  * accepts those that are named. Used for one schema.
  */
 final class AcceptanceFilter {
+  private static final Pattern REPETITION_SUFFIX = Pattern.compile(":[0-9]+$");
+
   private final Map<String, Entry> entries;
   private final boolean acceptsAll;
   private final List<String> hiddenNames = new ArrayList<>();
@@ -62,12 +65,44 @@ final class AcceptanceFilter {
       }
     }
     Stream<String> selectedNames = selected.stream().map(column -> column.column().name());
-    entries.put(
-        table.name(),
-        new Entry(
-            Stream.concat(previous.columns().stream(), selectedNames).distinct().toList(),
-            viewSql));
+    List<String> acceptedNames =
+        Stream.concat(previous.columns().stream(), selectedNames).distinct().toList();
+    entries.put(table.name(), new Entry(acceptedNames, viewSql));
+    for (String baseName : listAmbiguousNames(StoredTables.listColumnNames(table), acceptedNames)) {
+      List<TableColumn> ambiguous =
+          selected.stream()
+              .filter(column -> hasBaseName(column.column().name(), baseName))
+              .toList();
+      ambiguous.forEach(column -> hiddenNames.add(column.toString()));
+      selected.removeAll(ambiguous);
+    }
     return selected;
+  }
+
+  /**
+   * Returns the base names that occur more often in {@code names} than in {@code acceptedNames}.
+   * SQLite numbers a view's repeated names by position ({@code note}, {@code note:1}), so any of
+   * them can be the new column.
+   */
+  private static List<String> listAmbiguousNames(List<String> names, List<String> acceptedNames) {
+    return names.stream()
+        .filter(name -> REPETITION_SUFFIX.matcher(name).find())
+        .map(AcceptanceFilter::getBaseName)
+        .distinct()
+        .filter(baseName -> countNames(names, baseName) > countNames(acceptedNames, baseName))
+        .toList();
+  }
+
+  private static long countNames(List<String> names, String baseName) {
+    return names.stream().filter(name -> hasBaseName(name, baseName)).count();
+  }
+
+  private static boolean hasBaseName(String name, String baseName) {
+    return getBaseName(name).equalsIgnoreCase(baseName);
+  }
+
+  private static String getBaseName(String name) {
+    return REPETITION_SUFFIX.matcher(name).replaceFirst("");
   }
 
   boolean acceptsAll() {

@@ -223,10 +223,34 @@ class AcceptanceTest {
   }
 
   @Test
-  @ExpectedToFail("acceptance is by name, and SQLite gives a repeated name to its first column")
+  void keepsAcceptedRepeatedNamesUntilAnotherColumnRepeatsThem() throws Exception {
+    executeSql(
+        directory,
+        "CREATE TABLE a (note TEXT); CREATE TABLE b (note TEXT); CREATE TABLE c (title TEXT)");
+    Catalog catalog = startCatalog("tables: []\nviews: {v: SELECT * FROM c JOIN a JOIN b}");
+    executeSql(directory, "ALTER TABLE c ADD remark TEXT");
+    assertThat(listPublished(catalog)).containsExactly("v.title", "v.note", "v.note:1");
+    executeSql(directory, "ALTER TABLE c ADD note TEXT");
+    assertThat(listPublished(catalog)).containsExactly("v.title");
+  }
+
+  @Test
   void newColumnDoesNotTakeTheAcceptedNameOfALaterColumn() throws Exception {
     executeSql(directory, "CREATE TABLE loan (note TEXT); INSERT INTO loan VALUES ('public')");
     Catalog catalog = startCatalog("tables: []\nviews: {v: SELECT * FROM person JOIN loan}");
+    executeSql(directory, "ALTER TABLE person ADD note TEXT DEFAULT 'private'");
+
+    if (!listPublished(catalog).isEmpty()) {
+      assertThat(scanRows(catalog, 0)).noneMatch(row -> row.contains("private"));
+    }
+  }
+
+  @Test
+  @ExpectedToFail("a repeated name that the view does not output is not detected")
+  void newColumnOfASubqueryDoesNotTakeAnAcceptedName() throws Exception {
+    executeSql(directory, "CREATE TABLE loan (note TEXT); INSERT INTO loan VALUES ('public')");
+    Catalog catalog =
+        startCatalog("tables: []\nviews: {v: SELECT note FROM (SELECT * FROM person JOIN loan)}");
     executeSql(directory, "ALTER TABLE person ADD note TEXT DEFAULT 'private'");
 
     if (!listPublished(catalog).isEmpty()) {
