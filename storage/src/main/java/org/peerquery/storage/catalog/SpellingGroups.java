@@ -101,7 +101,11 @@ final class SpellingGroups {
   /** Without an index in a fixed order, each lookup would sort all rows with its value. */
   private boolean hasOrderedIndex(Source source) throws SQLException {
     TableColumn parent = source.column();
-    return parent.column().indexed()
+    // A primary key has an index under any collation, also one that no probe uses, such as RTRIM.
+    List<String> primaryKey = parent.table().primaryKey();
+    boolean startsCompositeKey =
+        primaryKey.size() > 1 && primaryKey.getFirst().equals(parent.column().name());
+    return (parent.column().indexed() || startsCompositeKey)
         && (parent.column().unique()
             || (source.keyColumns().size() > 1 && source.keyColumns().getFirst().equals(parent))
             || !reader.findIndexHint(parent).isEmpty());

@@ -263,7 +263,6 @@ class SqliteKeysTest {
   }
 
   @Test
-  @ExpectedToFail("an index under RTRIM does not count, so the hierarchy gets no spelling group")
   void hierarchyUnderRtrimReadsInOneSpelling() throws Exception {
     String sql =
         """
