@@ -1,0 +1,24 @@
+# A few responses are late when 800 peers share one machine (open)
+
+- **Found by:** the checker of the independent workload, `peak` at 400 queries a second from a cold start, with live members. It allows 250 ms beyond the timeout of 2 s.
+- **Method:** `tcpdump` on the HTTP ports gave the time from each request's first packet to that of its response. The checker's own time also includes the load generator's wait for a core.
+
+| Commit | Machine | Load | Responses | Late for the checker | Late in the capture | Refused after the first minute |
+| --- | --- | --- | --- | --- | --- | --- |
+| `170d5c1c` | Idle host, three runs | 120 s | 47,850 each | 279, 36, 48 | | |
+| `2d7b8694` | The same, alternating | 120 s | 47,850 each | 3, 1, 1 | | |
+| `170d5c1c` | Idle host, three later runs | 120 s | 47,850 each | 31, 17, 19 | | 0.01% at most |
+| `8a075fa6` | The same, alternating | 120 s | 47,850 each | 8, 8, 17 | | 0.01% |
+| `2801c5a5` | Shared host, up to 2% stolen | 100 s | 39,726 | 81 | | 31% |
+| `5bf675f6` | Shared host, up to 25% stolen; with safepoint logs | 100 s | 39,768 | 20 | 5 | 56% |
+| `8a075fa6` | Shared host, up to 9% stolen; all rows | 960 s | 387,663 | 17 | 4 | 15% |
+
+- **Where the time went:** Of the 37 late responses with a capture, 28 left the peer within the limit. The load generator wrote the request up to 0.5 s late, or read the response late.
+  Of the other nine, eight came from the first 4 s, when 200 or more threads were runnable on 32 cores, and one from a coordinator after 504 s.
+- **One traced case:** The timer of a peer's first query was due after 1.75 s. The failure was logged 0.30 s later, and the response left after another 0.29 s.
+  On an idle machine, that first timeout takes 7 to 9 ms of CPU time on three threads, and loads seven classes. The coordinators' late responses were not traced further.
+- **Not tried:** Running one timeout in memory at the start, or a larger reserve for a peer's first query. Neither helps the load generator, which alone fails the checker on such a machine.
+- **Cost of other fixes:** `8a075fa6` needs 2 to 9 ms more CPU time a query than 0.2.0, and `2d7b8694` needed 1 to 7 ms more in its own comparison. [The timer for stalls](bug-later-data-hides-socket-wait.md) takes
+  about 2 ms a second in each peer, which would be 4 ms a query here. Whether it causes the higher count of late responses since `2d7b8694` is unknown.
+- **Script:** `deadlines/known_k4_k5_cold_start_answers_late.py` passes on an idle machine. Beside other work, one of its three rounds had 7 late responses of 3,200, the longest 2,513 ms.
+- **Test:** None; it needs a saturated machine. Snapshot members and an overload of the project's own generator have not been run since 0.2.0.
