@@ -14,7 +14,7 @@
 | `8a075fa6` | Shared host, up to 9% stolen; all rows | 960 s | 387,663 | 17 | 4 | 15% |
 
 - **Where the time went:** Of the 37 late responses with a capture, 28 left the peer within the limit. The load generator wrote the request up to 0.5 s late, or read the response late.
-  Of the other nine, eight came from the first 4 s, when 200 or more threads were runnable on 32 cores, and one from a coordinator after 504 s.
+  Of the other nine, eight came from the first 4 s, and one from a coordinator after 504 s. In the one run that sampled it, up to 1,400 threads were runnable on 32 cores in those first seconds.
 - **One traced case:** The timer of a peer's first query was due after 1.75 s. The failure was logged 0.30 s later, and the response left after another 0.29 s.
   On an idle machine, that first timeout takes 7 to 9 ms of CPU time on three threads, and loads seven classes. The coordinators' late responses were not traced further.
 - **Not tried:** Running one timeout in memory at the start, or a larger reserve for a peer's first query. Neither helps the load generator, which alone fails the checker on such a machine.
