@@ -14,6 +14,7 @@ import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.proto.ServiceProto.QueryReply;
 import org.peerquery.transport.AddressBook;
+import org.peerquery.transport.Member;
 import org.peerquery.transport.Transport;
 import org.peerquery.wire.Messages;
 
@@ -52,6 +53,8 @@ final class QueryForwarder implements AutoCloseable {
 
   /** Without a majority, this delays the refusal of a query. */
   private static final long REFRESH_TIMEOUT_MILLIS = 500;
+
+  private static final long MAX_TUNNEL_CLOSE_MILLIS = 250;
 
   private final Transport transport;
   private final AddressBook addressBook;
@@ -198,11 +201,32 @@ final class QueryForwarder implements AutoCloseable {
                             : canReplaceStandIn(target, QueryRouter.getErrorCode(failure)))
                         && reserveResend(QueryRouter.getErrorCode(failure))) {
                       counters.addCount(Counter.QUERIES_REROUTED, 1);
-                      sendAttempt();
+                      resendQuery(QueryRouter.getErrorCode(failure));
                     } else {
                       failUnlessDeparted(target, failure);
                     }
                   });
+    }
+
+    /**
+     * A gateway's exit closes all its tunnels, which this peer notices one after another. An
+     * immediate resend could enter one of them, and so lose the last attempt to the same exit.
+     */
+    private void resendQuery(ErrorCode code) {
+      if (code == ErrorCode.OUTCOME_UNKNOWN
+          && (hasGateways(transport.getLocalName())
+              || ranking.getCoordinators().stream().anyMatch(this::hasGateways))) {
+        long delayMillis = Math.min(MAX_TUNNEL_CLOSE_MILLIS, deadline.getRemainingMillis() / 16);
+        CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS, Runnable::run)
+            .execute(this::sendAttempt);
+      } else {
+        sendAttempt();
+      }
+    }
+
+    private boolean hasGateways(String name) {
+      Member member = addressBook.findMember(name);
+      return member != null && !member.address().gateways().isEmpty();
     }
 
     /** A member that has left refuses queries, and this peer's directory may still list it. */
