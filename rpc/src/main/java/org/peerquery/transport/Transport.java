@@ -1,8 +1,11 @@
 package org.peerquery.transport;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.peerquery.model.Deadline;
+import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
 
 /**
@@ -58,6 +61,31 @@ public interface Transport {
    * turns false within a second of its return.
    */
   boolean isSuspected(String peer);
+
+  /**
+   * Completes once {@code peer} has answered on the connection that the next request takes. An idle
+   * connection can be dead unnoticed, as after the loss of a gateway, and is then replaced. Fails
+   * as a request does, but with {@code UNAVAILABLE} instead of {@code OUTCOME_UNKNOWN}.
+   */
+  default CompletableFuture<?> verifyConnection(String peer, Deadline deadline) {
+    Supplier<CompletableFuture<byte[]>> probe =
+        () ->
+            sendRequest(peer, TransportProtocol.IDENTIFY_UNLESS_SILENT, Frame.NO_PAYLOAD, deadline);
+    return recoverLostRequest(
+        recoverLostRequest(probe.get(), probe),
+        () -> Dialer.createFailure("peer " + peer + " is unreachable: it lost two connections"));
+  }
+
+  private static CompletableFuture<byte[]> recoverLostRequest(
+      CompletableFuture<byte[]> response, Supplier<CompletableFuture<byte[]>> recovery) {
+    return response.exceptionallyCompose(
+        failure ->
+            (failure instanceof CompletionException ? failure.getCause() : failure)
+                        instanceof PeerQueryException error
+                    && error.getCode() == ErrorCode.OUTCOME_UNKNOWN
+                ? recovery.get()
+                : CompletableFuture.failedFuture(failure));
+  }
 
   /** Connects to {@code peer} ahead of need, unless a connection exists. */
   void connectPeer(String peer);

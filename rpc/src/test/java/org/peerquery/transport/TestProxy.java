@@ -18,6 +18,7 @@ public final class TestProxy implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 256, InetAddress.getLoopbackAddress());
   private final Set<Integer> allowedPorts;
   private final Set<Integer> requestedPorts = ConcurrentHashMap.newKeySet();
+  private volatile boolean defersCloses;
 
   public TestProxy(Set<Integer> allowedPorts) throws IOException {
     this.allowedPorts = allowedPorts;
@@ -36,6 +37,11 @@ public final class TestProxy implements AutoCloseable {
 
   public Set<Integer> getRequestedPorts() {
     return Set.copyOf(requestedPorts);
+  }
+
+  /** From now on, a client learns that its server has closed only when it next sends data. */
+  public void deferCloses() {
+    defersCloses = true;
   }
 
   @Override
@@ -63,7 +69,16 @@ public final class TestProxy implements AutoCloseable {
       } else {
         try (Socket server = new Socket(InetAddress.getLoopbackAddress(), port)) {
           sendStatus(client, "200 Connection established");
-          startTask(() -> copyBytes(server, client));
+          startTask(
+              () -> {
+                try (server) {
+                  copyBytes(server, client);
+                } finally {
+                  if (!defersCloses) {
+                    client.close();
+                  }
+                }
+              });
           copyBytes(client, server);
         }
       }
@@ -75,10 +90,8 @@ public final class TestProxy implements AutoCloseable {
   }
 
   private static void copyBytes(Socket source, Socket destination) throws IOException {
-    try (destination) {
-      destination.setTcpNoDelay(true);
-      source.getInputStream().transferTo(destination.getOutputStream());
-    }
+    destination.setTcpNoDelay(true);
+    source.getInputStream().transferTo(destination.getOutputStream());
   }
 
   private interface SocketTask {

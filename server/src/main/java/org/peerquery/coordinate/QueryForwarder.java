@@ -14,7 +14,6 @@ import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.proto.ServiceProto.QueryReply;
 import org.peerquery.transport.AddressBook;
-import org.peerquery.transport.Member;
 import org.peerquery.transport.Transport;
 import org.peerquery.wire.Messages;
 
@@ -53,8 +52,6 @@ final class QueryForwarder implements AutoCloseable {
 
   /** Without a majority, this delays the refusal of a query. */
   private static final long REFRESH_TIMEOUT_MILLIS = 500;
-
-  private static final long MAX_TUNNEL_CLOSE_MILLIS = 250;
 
   private final Transport transport;
   private final AddressBook addressBook;
@@ -166,8 +163,7 @@ final class QueryForwarder implements AutoCloseable {
       CompletableFuture<QueryReply> reply =
           target.equals(transport.getLocalName())
               ? host.coordinateQuery(query, deadline)
-              : transport
-                  .sendRequest(target, ForwardedQuery.TYPE, query.encodePayload(), deadline)
+              : sendQuery(target, query)
                   .thenApply(payload -> Messages.parseMessage(QueryReply.parser(), payload));
       ranking.addActiveCount(target, 1);
       var _ =
@@ -201,7 +197,7 @@ final class QueryForwarder implements AutoCloseable {
                             : canReplaceStandIn(target, QueryRouter.getErrorCode(failure)))
                         && reserveResend(QueryRouter.getErrorCode(failure))) {
                       counters.addCount(Counter.QUERIES_REROUTED, 1);
-                      resendQuery(QueryRouter.getErrorCode(failure));
+                      sendAttempt();
                     } else {
                       failUnlessDeparted(target, failure);
                     }
@@ -209,24 +205,16 @@ final class QueryForwarder implements AutoCloseable {
     }
 
     /**
-     * A gateway's exit closes all its tunnels, which this peer notices one after another. An
-     * immediate resend could enter one of them, and so lose the last attempt to the same exit.
+     * The failure that cost the first attempt, such as a gateway's exit, may have ended other
+     * connections unnoticed. The last attempt must not be lost in one of them.
      */
-    private void resendQuery(ErrorCode code) {
-      if (code == ErrorCode.OUTCOME_UNKNOWN
-          && (hasGateways(transport.getLocalName())
-              || ranking.getCoordinators().stream().anyMatch(this::hasGateways))) {
-        long delayMillis = Math.min(MAX_TUNNEL_CLOSE_MILLIS, deadline.getRemainingMillis() / 16);
-        CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS, Runnable::run)
-            .execute(this::sendAttempt);
-      } else {
-        sendAttempt();
-      }
-    }
-
-    private boolean hasGateways(String name) {
-      Member member = addressBook.findMember(name);
-      return member != null && !member.address().gateways().isEmpty();
+    private CompletableFuture<byte[]> sendQuery(String target, ForwardedQuery query) {
+      CompletableFuture<?> verification =
+          hasLostAttempt
+              ? transport.verifyConnection(target, deadline)
+              : CompletableFuture.completedFuture(true);
+      return verification.thenCompose(
+          _ -> transport.sendRequest(target, ForwardedQuery.TYPE, query.encodePayload(), deadline));
     }
 
     /** A member that has left refuses queries, and this peer's directory may still list it. */
@@ -313,7 +301,8 @@ final class QueryForwarder implements AutoCloseable {
 
     /** Returns whether another attempt could succeed. */
     private boolean recordFailure(String target, boolean mayDecline, ErrorCode code) {
-      if (!mayDecline) {
+      // A lost connection may be the fault of a gateway, and the next attempt verifies its own.
+      if (!mayDecline && code != ErrorCode.OUTCOME_UNKNOWN) {
         failedNames.add(target);
       }
       if (code == ErrorCode.OVERLOADED && (!mayDecline || wasRefusedRecently())) {

@@ -34,10 +34,13 @@ import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.Row;
 import org.peerquery.model.UnreachedReason;
 import org.peerquery.security.Identity;
+import org.peerquery.transport.Egress;
+import org.peerquery.transport.HttpProxy;
 import org.peerquery.transport.Member;
 import org.peerquery.transport.Role;
 import org.peerquery.transport.StaticAddressBook;
 import org.peerquery.transport.TestPeer;
+import org.peerquery.transport.TestProxy;
 
 /** Routes queries of the peer bonn over real connections. Each peer replies with its own name. */
 final class QueryRouterTest {
@@ -46,7 +49,7 @@ final class QueryRouterTest {
 
   private final StaticAddressBook addressBook = new StaticAddressBook();
   private final Map<String, Node> nodes = new HashMap<>();
-  private final Node asker = startNode("bonn");
+  private Node asker = startNode("bonn");
 
   @AfterEach
   void stopNodes() {
@@ -265,6 +268,41 @@ final class QueryRouterTest {
     assertFailure(submitBody(BODY + " ".repeat(70_000)), ErrorCode.UNAVAILABLE);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 2", "true, 2", "false, 1", "true, 1"})
+  void lostGatewayCostsAQueryOnlyOneAttempt(boolean isPaused, int coordinatorCount)
+      throws Exception {
+    Node gateway = startNode("trier");
+    Node secondGateway = startNode("ulm");
+    List<Node> coordinators = startCoordinators();
+    for (Node node : coordinators.subList(coordinatorCount, coordinators.size())) {
+      addressBook.putMember(node.member);
+    }
+    try (TestProxy proxy =
+        new TestProxy(Set.of(gateway.peer.getPort(), secondGateway.peer.getPort()))) {
+      asker.stopNode();
+      asker =
+          startNode(
+              "bonn", new Egress(List.of("trier", "ulm"), HttpProxy.parseUrl(proxy.getUrl())));
+      for (Node node : coordinators) {
+        asker
+            .peer
+            .getTransport()
+            .verifyConnection(node.member.name(), Deadline.afterMillis(60_000))
+            .join();
+      }
+      if (isPaused) {
+        gateway.peer.pauseEventLoop();
+      } else {
+        proxy.deferCloses();
+        gateway.stopNode();
+      }
+      assertThat(requestAnswer(BODY).path("rows")).hasSize(2);
+      assertThat(coordinators.subList(0, coordinatorCount))
+          .anyMatch(node -> !node.deadlines.isEmpty());
+    }
+  }
+
   @Test
   void askersShareOneStandInAndReplaceIt() throws Exception {
     List<Node> standIns = List.of(startNode("ulm"), startNode("trier"));
@@ -461,7 +499,11 @@ final class QueryRouterTest {
   }
 
   private Node startNode(String name) {
-    Node node = new Node(name, addressBook);
+    return startNode(name, Egress.DIRECT);
+  }
+
+  private Node startNode(String name, Egress egress) {
+    Node node = new Node(name, addressBook, egress);
     nodes.put(name, node);
     return node;
   }
@@ -502,9 +544,9 @@ final class QueryRouterTest {
     volatile Deadline pause = Deadline.afterMillis(0);
     private boolean stopped;
 
-    Node(String name, StaticAddressBook addressBook) {
+    Node(String name, StaticAddressBook addressBook, Egress egress) {
       this.addressBook = addressBook;
-      peer = new TestPeer(Identity.generateIdentity(name), addressBook);
+      peer = new TestPeer(Identity.generateIdentity(name), addressBook, egress);
       router = QueryRouter.startRouter(peer.getTransport(), addressBook, graphs, this);
       member = peer.bindPort(0);
       addressBook.putMember(member);
