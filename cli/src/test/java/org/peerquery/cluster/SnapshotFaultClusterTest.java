@@ -233,7 +233,6 @@ final class SnapshotFaultClusterTest {
   }
 
   @Test
-  @ExpectedToFail("the recovered registry is as old as the member's record of publishes")
   void memberThatIsRestoredWithTheVoterPublishesOnlyOnCommand() throws Exception {
     Files.writeString(
         resolveOwner().resolve("peer.yaml"), "tables: all\npublish: snapshot\nmirrors: [jena]\n");

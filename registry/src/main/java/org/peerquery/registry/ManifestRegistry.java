@@ -34,6 +34,9 @@ public interface ManifestRegistry {
    */
   CompletableFuture<Manifests> readManifests(@Nullable String member, Deadline deadline);
 
+  /** Returns whether the voters have witnesses, so that none confirms from a restored disk. */
+  boolean hasWitnesses();
+
   CompletableFuture<Layout> getLayout(String peer, OptionalLong version, Deadline deadline);
 
   /**

@@ -71,6 +71,9 @@ public final class Publisher implements AutoCloseable {
   private static final String SUSPENDED_MESSAGE =
       "the state directory is older than the last publish, as after a restore, so nothing is published by itself. Check the database, then run `peerquery peer publish`";
 
+  private static final String RECOVERED_MESSAGE =
+      "the registry was recovered, and cannot show whether this member was restored from a backup, so nothing is published by itself. Check the database, then run `peerquery peer publish`";
+
   private static final String EQUAL_ROWS_MESSAGE =
       "the snapshot may hold equal rows without a key only once, so counts and records of such tables list this member as unreached. Run `peerquery peer publish`";
 
@@ -118,6 +121,12 @@ public final class Publisher implements AutoCloseable {
   private boolean hasReadManifests;
   private boolean hasRestoreFailed;
   private boolean hasPublishFailed;
+
+  /**
+   * Whether this process is known not to run on a restored disk: it has published on command, or
+   * voters with witnesses have confirmed a manifest that the disk knows, before any recovery.
+   */
+  private boolean isDiskVerified;
 
   /** Whether the last restore failed because of this disk, and not for lack of a mirror. */
   private boolean hasDiskRefusedSnapshot;
@@ -313,9 +322,10 @@ public final class Publisher implements AutoCloseable {
         hasAbandonedSnapshot
             ? schedule.getEarliestStart(now)
             : schedule.findNextStart(manifest, isValid, now);
-    if (start != null && !log.knowsManifest(manifest)) {
+    String suspension = findSuspension(manifest);
+    if (start != null && suspension != null) {
       start = null;
-      reportProblem(SUSPENDED_MESSAGE);
+      reportProblem(suspension);
     }
     nextPublishAt = start;
     boolean needsWithdrawal = findRemainingLayout(manifest) != null;
@@ -343,12 +353,22 @@ public final class Publisher implements AutoCloseable {
     return Duration.ZERO;
   }
 
+  /** Returns why only a command may replace {@code manifest}, or null if a refresh may. */
+  private @Nullable String findSuspension(@Nullable Manifest manifest) {
+    if (!log.knowsManifest(manifest)) {
+      return SUSPENDED_MESSAGE;
+    }
+    // The recovered log can come from the same backup as this disk.
+    return manifest != null && manifest.isSuspended() && !isDiskVerified ? RECOVERED_MESSAGE : null;
+  }
+
   /** {@code requested} is null for a publish without a command. */
   private void runPublish(@Nullable CompletableFuture<Receipt> requested) {
     long startNanos = System.nanoTime();
     Receipt receipt = null;
     try {
       receipt = publishWithRetry(requested != null);
+      isDiskVerified |= requested != null;
       problem = null;
       receipt.change().warnings().forEach(LOGGER::warn);
     } catch (RuntimeException e) {
@@ -383,8 +403,9 @@ public final class Publisher implements AutoCloseable {
 
   private Receipt publishOnce(boolean isRequested) {
     Manifest base = readManifest();
-    if (!isRequested && !log.knowsManifest(base)) {
-      throw new PeerQueryException(ErrorCode.UNAVAILABLE, SUSPENDED_MESSAGE);
+    String suspension = findSuspension(base);
+    if (!isRequested && suspension != null) {
+      throw new PeerQueryException(ErrorCode.UNAVAILABLE, suspension);
     }
     if (base != null && hasUndecidedCommit && retention.isAtUncommittedLimit(base.version())) {
       base = fenceUndecidedCommits(base);
@@ -669,9 +690,11 @@ public final class Publisher implements AutoCloseable {
   }
 
   private @Nullable Manifest readManifest() {
-    return Tasks.awaitResult(registry.readLocalManifests(Deadline.afterMillis(READ_TIMEOUT_MILLIS)))
+    Manifest manifest = Tasks.awaitResult(registry.readLocalManifests(Deadline.afterMillis(READ_TIMEOUT_MILLIS)))
         .byMember()
         .get(name);
+    isDiskVerified |= registry.hasWitnesses() && findSuspension(manifest) == null;
+    return manifest;
   }
 
   /**

@@ -131,11 +131,6 @@ public record StateDirectory(Path path) {
     return path.resolve("publish.state");
   }
 
-  /** Deletes the record of publishes durably, so that a snapshot is published only on command. */
-  public void suspendRefresh() throws IOException {
-    DurableFiles.deleteFile(getPublishLogFile());
-  }
-
   /** Returns the file of the member's own certificate, which need not exist. */
   public Path getHttpsChainFile() {
     return path.resolve("https-chain.pem");

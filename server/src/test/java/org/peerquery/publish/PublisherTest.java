@@ -1,5 +1,13 @@
 package org.peerquery.publish;
 
+import org.peerquery.model.Deadline;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.function.UnaryOperator;
+import java.util.function.LongSupplier;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.Callable;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.peerquery.Polling.waitUntil;
@@ -131,6 +139,89 @@ final class PublisherTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "true, false, false, true",
+    "false, true, false, true",
+    "false, false, false, false",
+    "true, true, true, false"
+  })
+  void publishesAfterARecoveryOnlyIfThisProcessHasVerifiedItsDisk(
+      boolean hasWitnesses, boolean publishesOnCommand, boolean restarts, boolean expectsPublish)
+      throws Exception {
+    Catalog catalog =
+        SqliteFixture.createCatalog(
+            directory, "CREATE TABLE t (v TEXT)", "tables: all\npublish: snapshot");
+    AtomicLong suspendedVersion = new AtomicLong(-1);
+    List<Runnable> listeners = new CopyOnWriteArrayList<>();
+    try (MirrorNetwork network = new MirrorNetwork(directory, List.of("weimar"));
+        LiveEvaluator live = createEvaluator(catalog)) {
+      MirrorNetwork.Node node = network.startNode("weimar", Publishing.Mirrors.NONE, 0);
+      ManifestRegistry saved = node.getRegistry();
+      LongSupplier savedVersion = () -> saved.getLocalManifests().getManifestVersion("weimar");
+      UnaryOperator<Manifests> suspend =
+          manifests ->
+              manifests.getManifestVersion("weimar") != suspendedVersion.get()
+                  ? manifests
+                  : new Manifests(
+                      manifests.dataVersion(),
+                      Map.of(
+                          "weimar",
+                          manifests
+                              .byMember()
+                              .get("weimar")
+                              .assignVersion(suspendedVersion.get(), true)));
+      ManifestRegistry registry =
+          (ManifestRegistry)
+              Proxy.newProxyInstance(
+                  getClass().getClassLoader(),
+                  new Class<?>[] {ManifestRegistry.class},
+                  (_, method, arguments) ->
+                      switch (method.getName()) {
+                        case "hasWitnesses" -> hasWitnesses;
+                        case "getLocalManifests" -> suspend.apply(saved.getLocalManifests());
+                        case "readLocalManifests" ->
+                            saved.readLocalManifests((Deadline) arguments[0]).thenApply(suspend);
+                        case "addManifestListener" -> listeners.add((Runnable) arguments[0]);
+                        default -> method.invoke(saved, arguments);
+                      });
+      Callable<Publisher> startPublisher =
+          () -> {
+            Publisher started =
+                new Publisher(
+                    "weimar",
+                    registry,
+                    catalog,
+                    node.store(),
+                    node.service(),
+                    live,
+                    directory.resolve("publish.state"));
+            started.startPublishing(() -> {});
+            return started;
+          };
+      try (Publisher first = startPublisher.call()) {
+        waitUntil("the first publish is saved", () -> savedVersion.getAsLong() > 0);
+        long version =
+            publishesOnCommand
+                ? first.requestPublish().get().change().dataVersion()
+                : savedVersion.getAsLong();
+        waitUntil("the manifest has arrived", () -> savedVersion.getAsLong() == version);
+        if (restarts) {
+          first.close();
+        }
+        suspendedVersion.set(version);
+        listeners.forEach(Runnable::run);
+        try (Publisher running = restarts ? startPublisher.call() : first) {
+          waitUntil(
+              "weimar has published or suspended its refresh",
+              () -> savedVersion.getAsLong() > version || running.getStatus().problem() != null);
+          assertThat(savedVersion.getAsLong() > version).isEqualTo(expectsPublish);
+          assertThat(running.requestPublish().get().change().dataVersion()).isGreaterThan(version);
+        }
+      }
+    }
+  }
+
   private LiveEvaluator createEvaluator(Catalog catalog) {
     return new LiveEvaluator(
         () -> {
@@ -153,6 +244,9 @@ final class PublisherTest {
                   registryCalls.add(method.getName());
                   if (method.getName().equals("commitManifest")) {
                     return new CompletableFuture<>();
+                  }
+                  if (method.getName().equals("hasWitnesses")) {
+                    return false;
                   }
                   return method.getReturnType() == CompletableFuture.class
                       ? CompletableFuture.completedFuture(Manifests.EMPTY)

@@ -55,14 +55,12 @@ final class PeerRecoverCommand extends ReportingCommand {
                 state.path(),
                 !skipsFence,
                 Deadline.afterMillis(FENCE_TIMEOUT_MILLIS));
-        // The registry now comes from this disk, so it cannot reveal that the disk was restored.
-        state.suspendRefresh();
         getOut()
             .println(
                 name
                     + " is the only voter as of version "
                     + version
-                    + "; start it, then the other peers, and grant the voter role to four of them. If it publishes snapshots, check its database and run `peerquery peer publish`");
+                    + "; start it, then the other peers, and grant the voter role to four of them. At each snapshot member that stays unreached, check the database and run `peerquery peer publish`");
       } else {
         getOut()
             .println(

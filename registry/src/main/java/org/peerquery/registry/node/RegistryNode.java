@@ -1,5 +1,6 @@
 package org.peerquery.registry.node;
 
+import org.peerquery.registry.witness.MarkRegister;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -320,6 +321,11 @@ public final class RegistryNode implements Registry, AutoCloseable {
   @Override
   public Manifests getLocalManifests() {
     return localManifests.getManifests();
+  }
+
+  @Override
+  public boolean hasWitnesses() {
+    return MarkRegister.supportsWitnesses(directory.getDirectory());
   }
 
   @Override

@@ -43,12 +43,6 @@ public final class DurableFiles {
     syncDirectory(directory);
   }
 
-  /** Deletes {@code file} if it exists. The deletion is durable on return. */
-  public static void deleteFile(Path file) throws IOException {
-    Files.deleteIfExists(file);
-    syncDirectory(Objects.requireNonNull(file.toAbsolutePath().getParent()));
-  }
-
   /** Writes in slices, since the JDK keeps a native buffer as large as the largest write. */
   public static void writeFully(FileChannel channel, byte[] content) throws IOException {
     for (int offset = 0; offset < content.length; ) {
