@@ -7,6 +7,6 @@
 - **What no fix can cover.** A clone with the original's host name, machine id and path, while the original is silent. It holds the same bytes as the original after a restart or a documented change of address,
   and gets the same messages. The original must start in that case, so the clone does. The same holds for a copy of a 0.2.0 directory with an unchanged address, which equals a restored backup at its upgrade.
   Others reach such a copy only if it has gateways, or has taken over the address.
-- **Test.** `AddressCommandTest.copyWithoutLocationDoesNotAnswerForAStoppedMember` and `copyFromBeforeTheUpgradeIsRefusedUntilItsOperatorDeletesTheLocationFile`, on real processes. `cloneOfAMachineDoesNotAnswerForAStoppedMember` is expected to fail.
+- **Test.** `AddressCommandTest.copyWithoutLocationDoesNotAnswerForAStoppedMember` and `copyFromBeforeTheUpgradeIsRefusedUntilItsOperatorDeletesTheLocationFile`, on real processes. A [later fix](bug-clone-with-another-address.md) refuses a clone at another address.
 - **Script.** None.
 - **Cost.** Moving a directory before its first start, or changing the address in the upgrade from 0.2.0, needs the deletion of `location`.

@@ -56,7 +56,7 @@ class AddressCommandTest {
     assertThat(network.readLog("gotha")).contains("This peer is unreachable");
 
     network.killPeer("gotha");
-    appendSettings("gotha", "gateways = bonn \r\n");
+    changeAddress("gotha", "gateways = bonn \r\n");
     startAndLink("gotha");
     assertThat(checkSuccess(network.callPeer("gotha", "status")).out())
         .containsPattern("reachability +reachable\\s+gateway +bonn: connected");
@@ -131,7 +131,7 @@ class AddressCommandTest {
   void copyWithAnOutdatedDirectoryDoesNotReplaceTheAddress() throws Exception {
     checkSuccess(network.createState("gotha", joinCommand + "--host 127.0.0.1"));
     cloneState();
-    appendSettings("gotha", "gateways=bonn\n");
+    changeAddress("gotha", "gateways=bonn\n");
     startAndLink("gotha");
     network.startPeer("copy");
     waitUntil("the copy is refused", () -> network.readLog("copy").contains("another process"));
@@ -235,7 +235,7 @@ class AddressCommandTest {
     cloneState();
     // The copy's own probe misses the original, since its directory has the earlier port.
     int port = network.getPort("moved");
-    appendSettings("gotha", "port=" + port + "\n");
+    changeAddress("gotha", "port=" + port + "\n");
     appendSettings("copy", "port=" + port + "\nlisten_port=" + network.getPort("copy") + "\n");
     startAndLink("gotha");
     renameColumnOfCopy();
@@ -285,13 +285,41 @@ class AddressCommandTest {
   }
 
   @Test
-  @ExpectedToFail("a clone of a machine cannot be told from that machine at a new address")
   void cloneOfAMachineDoesNotAnswerForAStoppedMember() throws Exception {
     checkSuccess(network.createState("gotha", joinCommand + "--host 127.0.0.1"));
     copyState();
     // On a clone, the file matches the host name, the machine id and the path.
     new StateLocation(new StateDirectory(network.resolveFile("copy", "state"))).saveLocation();
     checkCopyExits();
+  }
+
+  @Test
+  @ExpectedToFail("a clone with the same gateways cannot be told from a restart of the original")
+  void cloneWithTheSameGatewaysDoesNotAnswerForAStoppedMember() throws Exception {
+    checkSuccess(network.createState("gotha", joinCommand + "--gateway bonn"));
+    copyState();
+    new StateLocation(new StateDirectory(network.resolveFile("copy", "state"))).saveLocation();
+    checkCopyExits();
+  }
+
+  @Test
+  void changeOfAddressNeedsOneDeletionOfTheLocationFile() throws Exception {
+    checkSuccess(network.createState("gotha", joinCommand + "--host 127.0.0.1"));
+    assertThat(network.createState("gotha", joinCommand + "--gateway bonn").err())
+        .contains("its address has changed");
+    changeAddress("gotha", "port=" + network.getPort("moved") + "\n");
+    // Without the voter, the registry keeps the earlier address across the restart.
+    network.killPeer("bonn");
+    network.startPeer("gotha");
+    network.waitUntilPhase("gotha", "waiting_for_registry");
+    network.killPeer("gotha");
+    network.startPeer("bonn");
+    startAndLink("gotha");
+  }
+
+  private void changeAddress(String peer, String lines) throws IOException {
+    appendSettings(peer, lines);
+    Files.delete(network.resolveFile(peer, "state/location"));
   }
 
   private void checkCopyExits() throws IOException {

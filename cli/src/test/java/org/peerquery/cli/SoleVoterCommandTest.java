@@ -47,6 +47,7 @@ class SoleVoterCommandTest {
         network.resolveFile("bonn", "state/peer.properties"),
         "port=" + network.getPort("moved") + "\n",
         StandardOpenOption.APPEND);
+    Files.delete(network.resolveFile("bonn", "state/location"));
     network.startPeer("bonn");
     waitUntil("bonn waits for a member", () -> network.readLog("bonn").contains("too few"));
 

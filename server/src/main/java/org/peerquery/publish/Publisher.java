@@ -690,9 +690,10 @@ public final class Publisher implements AutoCloseable {
   }
 
   private @Nullable Manifest readManifest() {
-    Manifest manifest = Tasks.awaitResult(registry.readLocalManifests(Deadline.afterMillis(READ_TIMEOUT_MILLIS)))
-        .byMember()
-        .get(name);
+    Manifest manifest =
+        Tasks.awaitResult(registry.readLocalManifests(Deadline.afterMillis(READ_TIMEOUT_MILLIS)))
+            .byMember()
+            .get(name);
     isDiskVerified |= registry.hasWitnesses() && findSuspension(manifest) == null;
     return manifest;
   }

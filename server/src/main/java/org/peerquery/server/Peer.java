@@ -110,6 +110,7 @@ public final class Peer implements AutoCloseable {
       LayoutSource layoutSource = awaitCatalog(catalogOpening);
       // A copy of the state directory must not vote, publish or answer beside the original.
       addressProbe.join().checkNotDuplicate();
+      new StateLocation(state).saveAddress(settings.address());
       new StateLocation(state).saveLocation();
       Catalog catalog = layoutSource.getCatalog();
       EvaluatorCounters evaluatorCounters = new EvaluatorCounters();

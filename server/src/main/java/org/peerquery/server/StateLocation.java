@@ -8,6 +8,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.TextFiles;
 import org.peerquery.security.Secrets;
 import org.peerquery.transport.Address;
 import org.slf4j.Logger;
@@ -46,17 +47,33 @@ public record StateLocation(StateDirectory state) {
   }
 
   /**
-   * Throws if the directory has never had a location, as under release 0.2.0, and its address was
-   * changed. A copy looks like that. The refusal lasts until the operator deletes the file.
+   * Throws if {@code address} is not the one that the peer last had in this directory, as on a
+   * clone of its machine, until the operator deletes {@code location}. A directory of release 0.2.0
+   * has recorded none, so the registry's {@code savedAddress} counts instead.
    */
-  public void checkFirstAddress(Address savedAddress, Address address) throws IOException {
-    if (!savedAddress.equals(address)
-        && !Files.exists(getFile())
-        && !Files.exists(getMarkerFile())) {
+  public void checkAddress(Address savedAddress, Address address) throws IOException {
+    boolean hasMarker = Files.exists(getMarkerFile());
+    String recorded = hasMarker ? TextFiles.readText(getMarkerFile()).strip() : "";
+    String lastAddress = recorded.isEmpty() ? savedAddress.toString() : recorded;
+    if (lastAddress.equals(address.toString()) || (hasMarker && !Files.exists(getFile()))) {
+      return;
+    }
+    if (!Files.exists(getFile())) {
       Secrets.writeSecretFile(
           getFile(), "the address " + savedAddress + "\nan unknown directory\nnone\n");
+    }
+    if (!hasMarker) {
       Secrets.writeSecretFile(getMarkerFile(), "");
-      checkNotCopied();
+    }
+    throw createCopyError("its address has changed from " + lastAddress + " to " + address);
+  }
+
+  /** Call it before {@link #saveLocation}. A failure is only logged. */
+  public void saveAddress(Address address) {
+    try {
+      Secrets.writeSecretFile(getMarkerFile(), address + "\n");
+    } catch (IOException e) {
+      LOGGER.warn("Cannot write {}: {}", getMarkerFile(), e.toString());
     }
   }
 
@@ -75,7 +92,7 @@ public record StateLocation(StateDirectory state) {
   private PeerQueryException createCopyError(String cause) {
     return new PeerQueryException(
         ErrorCode.INVALID_CONFIGURATION,
-        "%s may be a copy of a member's state directory: %s. If it is the member, as after a move, make sure that the original never runs again, and delete %s. Otherwise join under another name with a new --state directory"
+        "%s may be a copy of a member's state directory: %s. If it is the member, as after a move or an intended change of address, make sure that the original never runs again, and delete %s. Otherwise join under another name with a new --state directory"
             .formatted(state.path(), cause, getFile()));
   }
 
@@ -83,7 +100,10 @@ public record StateLocation(StateDirectory state) {
     return state.path().resolve("location");
   }
 
-  /** Tells a {@code location} that the operator has deleted from one that was never written. */
+  /**
+   * Holds the last address, and tells a {@code location} that the operator has deleted from one
+   * that was never written.
+   */
   private Path getMarkerFile() {
     return state.path().resolve("location.written");
   }

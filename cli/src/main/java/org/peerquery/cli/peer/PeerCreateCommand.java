@@ -49,6 +49,7 @@ final class PeerCreateCommand extends ReportingCommand {
             identity.getFingerprint());
     NetworkBootstrap.createNetwork(new LintGraphValidator(), List.of(founder), Map.of(), Map.of())
         .writeState(name, state.path());
+    new StateLocation(state).saveAddress(settings.address());
     new StateLocation(state).saveLocation();
     getOut()
         .println(

@@ -64,6 +64,7 @@ final class PeerJoinCommand extends ReportingCommand {
         NetworkJoiner.joinWithKeyFile(
             text, state.getIdentityFile(), settings.address(), settings.proxy(), state.path());
     state.writeSettings(settings);
+    new StateLocation(state).saveAddress(settings.address());
     new StateLocation(state).saveLocation();
     getOut()
         .println(
@@ -102,7 +103,7 @@ final class PeerJoinCommand extends ReportingCommand {
               settings.getEgress(),
               transport -> transport.getAddressProber().probeAddress(saved).join())
           .checkNotDuplicate();
-      new StateLocation(state).checkFirstAddress(saved.address(), settings.address());
+      new StateLocation(state).checkAddress(saved.address(), settings.address());
     }
   }
 

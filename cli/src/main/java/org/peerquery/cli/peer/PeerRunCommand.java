@@ -43,7 +43,7 @@ final class PeerRunCommand extends ReportingCommand {
     MemberDirectory members = MemberDirectory.loadDirectory(state.path());
     Member saved = members.findSavedMember(name);
     if (saved != null) {
-      location.checkFirstAddress(saved.address(), state.readSettings().address());
+      location.checkAddress(saved.address(), state.readSettings().address());
     }
     PeerLauncher launcher =
         new PeerLauncher(new RuntimeCache(state.path().resolve("cache")), jvmOptions.listEntries());

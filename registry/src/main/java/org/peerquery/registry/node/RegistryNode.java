@@ -1,6 +1,5 @@
 package org.peerquery.registry.node;
 
-import org.peerquery.registry.witness.MarkRegister;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +38,7 @@ import org.peerquery.registry.protocol.QuorumReader;
 import org.peerquery.registry.protocol.Tasks;
 import org.peerquery.registry.protocol.VersionStamp;
 import org.peerquery.registry.state.RegistryState;
+import org.peerquery.registry.witness.MarkRegister;
 import org.peerquery.registry.witness.MarkStore;
 import org.peerquery.security.Identity;
 import org.peerquery.transport.Address;
