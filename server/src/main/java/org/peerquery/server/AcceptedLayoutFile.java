@@ -24,8 +24,9 @@ import org.peerquery.security.Secrets;
 import org.peerquery.storage.catalog.AcceptedLayout;
 
 /**
- * Stores an {@link AcceptedLayout} as {@code {"TABLE": {"columns": [...], "view": "SQL"}}}. It is
- * streamed, since loading the object mapper would delay each start by over 100 ms.
+ * Stores an {@link AcceptedLayout} as {@code {"TABLE": {"columns": [...], "view": "SQL"}}}. An
+ * SQLite view also has {@code "sources": {"TABLE": [...]}}. It is streamed, since loading the
+ * object mapper would delay each start by over 100 ms.
  */
 record AcceptedLayoutFile(Path path) {
   private static final JsonFactory JSON = new JsonFactory();
@@ -41,18 +42,24 @@ record AcceptedLayoutFile(Path path) {
       for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
         requireValid(
             json,
-            json.nextToken() == JsonToken.START_OBJECT
-                && "columns".equals(json.nextFieldName())
-                && json.nextToken() == JsonToken.START_ARRAY);
-        List<String> columns = new ArrayList<>();
-        while (json.nextToken() == JsonToken.VALUE_STRING) {
-          columns.add(json.getText());
-        }
+            json.nextToken() == JsonToken.START_OBJECT && "columns".equals(json.nextFieldName()));
+        List<String> columns = readStrings(json);
         requireValid(
             json,
             "view".equals(json.nextFieldName()) && json.nextToken() == JsonToken.VALUE_STRING);
-        tables.put(name, new AcceptedLayout.Entry(columns, json.getText()));
-        requireValid(json, json.nextToken() == JsonToken.END_OBJECT);
+        String viewSql = json.getText();
+        Map<String, List<String>> sourceColumns = new HashMap<>();
+        if ("sources".equals(json.nextFieldName())) {
+          requireValid(json, json.nextToken() == JsonToken.START_OBJECT);
+          for (String source = json.nextFieldName();
+              source != null;
+              source = json.nextFieldName()) {
+            sourceColumns.put(source, readStrings(json));
+          }
+          json.nextToken();
+        }
+        requireValid(json, json.currentToken() == JsonToken.END_OBJECT);
+        tables.put(name, new AcceptedLayout.Entry(columns, viewSql, sourceColumns));
       }
       return new AcceptedLayout(tables);
     } catch (IOException e) {
@@ -75,6 +82,14 @@ record AcceptedLayoutFile(Path path) {
           json.writeObjectFieldStart(table.getKey());
           writeStrings(json, "columns", table.getValue().columns());
           json.writeStringField("view", table.getValue().viewSql());
+          if (!table.getValue().sourceColumns().isEmpty()) {
+            json.writeObjectFieldStart("sources");
+            for (Map.Entry<String, List<String>> source :
+                new TreeMap<>(table.getValue().sourceColumns()).entrySet()) {
+              writeStrings(json, source.getKey(), source.getValue());
+            }
+            json.writeEndObject();
+          }
           json.writeEndObject();
         }
         json.writeEndObject();
@@ -83,6 +98,15 @@ record AcceptedLayoutFile(Path path) {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write " + path, e);
     }
+  }
+
+  private static List<String> readStrings(JsonParser json) throws IOException {
+    requireValid(json, json.nextToken() == JsonToken.START_ARRAY);
+    List<String> strings = new ArrayList<>();
+    while (json.nextToken() == JsonToken.VALUE_STRING) {
+      strings.add(json.getText());
+    }
+    return strings;
   }
 
   private static void requireValid(JsonParser json, boolean isValid) throws JsonParseException {

@@ -125,7 +125,7 @@ final class LayoutSource {
         throw e;
       }
       LoggerFactory.getLogger(LayoutSource.class)
-          .warn("The edited SQL of a view is not recorded: {}", e.getMessage());
+          .warn("The edited SQL or the sources of a view are not recorded: {}", e.getMessage());
     }
   }
 }

@@ -1,10 +1,12 @@
 package org.peerquery.storage.catalog;
 
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.peerquery.storage.catalog.AcceptedLayout.Entry;
@@ -36,16 +38,29 @@ final class AcceptanceFilter {
    * Returns the columns of {@code table} to publish.
    *
    * @param isListed whether {@code peer.yaml} lists it as a table or view
-   * @param viewSql its definition in {@code peer.yaml}, or else empty
+   * @param viewDefinitions the SQL of each view in {@code peer.yaml}
    */
   List<TableColumn> selectColumns(
-      StoredTable table, boolean isListed, String viewSql, Settings settings) {
+      StoredTable table,
+      boolean isListed,
+      Map<String, String> viewDefinitions,
+      Settings settings,
+      StoredTables storedTables,
+      SchemaReader reader)
+      throws SQLException {
+    String viewSql = viewDefinitions.getOrDefault(table.name(), "");
     Entry entry = entries.get(table.name());
     if (entry == null && !acceptsAll && !isListed && !settings.namedTables.contains(table.name())) {
       hiddenNames.add(table.name());
       return List.of();
     }
     Entry previous = entry != null ? entry : new Entry(List.of(), "");
+    boolean isNew = previous.columns().isEmpty();
+    InheritedRestrictions inherited =
+        isNew && !acceptsAll && !viewSql.isEmpty()
+            ? InheritedRestrictions.collectRestrictions(
+                table, viewSql, entries, viewDefinitions.keySet(), storedTables)
+            : InheritedRestrictions.NONE;
     Set<String> namesSelectedByEdit =
         viewSql.isEmpty() || viewSql.equals(previous.viewSql())
             ? Set.of()
@@ -55,7 +70,7 @@ final class AcceptanceFilter {
     for (TableColumn column : table.listColumns()) {
       String name = column.column().name();
       if (acceptsAll
-          || previous.columns().isEmpty()
+          || (isNew && !inherited.unacceptedNames().contains(name))
           || previous.columns().contains(name)
           || settings.namedColumns.contains(column)
           || namesSelectedByEdit.contains(name)) {
@@ -67,7 +82,16 @@ final class AcceptanceFilter {
     Stream<String> selectedNames = selected.stream().map(column -> column.column().name());
     List<String> acceptedNames =
         Stream.concat(previous.columns().stream(), selectedNames).distinct().toList();
-    entries.put(table.name(), new Entry(acceptedNames, viewSql));
+    Map<String, List<String>> sourceColumns = Map.of();
+    if (table.view()) {
+      sourceColumns =
+          withholdReboundColumns(
+              table,
+              selected,
+              acceptsAll ? Map.of() : isNew ? inherited.sourceColumns() : previous.sourceColumns(),
+              reader);
+    }
+    entries.put(table.name(), new Entry(acceptedNames, viewSql, sourceColumns));
     for (String baseName : listAmbiguousNames(StoredTables.listColumnNames(table), acceptedNames)) {
       List<TableColumn> ambiguous =
           selected.stream()
@@ -80,9 +104,46 @@ final class AcceptanceFilter {
   }
 
   /**
+   * Removes from {@code selected} the columns that meant something else under {@code
+   * acceptedSources}, and returns the next {@link Entry#sourceColumns}.
+   */
+  private Map<String, List<String>> withholdReboundColumns(
+      StoredTable view,
+      List<TableColumn> selected,
+      Map<String, List<String>> acceptedSources,
+      SchemaReader reader)
+      throws SQLException {
+    Map<String, List<String>> currentSources = reader.readSourceColumns(view);
+    if (acceptedSources.isEmpty() || currentSources.equals(acceptedSources)) {
+      return currentSources;
+    }
+    Set<String> reboundNames = reader.findReboundColumns(view, acceptedSources);
+    List<TableColumn> rebound =
+        selected.stream().filter(column -> reboundNames.contains(column.column().name())).toList();
+    rebound.forEach(column -> hiddenNames.add(column.toString()));
+    selected.removeAll(rebound);
+    Map<String, List<String>> nextSources = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    nextSources.putAll(acceptedSources);
+    currentSources.forEach(
+        (source, columns) ->
+            nextSources.merge(
+                source,
+                columns,
+                (known, _) -> rebound.isEmpty() ? addNames(known, columns) : known));
+    return Map.copyOf(nextSources);
+  }
+
+  private static List<String> addNames(List<String> known, List<String> names) {
+    return Stream.concat(
+            known.stream(),
+            names.stream().filter(name -> StoredTables.findName(known, name) == null))
+        .toList();
+  }
+
+  /**
    * Returns the base names that occur more often in {@code names} than in {@code acceptedNames}.
    * SQLite numbers a view's repeated names by position ({@code note}, {@code note:1}), so any of
-   * them can be the new column.
+   * them can be the new column. This also covers an entry without {@link Entry#sourceColumns}.
    */
   private static List<String> listAmbiguousNames(List<String> names, List<String> acceptedNames) {
     return names.stream()

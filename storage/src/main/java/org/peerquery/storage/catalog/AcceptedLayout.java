@@ -23,8 +23,15 @@ public record AcceptedLayout(Map<String, Entry> tables) {
    *
    * @param columns empty if the table has never been published
    * @param viewSql the last definition of a view in {@code peer.yaml}, or else empty
+   * @param sourceColumns for an SQLite view, the columns of the tables that it may read, under
+   *     which its names have their accepted meaning. It keeps the dropped columns.
    */
-  public record Entry(List<String> columns, String viewSql) {}
+  public record Entry(
+      List<String> columns, String viewSql, Map<String, List<String>> sourceColumns) {
+    public Entry(List<String> columns, String viewSql) {
+      this(columns, viewSql, Map.of());
+    }
+  }
 
   public AcceptedLayout {
     tables = Map.copyOf(tables);
@@ -39,13 +46,16 @@ public record AcceptedLayout(Map<String, Entry> tables) {
     config.views().forEach((name, sql) -> viewsByName.put(name.text(), sql));
     Map<String, Entry> merged = new HashMap<>(tables);
     for (Table table : published.tables()) {
-      List<String> known = merged.getOrDefault(table.name(), new Entry(List.of(), "")).columns();
+      Entry entry = merged.getOrDefault(table.name(), new Entry(List.of(), ""));
+      List<String> known = entry.columns();
       List<String> columns =
           Stream.concat(known.stream(), table.columns().stream().map(Column::name))
               .distinct()
               .toList();
       if (!columns.equals(known)) {
-        merged.put(table.name(), new Entry(columns, viewsByName.getOrDefault(table.name(), "")));
+        merged.put(
+            table.name(),
+            new Entry(columns, viewsByName.getOrDefault(table.name(), ""), entry.sourceColumns()));
       }
     }
     return new AcceptedLayout(merged);
@@ -76,7 +86,7 @@ public record AcceptedLayout(Map<String, Entry> tables) {
     return new AcceptedLayout(merged);
   }
 
-  /** Returns whether {@code other} differs at most in the SQL of views. */
+  /** Returns whether {@code other} differs at most in the SQL and the sources of views. */
   public boolean hasSameNames(AcceptedLayout other) {
     return mapColumns().equals(other.mapColumns());
   }

@@ -237,12 +237,11 @@ final class SchemaBuilder {
     return Objects.requireNonNull(publishedColumns.get(table.name()));
   }
 
-  private void selectColumns(Settings settings) {
+  private void selectColumns(Settings settings) throws SQLException {
     for (StoredTable table : published.values()) {
-      String viewSql = viewDefinitions.getOrDefault(table.name(), "");
+      boolean isListed = config.tables() != null || viewDefinitions.containsKey(table.name());
       List<TableColumn> columns =
-          filter.selectColumns(
-              table, config.tables() != null || !viewSql.isEmpty(), viewSql, settings);
+          filter.selectColumns(table, isListed, viewDefinitions, settings, storedTables, reader);
       publishedColumns.put(table.name(), columns);
       if (columns.isEmpty()) {
         withheldNames.add(table.name());

@@ -2,6 +2,8 @@ package org.peerquery.storage.catalog;
 
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ValueType;
 
@@ -43,6 +45,23 @@ public interface SchemaReader {
 
   /** Describes a view that {@code peer.yaml} defines. */
   StoredTable describeView(String name, String sql) throws SQLException;
+
+  /**
+   * Returns the columns of each table that {@code view} may read, if the engine can bind a name of
+   * the view to another of them without an error.
+   */
+  default Map<String, List<String>> readSourceColumns(StoredTable view) throws SQLException {
+    return Map.of();
+  }
+
+  /**
+   * Returns the columns of {@code view} that meant something else under {@code sourceColumns}, an
+   * earlier result of {@link #readSourceColumns}.
+   */
+  default Set<String> findReboundColumns(StoredTable view, Map<String, List<String>> sourceColumns)
+      throws SQLException {
+    return Set.of();
+  }
 
   /** Returns the hash of the definition from which {@code table} was described, or 0 if none. */
   default long getTableDigest(StoredTable table) {

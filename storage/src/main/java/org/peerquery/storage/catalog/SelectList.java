@@ -29,9 +29,13 @@ final class SelectList {
 
   private SelectList() {}
 
+  static boolean hasWildcard(String sql) {
+    return WILDCARD.matcher(sql).find();
+  }
+
   /** Returns those of the view's {@code columnNames} that its {@code sql} selects by name. */
   static Set<String> findNamedColumns(String sql, List<String> columnNames) {
-    if (!WILDCARD.matcher(sql).find()) {
+    if (!hasWildcard(sql)) {
       return Set.copyOf(columnNames);
     }
     Set<String> namedColumns = new HashSet<>();

@@ -62,7 +62,7 @@ public final class StoredTables {
     return found == null ? null : new TableColumn(table, table.columns().get(names.indexOf(found)));
   }
 
-  static List<String> listColumnNames(StoredTable table) {
+  public static List<String> listColumnNames(StoredTable table) {
     return table.columns().stream().map(StoredColumn::name).toList();
   }
 

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.storage.config.PeerConfig;
 
 class AcceptanceTest {
@@ -246,7 +245,6 @@ class AcceptanceTest {
   }
 
   @Test
-  @ExpectedToFail("a repeated name that the view does not output is not detected")
   void newColumnOfASubqueryDoesNotTakeAnAcceptedName() throws Exception {
     executeSql(directory, "CREATE TABLE loan (note TEXT); INSERT INTO loan VALUES ('public')");
     Catalog catalog =
@@ -256,6 +254,128 @@ class AcceptanceTest {
     if (!listPublished(catalog).isEmpty()) {
       assertThat(scanRows(catalog, 0)).noneMatch(row -> row.contains("private"));
     }
+  }
+
+  private Catalog startView(String name, String sql) throws Exception {
+    return startCatalog("tables: []\nviews:\n  %s: |\n    %s".formatted(name, sql));
+  }
+
+  private void createLoanTable() throws Exception {
+    executeSql(
+        directory,
+        """
+        CREATE TABLE loan (note TEXT, remark TEXT); CREATE INDEX by_note ON loan (note);
+        CREATE VIEW joined AS SELECT * FROM person JOIN loan;
+        """);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT name, note FROM (SELECT * FROM person JOIN loan)",
+        "SELECT name, CAST(upper(\"note\") AS TEXT) AS note FROM (SELECT DISTINCT * FROM person, loan)",
+        "WITH j AS (SELECT p.*, l.remark AS note FROM person p, loan l) SELECT name, note FROM j",
+        "SELECT name, note FROM joined",
+        "SELECT name, (SELECT note FROM person) AS note FROM loan, place"
+      })
+  void withholdsAReboundColumnUntilItIsAccepted(String sql) throws Exception {
+    createLoanTable();
+    Catalog catalog = startView("v", sql);
+    executeSql(directory, "ALTER TABLE person ADD born TEXT; ALTER TABLE loan ADD due TEXT");
+    assertThat(listPublished(catalog)).containsExactly("v.name", "v.note");
+
+    executeSql(directory, "ALTER TABLE person ADD note TEXT");
+    assertThat(listPublished(catalog)).containsExactly("v.name");
+    assertThat(listPublished(startView("v", sql + " LIMIT 9"))).containsExactly("v.name");
+    Catalog renamed = startView("w", sql + " LIMIT 9");
+    assertThat(listPublished(renamed)).containsExactly("w.name");
+    assertThat(renamed.acceptLayout()).containsExactly("w.note");
+    assertThat(listPublished(startView("w", sql))).containsExactly("w.name", "w.note");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT name FROM joined WHERE note = 'public'",
+        "SELECT name FROM person NATURAL JOIN loan",
+        "SELECT note FROM (SELECT * FROM person, loan INDEXED BY by_note)"
+      })
+  void withholdsAViewWhoseRowsMayDependOnANewColumn(String sql) throws Exception {
+    createLoanTable();
+    Catalog catalog = startView("v", sql);
+    executeSql(directory, "ALTER TABLE person ADD born TEXT");
+    assertThat(listPublished(catalog)).hasSize(1);
+    executeSql(directory, "ALTER TABLE person ADD note TEXT");
+    assertThat(listPublished(catalog)).isEmpty();
+  }
+
+  @Test
+  void withholdsAColumnThatARedefinedStoredViewRebinds() throws Exception {
+    createLoanTable();
+    executeSql(directory, "CREATE VIEW names AS SELECT name FROM person");
+    Catalog catalog = startView("v", "SELECT name, note FROM (SELECT * FROM names, loan)");
+    executeSql(
+        directory, "DROP VIEW names; CREATE VIEW names AS SELECT name, name AS note FROM person");
+    assertThat(listPublished(catalog)).containsExactly("v.name");
+  }
+
+  @Test
+  void droppedColumnDoesNotPassItsAcceptedNameOn() throws Exception {
+    executeSql(directory, "ALTER TABLE person ADD note TEXT; CREATE TABLE loan (note TEXT)");
+    Catalog catalog = startView("v", "SELECT * FROM person JOIN loan");
+    executeSql(directory, "ALTER TABLE person DROP note");
+    assertThat(listPublished(catalog)).containsExactly("v.name");
+  }
+
+  @Test
+  void newColumnDoesNotTakeTheNameOfOneThatAnotherTableHasLost() throws Exception {
+    executeSql(directory, "CREATE TABLE loan (due TEXT, note TEXT)");
+    Catalog catalog = startView("v", "SELECT * FROM person JOIN loan");
+    executeSql(directory, "ALTER TABLE loan DROP note");
+    assertThat(listPublished(catalog)).containsExactly("v.name", "v.due");
+    executeSql(directory, "ALTER TABLE person ADD note TEXT");
+    assertThat(listPublished(catalog)).containsExactly("v.name", "v.due");
+  }
+
+  @Test
+  void editThatQualifiesAReboundColumnPublishesIt() throws Exception {
+    createLoanTable();
+    startView("v", "SELECT name, note FROM joined");
+    executeSql(directory, "ALTER TABLE person ADD note TEXT; ALTER TABLE person ADD born TEXT");
+    assertThat(listPublished(startView("v", "SELECT name, note, born FROM joined")))
+        .containsExactly("v.name", "v.born");
+    assertThat(listPublished(startView("v", "SELECT name, l.note, born FROM person, loan l")))
+        .containsExactly("v.name", "v.note", "v.born");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT DISTINCT * FROM person",
+        "SELECT * FROM person UNION SELECT * FROM place",
+        "SELECT p.name FROM person p JOIN place USING (name), json_each('[1]') GROUP BY 1",
+        "SELECT name FROM (SELECT *, row_number() OVER (ORDER BY name) n FROM person) WHERE n = 1"
+      })
+  void newColumnsLeaveTheOtherColumnsOfAViewPublished(String sql) throws Exception {
+    Catalog catalog = startView("v", sql);
+    executeSql(directory, "ALTER TABLE person ADD note TEXT; ALTER TABLE place ADD note TEXT");
+    assertThat(listPublished(catalog)).containsExactly("v.name");
+    executeSql(directory, "ALTER TABLE person DROP note; ALTER TABLE place DROP note");
+    assertThat(listPublished(catalog)).containsExactly("v.name");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"tables: []\nviews: {v: SELECT * FROM person}", "tables: [person]"})
+  void anotherNameForAViewOrTableAcceptsNoColumn(String peerYaml) throws Exception {
+    startCatalog(peerYaml);
+    executeSql(directory, "ALTER TABLE person ADD note TEXT; CREATE TABLE loan (note TEXT)");
+
+    assertThat(listPublished(startView("w", "SELECT * FROM person"))).containsExactly("w.name");
+    assertThat(listPublished(startView("x", "SELECT * FROM person LIMIT 9")))
+        .containsExactly("x.name");
+    assertThat(listPublished(startView("y", "SELECT * FROM loan"))).containsExactly("y.note");
+    assertThat(listPublished(startView("z", "SELECT name, note FROM person")))
+        .containsExactly("z.name", "z.note");
   }
 
   @Test

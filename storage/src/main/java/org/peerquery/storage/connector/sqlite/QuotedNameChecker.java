@@ -106,16 +106,23 @@ final class QuotedNameChecker {
   }
 
   private void compileWithBackticks(String sql) throws SQLException {
-    String strictSql =
-        TOKEN
-            .matcher(sql)
-            .replaceAll(
-                token ->
-                    Matcher.quoteReplacement(
-                        token.group().startsWith("\"")
-                            ? "`" + unquoteName(token.group()).replace("`", "``") + "`"
-                            : token.group()));
-    connection.prepareStatement(strictSql).close();
+    connection.prepareStatement(replaceDoubleQuotes(sql)).close();
+  }
+
+  /** Returns all tokens of {@code sql} that can be names, without their quotes. */
+  static List<String> listNames(String sql) {
+    return TOKEN.matcher(sql).results().map(token -> unquoteName(token.group())).toList();
+  }
+
+  static String replaceDoubleQuotes(String sql) {
+    return TOKEN
+        .matcher(sql)
+        .replaceAll(
+            token ->
+                Matcher.quoteReplacement(
+                    token.group().startsWith("\"")
+                        ? "`" + unquoteName(token.group()).replace("`", "``") + "`"
+                        : token.group()));
   }
 
   private static String unquoteName(String token) {

@@ -80,6 +80,17 @@ final class SqliteSchemaReader implements SchemaReader {
     return describeRelation(name, viewName, fromSql, true);
   }
 
+  @Override
+  public Map<String, List<String>> readSourceColumns(StoredTable view) throws SQLException {
+    return new ViewBindings(connection, view).getColumnsBySource();
+  }
+
+  @Override
+  public Set<String> findReboundColumns(StoredTable view, Map<String, List<String>> sourceColumns)
+      throws SQLException {
+    return new ViewBindings(connection, view).findReboundColumns(sourceColumns);
+  }
+
   private StoredTable describeRelation(String name, String storedName, String fromSql, boolean view)
       throws SQLException {
     List<String[]> columnRows =

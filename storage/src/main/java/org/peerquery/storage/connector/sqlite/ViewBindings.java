@@ -1,0 +1,227 @@
+package org.peerquery.storage.connector.sqlite;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.peerquery.storage.catalog.StoredTable;
+import org.peerquery.storage.catalog.StoredTables;
+import org.peerquery.storage.connector.Jdbc;
+import org.sqlite.SQLiteConfig;
+import org.sqlite.core.Codes;
+
+/**
+ * Finds the columns of a view that mean something else since its sources have gained or lost
+ * columns. SQLite binds a repeated name to its first column, without an error.
+ *
+ * <p>The view is compiled in two empty databases, whose tables have each earlier and each current
+ * column at the same position. In one, the added columns have names that the view cannot use; in
+ * the other, the dropped columns have. So the bytecode differs only where a name has another
+ * binding, be it in the select list, an expression, a join or a filter.
+ */
+final class ViewBindings {
+  /** The address, the opcode and three operands. Later fields can hold names or pointers. */
+  private static final int COMPARED_FIELD_COUNT = 5;
+
+  private record ColumnChange(String source, String column, boolean isAdded) {}
+
+  private final StoredTable view;
+  private final Map<String, List<String>> columnsBySource = new TreeMap<>();
+
+  /** The {@code CREATE VIEW} statements of the sources that are stored views. */
+  private final Map<String, String> definitionsBySource = new HashMap<>();
+
+  /** Takes each table for a source whose name occurs in the SQL of the view or of a source. */
+  ViewBindings(Connection connection, StoredTable view) throws SQLException {
+    this.view = view;
+    Set<String> visitedNames = new HashSet<>();
+    Deque<String> pendingNames = new ArrayDeque<>(QuotedNameChecker.listNames(view.fromSql()));
+    Map<String, String[]> schemaRows = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    for (String[] row :
+        Jdbc.queryRows(
+            connection,
+            "SELECT name, type, sql FROM sqlite_schema WHERE type IN ('table', 'view') AND name NOT LIKE 'sqlite!_%' ESCAPE '!'")) {
+      schemaRows.put(row[0], row);
+    }
+    while (!pendingNames.isEmpty()) {
+      String[] row = schemaRows.get(pendingNames.remove());
+      if (row == null || !visitedNames.add(row[0])) {
+        continue;
+      }
+      try {
+        columnsBySource.put(
+            row[0], Jdbc.queryColumn(connection, "SELECT name FROM pragma_table_xinfo(?)", row[0]));
+      } catch (SQLException e) {
+        // The view compiles, so it does not read an invalid table.
+        requireInvalidSql(e);
+        continue;
+      }
+      if (row[1].equals("view")) {
+        definitionsBySource.put(row[0], row[2]);
+        pendingNames.addAll(QuotedNameChecker.listNames(row[2]));
+      }
+    }
+  }
+
+  Map<String, List<String>> getColumnsBySource() {
+    return columnsBySource;
+  }
+
+  /** Returns the view's columns that had another meaning when its sources had those columns. */
+  Set<String> findReboundColumns(Map<String, List<String>> earlierColumnsBySource)
+      throws SQLException {
+    Set<String> rebound = new HashSet<>();
+    // A stored view gets other columns from its tables, or from a new definition.
+    for (boolean expandsViews : List.of(true, false)) {
+      List<ColumnChange> changes =
+          listChanges(earlierColumnsBySource).stream()
+              .filter(change -> definitionsBySource.containsKey(change.source()) != expandsViews)
+              .toList();
+      if (changes.isEmpty()) {
+        continue;
+      }
+      try (Connection current = createSchema(changes, List.of(), expandsViews)) {
+        if (compileColumns(current, StoredTables.listColumnNames(view)) == null) {
+          // An empty table has no index for INDEXED BY, and takes no arguments.
+          if (changes.stream().anyMatch(this::repeatsName)) {
+            rebound.addAll(StoredTables.listColumnNames(view));
+          }
+        } else if (!compareSchemas(current, changes, changes, expandsViews, rebound)) {
+          // The view's SQL was edited, and needs one of the changes.
+          for (ColumnChange change : changes) {
+            compareSchemas(current, changes, List.of(change), expandsViews, rebound);
+          }
+        }
+      }
+    }
+    return rebound;
+  }
+
+  private List<ColumnChange> listChanges(Map<String, List<String>> earlierColumnsBySource) {
+    List<ColumnChange> changes = new ArrayList<>();
+    columnsBySource.forEach(
+        (source, columns) -> {
+          String earlierName = StoredTables.findName(earlierColumnsBySource.keySet(), source);
+          List<String> earlierColumns =
+              earlierName == null
+                  ? columns
+                  : Objects.requireNonNull(earlierColumnsBySource.get(earlierName));
+          columns.stream()
+              .filter(column -> StoredTables.findName(earlierColumns, column) == null)
+              .forEach(column -> changes.add(new ColumnChange(source, column, true)));
+          earlierColumns.stream()
+              .filter(column -> StoredTables.findName(columns, column) == null)
+              .forEach(column -> changes.add(new ColumnChange(source, column, false)));
+        });
+    return changes;
+  }
+
+  private boolean repeatsName(ColumnChange change) {
+    return columnsBySource.entrySet().stream()
+        .anyMatch(
+            other ->
+                !other.getKey().equals(change.source())
+                    && definitionsBySource.containsKey(other.getKey())
+                        == definitionsBySource.containsKey(change.source())
+                    && StoredTables.findName(other.getValue(), change.column()) != null);
+  }
+
+  /**
+   * Adds to {@code rebound} the columns that compile differently without {@code revertedChanges}.
+   * Returns false if the view does not compile without them.
+   */
+  private boolean compareSchemas(
+      Connection current,
+      List<ColumnChange> changes,
+      List<ColumnChange> revertedChanges,
+      boolean expandsViews,
+      Set<String> rebound)
+      throws SQLException {
+    try (Connection earlier = createSchema(changes, revertedChanges, expandsViews)) {
+      if (compileColumns(earlier, List.of()) == null) {
+        return false;
+      }
+      for (String column : StoredTables.listColumnNames(view)) {
+        List<List<String>> bytecode = compileColumns(earlier, List.of(column));
+        if (bytecode != null && !bytecode.equals(compileColumns(current, List.of(column)))) {
+          rebound.add(column);
+        }
+      }
+      return true;
+    }
+  }
+
+  private Connection createSchema(
+      List<ColumnChange> changes, List<ColumnChange> revertedChanges, boolean expandsViews)
+      throws SQLException {
+    Connection schema = new SQLiteConfig().createConnection("jdbc:sqlite::memory:");
+    try {
+      for (Map.Entry<String, List<String>> source : columnsBySource.entrySet()) {
+        List<String> columns = new ArrayList<>(source.getValue());
+        for (int index = 0; index < changes.size(); index++) {
+          ColumnChange change = changes.get(index);
+          if (change.source().equals(source.getKey())) {
+            if (!change.isAdded()) {
+              columns.add(change.column());
+            }
+            if (change.isAdded() == revertedChanges.contains(change)) {
+              columns.set(columns.indexOf(change.column()), "peerquery_absent_" + index);
+            }
+          }
+        }
+        String definition = expandsViews ? definitionsBySource.get(source.getKey()) : null;
+        try {
+          Jdbc.executeSql(
+              schema,
+              definition != null
+                  ? QuotedNameChecker.replaceDoubleQuotes(definition)
+                  : "CREATE TABLE %s (%s)"
+                      .formatted(Jdbc.quoteIdentifier(source.getKey()), formatNames(columns)));
+        } catch (SQLException e) {
+          requireInvalidSql(e);
+        }
+      }
+      return schema;
+    } catch (SQLException e) {
+      Jdbc.closeConnection(schema);
+      throw e;
+    }
+  }
+
+  /** Returns the bytecode that reads the view's {@code columns}, or null if that is invalid. */
+  private @Nullable List<List<String>> compileColumns(Connection schema, List<String> columns)
+      throws SQLException {
+    String sql =
+        "EXPLAIN SELECT %s FROM %s"
+            .formatted(columns.isEmpty() ? "1" : formatNames(columns), view.fromSql());
+    try {
+      return Jdbc.queryRows(schema, QuotedNameChecker.replaceDoubleQuotes(sql)).stream()
+          .map(instruction -> Arrays.asList(instruction).subList(0, COMPARED_FIELD_COUNT))
+          .toList();
+    } catch (SQLException e) {
+      requireInvalidSql(e);
+      return null;
+    }
+  }
+
+  private static String formatNames(List<String> names) {
+    return names.stream().map(Jdbc::quoteIdentifier).collect(Collectors.joining(", "));
+  }
+
+  private static void requireInvalidSql(SQLException failure) throws SQLException {
+    if (failure.getErrorCode() != Codes.SQLITE_ERROR) {
+      throw failure;
+    }
+  }
+}
