@@ -1,8 +1,10 @@
-# Open: a deleted code row stays in earlier versions
+# A deleted code row stayed in earlier versions
 
-- **Found by:** a model reading the manual, which names it as a limit.
-- **Cause:** Code rows are part of the layout, so each [retained](../docs/registry.md#retention-and-limits) version keeps them, and any member can read that layout.
-- **Why it stays:** A query with `version` must use that version's mappings, whose rules contain the code rows. A deleted code row can be an ordinary edit or a withdrawal, and the database does not tell which.
-  Removing it would give another `complete` answer under the same version. Ending the retention at each such edit would break the links to all earlier versions, for all members.
-- **What would fix it:** A command that withdraws earlier versions, and compacts the log at each voter. That is a new feature, and was not tried.
-- **Test:** `ManifestTest.earlierVersionHasNoWithdrawnCodeRow` is expected to fail.
+- **Found by:** a model reading the manual, which named it as a limit.
+- **How it showed:** After a member had deleted a code row, `GET /v1/peers/NAME?version=N` still had it, and a query with `version` returned its cells for relayed rows.
+- **Cause:** Code rows are part of the layout, so each [retained](../docs/registry.md#retention-and-limits) version keeps them.
+- **Fix:** Both reads remove the rows that the confirmed current layout lacks (`WithdrawnCodeRows`). A version must not give two different `complete` answers, so the member is then `layout_changed`, and each mapping that joins the table counts as partly broken. Its rules still use the remaining rows.
+- **Not covered:** The registry's log and the coordinators' copies hold the bytes until the version's retention ends. Erasing them would change committed entries, or end the retention for all members. Each member could read the row while it was published.
+- **Test:** `ManifestTest.earlierVersionHasNoWithdrawnCodeRow` was expected to fail. `WithdrawnCodeRowTest` is new.
+- **Script:** `withdrawn_code_row_in_earlier_version.py`.
+- **Cost:** Reading an earlier layout with a code table needs a majority of the voters. An edited code row counts as withdrawn, so such a query no longer returns the relayed rows that have its code. Not timed.

@@ -15,6 +15,7 @@ import org.peerquery.model.NetworkView;
 import org.peerquery.model.PeerQueryException;
 import org.peerquery.model.QueryBudget;
 import org.peerquery.model.Versions;
+import org.peerquery.model.WithdrawnCodeRows;
 import org.peerquery.proto.ServiceProto.QueryReply;
 import org.peerquery.registry.GraphSource;
 
@@ -44,6 +45,7 @@ final class Coordinator implements AutoCloseable {
       new AdmissionController(Runtime.getRuntime().availableProcessors(), workers);
   private final ConfirmationBatcher firstConfirmations;
   private final AtomicInteger activeCount = new AtomicInteger();
+  private final WithdrawnCodeRows withdrawnCodeRows = new WithdrawnCodeRows();
   private final Object pipelineLock = new Object();
   private volatile @Nullable QueryPipeline pipeline;
   private volatile @Nullable WarmUp warmUp;
@@ -190,7 +192,11 @@ final class Coordinator implements AutoCloseable {
                                         : versions,
                                     deadline)
                                 .thenCompose(
-                                    view -> runInTime(call, view.replaceGraph(graph), deadline))));
+                                    view ->
+                                        runInTime(
+                                            call,
+                                            withdrawnCodeRows.replaceGraph(view, graph),
+                                            deadline))));
   }
 
   private CompletableFuture<Versions> confirmVersion(boolean mayDecline, Deadline deadline) {

@@ -49,7 +49,8 @@ final class GraphRoutes {
         Access.QUERY,
         call -> {
           String peer = call.getPathParameter("name");
-          // A read of a named version needs no majority, so it omits the current snapshot.
+          // Only its code rows make a read of a named version need a majority, so it omits the
+          // current snapshot.
           CompletableFuture<Manifests> manifests =
               call.getVersion().isPresent()
                   ? CompletableFuture.completedFuture(Manifests.EMPTY)

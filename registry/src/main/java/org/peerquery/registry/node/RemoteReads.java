@@ -14,6 +14,8 @@ import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Layout;
 import org.peerquery.model.Manifests;
 import org.peerquery.model.PeerQueryException;
+import org.peerquery.model.Table;
+import org.peerquery.model.WithdrawnCodeRows;
 import org.peerquery.registry.MappingRevision;
 import org.peerquery.registry.NetworkListing;
 import org.peerquery.registry.OpenInvitation;
@@ -61,10 +63,18 @@ final class RemoteReads {
         readAtVersion(Protocol.LISTING, StateReads::encodeListingRequest, version, deadline));
   }
 
+  /** Omits the code rows that {@code peer} has withdrawn since {@code version}. */
   Layout getLayout(String peer, OptionalLong version, Deadline deadline) {
-    Revision revision =
-        getRevision(new Change.Key(Change.Kind.LAYOUT, peer), "peer", version, deadline);
-    return Objects.requireNonNull(((Change.LayoutChange) revision.change()).layout());
+    Change.Key key = new Change.Key(Change.Kind.LAYOUT, peer);
+    Revision revision = getRevision(key, "peer", version, deadline);
+    Layout layout = Objects.requireNonNull(((Change.LayoutChange) revision.change()).layout());
+    if (version.isEmpty() || layout.tables().stream().noneMatch(Table::isCodeTable)) {
+      return layout;
+    }
+    List<Revision> current = readHistory(key, 1, OptionalLong.empty(), deadline);
+    return WithdrawnCodeRows.removeRows(
+        layout,
+        current.isEmpty() ? null : ((Change.LayoutChange) current.getLast().change()).layout());
   }
 
   /** Reads one page of the history, which always has the current layout. */

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.model.Column;
 import org.peerquery.model.ErrorCode;
 import org.peerquery.model.Layout;
@@ -148,7 +147,6 @@ final class ManifestTest {
   }
 
   @Test
-  @ExpectedToFail("code rows are part of a layout, which each retained version keeps")
   void earlierVersionHasNoWithdrawnCodeRow() {
     RegistryNode jena = network.getNode("jena");
     Row withdrawn = new Row(new Object[] {"withdrawn"});

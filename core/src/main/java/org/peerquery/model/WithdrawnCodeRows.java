@@ -1,0 +1,162 @@
+package org.peerquery.model;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Removes from earlier versions the code rows that their member no longer publishes. An instance
+ * keeps its last graph, since the planner reuses its work by identity. Thread-safe.
+ */
+public final class WithdrawnCodeRows {
+  private record Removal(MappingGraph earlier, MappingGraph current, MappingGraph remaining) {}
+
+  private volatile @Nullable Removal lastRemoval;
+
+  /**
+   * Returns {@code earlier} with only those code rows whose cells {@code current} has in a row of
+   * the same code table, by column name.
+   *
+   * @param current null if the member has left
+   */
+  public static Layout removeRows(Layout earlier, @Nullable Layout current) {
+    List<Table> tables =
+        earlier.tables().stream().map(table -> removeRows(table, current)).toList();
+    return tables.equals(earlier.tables()) ? earlier : new Layout(tables);
+  }
+
+  private static Table removeRows(Table earlier, @Nullable Layout current) {
+    List<Row> rows = earlier.codeRows();
+    if (rows == null) {
+      return earlier;
+    }
+    Set<List<?>> published = current == null ? Set.of() : projectRows(current, earlier);
+    return new Table(
+        earlier.name(),
+        earlier.columns(),
+        earlier.primaryKey(),
+        earlier.recordColumns(),
+        rows.stream().filter(row -> published.contains(row.toList())).toList(),
+        earlier.linkTemplate());
+  }
+
+  /** Returns the code rows of {@code layout} in the columns of {@code table}. */
+  private static Set<List<?>> projectRows(Layout layout, Table table) {
+    List<ColumnId> columns = new ArrayList<>();
+    for (Column column : table.columns()) {
+      ColumnId id = layout.findColumn(table.name(), column.name());
+      if (id == null) {
+        return Set.of();
+      }
+      columns.add(id);
+    }
+    List<Row> rows = layout.tables().get(columns.getFirst().tableIndex()).codeRows();
+    Set<List<?>> projected = new HashSet<>();
+    for (Row row : Objects.requireNonNullElse(rows, List.<Row>of())) {
+      List<?> cells = row.toList();
+      projected.add(columns.stream().map(id -> cells.get(id.columnIndex())).toList());
+    }
+    return projected;
+  }
+
+  /**
+   * Returns {@link NetworkView#replaceGraph} without the withdrawn code rows. Their member is not
+   * read, and a mapping that joins them counts as broken, so the answer is partial where it may
+   * differ from that version's. Its rules stay in force with the remaining rows.
+   */
+  @SuppressWarnings("ReferenceEquality") // Comparing the content would take longer than planning.
+  public NetworkView replaceGraph(NetworkView current, MappingGraph earlier) {
+    Removal removal = lastRemoval;
+    if (removal == null || removal.earlier() != earlier || removal.current() != current.graph()) {
+      removal = new Removal(earlier, current.graph(), removeRows(earlier, current.graph()));
+      if (removal.remaining() == earlier) {
+        return current.replaceGraph(earlier);
+      }
+      lastRemoval = removal;
+    }
+    Map<String, UnreachedReason> reasons =
+        new HashMap<>(current.replaceGraph(earlier).unreadablePeers());
+    removal
+        .remaining()
+        .layouts()
+        .forEach(
+            (peer, layout) -> {
+              if (layout != earlier.getLayout(peer)) {
+                reasons.putIfAbsent(peer, UnreachedReason.LAYOUT_CHANGED);
+              }
+            });
+    return new NetworkView(removal.remaining(), current.manifests(), reasons);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Versions share their unchanged layouts.
+  private static MappingGraph removeRows(MappingGraph earlier, MappingGraph current) {
+    SortedMap<String, Layout> layouts = new TreeMap<>(earlier.layouts());
+    layouts.replaceAll(
+        (peer, layout) ->
+            layout == current.layouts().get(peer)
+                ? layout
+                : removeRows(layout, current.layouts().get(peer)));
+    if (layouts.entrySet().stream()
+        .allMatch(entry -> entry.getValue() == earlier.getLayout(entry.getKey()))) {
+      return earlier;
+    }
+    SortedMap<String, BrokenMapping> brokenMappings = new TreeMap<>(earlier.brokenMappings());
+    for (Mapping mapping : earlier.mappings().values()) {
+      List<Table> saved = earlier.getLayout(mapping.source()).tables();
+      List<Table> remaining = Objects.requireNonNull(layouts.get(mapping.source())).tables();
+      Set<Integer> changedTables =
+          IntStream.range(0, saved.size())
+              .filter(index -> !saved.get(index).equals(remaining.get(index)))
+              .boxed()
+              .collect(Collectors.toSet());
+      Set<Integer> targetTables =
+          mapping.rules().stream()
+              .filter(
+                  rule ->
+                      rule.select().from().stream()
+                          .anyMatch(from -> changedTables.contains(from.tableIndex())))
+              .map(Rule::targetTableIndex)
+              .collect(Collectors.toSet());
+      if (!targetTables.isEmpty()) {
+        brokenMappings.put(mapping.name(), createBrokenMapping(earlier, mapping, targetTables));
+      }
+    }
+    return new MappingGraph(
+        earlier.version(),
+        layouts,
+        earlier.mappings(),
+        brokenMappings,
+        earlier.preUpgradeMappings(),
+        earlier.departedPeers());
+  }
+
+  private static BrokenMapping createBrokenMapping(
+      MappingGraph graph, Mapping mapping, Set<Integer> targetTables) {
+    BrokenMapping saved = graph.brokenMappings().get(mapping.name());
+    Set<Integer> affectedTables = new HashSet<>(targetTables);
+    List<Table> tables = graph.getLayout(mapping.target()).tables();
+    IntStream.range(0, tables.size())
+        .filter(index -> saved != null && saved.affectsTable(index))
+        .forEach(affectedTables::add);
+    return new BrokenMapping(
+        mapping.name(),
+        mapping.source(),
+        mapping.target(),
+        (saved == null ? "" : saved.problem() + "; ")
+            + "'%s' has withdrawn code rows of version %d; name a later version"
+                .formatted(mapping.source(), graph.version()),
+        // Goals do not show a code table that no rule fills.
+        affectedTables.stream().anyMatch(index -> tables.get(index).isCodeTable())
+            ? null
+            : affectedTables);
+  }
+}
