@@ -366,6 +366,7 @@ public final class Cluster implements AutoCloseable {
     }
     StateDirectory credentials = directory.getCredentials(peer.name());
     state.restoreFrom(credentials);
+    directory.backUpKey(peer.name());
     // A token that the operator has replaced must not return with a restored state directory.
     Tokens tokens = state.readTokens();
     Peer configured = peer.withEndpoint(state.readSettings().getUrl(), tokens);

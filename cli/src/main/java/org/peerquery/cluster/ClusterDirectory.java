@@ -30,6 +30,22 @@ record ClusterDirectory(Path root) {
     return new StateDirectory(root.resolve("credentials").resolve(peer));
   }
 
+  /**
+   * Copies a replaced key of {@code peer} to its credentials. The earlier copy is kept beside it,
+   * since the state directory may instead be a backup from before a replacement.
+   */
+  void backUpKey(String peer) throws IOException {
+    Path keyFile = getPeerState(peer).getIdentityFile();
+    Path copyFile = getCredentials(peer).getIdentityFile();
+    if (Files.exists(copyFile) && Files.mismatch(keyFile, copyFile) >= 0) {
+      // A damaged key fails here, and replaces no intact copy.
+      var _ = Identity.loadFile(keyFile);
+      Secrets.writeSecretFile(
+          copyFile.resolveSibling("identity.pem.replaced"), Files.readString(copyFile));
+      Secrets.writeSecretFile(copyFile, Files.readString(keyFile));
+    }
+  }
+
   /** Returns the HTTPS key that all peers of {@code host} share. */
   Path getHostIdentityFile(String host) {
     return root.resolve("hosts").resolve(host + ".pem");

@@ -90,6 +90,41 @@ class AddressCommandTest {
   }
 
   @Test
+  @ExpectedToFail("a member can learn its only gateway's new key only through that gateway")
+  void memberFollowsTheReplacedKeyOfItsOnlyGateway() throws IOException {
+    replaceKeyOfOnlyGateway();
+    waitUntilCovered("gotha");
+  }
+
+  @Test
+  void memberFollowsTheReplacedKeyOfItsOnlyGatewayWithACopyOfTheDirectory() throws IOException {
+    replaceKeyOfOnlyGateway();
+    network.killPeer("gotha");
+    Files.write(
+        network.resolveFile("gotha", "state/registry/members"),
+        Files.readAllBytes(network.resolveFile("jena", "state/registry/members")));
+    network.startPeer("gotha");
+    waitUntilCovered("gotha");
+  }
+
+  private void replaceKeyOfOnlyGateway() throws IOException {
+    network.createCatalog("jena");
+    checkSuccess(
+        network.createState(
+            "jena", "join " + network.invitePeer("bonn", "jena") + " --host 127.0.0.1"));
+    network.startPeer("jena");
+    network.waitUntilReady("jena");
+    String invitation = network.invitePeer("bonn", "gotha --gateway jena");
+    checkSuccess(network.createState("gotha", "join " + invitation + " --gateway jena"));
+    startAndLink("gotha");
+    network.killPeer("jena");
+    invitation = network.invitePeer("bonn", "jena --replace-key");
+    checkSuccess(network.createState("jena", "join " + invitation + " --host 127.0.0.1"));
+    network.startPeer("jena");
+    network.waitUntilReady("jena");
+  }
+
+  @Test
   void leavingGatewayHandsTheVoterRoleToNoMemberBehindIt() throws IOException {
     Files.writeString(
         network.resolveFile("gotha", "peer.yaml"), "tables: [item]\nvolunteer: [voter]\n");
