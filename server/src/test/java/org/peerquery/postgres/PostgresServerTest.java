@@ -46,7 +46,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.peerquery.coordinate.QueryRequest;
 import org.peerquery.coordinate.QueryResponse;
 import org.peerquery.coordinate.admission.ClientQuota;
@@ -597,6 +596,33 @@ class PostgresServerTest {
           8 / CASE WHEN true THEN 4 ELSE 0 END; 2
           CASE WHEN false THEN 1 / 0 ELSE 2 END; 2
           1 / NULL;
+          NULL % 0;
+          NULL * 2 / 0;
+          2 * -NULL::int / 0;
+          3 * 5 / 2; 7
+          3 * (5) / 2; 7
+          (3) * -5 / 2; -7
+          10 - 5 / 2; 8
+          2 + 3 * 5 % 4 / 2; 3
+          5.5 % 2; 1.5
+          '7' / 2; 3
+          3 * CASE WHEN (1 < 2) THEN 2 * 5 / 2 END / 2; 7
+          CASE (4) / 2 WHEN (6) / 3 THEN (9) / 3 END / 2; 1
+          count(*) FILTER (WHERE true) * 7 / 2; 3
+          (SELECT 3 * t.oid / 2 FROM pg_type t WHERE t.oid = 25); 37
+          CAST(1 > 2 AS text); false
+          true::varchar; true
+          't'::bool::text; true
+          (1 < 2)::int::text; 1
+          (NULL = 1)::text;
+          EXISTS (SELECT 1)::text; true
+          CASE WHEN true THEN 1 > 2 END::text; false
+          'a' || (1 < 2)::text; atrue
+          'a' || true || (1 > 2) || 'b'; atruefalseb
+          (1 < 2) || 'a'; truea
+          'a' || '05'::int; a5
+          'a' || CASE WHEN 1 < 2 THEN 'b' END; ab
+          ('a' || 'b' IN ('ab'))::text; true
           """)
   void expressionWithoutATableHasItsPostgresValue(String expression, @Nullable String expected)
       throws SQLException {
@@ -610,13 +636,11 @@ class PostgresServerTest {
   }
 
   @Test
-  @ExpectedToFail("the divisor is checked without the dividend")
   void nullDividedByZeroIsNull() throws SQLException {
     assertThat(readCell("SELECT NULL / 0")).isNull();
   }
 
   @Test
-  @ExpectedToFail("SQLite passes a boolean to the cast as an integer")
   void booleanCastToTextIsAWord() throws SQLException {
     assertThat(readCell("SELECT (1 < 2)::text")).isEqualTo("true");
   }

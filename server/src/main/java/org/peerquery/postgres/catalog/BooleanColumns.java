@@ -15,7 +15,7 @@ final class BooleanColumns {
       CatalogTranslator.splitWords(
           """
           = < > <= >= <> != ~ !~ ~* !~* ~~ !~~
-          and or not is isnull notnull in between like ilike exists""");
+          and or not is isnull notnull in between like ilike""");
   private static final Set<String> LIST_TERMINATORS =
       CatalogTranslator.splitWords(
           "from where group having order limit offset union except intersect");
@@ -53,6 +53,14 @@ final class BooleanColumns {
       }
     }
     return columns;
+  }
+
+  /**
+   * Returns whether the tokens from {@code startIndex} to {@code endIndex} are a boolean. The
+   * translator has passed them, which bounds their nesting.
+   */
+  static boolean isBooleanExpression(TokenList tokens, int startIndex, int endIndex) {
+    return new BooleanColumns(tokens).isBoolean(new Item(startIndex, endIndex));
   }
 
   /** Lists the entries of the select list or parenthesized list that starts at {@code index}. */
@@ -105,7 +113,7 @@ final class BooleanColumns {
   private boolean isBooleanOperand(int index) {
     String keyword = tokens.getKeyword(index);
     return switch (keyword) {
-      case "true", "false" -> true;
+      case "true", "false", "exists" -> true;
       case "(" ->
           isBoolean(
               listItems(index + (tokens.hasKeywords(index + 1, "select") ? 2 : 1)).getFirst());

@@ -50,6 +50,7 @@ final class CatalogDatabase {
         switch (functions.callFunction(name, arguments)) {
           case null -> result();
           case Boolean flag -> result(flag ? 1 : 0);
+          case Double real -> result(real.doubleValue());
           case Number number -> result(number.longValue());
           case Object value -> result(value.toString());
         }

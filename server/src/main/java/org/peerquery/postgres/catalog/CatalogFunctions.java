@@ -1,6 +1,5 @@
 package org.peerquery.postgres.catalog;
 
-import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -10,6 +9,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.function.BiPredicate;
+import java.util.function.DoubleBinaryOperator;
+import java.util.function.LongBinaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,10 @@ import org.peerquery.postgres.syntax.Token;
 /** PostgreSQL's functions and operators on one layout's catalogs. Not thread-safe. */
 final class CatalogFunctions {
   static final int FIRST_TABLE_OID = 16_384;
-  static final String DIVISOR_FUNCTION = "check_divisor";
+  static final String QUOTIENT_FUNCTION = "compute_quotient";
+  static final String REMAINDER_FUNCTION = "compute_remainder";
+  static final String BOOLEAN_TEXT_FUNCTION = "format_boolean";
+  static final Set<String> TEXT_TYPE_NAMES = Set.of("text", "varchar");
   static final String DIVISION_BY_ZERO = "division by zero";
   static final Set<String> PREDICATE_NAMES =
       CatalogTranslator.splitWords(
@@ -116,7 +120,10 @@ final class CatalogFunctions {
     addFunctions("replace", this::replaceText);
     addFunctions("array_length array_upper", (array, _) -> splitArray(array).size());
     addFunctions("list_series", CatalogFunctions::listSeries);
-    addFunctions(DIVISOR_FUNCTION, CatalogFunctions::checkDivisor);
+    addDivision(QUOTIENT_FUNCTION, Math::divideExact, (left, right) -> left / right);
+    addDivision(REMAINDER_FUNCTION, (left, right) -> left % right, (left, right) -> left % right);
+    addFunctions(
+        BOOLEAN_TEXT_FUNCTION, (text, _) -> String.valueOf(PostgresType.parseBoolean(text)));
     addFunctions("->", this::castValue);
     addOperator("like", (pattern, text) -> new LikePattern(pattern, false, false).matches(text));
     addOperator("glob", (pattern, text) -> new LikePattern(pattern, true, false).matches(text));
@@ -167,11 +174,39 @@ final class CatalogFunctions {
   }
 
   /** SQLite's division by zero gives NULL. */
-  private static @Nullable Object checkDivisor(String text, List<@Nullable Object> arguments) {
-    if (new BigDecimal(text.strip()).signum() == 0) {
+  private void addDivision(
+      String name, LongBinaryOperator integerOperator, DoubleBinaryOperator decimalOperator) {
+    addFunctions(
+        name,
+        (dividendText, arguments) -> {
+          Object divisor = arguments.getLast();
+          return divisor == null
+              ? null
+              : divideNumbers(
+                  parseNumber(dividendText),
+                  parseNumber(divisor.toString()),
+                  integerOperator,
+                  decimalOperator);
+        });
+  }
+
+  private static Number divideNumbers(
+      Number dividend,
+      Number divisor,
+      LongBinaryOperator integerOperator,
+      DoubleBinaryOperator decimalOperator) {
+    if (divisor.doubleValue() == 0) {
       throw new ArithmeticException(DIVISION_BY_ZERO);
     }
-    return arguments.getFirst();
+    if (dividend instanceof Double || divisor instanceof Double) {
+      return decimalOperator.applyAsDouble(dividend.doubleValue(), divisor.doubleValue());
+    }
+    return integerOperator.applyAsLong(dividend.longValue(), divisor.longValue());
+  }
+
+  private static Number parseNumber(String paddedText) {
+    String text = paddedText.strip();
+    return text.matches("[+-]?\\d+") ? (Number) Long.valueOf(text) : (Number) Double.valueOf(text);
   }
 
   private static String joinParts(List<String> parts, String separator) {

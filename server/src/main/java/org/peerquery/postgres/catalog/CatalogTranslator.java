@@ -36,12 +36,17 @@ final class CatalogTranslator {
           Map.entry("current_schema", "current_schema()"),
           Map.entry("current_user", "current_user()"),
           Map.entry("session_user", "session_user()"));
+  private static final Map<String, String> DIVISION_FUNCTIONS =
+      Map.of("/", CatalogFunctions.QUOTIENT_FUNCTION, "%", CatalogFunctions.REMAINDER_FUNCTION);
   private static final Set<String> SYMBOLS = splitWords(", . * / % + - = < > <= >= <> != ||");
-  private static final Set<String> WORDS_BEFORE_PARENTHESIS =
+  static final Set<String> KEYWORDS_BEFORE_PARENTHESIS =
       splitWords(
           """
           select distinct from join on using where by having union all as and or not in exists like
-          case when then else over filter values between
+          case when then else over filter values between""");
+  private static final Set<String> BUILT_IN_FUNCTIONS =
+      splitWords(
+          """
           abs coalesce count length max min nullif rank dense_rank row_number
           string_agg substr substring sum""");
 
@@ -92,11 +97,19 @@ final class CatalogTranslator {
   }
 
   private String translateConstructs(int startIndex, int endIndex) {
-    StringBuilder sql = new StringBuilder();
-    for (int index = startIndex; index < endIndex; sql.append(' ')) {
-      index = translateConstruct(index, sql);
+    OperandWriter writer = new OperandWriter(tokens, startIndex);
+    for (int index = startIndex, nextIndex; index < endIndex; index = nextIndex) {
+      String function = DIVISION_FUNCTIONS.get(tokens.getKeyword(index));
+      if (function != null) {
+        nextIndex = tokens.skipOperand(index + 1);
+        writer.appendTermOperator(function, translateRange(index + 1, nextIndex));
+      } else {
+        StringBuilder sql = new StringBuilder();
+        nextIndex = translateConstruct(index, sql);
+        writer.appendConstruct(index, nextIndex, sql);
+      }
     }
-    return sql.toString();
+    return writer.formatSql();
   }
 
   /** Appends the construct at {@code index} to {@code sql}, and returns the index after it. */
@@ -127,7 +140,6 @@ final class CatalogTranslator {
     return switch (keyword) {
       case "(" -> appendGroup(index, "(", ")", sql);
       case "[" -> appendGroup(index, "->> (", " - 1)", sql);
-      case "/", "%" -> appendDivision(index, sql);
       case "collate" -> index + 2;
       case "::" -> appendCast(index + 1, sql);
       default -> {
@@ -135,17 +147,6 @@ final class CatalogTranslator {
         yield index + 1;
       }
     };
-  }
-
-  private int appendDivision(int index, StringBuilder sql) {
-    int endIndex = tokens.skipOperand(index + 1);
-    sql.append(
-        "%s %s(%s)"
-            .formatted(
-                tokens.getKeyword(index),
-                CatalogFunctions.DIVISOR_FUNCTION,
-                translateRange(index + 1, endIndex)));
-    return endIndex;
   }
 
   /** Appends {@code function(...) [WITH ORDINALITY] [AS] alias [(column [, ordinality])]}. */
@@ -204,10 +205,17 @@ final class CatalogTranslator {
       while (asIndex < endIndex && !tokens.hasKeywords(asIndex, "as")) {
         asIndex = tokens.skipGroup(asIndex);
       }
-      sql.append("((").append(isolateSubquery(translateRange(index + 2, asIndex))).append(')');
+      String operandSql = isolateSubquery(translateRange(index + 2, asIndex));
+      boolean formatsBoolean =
+          CatalogFunctions.TEXT_TYPE_NAMES.contains(tokens.getKeyword(asIndex + 1))
+              && BooleanColumns.isBooleanExpression(tokens, index + 2, asIndex);
+      sql.append('(').append(formatsBoolean ? CatalogFunctions.BOOLEAN_TEXT_FUNCTION : "");
+      sql.append('(').append(operandSql).append(')');
       appendCast(asIndex + 1, sql);
       sql.append(')');
-    } else if (WORDS_BEFORE_PARENTHESIS.contains(name) || functionNames.contains(name)) {
+    } else if (KEYWORDS_BEFORE_PARENTHESIS.contains(name)
+        || BUILT_IN_FUNCTIONS.contains(name)
+        || functionNames.contains(name)) {
       appendGroup(index + 1, name + "(", ")", sql);
     } else {
       throw SystemCatalog.createUnsupported("no such function: " + name);
