@@ -595,9 +595,14 @@ final class PostgresDialect implements Dialect {
     String[] parentKind = readCollation(connection, parent);
     String[] childKind = readCollation(connection, child);
     boolean isSameKind = Arrays.equals(parentKind, childKind);
+    if (isSameKind && parentKind[3].equals("1")) {
+      // A cast would need USAGE on the schema of the type.
+      return new SchemaReader.Collation(quoteIdentifier(child.column().name()), true);
+    }
     boolean isExact =
         parentKind[1].isEmpty()
             && !parentKind[0].endsWith("citext")
+            && !(parentKind[0].equals("interval") && childKind[0].equals("time without time zone"))
             && (isSameKind
                 ? !MULTIPLE_SPELLING_TYPE.matcher(parentKind[0]).matches()
                 : !parentKind[0].equals("bpchar"));
@@ -613,8 +618,9 @@ final class PostgresDialect implements Dialect {
   }
 
   /**
-   * Returns a column's type, its collation if that is nondeterministic or else empty, and the
-   * schema of the type. {@code coalesce} resolves a domain to its base type.
+   * Returns a column's type, its collation if that is nondeterministic or else empty, the schema of
+   * the type, and 1 if it is a composite type, a user-defined range, or an array of those or of a
+   * domain. {@code coalesce} resolves a domain to its base type.
    */
   private String[] readCollation(Connection connection, TableColumn column) throws SQLException {
     return Jdbc.queryRows(
@@ -622,7 +628,9 @@ final class PostgresDialect implements Dialect {
             """
             SELECT format_type(pg_typeof(v), -1), (SELECT k.oid::regcollation FROM pg_collation k
               WHERE NOT k.collisdeterministic AND k.oid = to_regcollation(pg_collation_for(v::text))),
-              (SELECT typnamespace::regnamespace FROM pg_type WHERE oid = pg_typeof(v))
+              (SELECT typnamespace::regnamespace FROM pg_type WHERE oid = pg_typeof(v)),
+              EXISTS (SELECT FROM pg_type t JOIN pg_type e ON e.oid IN (t.oid, t.typelem) WHERE t.oid = pg_typeof(v)
+                AND e.typtype IN ('c', 'd', 'r', 'm') AND e.typnamespace <> 'pg_catalog'::regnamespace)::int
             FROM (SELECT coalesce((SELECT %s FROM %s LIMIT 0), NULL) AS v) AS no_row
             """
                 .formatted(quoteIdentifier(column.column().name()), column.table().fromSql()))
