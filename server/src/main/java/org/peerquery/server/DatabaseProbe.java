@@ -38,7 +38,7 @@ final class DatabaseProbe {
     Deadline expiry = resultExpiry;
     if (!catalog.getConfig().publishesSnapshots() && expiry != null && expiry.isExpired()) {
       CompletableFuture<Layout> read =
-          DaemonThreads.startTask("database-probe", catalog::refreshLayout);
+          DaemonThreads.startTask("database-probe", catalog::refreshWithoutKeyChecks);
       resultExpiry = null;
       var _ =
           read.whenComplete((_, _) -> resultExpiry = Deadline.afterMillis(RESULT_LIFETIME_MILLIS));

@@ -3,6 +3,8 @@ package org.peerquery.storage.catalog;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -58,6 +60,12 @@ public final class Catalog {
   private volatile @Nullable Acceptance acceptance;
 
   private volatile @Nullable CodeRowCheck lastCheck;
+
+  /** The id of the last state in which the query of a key check found no row, by that query. */
+  private final Map<String, Long> stateIdsByKeyCheckSql = new ConcurrentHashMap<>();
+
+  /** Whether a key check has failed since {@code schema} was built. */
+  private volatile boolean hasFailedKeyCheck;
 
   /** When to rebuild a schema that withholds a table for a reason outside its digest, or null. */
   private volatile @Nullable Deadline retryDeadline;
@@ -172,7 +180,7 @@ public final class Catalog {
 
   private void refreshIfReadable() {
     try {
-      refreshLayout();
+      refreshWithoutKeyChecks();
     } catch (PeerQueryException e) {
       if (e.getCode() != ErrorCode.DATABASE_ERROR) {
         throw e;
@@ -205,7 +213,48 @@ public final class Catalog {
 
   /** Reads the schema now, tells the listeners of any change, and returns the layout. */
   public Layout refreshLayout() {
+    return readDatabase(config, this::resolveSchemaAndKeys).layout();
+  }
+
+  /** Like {@link #refreshLayout}, without the key checks, which can scan a table. */
+  public Layout refreshWithoutKeyChecks() {
     return readDatabase(config, this::resolveSchema).layout();
+  }
+
+  private Schema resolveSchemaAndKeys(Session session, long digest) throws SQLException {
+    Schema current = resolveSchema(session, digest);
+    if (current.keyChecks().isEmpty()) {
+      return current;
+    }
+    List<PublishedTable> tables =
+        current.keyChecks().stream().map(Schema.KeyCheck::table).distinct().toList();
+    session.prepareTables(tables);
+    return verifyKeys(current, session, tables) ? current : resolveSchema(session, digest);
+  }
+
+  /**
+   * Returns whether the primary keys that {@code candidate} gives the prepared {@code tables} are
+   * unique in the snapshot of {@code session}. If not, the next {@link #resolveSchema} builds the
+   * schema again. A check can scan its table once for each state, so only the readers of that table
+   * run it.
+   */
+  public boolean verifyKeys(Schema candidate, Session session, List<PublishedTable> tables)
+      throws SQLException {
+    for (Schema.KeyCheck check : candidate.keyChecks()) {
+      if (tables.stream().noneMatch(table -> table.index() == check.table().index())) {
+        continue;
+      }
+      long stateId = session.findStableStateId(check.table());
+      if (stateId != 0 && stateIdsByKeyCheckSql.getOrDefault(check.sql(), 0L) == stateId) {
+        continue;
+      }
+      if (!session.passesKeyCheck(check.sql())) {
+        hasFailedKeyCheck = true;
+        return false;
+      }
+      stateIdsByKeyCheckSql.put(check.sql(), stateId);
+    }
+    return true;
   }
 
   /**
@@ -271,16 +320,15 @@ public final class Catalog {
 
   private boolean matchesSnapshot(Schema candidate, Session session, long digest)
       throws SQLException {
-    return candidate.digest() == digest && matchesCodeRows(candidate, session);
+    return candidate.digest() == digest
+        && !hasFailedKeyCheck
+        && matchesCodeRows(candidate, session);
   }
 
-  /**
-   * Returns whether the snapshot of {@code session} holds the code rows of {@code candidate}, and
-   * no row that ends the uniqueness of one of its keys.
-   */
+  /** Returns whether the snapshot of {@code session} holds the code rows of {@code candidate}. */
   @SuppressWarnings("ReferenceEquality")
   public boolean matchesCodeRows(Schema candidate, Session session) throws SQLException {
-    if (candidate.codeTables().isEmpty() && candidate.keyCheckSqls().isEmpty()) {
+    if (candidate.codeTables().isEmpty()) {
       return true;
     }
     long stateId = session.hasStableStateId() ? session.getStateId() : 0;
@@ -290,11 +338,6 @@ public final class Catalog {
     }
     if (!CodeRows.matchSchema(session, candidate)) {
       return false;
-    }
-    for (String sql : candidate.keyCheckSqls()) {
-      if (!session.createSchemaReader().passesKeyCheck(sql)) {
-        return false;
-      }
     }
     if (stateId != 0 && candidate.codeTables().stream().noneMatch(PublishedTable::isVolatile)) {
       lastCheck = new CodeRowCheck(candidate, stateId);
@@ -312,6 +355,7 @@ public final class Catalog {
       throws SQLException {
     Schema previous = schema;
     Schema rebuilt = buildSchema(session, digest, acceptsAll);
+    hasFailedKeyCheck = false;
     if (rebuilt.equals(previous)) {
       return previous;
     }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.peerquery.model.ValueType;
 import org.peerquery.storage.connector.ProbeMethod;
@@ -25,6 +26,11 @@ public final class ColumnPublisher {
   private final Set<TableColumn> referencedColumns = new HashSet<>();
   private final Set<TableColumn> respelledColumns = new HashSet<>();
   private final Set<String> publishedNames = new HashSet<>();
+
+  /**
+   * The {@code respelledColumns} in which values that the database distinguishes can read alike.
+   */
+  private final Set<TableColumn> collidingColumns = new HashSet<>();
 
   /**
    * The {@code referencedColumns} that several published columns reference, none of which has
@@ -81,6 +87,52 @@ public final class ColumnPublisher {
         List.copyOf(publishedColumns),
         table.signature(),
         Map.copyOf(digestsBySourceSql));
+  }
+
+  /**
+   * Returns a query that finds a row if two primary keys of the published {@code table} read alike
+   * in their parents' spelling, or null if none can. It looks up each row's parent only if some
+   * value is respelled.
+   */
+  @Nullable String formatCollisionSearch(StoredTable table) throws SQLException {
+    List<TableColumn> keyColumns =
+        table.listColumns().stream()
+            .filter(column -> table.primaryKey().contains(column.column().name()))
+            .toList();
+    if (keyColumns.stream().noneMatch(collidingColumns::contains)) {
+      return null;
+    }
+    List<String> aliases = new ArrayList<>();
+    StringJoiner values = new StringJoiner(", ");
+    StringJoiner conditions = new StringJoiner(" OR ");
+    for (TableColumn column : keyColumns) {
+      String readSql = reader.formatExactText(publishColumn(column).stored().readSql());
+      aliases.add("peerquery_part" + aliases.size());
+      values.add(readSql + " AS " + aliases.getLast());
+      if (collidingColumns.contains(column)) {
+        conditions.add(formatRespellingCondition(column, readSql));
+      }
+    }
+    return "SELECT 1 FROM (SELECT %s FROM %s WHERE %s) AS peerquery_parts GROUP BY %s HAVING count(*) > 1 LIMIT 1"
+        .formatted(values, table.fromSql(), conditions, String.join(", ", aliases));
+  }
+
+  /**
+   * Returns the condition that {@code readSql} differs from the stored {@code column} in any row.
+   */
+  private String formatRespellingCondition(TableColumn column, String readSql) throws SQLException {
+    return "(SELECT 1 FROM (SELECT DISTINCT %s, %s AS peerquery_stored FROM %s) AS peerquery_values WHERE peerquery_stored <> %s LIMIT 1) = 1"
+        .formatted(
+            settings.listForeignKeys(column).isEmpty()
+                ? reader.quoteIdentifier(column.column().name())
+                : settings.listForeignKeys(column).stream()
+                    .flatMap(List::stream)
+                    .map(part -> reader.quoteIdentifier(part.child().column().name()))
+                    .distinct()
+                    .collect(Collectors.joining(", ")),
+            reader.formatExactText(publishStoredSpelling(column).stored().readSql()),
+            column.table().fromSql(),
+            readSql);
   }
 
   private PublishedColumn publishColumn(TableColumn column) throws SQLException {
@@ -154,6 +206,9 @@ public final class ColumnPublisher {
 
   private void recordSource(TableColumn child, TableColumn parent) throws SQLException {
     respelledColumns.add(child);
+    if (collidingColumns.contains(parent) || !reader.hasParentCollation(child, parent)) {
+      collidingColumns.add(child);
+    }
     digestsBySourceSql.put(parent.table().fromSql(), reader.getTableDigest(parent.table()));
     readsVolatileParent |= reader.isVolatile(parent.table());
   }

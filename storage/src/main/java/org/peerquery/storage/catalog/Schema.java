@@ -8,7 +8,7 @@ import org.peerquery.model.Layout;
  *
  * @param fingerprint the fingerprint of {@code layout}
  * @param codeTables those of {@code tables} that are code tables
- * @param keyCheckSqls the results of {@link SchemaReader#formatKeyCheck} for the primary keys
+ * @param keyChecks those of the primary keys whose uniqueness depends on the rows
  */
 public record Schema(
     long digest,
@@ -16,7 +16,7 @@ public record Schema(
     long fingerprint,
     List<PublishedTable> tables,
     List<PublishedTable> codeTables,
-    List<String> keyCheckSqls,
+    List<KeyCheck> keyChecks,
     Omissions omissions) {
   public static final Schema UNKNOWN =
       new Schema(
@@ -27,6 +27,9 @@ public record Schema(
           List.of(),
           List.of(),
           new Omissions(AcceptedLayout.EMPTY, List.of(), List.of()));
+
+  /** The primary key of {@code table} is unique as published while {@code sql} finds no row. */
+  public record KeyCheck(PublishedTable table, String sql) {}
 
   /**
    * What {@code peer.yaml} covers and the layout lacks.

@@ -7,7 +7,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -47,7 +46,7 @@ final class SchemaBuilder {
   private final Map<String, String> viewDefinitions = new HashMap<>();
   private final Map<String, List<TableColumn>> publishedColumns = new HashMap<>();
   private final List<String> problems = new ArrayList<>();
-  private final List<String> keyCheckSqls = new ArrayList<>();
+  private final List<Schema.KeyCheck> keyChecks = new ArrayList<>();
   private long retryIntervalMillis;
 
   /**
@@ -81,7 +80,7 @@ final class SchemaBuilder {
     while (true) {
       published.keySet().removeAll(withheldNames);
       withheldNames.clear();
-      keyCheckSqls.clear();
+      keyChecks.clear();
       ColumnPublisher publisher = new ColumnPublisher(reader, settings, published.values());
       List<Table> tables = new ArrayList<>();
       List<PublishedTable> publishedTables = new ArrayList<>();
@@ -89,7 +88,8 @@ final class SchemaBuilder {
         PublishedTable publishedTable =
             publisher.publishTable(tables.size(), table, getPublishedColumns(table));
         publishedTables.add(publishedTable);
-        tables.add(createTable(settings, table, publishedTable));
+        List<String> primaryKey = findUniquePrimaryKey(settings, publisher, table, publishedTable);
+        tables.add(createTable(settings, table, publishedTable, primaryKey));
       }
       Layout layout = new Layout(tables);
       checkPeerScoped(settings, layout);
@@ -103,7 +103,7 @@ final class SchemaBuilder {
             publishedTables.stream()
                 .filter(table -> tables.get(table.index()).isCodeTable())
                 .toList(),
-            List.copyOf(keyCheckSqls),
+            List.copyOf(keyChecks),
             new Schema.Omissions(
                 filter.getAccepted(), filter.getHiddenNames(), List.copyOf(problems)));
       }
@@ -118,9 +118,9 @@ final class SchemaBuilder {
     return retryIntervalMillis;
   }
 
-  private Table createTable(Settings settings, StoredTable table, PublishedTable publishedTable)
+  private Table createTable(
+      Settings settings, StoredTable table, PublishedTable publishedTable, List<String> primaryKey)
       throws SQLException {
-    List<String> primaryKey = findUniquePrimaryKey(settings, table);
     List<Column> columns = new ArrayList<>();
     for (TableColumn column : getPublishedColumns(table)) {
       PublishedColumn publishedColumn = publishedTable.columns().get(columns.size());
@@ -187,9 +187,13 @@ final class SchemaBuilder {
 
   /**
    * Different texts can convert to one value, as {@code 7} and {@code 007} or two times of a day
-   * do.
+   * do, or read in one parent's spelling.
    */
-  private List<String> findUniquePrimaryKey(Settings settings, StoredTable table)
+  private List<String> findUniquePrimaryKey(
+      Settings settings,
+      ColumnPublisher publisher,
+      StoredTable table,
+      PublishedTable publishedTable)
       throws SQLException {
     if (settings.primaryKeys.containsKey(table)) {
       return settings.getPrimaryKey(table);
@@ -207,8 +211,18 @@ final class SchemaBuilder {
     if (reader.hasInheritingTables(table)) {
       return List.of();
     }
+    String collisionSql = publisher.formatCollisionSearch(table);
+    if (collisionSql != null) {
+      if (!reader.passesKeyCheck(collisionSql)) {
+        return List.of();
+      }
+      keyChecks.add(new Schema.KeyCheck(publishedTable, collisionSql));
+    }
     for (TableColumn column : convertedColumns) {
-      Optional.ofNullable(reader.formatKeyCheck(column)).ifPresent(keyCheckSqls::add);
+      String sql = reader.formatKeyCheck(column);
+      if (sql != null) {
+        keyChecks.add(new Schema.KeyCheck(publishedTable, sql));
+      }
     }
     return table.primaryKey();
   }

@@ -85,6 +85,15 @@ public interface SchemaReader {
   @Nullable Collation findCollation(TableColumn child, TableColumn parent) throws SQLException;
 
   /**
+   * Returns whether {@code child}, also in its primary key, equates all text that {@code parent}
+   * does.
+   */
+  default boolean hasParentCollation(TableColumn child, TableColumn parent) throws SQLException {
+    Collation collation = findCollation(child, parent);
+    return collation != null && collation.matchesProbes();
+  }
+
+  /**
    * Returns the hint that makes a lookup of the indexed {@code column} return its rows in one fixed
    * order, or the empty text if the engine serves {@code ORDER BY} from the index instead.
    */
@@ -125,17 +134,15 @@ public interface SchemaReader {
   }
 
   /**
-   * Returns a cheap query that finds a row once a commit has made {@link #holdsNoncanonicalText}
-   * true for {@code column}, or null if no commit can.
+   * Returns a query that finds a row once a commit has made {@link #holdsNoncanonicalText} true for
+   * {@code column}, or null if no commit can.
    */
   default @Nullable String formatKeyCheck(TableColumn column) throws SQLException {
     return null;
   }
 
-  /** Returns whether {@code sql}, a result of {@link #formatKeyCheck}, finds no row. */
-  default boolean passesKeyCheck(String sql) throws SQLException {
-    return true;
-  }
+  /** Returns whether {@code sql}, the query of a {@link Schema.KeyCheck}, finds no row. */
+  boolean passesKeyCheck(String sql) throws SQLException;
 
   /** Returns whether row-level security filters the rows that the database user reads. */
   default boolean hasRowSecurity(String name) throws SQLException {

@@ -129,6 +129,14 @@ public interface Session extends AutoCloseable {
 
   SchemaReader createSchemaReader() throws SQLException;
 
+  /**
+   * Runs {@link SchemaReader#passesKeyCheck} on the open snapshot. Requires that the table of
+   * {@code sql} is prepared, and that no cursor is open.
+   */
+  default boolean passesKeyCheck(String sql) throws SQLException {
+    return createSchemaReader().passesKeyCheck(sql);
+  }
+
   /** Several cursors can be open at once. All must be closed before {@link #endSnapshot}. */
   Cursor openCursor(PublishedTable table, BitSet columns, Probe probe) throws SQLException;
 

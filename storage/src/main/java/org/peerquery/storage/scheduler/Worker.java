@@ -320,7 +320,9 @@ public final class Worker implements AutoCloseable {
         if (completions.isEmpty() && !session.isEmbedded()) {
           prepareTables(subqueries);
         }
-        completions.add(evaluateTask(task, subqueries.get(completions.size()), attempt));
+        CompiledSubquery subquery = subqueries.get(completions.size());
+        verifyKeys(subquery);
+        completions.add(evaluateTask(task, subquery, attempt));
       } finally {
         budget = null;
         stopReason = attempt.getStopReason();
@@ -469,6 +471,15 @@ public final class Worker implements AutoCloseable {
         tables.stream().filter(table -> tableIndexes.add(table.index())).toList());
     if (session.getStateId() != stateId && !catalog.matchesCodeRows(schema, session)) {
       throw new SQLException("the rows of a code table changed");
+    }
+  }
+
+  /** After a failure, the next snapshot has a schema without the key. */
+  private void verifyKeys(CompiledSubquery subquery) throws SQLException {
+    Schema schema = getSchema();
+    if (!schema.keyChecks().isEmpty()
+        && !catalog.verifyKeys(schema, session, TableReader.listTables(subquery, schema))) {
+      throw new Session.RewrittenException();
     }
   }
 

@@ -151,7 +151,8 @@ final class SnapshotExporter {
     // This can replace the transaction, so the code rows are compared again.
     session.prepareScans(schema.tables());
     long stateId = session.getStateId();
-    if (!catalog.matchesCodeRows(schema, session)) {
+    if (!catalog.matchesCodeRows(schema, session)
+        || !catalog.verifyKeys(schema, session, schema.tables())) {
       throw new Session.RewrittenException();
     }
     Layout layout = Snapshot.toSnapshotLayout(schema.layout());

@@ -1,6 +1,7 @@
 package org.peerquery.storage.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.peerquery.storage.SqliteFixture.scanRows;
 import static org.peerquery.storage.Subqueries.createAtom;
 import static org.peerquery.storage.Subqueries.createGoal;
@@ -11,9 +12,12 @@ import static org.peerquery.storage.Subqueries.selectAll;
 import static org.peerquery.storage.Subqueries.selectValue;
 
 import java.util.List;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.peerquery.logic.Goal;
 import org.peerquery.logic.Selection;
+import org.peerquery.model.Layout;
 import org.peerquery.model.Row;
+import org.peerquery.model.UnreachedReason;
 import org.peerquery.storage.scheduler.DatabaseEvaluator;
 
 /** Joins the tables {@code child (name, key)} and {@code parent (name, key)} of a catalog. */
@@ -39,6 +43,24 @@ final class ForeignKeyJoins {
         }
       }
     }
+  }
+
+  /**
+   * Requires that the first table, of two columns, has a primary key until {@code change}, and that
+   * no subquery that was planned with that key is answered afterwards.
+   */
+  static void assertKeyEndsBeforeASubquery(Catalog catalog, ThrowingCallable change) {
+    Layout layout = catalog.refreshLayout();
+    assertThat(layout.tables().getFirst().primaryKey()).hasSize(2);
+    Goal goal = createGoal(List.of(createAtom(0, 0, 1)), 0, 1);
+    try (DatabaseEvaluator evaluator = new DatabaseEvaluator(catalog)) {
+      assertThat(runTask(evaluator, createTask(layout, selectValue(1, 1L), goal)).rows())
+          .hasSize(1);
+      assertThatCode(change).doesNotThrowAnyException();
+      assertThat(runTask(evaluator, createTask(layout, selectValue(1, 1L), goal)).failure())
+          .isEqualTo(UnreachedReason.LAYOUT_CHANGED);
+    }
+    assertThat(catalog.getLayout().tables().getFirst().primaryKey()).isEmpty();
   }
 
   /** Returns a hierarchy, and a column in two foreign keys, whose spellings all differ. */

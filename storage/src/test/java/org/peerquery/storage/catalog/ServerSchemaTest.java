@@ -339,12 +339,16 @@ class ServerSchemaTest {
         NUMERIC[] | NUMERIC[] | '{1.0}' | '{1}' | {1}
         NUMRANGE | NUMRANGE | '[1.0,2.0)' | '[1,2)' | [1,2)
         CITEXT[] | CITEXT[] | '{STA}' | '{StA}' | {StA}
+        siglum[] | siglum[] | '{STA}' | '{StA}' | {StA}
+        mark | mark | '(STA,1.0)' | '(StA,1)' | (StA,1)
+        mark[] | mark[] | ARRAY['(STA,1)'::mark] | ARRAY['(StA,1)'::mark] | "{""(StA,1)""}"
+        span | span | '[1.0,2.0)' | '[1,2)' | [1,2)
         """)
     void joinsRowsThatAForeignKeyLinks(
         String childType, String parentType, String childKey, String parentKey, String expectedKey)
         throws Exception {
       assertKeysJoin(
-          "CREATE EXTENSION citext; CREATE DOMAIN siglum AS CITEXT; CREATE DOMAIN padded AS CHAR(5); CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false);",
+          "CREATE EXTENSION citext; CREATE TYPE mark AS (fonds CITEXT, num NUMERIC); CREATE TYPE span AS RANGE (subtype = NUMERIC); CREATE DOMAIN siglum AS CITEXT; CREATE DOMAIN padded AS CHAR(5); CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false);",
           childType,
           parentType,
           childKey,
@@ -376,6 +380,30 @@ class ServerSchemaTest {
           "CREATE TABLE t (a TEXT); INSERT INTO t VALUES (convert_from('\\x%2$s', '%1$s')), (convert_from('\\x4a%3$s', '%1$s')), (NULL), ('')"
               .formatted(encoding, validBytes, invalidBytes));
       assertInvalidTextIsNull(server.formatSettings(database), expectedText);
+    }
+
+    @Test
+    void joinsATimeThatReferencesAnInterval() throws Exception {
+      String sql =
+          formatTables("TIME", "INTERVAL")
+              + "INSERT INTO parent VALUES ('p', '1 day'); INSERT INTO child VALUES ('a', '24:00')";
+      assertJoinedRows(
+          openCatalog(directory, createDatabase(sql) + "tables: all"), "[a, p, 1 day]");
+    }
+
+    @Test
+    void respelledPrimaryKeyEndsWithItsFirstCollision() throws Exception {
+      String settings =
+          server.createDatabase(
+              "collision",
+              """
+              CREATE TABLE unit (code CHAR(5) PRIMARY KEY); INSERT INTO unit VALUES ('Box');
+              CREATE TABLE item (code VARCHAR(9) REFERENCES unit, num INT, PRIMARY KEY (code, num));
+              INSERT INTO item VALUES ('Box', 1), ('Box ', 2)
+              """);
+      ForeignKeyJoins.assertKeyEndsBeforeASubquery(
+          openCatalog(directory, settings + "tables: all"),
+          () -> server.executeSql("collision", "INSERT INTO item VALUES ('Box ', 1)"));
     }
 
     @Test

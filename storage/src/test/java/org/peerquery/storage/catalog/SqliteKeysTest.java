@@ -201,7 +201,6 @@ class SqliteKeysTest {
   }
 
   @Test
-  @ExpectedToFail("after a commit, only the last 10,000 rows of a DATE key are checked")
   void earlyRowOfALargeTableThatGetsATimeEndsItsDateKey() throws Exception {
     assertKeyEnds(
         "(k DATE PRIMARY KEY)",
@@ -248,7 +247,6 @@ class SqliteKeysTest {
   }
 
   @Test
-  @ExpectedToFail("a primary key stays the key if its values read in their parent's spelling")
   void respelledPrimaryKeyStaysUnique() throws Exception {
     String sql =
         """
@@ -260,6 +258,51 @@ class SqliteKeysTest {
     if (!catalog.getLayout().tables().getFirst().primaryKey().isEmpty()) {
       assertThat(scanRows(catalog, 0)).doesNotHaveDuplicates();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "TEXT REFERENCES unit | code, num",
+        "TEXT REFERENCES unit | num, code",
+        "TEXT COLLATE NOCASE REFERENCES unit | code COLLATE BINARY, num",
+        "TEXT REFERENCES shelf | code, num"
+      })
+  void respelledPrimaryKeyEndsWithItsFirstCollision(String columnSql, String keySql)
+      throws Exception {
+    String sql =
+        """
+        CREATE TABLE item (code %s, num INT, PRIMARY KEY (%s));
+        CREATE TABLE unit (code TEXT COLLATE NOCASE PRIMARY KEY); CREATE TABLE shelf (code TEXT PRIMARY KEY REFERENCES unit);
+        INSERT INTO unit VALUES ('Box'); INSERT INTO shelf VALUES ('Box'), ('BOX'); INSERT INTO item VALUES ('Box', 1), ('BOX', 2)
+        """
+            .formatted(columnSql, keySql);
+    ForeignKeyJoins.assertKeyEndsBeforeASubquery(
+        createCatalog(directory, sql, "tables: all"),
+        () -> executeSql(directory, "INSERT INTO item VALUES ('BOX', 1)"));
+  }
+
+  @Test
+  void subqueryMeetsNoDateKeyThatAnEarlyRowHasEnded() throws Exception {
+    String sql =
+        """
+        CREATE TABLE entry (day DATE, num INT, PRIMARY KEY (num, day));
+        WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 20000) INSERT INTO entry SELECT '1870-07-13', i FROM n
+        """;
+    ForeignKeyJoins.assertKeyEndsBeforeASubquery(
+        createCatalog(directory, sql, "tables: all"),
+        () ->
+            executeSql(
+                directory, "UPDATE entry SET day = '1870-07-13 18:30:00', num = 1 WHERE num = 2"));
+  }
+
+  @Test
+  void keyUnderItsParentsCollationNeedsNoCheck() throws Exception {
+    Catalog catalog =
+        createCatalog(
+            directory, ForeignKeyJoins.formatCompositeKeys("TEXT COLLATE NOCASE"), "tables: all");
+    assertThat(catalog.getSchema().keyChecks()).isEmpty();
   }
 
   @Test

@@ -162,6 +162,11 @@ final class ServerSchemaReader implements SchemaReader {
   }
 
   @Override
+  public boolean passesKeyCheck(String sql) throws SQLException {
+    return Jdbc.queryRows(connection, sql).isEmpty();
+  }
+
+  @Override
   public boolean hasRowSecurity(String name) throws SQLException {
     return dialect.hasRowSecurity(connection, name);
   }

@@ -248,6 +248,13 @@ public final class ServerSession implements Session {
     return new ServerSchemaReader(getConnection(), dialect, schemaDigest, tableRows);
   }
 
+  /** A schema reader would replace the transaction. */
+  @Override
+  public boolean passesKeyCheck(String sql) throws SQLException {
+    hasUnvalidatedRows = true;
+    return Jdbc.queryRows(getConnection(), sql).isEmpty();
+  }
+
   @Override
   public void prepareTables(List<PublishedTable> tables) throws SQLException {
     readsVolatileTable = false;

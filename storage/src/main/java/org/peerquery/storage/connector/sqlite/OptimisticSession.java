@@ -172,7 +172,7 @@ public final class OptimisticSession implements Session {
 
   @Override
   public boolean isCausedByWriter(Throwable failure) {
-    return !validateSnapshot();
+    return failure instanceof RewrittenException || !validateSnapshot();
   }
 
   @Override

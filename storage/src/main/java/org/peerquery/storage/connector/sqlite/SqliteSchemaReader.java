@@ -30,9 +30,6 @@ final class SqliteSchemaReader implements SchemaReader {
    */
   private static final String PARAMETER_SQL = "+?";
 
-  /** A scan of more rows after each commit would delay the subqueries of a large member. */
-  private static final int KEY_CHECK_ROW_COUNT = 10_000;
-
   private static final String BINARY = "BINARY";
   private static final String NOCASE = "NOCASE";
 
@@ -162,50 +159,26 @@ final class SqliteSchemaReader implements SchemaReader {
   /** Any column can hold any text, so the rows of one without a type or with dates decide. */
   @Override
   public boolean holdsNoncanonicalText(TableColumn column) throws SQLException {
-    return dependsOnRows(column)
-        ? !passesKeyCheck(formatNoncanonicalSearch(column, column.table().fromSql()))
-        : SchemaReader.super.holdsNoncanonicalText(column);
-  }
-
-  private static boolean dependsOnRows(TableColumn column) {
-    return column.column().type() == null || column.column().type() == ValueType.DATE;
+    String sql = formatKeyCheck(column);
+    return sql != null ? !passesKeyCheck(sql) : SchemaReader.super.holdsNoncanonicalText(column);
   }
 
   /**
-   * Text sorts after numbers and before blobs. Dates stay distinct if all have the same time or
-   * none.
+   * Text sorts after numbers and before blobs, so an index finds it. Dates stay distinct if all
+   * have the same time or none, which takes a scan.
    */
-  private static String formatNoncanonicalSearch(TableColumn column, String rowsSql) {
-    String conditionSql =
-        column.column().type() == null
-            ? "%2$s >= '' AND %2$s < x''"
-            : "substr(%2$s, 11) <> (SELECT substr(%2$s, 11) FROM %3$s WHERE %2$s IS NOT NULL)";
-    return ("SELECT 1 FROM %1$s WHERE " + conditionSql + " LIMIT 1")
-        .formatted(rowsSql, column.column().probeSql(), column.table().fromSql());
-  }
-
-  /** An index finds any text. Other searches scan, and so read only the last rows. */
   @Override
-  public @Nullable String formatKeyCheck(TableColumn column) throws SQLException {
-    if (!dependsOnRows(column)) {
+  public @Nullable String formatKeyCheck(TableColumn column) {
+    ValueType type = column.column().type();
+    if (type != null && type != ValueType.DATE) {
       return null;
     }
-    StoredTable table = column.table();
-    if (column.column().type() == null && column.column().indexed()) {
-      return formatNoncanonicalSearch(column, table.fromSql());
-    }
-    boolean hasRowid =
-        Jdbc.queryRows(connection, "SELECT 1 FROM pragma_table_list(?) WHERE wr", table.name())
-            .isEmpty();
-    return formatNoncanonicalSearch(
-        column,
-        "(SELECT %s AS %s FROM %s ORDER BY %s DESC LIMIT %s)"
-            .formatted(
-                column.column().probeSql(),
-                quoteIdentifier(column.column().name()),
-                table.fromSql(),
-                hasRowid ? "_rowid_" : quoteIdentifier(table.primaryKey().getFirst()),
-                KEY_CHECK_ROW_COUNT));
+    String conditionSql =
+        type == null
+            ? "%2$s >= '' AND %2$s < x''"
+            : "substr(%2$s, 11) <> (SELECT substr(%2$s, 11) FROM %1$s WHERE %2$s IS NOT NULL)";
+    return ("SELECT 1 FROM %1$s WHERE " + conditionSql + " LIMIT 1")
+        .formatted(column.table().fromSql(), column.column().probeSql());
   }
 
   @Override
@@ -242,6 +215,26 @@ final class SqliteSchemaReader implements SchemaReader {
             quoteIdentifier(child.column().name()),
             ignoresCase && child.column().storage() == Storage.SQLITE_NOCASE_TEXT)
         : null;
+  }
+
+  /** The declaration of a primary key can replace the collation of its column. */
+  @Override
+  public boolean hasParentCollation(TableColumn child, TableColumn parent) throws SQLException {
+    for (String text : List.of("A", "a ")) {
+      if (equalsLetter(parent.table().fromSql(), quoteIdentifier(parent.column().name()), text)
+          && !equalsLetter(child.table().fromSql(), quoteIdentifier(child.column().name()), text)) {
+        return false;
+      }
+    }
+    return Jdbc.queryRows(
+            connection,
+            """
+            SELECT 1 FROM pragma_index_list(?) i, pragma_index_xinfo(i.name) c
+            WHERE i.origin = 'pk' AND c.key AND c.name = ? AND upper(c.coll) = 'BINARY'
+            """,
+            child.table().name(),
+            child.column().name())
+        .isEmpty();
   }
 
   /**
