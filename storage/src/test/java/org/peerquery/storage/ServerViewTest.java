@@ -289,7 +289,7 @@ class ServerViewTest extends ServerEngineFixture {
   @Test
   void computedTimestampOfARepeatedLocalTimeIsNeverShifted() throws Exception {
     assumeFalse(isPostgres());
-    assertThat(scanViewOfRepeatedTimes("never_shifted", COMPUTED_TIMESTAMP_SQL))
+    assertThat(scanViewOfRepeatedTimes("never_shifted", "SELECT * FROM w"))
         .containsExactly(
             "[2023-10-28 23:59:59, 2023-10-28]",
             engine == Engine.MYSQL ? "[null, 2023-10-29]" : "[2023-10-29 00:30:00.5, 2023-10-29]",
@@ -298,10 +298,31 @@ class ServerViewTest extends ServerEngineFixture {
   }
 
   @Test
-  @ExpectedToFail("MySQL computes a TIMESTAMP as a local time, and names no table that stores it")
   void mySqlViewKeepsAComputedTimestampOfARepeatedLocalTime() throws Exception {
     assumeTrue(engine == Engine.MYSQL);
     assertThat(scanViewOfRepeatedTimes("computed_time", COMPUTED_TIMESTAMP_SQL))
+        .containsExactly(
+            "[2023-10-28 23:59:59, 2023-10-28]",
+            "[2023-10-29 00:30:00.5, 2023-10-29]",
+            "[2023-10-29 01:30:00, 2023-10-29]",
+            "[2023-10-29 02:00:00, 2023-10-29]");
+  }
+
+  @Test
+  void unitedTimestampKeepsARepeatedLocalTime() throws Exception {
+    assumeFalse(isPostgres());
+    assertThat(
+            scanViewOfRepeatedTimes(
+                "united_time",
+                "SELECT taken, taken AS day FROM t UNION ALL SELECT taken, taken FROM u"))
+        .contains("[2023-10-29 00:30:00.5, 2023-10-29]", "[2023-10-29 00:45:00, 2023-10-29]");
+  }
+
+  @Test
+  @ExpectedToFail("MySQL computes a TIMESTAMP as a local time, and hides a stored view's tables")
+  void mySqlStoredViewKeepsAComputedTimestampOfARepeatedLocalTime() throws Exception {
+    assumeTrue(engine == Engine.MYSQL);
+    assertThat(scanViewOfRepeatedTimes("stored_view_time", "SELECT * FROM w"))
         .contains("[2023-10-29 00:30:00.5, 2023-10-29]");
   }
 
@@ -319,9 +340,11 @@ class ServerViewTest extends ServerEngineFixture {
               REPLACE INTO mysql.time_zone_transition_type VALUES (1, 0, 3600, 0, 'CET'), (1, 1, 7200, 1, 'CEST');
               REPLACE INTO mysql.time_zone_transition VALUES (1, 1679792400, 1), (1, 1698541200, 0);
               SET GLOBAL time_zone = 'Seasonal'; SET time_zone = '+00:00'; CREATE TABLE t (taken TIMESTAMP(2) NULL);
-              INSERT INTO t VALUES ('2023-10-28 23:59:59'), ('2023-10-29 00:30:00.5'), ('2023-10-29 01:30:00'), ('2023-10-29 02:00:00')
-              """,
-              "tables: all\nviews: {v: '%s'}\ntypes: {v.day: date}".formatted(viewSql));
+              INSERT INTO t VALUES ('2023-10-28 23:59:59'), ('2023-10-29 00:30:00.5'), ('2023-10-29 01:30:00'), ('2023-10-29 02:00:00');
+              CREATE TABLE u LIKE t; INSERT INTO u VALUES ('2023-10-29 00:45:00'); CREATE VIEW w AS
+              """
+                  + COMPUTED_TIMESTAMP_SQL,
+              "tables: [t]\nviews: {v: '%s'}\ntypes: {v.day: date}".formatted(viewSql));
       assertThat(SqliteFixture.scanRows(catalog, 0))
           .contains("[2023-10-29 00:30:00.5]", "[2023-10-29 01:30:00]");
       return SqliteFixture.scanRows(catalog, 1);

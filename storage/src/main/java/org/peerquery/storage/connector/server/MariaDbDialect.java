@@ -61,7 +61,7 @@ final class MariaDbDialect implements Dialect {
       """;
 
   /** The names through which a view's SQL can reach tables that {@link #ENGINES_SQL} omits. */
-  private static final String INDIRECT_NAMES_SQL =
+  static final String INDIRECT_NAMES_SQL =
       """
       SELECT schema_name FROM information_schema.schemata WHERE schema_name <> database()
       UNION ALL SELECT table_name FROM information_schema.tables WHERE table_schema = database() AND table_type = 'VIEW'

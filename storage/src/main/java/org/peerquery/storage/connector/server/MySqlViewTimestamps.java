@@ -14,7 +14,7 @@ import org.peerquery.storage.connector.Jdbc;
 
 /**
  * MySQL passes a {@code TIMESTAMP} through a view as a local time, which stands for two times when
- * the clocks are set back. The table that the view copies it from tells which of them exist.
+ * the clocks are set back. The tables that the view takes it from tell which of them exist.
  */
 final class MySqlViewTimestamps {
   private MySqlViewTimestamps() {}
@@ -64,12 +64,47 @@ final class MySqlViewTimestamps {
 
   /**
    * Returns a query for the Unix times of the repeated local times in each {@code TIMESTAMP} of the
-   * table that {@code columnSql} comes from. The metadata names that table, but not its column.
-   * Returns none if the view computes the column, or if the user cannot read that whole table.
+   * tables that {@code columnSql} may come from. Returns none if those are unknown, or if the user
+   * cannot read one whole.
    */
   private static List<String> listStoredTimesSqls(
       Connection connection, Dialect dialect, String fromSql, String columnSql)
       throws SQLException {
+    List<String> sqls = new ArrayList<>();
+    for (String tableName : listOriginTables(connection, fromSql, columnSql)) {
+      String tableSql = dialect.quoteIdentifier(tableName);
+      List<String> signature;
+      try {
+        signature = ServerSchemaReader.readSignature(connection, tableSql);
+      } catch (SQLException e) {
+        if (!ServerSchemaReader.isDefinitionError(e)) {
+          throw e;
+        }
+        return List.of();
+      }
+      for (int index = 0; index < signature.size(); index += 2) {
+        if (signature.get(index + 1).equals("TIMESTAMP")) {
+          String secondsSql =
+              "unix_timestamp(peerquery_origin."
+                  + dialect.quoteIdentifier(signature.get(index))
+                  + ")";
+          sqls.add(
+              "SELECT /*+ SUBQUERY(MATERIALIZATION) */ %s FROM %s AS peerquery_origin WHERE %s"
+                  .formatted(secondsSql, tableSql, formatRepetitionCondition(secondsSql)));
+        }
+      }
+    }
+    return sqls;
+  }
+
+  /**
+   * The metadata names the table of a copied column. An expression has the type {@code TIMESTAMP}
+   * only if it selects among values of that type, which are those of the tables that the view
+   * names, unless a stored function or {@code JSON_TABLE} makes them. The SELECT privilege shows no
+   * stored view's SQL.
+   */
+  private static List<String> listOriginTables(
+      Connection connection, String fromSql, String columnSql) throws SQLException {
     String schemaName;
     String tableName;
     // Only through a materialized derived table does the metadata name no alias or view instead.
@@ -81,36 +116,21 @@ final class MySqlViewTimestamps {
       schemaName = results.getMetaData().getCatalogName(1);
       tableName = results.getMetaData().getTableName(1);
     }
-    if (Jdbc.queryRows(
+    List<String> tableNames =
+        Jdbc.queryColumn(
             connection,
-            "SELECT 1 FROM information_schema.tables WHERE table_schema = database() AND table_schema = ? AND table_name = ? AND table_type = 'BASE TABLE'",
-            schemaName,
-            tableName)
-        .isEmpty()) {
-      return List.of();
+            "SELECT table_name FROM information_schema.tables WHERE table_schema = database() AND table_type = 'BASE TABLE' ORDER BY 1");
+    if (tableNames.contains(tableName)
+        && Jdbc.queryColumn(connection, "SELECT database()").contains(schemaName)) {
+      return List.of(tableName);
     }
-    String tableSql = dialect.quoteIdentifier(tableName);
-    List<String> signature;
-    try {
-      signature = ServerSchemaReader.readSignature(connection, tableSql);
-    } catch (SQLException e) {
-      if (!ServerSchemaReader.isDefinitionError(e)) {
-        throw e;
-      }
-      return List.of();
-    }
-    List<String> sqls = new ArrayList<>();
-    for (int index = 0; index < signature.size(); index += 2) {
-      if (signature.get(index + 1).equals("TIMESTAMP")) {
-        String secondsSql =
-            "unix_timestamp(peerquery_origin."
-                + dialect.quoteIdentifier(signature.get(index))
-                + ")";
-        sqls.add(
-            "SELECT /*+ SUBQUERY(MATERIALIZATION) */ %s FROM %s AS peerquery_origin WHERE %s"
-                .formatted(secondsSql, tableSql, formatRepetitionCondition(secondsSql)));
-      }
-    }
-    return sqls;
+    List<String> indirectNames =
+        new ArrayList<>(Jdbc.queryColumn(connection, MariaDbDialect.INDIRECT_NAMES_SQL));
+    indirectNames.add("json_table");
+    return Dialect.compileNamePattern(indirectNames).matcher(fromSql).find()
+        ? List.of()
+        : tableNames.stream()
+            .filter(name -> Dialect.compileNamePattern(List.of(name)).matcher(fromSql).find())
+            .toList();
   }
 }
